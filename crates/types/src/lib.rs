@@ -1,0 +1,1 @@
+//! Types shared by every crate except the auditor.
