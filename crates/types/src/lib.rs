@@ -1,1 +1,27 @@
-//! Types shared by every crate except the auditor.
+//! Identifiers, transactions, blocks, receipts and state records, with the canonical encodings of
+//! `docs/specification.md`. Every crate except the auditor shares these types.
+
+pub mod block;
+pub mod confirmation;
+mod encoding;
+pub mod genesis;
+pub mod ids;
+pub mod instruction;
+pub mod merkle;
+pub mod receipt;
+pub mod signing;
+pub mod state;
+pub mod transaction;
+
+pub use block::{Block, BlockError, BlockHeader, BlockResult, ExecutedBlock, PayloadBuilder};
+pub use confirmation::{Confirmation, QuorumSignature, SignerSet, Vote};
+pub use encoding::{ListTooLong, ShortList};
+pub use genesis::{Genesis, SignatureScheme, ValidatorInfo};
+pub use ids::{
+    AccountId, AssetId, BlockId, ChainId, Hash, MarketId, Slot, TransactionId, ValidatorId, WalletId,
+};
+pub use instruction::{Funding, Instruction, Leg, Quote, Reference, Resource, SelfTrade, Side, TimeInForce};
+pub use receipt::{Code, Event, ReceiptList, ReceiptView};
+pub use signing::{PublicKey, Signature, SigningDomain, build_signed_message};
+pub use state::StateDelta;
+pub use transaction::{Envelope, MalformedTransaction, Transaction, TransactionBody};

@@ -1,0 +1,222 @@
+//! Blocks and their results (specification, sections 4 and 5).
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::append_encoded;
+use crate::{BlockId, ChainId, Hash, ReceiptList, Slot, StateDelta};
+
+/// The block format version.
+pub const BLOCK_VERSION: u8 = 1;
+/// The maximum payload length. A genesis may set a lower one.
+pub const MAX_BLOCK_BYTES: usize = 4 << 20;
+/// The maximum number of entries in a payload.
+pub const MAX_BLOCK_ENTRIES: usize = 32_768;
+const BLOCK_ID_PREFIX: u8 = 0xB1;
+
+/// The fields that `block_id` covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BlockHeader {
+    /// Always [`BLOCK_VERSION`].
+    pub version: u8,
+    /// The slot of the block.
+    pub slot: Slot,
+    /// The parent's height plus one.
+    pub height: u64,
+    /// The preceding block.
+    pub parent_id: BlockId,
+    /// The highest ancestor that the leader knew to be confirmed.
+    pub confirmed_id: BlockId,
+    /// The leader's Unix time. It has no effect on execution.
+    pub timestamp_ms: u64,
+    /// The hash of the payload.
+    pub payload_hash: Hash,
+}
+
+impl BlockHeader {
+    /// Encodes the header.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(size_of::<Self>());
+        append_encoded(&mut bytes, self);
+        bytes
+    }
+
+    /// Computes `block_id`.
+    pub fn compute_id(&self, chain_id: &ChainId) -> BlockId {
+        BlockId(chain_id.hash_keyed(&[&[BLOCK_ID_PREFIX], self.encode().as_slice()].concat()))
+    }
+}
+
+/// Why a header and payload are not a valid block.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages describe the variants")]
+pub enum BlockError {
+    #[error("block version is {actual}, expected {BLOCK_VERSION}")]
+    Version { actual: u8 },
+    #[error("payload has {actual} bytes, expected at most {MAX_BLOCK_BYTES}")]
+    PayloadTooLong { actual: usize },
+    #[error("payload has {actual} entries, expected at most {MAX_BLOCK_ENTRIES}")]
+    TooManyEntries { actual: usize },
+    #[error("payload ends with {byte_count} bytes that are not a whole entry")]
+    TruncatedEntry { byte_count: usize },
+    #[error("payload hash is {actual}, expected {expected}")]
+    PayloadHash { expected: Hash, actual: Hash },
+}
+
+/// A header with a payload that matches it and is correctly framed. Cloning shares the payload.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Block {
+    id: BlockId,
+    header: BlockHeader,
+    payload: Bytes,
+    entry_count: usize,
+}
+
+impl Block {
+    /// Validates `payload` against `header`.
+    pub fn new(chain_id: &ChainId, header: BlockHeader, payload: Bytes) -> Result<Self, BlockError> {
+        if header.version != BLOCK_VERSION {
+            return Err(BlockError::Version { actual: header.version });
+        }
+        if payload.len() > MAX_BLOCK_BYTES {
+            return Err(BlockError::PayloadTooLong { actual: payload.len() });
+        }
+        let mut entries = Entries::new(&payload);
+        let entry_count = entries.by_ref().count();
+        if !entries.remainder.is_empty() {
+            return Err(BlockError::TruncatedEntry { byte_count: entries.remainder.len() });
+        }
+        if entry_count > MAX_BLOCK_ENTRIES {
+            return Err(BlockError::TooManyEntries { actual: entry_count });
+        }
+        let actual = Hash::digest(&[&payload]);
+        if actual != header.payload_hash {
+            return Err(BlockError::PayloadHash { expected: header.payload_hash, actual });
+        }
+        Ok(Self { id: header.compute_id(chain_id), header, payload, entry_count })
+    }
+
+    /// Returns `block_id`.
+    pub fn id(&self) -> BlockId {
+        self.id
+    }
+
+    /// Returns the header.
+    pub fn header(&self) -> &BlockHeader {
+        &self.header
+    }
+
+    /// Returns the framed entries.
+    pub fn payload(&self) -> &Bytes {
+        &self.payload
+    }
+
+    /// Returns the number of entries.
+    pub fn entry_count(&self) -> usize {
+        self.entry_count
+    }
+
+    /// Iterates over the entries.
+    pub fn iter_entries(&self) -> Entries<'_> {
+        Entries::new(&self.payload)
+    }
+}
+
+/// An iterator over `length:u16 || entry` frames. It stops before a truncated frame.
+#[derive(Clone, Debug)]
+pub struct Entries<'a> {
+    remainder: &'a [u8],
+}
+
+impl<'a> Entries<'a> {
+    /// Starts at the first frame of `payload`.
+    pub fn new(payload: &'a [u8]) -> Self {
+        Self { remainder: payload }
+    }
+}
+
+impl<'a> Iterator for Entries<'a> {
+    type Item = &'a [u8];
+
+    fn next(&mut self) -> Option<&'a [u8]> {
+        let (length, frames) = self.remainder.split_first_chunk()?;
+        let (entry, remainder) = frames.split_at_checked(usize::from(u16::from_le_bytes(*length)))?;
+        self.remainder = remainder;
+        Some(entry)
+    }
+}
+
+/// Frames entries into a payload.
+#[derive(Clone, Debug, Default)]
+pub struct PayloadBuilder {
+    bytes: Vec<u8>,
+    entry_count: usize,
+}
+
+impl PayloadBuilder {
+    /// The bytes that framing adds to an entry.
+    pub const FRAME_OVERHEAD_BYTES: usize = 2;
+
+    /// Appends `entry`.
+    ///
+    /// # Panics
+    /// If `entry` is longer than 65,535 bytes.
+    pub fn push(&mut self, entry: &[u8]) {
+        let length = u16::try_from(entry.len()).expect("an entry has at most 65,535 bytes");
+        self.bytes.extend_from_slice(&length.to_le_bytes());
+        self.bytes.extend_from_slice(entry);
+        self.entry_count += 1;
+    }
+
+    /// Returns the payload length so far.
+    pub fn byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Returns the number of entries so far.
+    pub fn entry_count(&self) -> usize {
+        self.entry_count
+    }
+
+    /// Returns the payload.
+    pub fn finish(self) -> Bytes {
+        self.bytes.into()
+    }
+}
+
+/// The preimage of a block's `result_hash`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct BlockResult {
+    /// The parent's `result_hash`.
+    pub parent_result_hash: Hash,
+    /// The executed block.
+    pub block_id: BlockId,
+    /// The state after the block.
+    pub state_hash: Hash,
+    /// The Merkle root of the block's receipts.
+    pub receipts_hash: Hash,
+}
+
+impl BlockResult {
+    /// Computes `result_hash`.
+    pub fn compute_hash(&self) -> Hash {
+        let (parent, state, receipts) = (&self.parent_result_hash, &self.state_hash, &self.receipts_hash);
+        Hash::digest(&[b"mesa-result", &parent.0, &self.block_id.0, &state.0, &receipts.0])
+    }
+}
+
+/// A block with everything that executing it produced.
+#[derive(Clone, Debug)]
+pub struct ExecutedBlock {
+    /// The block.
+    pub block: Block,
+    /// Its result.
+    pub result: BlockResult,
+    /// One receipt per entry, then the block receipt.
+    pub receipts: ReceiptList,
+    /// The records that the block changed, with their new values.
+    pub delta: Arc<StateDelta>,
+}

@@ -1,0 +1,266 @@
+//! Instructions and the resources that they declare (specification, section 3).
+#![allow(missing_docs, reason = "the specification defines each variant and field under the same name")]
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, AssetId, MarketId, PublicKey, ShortList, Slot, WalletId};
+
+pub const MAX_REFERENCE_BYTES: usize = 35;
+pub const MAX_LEGS: usize = 64;
+pub const MAX_QUOTES: usize = 32;
+
+/// A payment reference, such as an invoice number.
+pub type Reference = ShortList<u8, MAX_REFERENCE_BYTES, MAX_REFERENCE_BYTES>;
+
+/// The id of a resource that exists once. Only 0 decodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Singleton;
+
+impl BorshSerialize for Singleton {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        BorshSerialize::serialize(&0u32, writer)
+    }
+}
+
+impl BorshDeserialize for Singleton {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        match u32::deserialize_reader(reader)? {
+            0 => Ok(Self),
+            id => Err(std::io::Error::other(format!("resource id is {id}, expected 0"))),
+        }
+    }
+}
+
+/// A lockable part of the state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Resource {
+    Wallet(WalletId),
+    Account(AccountId),
+    Asset(AssetId),
+    Market(MarketId),
+    Holds(Singleton),
+    Registry(Singleton),
+}
+
+impl Resource {
+    pub const HOLDS: Self = Self::Holds(Singleton);
+    pub const REGISTRY: Self = Self::Registry(Singleton);
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Side {
+    Buy,
+    Sell,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TimeInForce {
+    Gtc,
+    Ioc,
+    PostOnly,
+}
+
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum SelfTrade {
+    #[default]
+    CancelResting,
+    CancelTaking,
+}
+
+/// The funds that pay for an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Funding {
+    Seat,
+    Accounts { base_account: AccountId, quote_account: AccountId },
+}
+
+/// The terms of one order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Quote {
+    pub client_order_id: u64,
+    pub side: Side,
+    pub price: u64,
+    pub quantity: u64,
+}
+
+/// One movement of funds between two accounts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Leg {
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: u64,
+}
+
+/// What a transaction does. The variant order defines the tags.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Instruction {
+    Noop,
+    Transfer {
+        leg: Leg,
+        reference: Reference,
+    },
+    Settle {
+        legs: ShortList<Leg, MAX_LEGS>,
+        reference: Reference,
+    },
+    Mint {
+        asset: AssetId,
+        account: AccountId,
+        amount: u64,
+    },
+    Burn {
+        asset: AssetId,
+        account: AccountId,
+        amount: u64,
+    },
+    OpenWallet {
+        key: PublicKey,
+    },
+    OpenAccount {
+        wallet: WalletId,
+        asset: AssetId,
+    },
+    CreateAsset {
+        issuer: WalletId,
+        decimals: u8,
+        symbol: [u8; 16],
+    },
+    CreateMarket {
+        base_asset: AssetId,
+        quote_asset: AssetId,
+        tick_size: u64,
+        lot_size: u64,
+    },
+    Deposit {
+        market: MarketId,
+        account: AccountId,
+        amount: u64,
+    },
+    Withdraw {
+        market: MarketId,
+        account: AccountId,
+        amount: u64,
+    },
+    PlaceOrder {
+        market: MarketId,
+        quote: Quote,
+        time_in_force: TimeInForce,
+        self_trade: SelfTrade,
+        funding: Funding,
+    },
+    CancelOrder {
+        market: MarketId,
+        client_order_id: u64,
+    },
+    ReplaceQuotes {
+        market: MarketId,
+        quotes: ShortList<Quote, MAX_QUOTES>,
+    },
+    ScheduleCancel {
+        market: MarketId,
+        cancel_at_slot: Slot,
+    },
+    PlaceHold {
+        leg: Leg,
+        expiry_slot: Slot,
+        reference: Reference,
+    },
+    CaptureHold {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+        amount: u64,
+    },
+    VoidHold {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+    },
+    RotateKey {
+        key: PublicKey,
+    },
+    SetTradeKey {
+        key: PublicKey,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    Write,
+}
+
+impl Instruction {
+    /// Calls `visit` for each entry of the specification's "must declare" column. Entries may repeat.
+    pub fn visit_required_resources(&self, mut visit: impl FnMut(Resource, Access)) {
+        use Resource::{Account, Asset, Market, Wallet};
+        let mut declare = |writes: &[Resource], reads: &[Resource]| {
+            writes.iter().for_each(|resource| visit(*resource, Access::Write));
+            reads.iter().for_each(|resource| visit(*resource, Access::Read));
+        };
+        match *self {
+            Self::Noop | Self::RotateKey { .. } | Self::SetTradeKey { .. } => {}
+            Self::Transfer { leg, .. } => declare(&[Account(leg.from), Account(leg.to)], &[]),
+            Self::Settle { ref legs, .. } => {
+                legs.iter().for_each(|leg| declare(&[Account(leg.from), Account(leg.to)], &[]));
+            }
+            Self::Mint { asset, account, .. } | Self::Burn { asset, account, .. } => {
+                declare(&[Asset(asset), Account(account)], &[]);
+            }
+            Self::OpenWallet { .. } | Self::CreateAsset { .. } | Self::CreateMarket { .. } => {
+                declare(&[Resource::REGISTRY], &[]);
+            }
+            Self::OpenAccount { wallet, asset } => {
+                declare(&[Resource::REGISTRY, Wallet(wallet)], &[Asset(asset)])
+            }
+            Self::Deposit { market, account, .. } | Self::Withdraw { market, account, .. } => {
+                declare(&[Market(market), Account(account)], &[]);
+            }
+            Self::PlaceOrder {
+                market, funding: Funding::Accounts { base_account, quote_account }, ..
+            } => {
+                declare(&[Market(market), Account(base_account), Account(quote_account)], &[]);
+            }
+            Self::PlaceOrder { market, funding: Funding::Seat, .. }
+            | Self::CancelOrder { market, .. }
+            | Self::ReplaceQuotes { market, .. }
+            | Self::ScheduleCancel { market, .. } => declare(&[Market(market)], &[]),
+            Self::PlaceHold { leg: Leg { from, to, .. }, .. } | Self::VoidHold { from, to, .. } => {
+                declare(&[Resource::HOLDS, Account(from)], &[Account(to)]);
+            }
+            Self::CaptureHold { from, to, .. } => {
+                declare(&[Resource::HOLDS, Account(from), Account(to)], &[])
+            }
+        }
+    }
+
+    /// Whether a trade key may sign this instruction.
+    pub fn permits_trade_key(&self) -> bool {
+        matches!(
+            self,
+            Self::Noop
+                | Self::PlaceOrder { funding: Funding::Seat, .. }
+                | Self::CancelOrder { .. }
+                | Self::ReplaceQuotes { .. }
+                | Self::ScheduleCancel { .. }
+        )
+    }
+
+    /// Returns the payment reference, which is empty for instructions without one.
+    pub fn get_reference(&self) -> &[u8] {
+        match self {
+            Self::Transfer { reference, .. }
+            | Self::Settle { reference, .. }
+            | Self::PlaceHold { reference, .. } => reference,
+            _ => &[],
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! Receipts, result codes and events (specification, section 5).
+#![allow(missing_docs, reason = "the specification defines each variant and field under the same name")]
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::append_encoded;
+use crate::{AccountId, AssetId, MarketId, Side, Slot, TransactionId, WalletId};
+
+/// The length of a receipt without events.
+pub const RECEIPT_HEADER_BYTES: usize = 40;
+
+/// The outcome of one entry. The `u16` on the wire is the discriminant.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[borsh(use_discriminant = true)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    Applied = 0,
+    BlockCostExceeded = 1,
+    Malformed = 2,
+    InvalidSignature = 3,
+    Expired = 4,
+    FeeTooLow = 5,
+    UnknownSigner = 6,
+    UnauthorizedKey = 7,
+    WrongNonce = 8,
+    InvalidFeeAccount = 100,
+    InsufficientFeeFunds = 101,
+    UndeclaredResource = 102,
+    InvalidAmount = 103,
+    UnknownWallet = 104,
+    UnknownAccount = 105,
+    UnknownAsset = 106,
+    UnknownMarket = 107,
+    AssetMismatch = 108,
+    NotAuthorized = 109,
+    InsufficientFunds = 110,
+    Overflow = 111,
+    LimitExceeded = 112,
+    InvalidKey = 113,
+    InvalidParameter = 114,
+    InvalidPrice = 115,
+    NoSeat = 116,
+    DuplicateOrderId = 117,
+    WouldCross = 118,
+    UnknownOrder = 119,
+    AccountExists = 120,
+    UnknownHold = 121,
+    HoldExpired = 122,
+}
+
+impl Code {
+    /// Whether the entry had no effect. The same bytes may apply in a later block.
+    pub fn is_rejection(self) -> bool {
+        (1..100).contains(&(self as u16))
+    }
+
+    /// Converts a wire value.
+    pub fn from_number(number: u16) -> Option<Self> {
+        borsh::from_slice(&[u8::try_from(number).ok()?]).ok()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BalanceChange {
+    pub account: AccountId,
+    pub amount: u64,
+    /// The balance after the change.
+    pub balance: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderChange {
+    pub market: MarketId,
+    pub wallet: WalletId,
+    pub client_order_id: u64,
+    pub side: Side,
+    pub price: u64,
+    pub quantity: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldCloseReason {
+    Captured,
+    Voided,
+    Expired,
+}
+
+/// One effect of a transaction. The variant order defines the tags.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Event {
+    Fee(BalanceChange),
+    Debit(BalanceChange),
+    Credit(BalanceChange),
+    WalletOpened {
+        wallet: WalletId,
+    },
+    AccountOpened {
+        account: AccountId,
+        wallet: WalletId,
+        asset: AssetId,
+    },
+    AssetCreated {
+        asset: AssetId,
+    },
+    MarketCreated {
+        market: MarketId,
+    },
+    OrderPlaced(OrderChange),
+    OrderCancelled(OrderChange),
+    /// `maker` describes the resting order, with the filled quantity.
+    Fill {
+        maker: OrderChange,
+        remaining: u64,
+    },
+    HoldPlaced {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+        amount: u64,
+        expiry_slot: Slot,
+    },
+    HoldClosed {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+        amount: u64,
+        reason: HoldCloseReason,
+    },
+}
+
+/// A byte string is not a receipt.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("receipt is malformed: {0}")]
+pub struct MalformedReceipt(&'static str);
+
+/// One receipt, borrowed from its encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReceiptView<'a>(&'a [u8]);
+
+impl<'a> ReceiptView<'a> {
+    /// Validates one receipt at the start of `bytes` and advances `bytes` past it.
+    pub fn decode_prefix(bytes: &mut &'a [u8]) -> Result<Self, MalformedReceipt> {
+        let mut remainder = *bytes;
+        let (_, code, _, event_count) =
+            <(TransactionId, u16, u16, u32) as BorshDeserialize>::deserialize(&mut remainder)
+                .map_err(|_| MalformedReceipt("the header is truncated"))?;
+        Code::from_number(code).ok_or(MalformedReceipt("the code is unknown"))?;
+        for _ in 0..event_count {
+            Event::deserialize(&mut remainder).map_err(|_| MalformedReceipt("an event is invalid"))?;
+        }
+        let receipt = Self(&bytes[..bytes.len() - remainder.len()]);
+        *bytes = remainder;
+        Ok(receipt)
+    }
+
+    /// Returns the encoding, whose hash is the receipt's Merkle leaf.
+    pub fn as_bytes(&self) -> &'a [u8] {
+        self.0
+    }
+
+    pub fn id(&self) -> TransactionId {
+        *bytemuck::from_bytes(&self.0[..32])
+    }
+
+    pub fn code(&self) -> Code {
+        Code::from_number(u16::from_le_bytes([self.0[32], self.0[33]])).expect("the code was validated")
+    }
+
+    /// Returns the index of the failing leg or quote.
+    pub fn index(&self) -> u16 {
+        u16::from_le_bytes([self.0[34], self.0[35]])
+    }
+
+    pub fn iter_events(&self) -> impl Iterator<Item = Event> + use<'a> {
+        let mut remainder = &self.0[RECEIPT_HEADER_BYTES..];
+        std::iter::from_fn(move || {
+            (!remainder.is_empty())
+                .then(|| Event::deserialize(&mut remainder).expect("the events were validated"))
+        })
+    }
+}
+
+/// Encoded receipts in one buffer.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReceiptList {
+    bytes: Vec<u8>,
+    end_offsets: Vec<u32>,
+}
+
+impl ReceiptList {
+    /// Validates concatenated receipts.
+    pub fn decode(bytes: Vec<u8>) -> Result<Self, MalformedReceipt> {
+        let mut end_offsets = Vec::new();
+        let mut remainder = bytes.as_slice();
+        while !remainder.is_empty() {
+            ReceiptView::decode_prefix(&mut remainder)?;
+            end_offsets.push((bytes.len() - remainder.len()) as u32);
+        }
+        Ok(Self { bytes, end_offsets })
+    }
+
+    pub fn with_capacity(receipt_count: usize, byte_count: usize) -> Self {
+        Self { bytes: Vec::with_capacity(byte_count), end_offsets: Vec::with_capacity(receipt_count) }
+    }
+
+    /// Encodes and appends a receipt.
+    pub fn push(&mut self, id: TransactionId, code: Code, index: u16, events: &[Event]) {
+        append_encoded(&mut self.bytes, &(id, code as u16, index, events));
+        self.end_offsets.push(self.bytes.len() as u32);
+    }
+
+    /// Appends an encoded receipt.
+    pub fn push_encoded(&mut self, receipt: ReceiptView<'_>) {
+        self.bytes.extend_from_slice(receipt.0);
+        self.end_offsets.push(self.bytes.len() as u32);
+    }
+
+    pub fn len(&self) -> usize {
+        self.end_offsets.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.end_offsets.is_empty()
+    }
+
+    pub fn get(&self, index: usize) -> Option<ReceiptView<'_>> {
+        let end = *self.end_offsets.get(index)?;
+        let start = index.checked_sub(1).map_or(0, |previous| self.end_offsets[previous]);
+        Some(ReceiptView(&self.bytes[start as usize..end as usize]))
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = ReceiptView<'_>> {
+        (0..self.len()).map(|index| self.get(index).expect("the index is below the length"))
+    }
+
+    /// Returns the concatenated receipts.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+}

@@ -1,0 +1,237 @@
+//! State records, whose memory layout is their encoding (specification, section 2), and sets of changed records.
+#![allow(missing_docs, reason = "the specification defines each field under the same name")]
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::{AccountId, AssetId, Hash, MarketId, PublicKey, Side, Slot, WalletId};
+
+const _: () = assert!(cfg!(target_endian = "little"), "records are encoded in native byte order");
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Global {
+    pub operator: WalletId,
+    pub treasury: AccountId,
+    pub min_fee: u64,
+    pub block_cost_limit: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Wallet {
+    pub key: PublicKey,
+    pub trade_key: PublicKey,
+    pub nonce: u64,
+    pub last_account: AccountId,
+    pub padding: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Account {
+    pub wallet: WalletId,
+    pub asset: AssetId,
+    pub balance: u64,
+    pub held: u64,
+    pub previous_account: AccountId,
+    pub marker: u32,
+}
+
+impl Account {
+    /// Builds an account that precedes `previous_account` in its wallet's list.
+    pub fn new(wallet: WalletId, asset: AssetId, balance: u64, previous_account: AccountId) -> Self {
+        Self { wallet, asset, balance, held: 0, previous_account, marker: 1 }
+    }
+
+    /// Returns the amount that no hold reserves.
+    pub fn get_available(&self) -> u64 {
+        self.balance.saturating_sub(self.held)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Asset {
+    pub issuer: WalletId,
+    pub decimals: u8,
+    pub padding: [u8; 3],
+    pub supply: u64,
+    pub symbol: [u8; 16],
+}
+
+/// A hold. It is vacant if `amount` is 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Hold {
+    pub from: AccountId,
+    pub to: AccountId,
+    pub hold_id: u64,
+    pub amount: u64,
+    pub expiry_slot: Slot,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Market {
+    pub base_asset: AssetId,
+    pub quote_asset: AssetId,
+    pub tick_size: u64,
+    pub lot_size: u64,
+    pub next_sequence: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Seat {
+    pub wallet: WalletId,
+    pub order_count: u32,
+    pub base_free: u64,
+    pub base_locked: u64,
+    pub quote_free: u64,
+    pub quote_locked: u64,
+    pub cancel_at_slot: Slot,
+}
+
+/// A resting order. It is vacant if `quantity` is 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Order {
+    pub price: u64,
+    pub quantity: u64,
+    pub sequence: u64,
+    pub client_order_id: u64,
+    pub seat: u32,
+    pub wallet: WalletId,
+    pub side: u8,
+    pub padding: [u8; 7],
+}
+
+impl Order {
+    pub fn get_side(&self) -> Side {
+        if self.side == Side::Buy as u8 { Side::Buy } else { Side::Sell }
+    }
+}
+
+/// One market with its tables.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MarketTables {
+    pub market: Market,
+    pub seats: Vec<Seat>,
+    pub orders: Vec<Order>,
+}
+
+/// The whole state as plain tables: the content of a snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StateTables {
+    pub global: Global,
+    pub wallets: Vec<Wallet>,
+    pub accounts: Vec<Account>,
+    pub assets: Vec<Asset>,
+    pub holds: Vec<Hold>,
+    pub markets: Vec<MarketTables>,
+}
+
+/// Records of one table, sorted by index and without repeats. Every appended index is listed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TableDelta<R>(pub Vec<(u32, R)>);
+
+impl<R: Pod> TableDelta<R> {
+    /// Returns the record at `index` if it changed.
+    pub fn get(&self, index: u32) -> Option<&R> {
+        self.0.binary_search_by_key(&index, |entry| entry.0).ok().map(|position| &self.0[position].1)
+    }
+
+    /// Writes the records into `table`, growing it as needed.
+    pub fn apply_to(&self, table: &mut Vec<R>) {
+        if let Some((last_index, _)) = self.0.last() {
+            table.resize(table.len().max(*last_index as usize + 1), R::zeroed());
+        }
+        for (index, record) in &self.0 {
+            table[*index as usize] = *record;
+        }
+    }
+}
+
+/// The changes to one market.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MarketDelta {
+    pub id: MarketId,
+    pub market: Market,
+    pub seats: TableDelta<Seat>,
+    pub orders: TableDelta<Order>,
+}
+
+/// The records that a block changed. `markets` is sorted by id.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StateDelta {
+    pub wallets: TableDelta<Wallet>,
+    pub accounts: TableDelta<Account>,
+    pub assets: TableDelta<Asset>,
+    pub holds: TableDelta<Hold>,
+    pub markets: Vec<MarketDelta>,
+}
+
+impl StateTables {
+    /// Advances the tables by one block.
+    pub fn apply_delta(&mut self, delta: &StateDelta) {
+        delta.wallets.apply_to(&mut self.wallets);
+        delta.accounts.apply_to(&mut self.accounts);
+        delta.assets.apply_to(&mut self.assets);
+        delta.holds.apply_to(&mut self.holds);
+        for changes in &delta.markets {
+            self.markets
+                .resize_with(self.markets.len().max(changes.id.to_index() + 1), MarketTables::default);
+            let tables = &mut self.markets[changes.id.to_index()];
+            tables.market = changes.market;
+            changes.seats.apply_to(&mut tables.seats);
+            changes.orders.apply_to(&mut tables.orders);
+        }
+    }
+}
+
+/// `commit(table)`: a table's length and Merkle root.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct TableCommitment {
+    pub length: u32,
+    pub root: Hash,
+}
+
+/// The preimage of `state_hash`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StateCommitment {
+    pub global: Global,
+    pub wallets: TableCommitment,
+    pub accounts: TableCommitment,
+    pub assets: TableCommitment,
+    pub holds: TableCommitment,
+    pub markets: TableCommitment,
+}
+
+impl StateCommitment {
+    /// Computes `state_hash`.
+    pub fn compute_hash(&self) -> Hash {
+        let tables = [self.wallets, self.accounts, self.assets, self.holds, self.markets];
+        Hash::digest(&[b"mesa-state", bytemuck::bytes_of(&self.global), bytemuck::cast_slice(&tables)])
+    }
+}
+
+/// An account with the evidence that it is part of the state after one block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AccountProof {
+    pub account_id: AccountId,
+    pub account: Account,
+    pub path: crate::merkle::MerklePath,
+    pub commitment: StateCommitment,
+    pub result: crate::BlockResult,
+}
+
+impl AccountProof {
+    /// Whether the account is committed to by `self.result`.
+    pub fn verify(&self) -> bool {
+        self.path.compute_root(self.account_id.0, bytemuck::cast(self.account))
+            == self.commitment.accounts.root
+            && self.account_id.0 < self.commitment.accounts.length
+            && self.commitment.compute_hash() == self.result.state_hash
+    }
+}

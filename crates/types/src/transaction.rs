@@ -1,0 +1,198 @@
+//! Transaction encoding and decoding (specification, section 3).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::encoding::append_encoded;
+use crate::instruction::Access;
+use crate::{
+    AccountId, ChainId, Instruction, PublicKey, Resource, ShortList, Signature, Slot, TransactionId, WalletId,
+};
+
+/// The transaction format version.
+pub const TRANSACTION_VERSION: u8 = 1;
+/// The maximum number of signers, the sender included.
+pub const MAX_SIGNERS: usize = 32;
+/// An upper bound on the length of a well-formed transaction.
+pub const MAX_TRANSACTION_BYTES: usize = 8192;
+/// The cost of one signature.
+pub const SIGNATURE_COST: u64 = 100;
+/// The cost of one receipt event.
+pub const EVENT_COST: u64 = 25;
+const OPEN_ACCOUNT_COST: u64 = 2_000;
+
+/// The fixed-offset start of a transaction, which is all that ordering needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Envelope {
+    /// The sender.
+    pub wallet: WalletId,
+    /// Must equal the sender's nonce.
+    pub nonce: u64,
+    /// The last slot in which the transaction can apply.
+    pub expiry_slot: Slot,
+    /// The fee in minor units of asset 0.
+    pub fee: u64,
+    /// The sender's account in asset 0.
+    pub fee_account: AccountId,
+}
+
+impl Envelope {
+    /// Reads the envelope of `entry` without validating the rest.
+    pub fn peek(entry: &[u8]) -> Option<Self> {
+        let (&TRANSACTION_VERSION, mut fields) = entry.split_first()? else { return None };
+        Self::deserialize(&mut fields).ok()
+    }
+}
+
+/// The signed part of a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TransactionBody {
+    /// The sender, nonce, expiry and fee.
+    pub envelope: Envelope,
+    /// The wallets that sign besides the sender.
+    pub cosigners: ShortList<WalletId, { MAX_SIGNERS - 1 }>,
+    /// The declared write set.
+    pub writes: ShortList<Resource, 255, 3>,
+    /// The declared read set.
+    pub reads: ShortList<Resource, 255>,
+    /// What the transaction does.
+    pub instruction: Instruction,
+}
+
+impl TransactionBody {
+    /// Builds a body that declares exactly what `instruction` requires.
+    pub fn new(
+        envelope: Envelope,
+        cosigners: ShortList<WalletId, { MAX_SIGNERS - 1 }>,
+        instruction: Instruction,
+    ) -> Self {
+        let mut body = Self {
+            envelope,
+            cosigners,
+            writes: ShortList::default(),
+            reads: ShortList::default(),
+            instruction,
+        };
+        let (mut writes, mut reads) = (Vec::new(), Vec::new());
+        body.instruction.visit_required_resources(|resource, access| {
+            let list = if access == Access::Write { &mut writes } else { &mut reads };
+            if !body.declares(resource, access) && !list.contains(&resource) {
+                list.push(resource);
+            }
+        });
+        body.writes = ShortList::try_from_iter(writes).expect("an instruction requires at most 128 writes");
+        body.reads = ShortList::try_from_iter(reads).expect("an instruction requires at most one read");
+        body
+    }
+
+    /// Whether the body declares `access` to `resource`, explicitly or implicitly.
+    pub fn declares(&self, resource: Resource, access: Access) -> bool {
+        let is_written = resource == Resource::Wallet(self.envelope.wallet)
+            || resource == Resource::Account(self.envelope.fee_account)
+            || self.writes.contains(&resource);
+        is_written
+            || access == Access::Read
+                && (resource == Resource::REGISTRY
+                    || self.reads.contains(&resource)
+                    || self.cosigners.iter().any(|wallet| resource == Resource::Wallet(*wallet)))
+    }
+
+    /// Iterates over the sender and then the cosigners.
+    pub fn iter_signers(&self) -> impl Iterator<Item = WalletId> + '_ {
+        std::iter::once(self.envelope.wallet).chain(self.cosigners.iter().copied())
+    }
+
+    /// Encodes the body. Appending one [`Authorization`] per signer makes it a transaction.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(192);
+        bytes.push(TRANSACTION_VERSION);
+        append_encoded(&mut bytes, self);
+        bytes
+    }
+
+    /// Decodes a body from the start of `bytes` and advances `bytes` past it.
+    pub fn decode_prefix(bytes: &mut &[u8]) -> Result<Self, MalformedTransaction> {
+        let version = u8::deserialize(bytes)?;
+        if version != TRANSACTION_VERSION {
+            return Err(MalformedTransaction::Version { actual: version });
+        }
+        Ok(Self::deserialize(bytes)?)
+    }
+
+    /// Encodes the transaction, calling `authorize` with each signer and the transaction id.
+    pub fn encode_signed(
+        &self,
+        chain_id: &ChainId,
+        mut authorize: impl FnMut(WalletId, &TransactionId) -> Authorization,
+    ) -> (TransactionId, Vec<u8>) {
+        let mut bytes = self.encode();
+        let id = TransactionId(chain_id.hash_keyed(&bytes));
+        for signer in self.iter_signers() {
+            bytes.extend_from_slice(bytemuck::bytes_of(&authorize(signer, &id)));
+        }
+        (id, bytes)
+    }
+}
+
+/// One signer's key and its signature of the transaction id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
+pub struct Authorization {
+    /// The key that signed.
+    pub public_key: PublicKey,
+    /// The signature in the transaction domain.
+    pub signature: Signature,
+}
+
+/// Why a byte string is not a transaction.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages describe the variants")]
+pub enum MalformedTransaction {
+    #[error("transaction version is {actual}, expected {TRANSACTION_VERSION}")]
+    Version { actual: u8 },
+    #[error("transaction body is invalid: {0}")]
+    Body(#[from] std::io::Error),
+    #[error("transaction has {actual} bytes of keys and signatures, expected {expected}")]
+    AuthorizationLength { expected: usize, actual: usize },
+}
+
+/// A well-formed transaction that borrows from its encoding. Its signatures are not yet verified.
+#[derive(Clone, Debug)]
+pub struct Transaction<'a> {
+    /// The decoded body.
+    pub body: TransactionBody,
+    /// The encoded body.
+    pub body_bytes: &'a [u8],
+    /// One entry per signer, the sender first.
+    pub authorizations: &'a [Authorization],
+}
+
+impl<'a> Transaction<'a> {
+    /// Decodes `entry`, which must be exactly one transaction.
+    pub fn decode(entry: &'a [u8]) -> Result<Self, MalformedTransaction> {
+        let mut remainder = entry;
+        let body = TransactionBody::decode_prefix(&mut remainder)?;
+        let expected = (1 + body.cosigners.len()) * size_of::<Authorization>();
+        if remainder.len() != expected {
+            return Err(MalformedTransaction::AuthorizationLength { expected, actual: remainder.len() });
+        }
+        Ok(Self {
+            body,
+            body_bytes: &entry[..entry.len() - expected],
+            authorizations: bytemuck::cast_slice(remainder),
+        })
+    }
+
+    /// Computes the transaction id.
+    pub fn compute_id(&self, chain_id: &ChainId) -> TransactionId {
+        TransactionId(chain_id.hash_keyed(self.body_bytes))
+    }
+
+    /// Computes the part of the cost that does not depend on execution.
+    pub fn compute_static_cost(&self) -> u64 {
+        let length = self.body_bytes.len() + size_of_val(self.authorizations);
+        let is_open_account = matches!(self.body.instruction, Instruction::OpenAccount { .. });
+        length as u64
+            + SIGNATURE_COST * self.authorizations.len() as u64
+            + if is_open_account { OPEN_ACCOUNT_COST } else { 0 }
+    }
+}
