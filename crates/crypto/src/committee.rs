@@ -1,0 +1,375 @@
+//! The validator set: stakes, keys, and the construction and verification of quorum signatures.
+
+use std::collections::HashSet;
+
+use mesa_types::confirmation::SignatureData;
+use mesa_types::genesis::{BlsIdentity, GenesisError};
+use mesa_types::{
+    ChainId, Confirmation, Genesis, PublicKey, QuorumSignature, Signature, SignatureScheme, SignerSet,
+    SigningDomain, ValidatorId, build_signed_message,
+};
+
+use crate::{SignatureCheck, SignatureShare, bls, is_weak_key, verify_signature, verify_signatures};
+
+/// The validators of one chain.
+#[derive(Clone, Debug)]
+pub struct Committee {
+    chain_id: ChainId,
+    stakes: Vec<u64>,
+    keys: Vec<PublicKey>,
+    /// Present if the scheme is BLS.
+    bls_keys: Option<bls::KeyTable>,
+    total_stake: u64,
+    quorum_stake: u64,
+}
+
+/// Why a genesis does not define a committee.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages describe the variants")]
+pub enum CommitteeError {
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    #[error("validator {index} has a weak Ed25519 key")]
+    WeakKey { index: usize },
+    #[error("validator {index} has the BLS key of an earlier validator")]
+    DuplicateBlsKey { index: usize },
+    #[error("validator {index} has an invalid BLS key or proof of possession")]
+    InvalidBlsIdentity { index: usize },
+}
+
+/// Why shares cannot be combined, or a quorum signature is invalid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages describe the variants")]
+pub enum QuorumError {
+    #[error("signer set is empty, expected at least one signer")]
+    NoSigners,
+    #[error("signer set is not a subset of the {validator_count} validators")]
+    MalformedSignerSet { validator_count: usize },
+    #[error("validator {0} occurs twice")]
+    DuplicateSigner(ValidatorId),
+    #[error("signature has the wrong scheme, expected {expected:?}")]
+    WrongScheme { expected: SignatureScheme },
+    #[error("signature count is {actual}, expected {expected}")]
+    SignatureCount { expected: usize, actual: usize },
+    #[error("signature is invalid")]
+    InvalidSignature,
+    #[error("signers hold stake {actual}, expected at least {expected}")]
+    InsufficientStake { expected: u64, actual: u64 },
+}
+
+impl Committee {
+    /// Validates `genesis`, including the BLS proofs of possession.
+    pub fn new(genesis: &Genesis) -> Result<Self, CommitteeError> {
+        let committee = Self::from_verified_genesis(genesis)?;
+        let identities = get_bls_identities(genesis);
+        match committee.bls_keys.as_ref().and_then(|table| table.find_invalid_identity(&identities)) {
+            Some(index) => Err(CommitteeError::InvalidBlsIdentity { index }),
+            None => Ok(committee),
+        }
+    }
+
+    /// Like [`Self::new`] without the proofs of possession and subgroup checks, which dominate its cost.
+    /// Use it only for a chain id that has passed [`Self::new`]: an unproven key can forge aggregates.
+    pub fn from_verified_genesis(genesis: &Genesis) -> Result<Self, CommitteeError> {
+        genesis.validate()?;
+        let (stakes, keys): (Vec<u64>, Vec<PublicKey>) =
+            genesis.validators.iter().map(|validator| (validator.stake, validator.key)).unzip();
+        if let Some(index) = keys.iter().position(is_weak_key) {
+            return Err(CommitteeError::WeakKey { index });
+        }
+        let bls_keys =
+            (genesis.scheme == SignatureScheme::Bls).then(|| decode_bls_keys(genesis)).transpose()?;
+        Ok(Self {
+            chain_id: genesis.compute_chain_id(),
+            total_stake: stakes.iter().sum(),
+            quorum_stake: genesis.compute_quorum_stake(),
+            stakes,
+            keys,
+            bls_keys,
+        })
+    }
+
+    /// The chain id.
+    pub fn chain_id(&self) -> ChainId {
+        self.chain_id
+    }
+
+    /// The scheme of shares and quorum signatures.
+    pub fn scheme(&self) -> SignatureScheme {
+        if self.bls_keys.is_some() { SignatureScheme::Bls } else { SignatureScheme::Ed25519 }
+    }
+
+    /// The number of validators.
+    pub fn validator_count(&self) -> usize {
+        self.stakes.len()
+    }
+
+    /// The stakes, indexed by validator id.
+    pub fn stakes(&self) -> &[u64] {
+        &self.stakes
+    }
+
+    /// The sum of all stakes.
+    pub fn total_stake(&self) -> u64 {
+        self.total_stake
+    }
+
+    /// The lowest stake that is more than 2/3 of the total.
+    pub fn quorum_stake(&self) -> u64 {
+        self.quorum_stake
+    }
+
+    /// Returns the stake of `validator`, or 0 if it is not a member.
+    pub fn get_stake(&self, validator: ValidatorId) -> u64 {
+        self.stakes.get(validator.to_index()).copied().unwrap_or(0)
+    }
+
+    /// Returns the Ed25519 key of `validator`.
+    pub fn get_key(&self, validator: ValidatorId) -> Option<PublicKey> {
+        self.keys.get(validator.to_index()).copied()
+    }
+
+    /// Returns the validator whose Ed25519 key is `key`, in linear time.
+    pub fn find_validator(&self, key: &PublicKey) -> Option<ValidatorId> {
+        self.keys.iter().position(|candidate| candidate == key).map(|index| ValidatorId(index as u16))
+    }
+
+    /// Computes the stake of `signers`.
+    pub fn compute_stake(&self, signers: &SignerSet) -> u64 {
+        signers.iter().map(|signer| self.get_stake(signer)).sum()
+    }
+
+    /// Verifies a signature of the Ed25519 key of `signer`, as on a proposal.
+    pub fn verify_signature(
+        &self,
+        signer: ValidatorId,
+        domain: SigningDomain,
+        digest: &[u8; 32],
+        signature: &Signature,
+    ) -> bool {
+        self.get_key(signer).is_some_and(|public_key| {
+            verify_signature(&SignatureCheck { public_key, signature: *signature, domain, digest: *digest })
+        })
+    }
+
+    /// Verifies one share. Aggregating shares and verifying the result is much cheaper per share.
+    pub fn verify_share(
+        &self,
+        signer: ValidatorId,
+        domain: SigningDomain,
+        digest: &[u8; 32],
+        share: &SignatureShare,
+    ) -> bool {
+        self.verify_shares(domain, digest, &[(signer, *share)])
+    }
+
+    /// Combines `shares`, given in any order, without verifying them.
+    pub fn aggregate_shares(
+        &self,
+        shares: &[(ValidatorId, SignatureShare)],
+    ) -> Result<QuorumSignature, QuorumError> {
+        let signers = self.collect_signers(shares.iter().map(|(signer, _)| *signer))?;
+        let (mut ed25519_shares, mut bls_shares) = (Vec::new(), Vec::new());
+        for (signer, share) in shares {
+            match (share, self.scheme()) {
+                (SignatureShare::Ed25519(signature), SignatureScheme::Ed25519) => {
+                    ed25519_shares.push((*signer, *signature))
+                }
+                (SignatureShare::Bls(signature), SignatureScheme::Bls) => bls_shares.push(*signature),
+                (_, expected) => return Err(QuorumError::WrongScheme { expected }),
+            }
+        }
+        Ok(QuorumSignature { signers, data: combine_signatures(ed25519_shares, &bls_shares)? })
+    }
+
+    /// Combines `aggregates` with pairwise disjoint signers, without verifying them.
+    pub fn merge_aggregates<'a>(
+        &self,
+        aggregates: impl IntoIterator<Item = &'a QuorumSignature>,
+    ) -> Result<QuorumSignature, QuorumError> {
+        let (mut signers, mut ed25519_shares, mut bls_shares) = (Vec::new(), Vec::new(), Vec::new());
+        for aggregate in aggregates {
+            self.check_structure(aggregate)?;
+            signers.extend(aggregate.signers.iter());
+            match &aggregate.data {
+                SignatureData::Ed25519(signatures) => {
+                    ed25519_shares.extend(aggregate.signers.iter().zip(signatures.iter().copied()))
+                }
+                SignatureData::Bls(signature) => bls_shares.push(*signature),
+            }
+        }
+        let signers = self.collect_signers(signers)?;
+        Ok(QuorumSignature { signers, data: combine_signatures(ed25519_shares, &bls_shares)? })
+    }
+
+    /// Verifies that every signer of `aggregate` signed `digest` in `domain`, and returns their stake.
+    pub fn verify_aggregate(
+        &self,
+        domain: SigningDomain,
+        digest: &[u8; 32],
+        aggregate: &QuorumSignature,
+    ) -> Result<u64, QuorumError> {
+        self.check_structure(aggregate)?;
+        let is_valid = match &aggregate.data {
+            SignatureData::Ed25519(signatures) => {
+                let shares = aggregate.signers.iter().zip(signatures.iter().copied());
+                !self.verify_ed25519_shares(domain, digest, shares).contains(&false)
+            }
+            SignatureData::Bls(signature) => self.bls_keys.as_ref().is_some_and(|table| {
+                table.verify_aggregate(&aggregate.signers, &build_signed_message(domain, digest), signature)
+            }),
+        };
+        is_valid.then(|| self.compute_stake(&aggregate.signers)).ok_or(QuorumError::InvalidSignature)
+    }
+
+    /// Verifies that more than 2/3 of the stake signed `digest` in `domain`.
+    pub fn verify_quorum(
+        &self,
+        domain: SigningDomain,
+        digest: &[u8; 32],
+        aggregate: &QuorumSignature,
+    ) -> Result<(), QuorumError> {
+        let stake = self.compute_stake(&aggregate.signers);
+        if stake < self.quorum_stake {
+            return Err(QuorumError::InsufficientStake { expected: self.quorum_stake, actual: stake });
+        }
+        self.verify_aggregate(domain, digest, aggregate).map(|_| ())
+    }
+
+    /// Verifies that a quorum signed the vote of `confirmation`.
+    pub fn verify_confirmation(&self, confirmation: &Confirmation) -> Result<(), QuorumError> {
+        let digest = confirmation.vote.compute_digest(&self.chain_id);
+        self.verify_quorum(SigningDomain::Vote, &digest, &confirmation.signature)
+    }
+
+    /// Returns the signers to remove from `shares`, which has one share per signer, so that the aggregate of
+    /// the rest is valid. A valid share is never reported. BLS uses bisection, so it may keep invalid shares
+    /// whose errors cancel; their sum is still those signers' valid aggregate.
+    pub fn find_invalid_shares(
+        &self,
+        domain: SigningDomain,
+        digest: &[u8; 32],
+        shares: &[(ValidatorId, SignatureShare)],
+    ) -> Vec<ValidatorId> {
+        if self.verify_shares(domain, digest, shares) {
+            return Vec::new();
+        }
+        if shares.len() <= 1 {
+            return shares.iter().map(|(signer, _)| *signer).collect();
+        }
+        if self.scheme() == SignatureScheme::Bls {
+            let halves = shares.chunks(shares.len().div_ceil(2));
+            return halves.flat_map(|half| self.find_invalid_shares(domain, digest, half)).collect();
+        }
+        let (mut invalid_signers, mut candidates) = (Vec::new(), Vec::new());
+        for (signer, share) in shares {
+            match share {
+                SignatureShare::Ed25519(signature) if self.get_key(*signer).is_some() => {
+                    candidates.push((*signer, *signature))
+                }
+                _ => invalid_signers.push(*signer),
+            }
+        }
+        let verdicts = self.verify_ed25519_shares(domain, digest, candidates.iter().copied());
+        invalid_signers.extend(
+            candidates.iter().zip(verdicts).filter(|(_, is_valid)| !is_valid).map(|((signer, _), _)| *signer),
+        );
+        invalid_signers
+    }
+
+    fn verify_shares(
+        &self,
+        domain: SigningDomain,
+        digest: &[u8; 32],
+        shares: &[(ValidatorId, SignatureShare)],
+    ) -> bool {
+        self.aggregate_shares(shares)
+            .and_then(|aggregate| self.verify_aggregate(domain, digest, &aggregate))
+            .is_ok()
+    }
+
+    /// Every signer in `shares` is a member.
+    fn verify_ed25519_shares(
+        &self,
+        domain: SigningDomain,
+        digest: &[u8; 32],
+        shares: impl Iterator<Item = (ValidatorId, Signature)>,
+    ) -> Vec<bool> {
+        let checks: Vec<SignatureCheck> = shares
+            .map(|(signer, signature)| SignatureCheck {
+                public_key: self.keys[signer.to_index()],
+                signature,
+                domain,
+                digest: *digest,
+            })
+            .collect();
+        verify_signatures(&checks)
+    }
+
+    fn collect_signers(
+        &self,
+        signers: impl IntoIterator<Item = ValidatorId>,
+    ) -> Result<SignerSet, QuorumError> {
+        let validator_count = self.validator_count();
+        let mut set = SignerSet::new(validator_count);
+        let mut is_empty = true;
+        for signer in signers {
+            if signer.to_index() >= validator_count {
+                return Err(QuorumError::MalformedSignerSet { validator_count });
+            }
+            if !set.insert(signer) {
+                return Err(QuorumError::DuplicateSigner(signer));
+            }
+            is_empty = false;
+        }
+        if is_empty { Err(QuorumError::NoSigners) } else { Ok(set) }
+    }
+
+    /// Checks the bitmap, the scheme and the signature count of `aggregate`.
+    fn check_structure(&self, aggregate: &QuorumSignature) -> Result<(), QuorumError> {
+        let validator_count = self.validator_count();
+        if !aggregate.signers.is_well_formed(validator_count) {
+            return Err(QuorumError::MalformedSignerSet { validator_count });
+        }
+        let signer_count = aggregate.signers.iter().count();
+        match (&aggregate.data, self.scheme()) {
+            _ if signer_count == 0 => Err(QuorumError::NoSigners),
+            (SignatureData::Ed25519(signatures), SignatureScheme::Ed25519)
+                if signatures.len() != signer_count =>
+            {
+                Err(QuorumError::SignatureCount { expected: signer_count, actual: signatures.len() })
+            }
+            (SignatureData::Ed25519(_), SignatureScheme::Ed25519)
+            | (SignatureData::Bls(_), SignatureScheme::Bls) => Ok(()),
+            (_, expected) => Err(QuorumError::WrongScheme { expected }),
+        }
+    }
+}
+
+fn get_bls_identities(genesis: &Genesis) -> Vec<BlsIdentity> {
+    genesis.validators.iter().filter_map(|validator| validator.bls).collect()
+}
+
+fn decode_bls_keys(genesis: &Genesis) -> Result<bls::KeyTable, CommitteeError> {
+    let identities = get_bls_identities(genesis);
+    // A proof of possession can be copied with its key, and the owner's share would then count twice.
+    let mut distinct_keys = HashSet::new();
+    if let Some(index) = identities.iter().position(|identity| !distinct_keys.insert(identity.key)) {
+        return Err(CommitteeError::DuplicateBlsKey { index });
+    }
+    bls::KeyTable::decode(&identities).map_err(|index| CommitteeError::InvalidBlsIdentity { index })
+}
+
+/// Exactly one of `ed25519_shares` and `bls_shares` is not empty.
+fn combine_signatures(
+    mut ed25519_shares: Vec<(ValidatorId, Signature)>,
+    bls_shares: &[mesa_types::signing::BlsSignature],
+) -> Result<SignatureData, QuorumError> {
+    if bls_shares.is_empty() {
+        ed25519_shares.sort_unstable_by_key(|(signer, _)| *signer);
+        return Ok(SignatureData::Ed25519(
+            ed25519_shares.into_iter().map(|(_, signature)| signature).collect(),
+        ));
+    }
+    bls::add_signatures(bls_shares).map(SignatureData::Bls).map_err(|_| QuorumError::InvalidSignature)
+}

@@ -1,0 +1,32 @@
+//! Verification with `ed25519-zebra`, which runs on every CPU.
+
+use ed25519_zebra::{Signature, VerificationKey, VerificationKeyBytes, batch};
+
+use super::SignatureCheck;
+
+/// Larger batches gain under 10%, and one invalid signature would waste more work.
+const BATCH_SIZE: usize = 256;
+
+pub(super) fn verify_signature(check: &SignatureCheck) -> bool {
+    VerificationKey::try_from(check.public_key.0)
+        .and_then(|key| key.verify(&Signature::from_bytes(&check.signature.0), &check.build_message()))
+        .is_ok()
+}
+
+pub(super) fn verify_signatures(checks: &[SignatureCheck]) -> Vec<bool> {
+    let mut verdicts = Vec::with_capacity(checks.len());
+    for batch in checks.chunks(BATCH_SIZE) {
+        let is_batch_valid = batch.len() > 2 && verify_batch(batch);
+        verdicts.extend(batch.iter().map(|check| is_batch_valid || verify_signature(check)));
+    }
+    verdicts
+}
+
+fn verify_batch(checks: &[SignatureCheck]) -> bool {
+    let mut verifier = batch::Verifier::new();
+    for check in checks {
+        let key = VerificationKeyBytes::from(check.public_key.0);
+        verifier.queue((key, Signature::from_bytes(&check.signature.0), &check.build_message()));
+    }
+    verifier.verify(rand::rng()).is_ok()
+}

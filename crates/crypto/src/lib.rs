@@ -1,0 +1,15 @@
+//! Signing, signature verification and key files.
+//!
+//! Nothing here starts a thread: callers spread batches over their own threads. The auditor verifies signatures
+//! with a library that shares no curve arithmetic with this crate.
+
+mod bls;
+mod committee;
+mod ed25519;
+mod key_file;
+mod keys;
+
+pub use committee::{Committee, CommitteeError, QuorumError};
+pub use ed25519::{SignatureCheck, get_backend_name, is_weak_key, verify_signature, verify_signatures};
+pub use key_file::{KeyFile, KeyFileError};
+pub use keys::{SignatureShare, SigningKey, ValidatorKeys};
