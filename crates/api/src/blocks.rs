@@ -1,0 +1,56 @@
+//! Blocks, decoded and raw.
+#![allow(missing_docs, reason = "the specification defines each field under the same name")]
+
+use mesa_types::{Block, BlockHeader, BlockId, BlockResult, Confirmation, Hash, Slot};
+
+use crate::encoding::{Base64, Canonical};
+
+define_objects! {
+    /// A block's header and result.
+    #[derive(Copy)]
+    pub struct BlockSummary {
+        pub id: BlockId,
+        pub slot: Slot,
+        pub height: u64,
+        pub parent_id: BlockId,
+        pub timestamp_ms: u64,
+        pub entry_count: u32,
+        pub state_hash: Hash,
+        pub receipts_hash: Hash,
+        pub result_hash: Hash,
+    }
+
+    /// A block in the encodings of the specification.
+    pub struct RawBlock {
+        #[serde(with = "Canonical")]
+        pub header: BlockHeader,
+        pub payload: Base64,
+        /// The concatenated receipts. Empty if the request omitted them.
+        pub receipts: Base64,
+        /// `parent_result_hash || block_id || state_hash || receipts_hash`.
+        #[serde(with = "Canonical")]
+        pub result: BlockResult,
+        /// Null if the block was confirmed only through a descendant.
+        pub confirmation: Option<EncodedConfirmation>,
+    }
+
+    /// A confirmation in the encoding of the specification.
+    pub struct EncodedConfirmation(#[serde(with = "Canonical")] pub Confirmation);
+}
+
+impl BlockSummary {
+    pub fn new(block: &Block, result: &BlockResult) -> Self {
+        let BlockHeader { slot, height, parent_id, timestamp_ms, .. } = *block.header();
+        Self {
+            id: block.id(),
+            slot,
+            height,
+            parent_id,
+            timestamp_ms,
+            entry_count: block.entry_count() as u32,
+            state_hash: result.state_hash,
+            receipts_hash: result.receipts_hash,
+            result_hash: result.compute_hash(),
+        }
+    }
+}

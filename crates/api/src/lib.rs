@@ -1,0 +1,47 @@
+//! The methods, JSON types and error codes of the JSON-RPC API (`docs/api.md`), shared by the server and the
+//! client. Field names are camelCase, amounts are decimal strings, and binary encodings are base64.
+
+/// Defines JSON objects with camelCase field names.
+macro_rules! define_objects {
+    ($($item:item)*) => {$(
+        #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+        #[serde(rename_all = "camelCase")]
+        $item
+    )*};
+}
+
+/// Defines JSON objects whose `$tag` field holds the snake_case name of the variant.
+macro_rules! define_unions {
+    ($tag:literal, $($item:item)*) => {$(
+        #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+        #[serde(tag = $tag, rename_all = "snake_case", rename_all_fields = "camelCase")]
+        $item
+    )*};
+}
+
+mod blocks;
+mod context;
+pub mod encoding;
+mod error;
+mod events;
+pub mod limits;
+pub mod methods;
+mod notifications;
+mod proofs;
+mod state;
+mod status;
+mod transactions;
+
+pub use blocks::*;
+pub use context::*;
+pub use error::*;
+pub use events::*;
+pub use methods::{Method, ReadMethod};
+pub use notifications::*;
+pub use proofs::*;
+pub use state::*;
+pub use status::*;
+pub use transactions::*;
+
+/// The address on which the first validator of a local cluster serves the API.
+pub const DEFAULT_RPC_ADDRESS: &str = "127.0.0.1:8900";

@@ -1,0 +1,18 @@
+//! The limits that every server enforces. `docs/api.md` lists them.
+
+/// The maximum length of an HTTP body or a WebSocket message from a client.
+pub const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// The maximum number of calls in a JSON-RPC batch.
+pub const MAX_BATCH_CALLS: usize = 100;
+/// The maximum number of transactions in one submission.
+pub const MAX_BATCH_TRANSACTIONS: usize = 2048;
+/// The maximum number of ids in one request, and of items in one page.
+pub const MAX_PAGE_ITEMS: usize = 1000;
+/// `getRawBlocks` adds no block to a response that has reached this many bytes before base64.
+pub const RAW_BLOCKS_TARGET_BYTES: usize = 4 << 20;
+/// The maximum number of subscriptions on one connection.
+pub const MAX_CONNECTION_SUBSCRIPTIONS: usize = 64;
+/// The default wait of `submitAndWait`.
+pub const DEFAULT_WAIT_MS: u64 = 30_000;
+/// The maximum wait of `submitAndWait`.
+pub const MAX_WAIT_MS: u64 = 120_000;

@@ -1,0 +1,215 @@
+//! One parameter type per method, with the method's name and output type.
+
+use mesa_types::{AccountId, MarketId, PublicKey, TransactionId, WalletId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::encoding::Base64;
+use crate::{
+    AccountInfo, AccountProofInfo, AssetInfo, BlockSummary, Book, Commitment, GenesisInfo, HoldInfo,
+    MarketInfo, Page, RawBlock, ReceiptProofInfo, SeatInfo, Status, SubmitResult, Topic, TransactionKey,
+    TransactionRecord, TransactionStatus, WalletInfo,
+};
+
+/// The parameters of a method.
+pub trait Method: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// The JSON-RPC method name.
+    const NAME: &str;
+    /// The `value` of the response.
+    type Output: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// A method that also accepts the fields of [`ReadOptions`](crate::ReadOptions).
+pub trait ReadMethod: Method {}
+
+macro_rules! define_methods {
+    ($($(#[$attribute:meta])* $method:literal: $name:ident $fields:tt -> $output:ty;)*) => {$(
+        define_objects! {
+            $(#[$attribute])*
+            #[serde(deny_unknown_fields)]
+            pub struct $name $fields
+        }
+
+        impl Method for $name {
+            const NAME: &str = $method;
+            type Output = $output;
+        }
+    )*};
+}
+
+macro_rules! define_read_methods {
+    ($($(#[$attribute:meta])* $method:literal: $name:ident $fields:tt -> $output:ty;)*) => {$(
+        define_methods! { $(#[$attribute])* $method: $name $fields -> $output; }
+
+        impl ReadMethod for $name {}
+    )*};
+}
+
+define_methods! {
+    /// Returns the validator's slots, readiness and counters.
+    "getStatus": GetStatus {} -> Status;
+
+    /// Returns the chain id, the stake table and the minimum fee.
+    "getGenesis": GetGenesis {} -> GenesisInfo;
+
+    /// Admits transactions and returns one result for each without waiting for a block.
+    "submit": Submit {
+        /// Signed transactions.
+        pub transactions: Vec<Base64>,
+    } -> Vec<SubmitResult>;
+
+    /// Admits transactions and waits until each has a final status at `commitment`, or until the timeout.
+    "submitAndWait": SubmitAndWait {
+        /// Signed transactions.
+        pub transactions: Vec<Base64>,
+        /// The commitment to wait for.
+        #[serde(default)]
+        pub commitment: Commitment,
+        /// The longest wait. The default is 30,000 and the maximum 120,000.
+        pub timeout_ms: Option<u64>,
+    } -> Vec<SubmitResult>;
+
+    /// Admits transactions and reports them in `outcomes`, `refusals` and `finalized` notifications. WebSocket only.
+    "streamTransactions": StreamTransactions {
+        /// The number that notifications use for the first transaction. The others follow consecutively.
+        pub first_sequence: u64,
+        /// Signed transactions.
+        pub transactions: Vec<Base64>,
+    } -> ();
+
+    /// Starts `subscription` notifications. WebSocket only.
+    "subscribe": Subscribe {
+        /// A number that identifies the subscription on this connection.
+        pub subscription: u64,
+        /// What to report.
+        pub topic: Topic,
+        /// The commitment at which a block is reported.
+        #[serde(default)]
+        pub commitment: Commitment,
+        /// Reports the blocks above this height. The default is the latest height.
+        pub after_height: Option<u64>,
+    } -> ();
+
+    /// Ends a subscription and returns whether it existed. WebSocket only.
+    "unsubscribe": Unsubscribe {
+        /// The number given to `subscribe`.
+        pub subscription: u64,
+    } -> bool;
+}
+
+define_read_methods! {
+    /// Returns one account.
+    "getBalance": GetBalance {
+        /// The account.
+        pub account: AccountId,
+    } -> AccountInfo;
+
+    /// Returns several accounts from one state, with null for each that does not exist.
+    "getBalances": GetBalances {
+        /// The accounts.
+        pub accounts: Vec<AccountId>,
+    } -> Vec<Option<AccountInfo>>;
+
+    /// Returns a wallet's keys, nonce and accounts.
+    "getWallet": GetWallet {
+        /// The wallet.
+        pub wallet: WalletId,
+    } -> WalletInfo;
+
+    /// Returns the wallets whose key or trade key is `key`, oldest first.
+    "findWallets": FindWallets {
+        /// An Ed25519 public key.
+        pub key: PublicKey,
+    } -> Vec<WalletId>;
+
+    /// Returns every asset.
+    "getAssets": GetAssets {} -> Vec<AssetInfo>;
+
+    /// Returns every market.
+    "getMarkets": GetMarkets {} -> Vec<MarketInfo>;
+
+    /// Returns a market's best price levels.
+    "getBook": GetBook {
+        /// The market.
+        pub market: MarketId,
+        /// The number of levels per side. The default is 100 and the maximum 1,000.
+        pub depth: Option<u32>,
+    } -> Book;
+
+    /// Returns a wallet's deposit and resting orders in a market, or null if it has never deposited.
+    "getOrders": GetOrders {
+        /// The market.
+        pub market: MarketId,
+        /// The wallet.
+        pub wallet: WalletId,
+    } -> Option<SeatInfo>;
+
+    /// Returns the live holds from or to an account.
+    "getHolds": GetHolds {
+        /// The account.
+        pub account: AccountId,
+        /// The `nextCursor` of the previous page.
+        pub cursor: Option<String>,
+    } -> Page<HoldInfo>;
+
+    /// Returns the transaction with this id that consumed a nonce, or null.
+    "getTransaction": GetTransaction {
+        /// The transaction id.
+        pub id: TransactionId,
+    } -> Option<TransactionRecord>;
+
+    /// Returns the status of each transaction.
+    "getTransactionStatuses": GetTransactionStatuses {
+        /// The transactions.
+        pub transactions: Vec<TransactionKey>,
+    } -> Vec<TransactionStatus>;
+
+    /// Returns the receipts that concern an account, newest first.
+    "getHistory": GetHistory {
+        /// The account.
+        pub account: AccountId,
+        /// The `nextCursor` of the previous page.
+        pub cursor: Option<String>,
+        /// The page size. The default is 100 and the maximum 1,000.
+        pub limit: Option<u32>,
+    } -> Page<TransactionRecord>;
+
+    /// Returns the transactions that carry a payment reference, newest first.
+    "findTransactions": FindTransactions {
+        /// The reference, as 1 to 35 bytes of UTF-8.
+        pub reference: String,
+        /// The `nextCursor` of the previous page.
+        pub cursor: Option<String>,
+        /// The page size. The default is 100 and the maximum 1,000.
+        pub limit: Option<u32>,
+    } -> Page<TransactionRecord>;
+
+    /// Returns a block's header and result.
+    "getBlock": GetBlock {
+        /// The block's height. The default is the latest.
+        pub height: Option<u64>,
+    } -> BlockSummary;
+
+    /// Returns consecutive encoded blocks. The list ends at the latest block, at `limit` or after 4 MiB.
+    "getRawBlocks": GetRawBlocks {
+        /// The height of the first block. The first block after the genesis has height 1.
+        pub first_height: u64,
+        /// The maximum number of blocks. The default and the maximum are 1,000.
+        pub limit: Option<u32>,
+        /// Leaves `receipts` empty.
+        #[serde(default)]
+        pub omit_receipts: bool,
+    } -> Vec<RawBlock>;
+
+    /// Returns an account with a proof that links it to a confirmation.
+    "getAccountProof": GetAccountProof {
+        /// The account.
+        pub account: AccountId,
+    } -> AccountProofInfo;
+
+    /// Returns a transaction's receipt with a proof that links it to a confirmation.
+    "getReceiptProof": GetReceiptProof {
+        /// The transaction id.
+        pub id: TransactionId,
+    } -> ReceiptProofInfo;
+}

@@ -1,0 +1,166 @@
+//! State records as the API returns them. Section 2 of the specification defines the fields.
+#![allow(missing_docs, reason = "the specification defines each field under the same name")]
+
+use mesa_types::state::{Account, Asset, Hold, Market, Order, Seat};
+use mesa_types::{AccountId, AssetId, MarketId, PublicKey, Side, Slot, WalletId};
+
+use crate::encoding::{Decimal, decode_symbol};
+
+define_objects! {
+    /// One wallet's funds in one asset.
+    #[derive(Copy)]
+    pub struct AccountInfo {
+        pub id: AccountId,
+        pub wallet: WalletId,
+        pub asset: AssetId,
+        #[serde(with = "Decimal")]
+        pub balance: u64,
+        /// The part of `balance` that holds reserve.
+        #[serde(with = "Decimal")]
+        pub held: u64,
+    }
+
+    /// A wallet with its accounts.
+    pub struct WalletInfo {
+        pub id: WalletId,
+        pub key: PublicKey,
+        pub trade_key: Option<PublicKey>,
+        /// The nonce of the wallet's next transaction.
+        pub nonce: u64,
+        /// Ordered by asset.
+        pub accounts: Vec<AccountInfo>,
+    }
+
+    /// A currency or security.
+    pub struct AssetInfo {
+        pub id: AssetId,
+        pub symbol: String,
+        pub decimals: u8,
+        pub issuer: WalletId,
+        #[serde(with = "Decimal")]
+        pub supply: u64,
+    }
+
+    /// The parameters of an order book.
+    #[derive(Copy)]
+    pub struct MarketInfo {
+        pub id: MarketId,
+        pub base_asset: AssetId,
+        pub quote_asset: AssetId,
+        #[serde(with = "Decimal")]
+        pub tick_size: u64,
+        #[serde(with = "Decimal")]
+        pub lot_size: u64,
+    }
+
+    /// The resting lots at one price.
+    #[derive(Copy)]
+    pub struct PriceLevel {
+        #[serde(with = "Decimal")]
+        pub price: u64,
+        #[serde(with = "Decimal")]
+        pub quantity: u64,
+    }
+
+    /// A market's price levels, best first.
+    #[derive(Default)]
+    pub struct Book {
+        pub bids: Vec<PriceLevel>,
+        pub asks: Vec<PriceLevel>,
+    }
+
+    /// A resting order.
+    #[derive(Copy)]
+    pub struct OrderInfo {
+        #[serde(with = "Decimal")]
+        pub client_order_id: u64,
+        pub side: Side,
+        #[serde(with = "Decimal")]
+        pub price: u64,
+        /// The remaining lots.
+        #[serde(with = "Decimal")]
+        pub quantity: u64,
+        pub sequence: u64,
+    }
+
+    /// A wallet's deposit and resting orders in one market.
+    pub struct SeatInfo {
+        #[serde(with = "Decimal")]
+        pub base_free: u64,
+        #[serde(with = "Decimal")]
+        pub base_locked: u64,
+        #[serde(with = "Decimal")]
+        pub quote_free: u64,
+        #[serde(with = "Decimal")]
+        pub quote_locked: u64,
+        pub cancel_at_slot: Option<Slot>,
+        /// Ordered by `sequence`.
+        pub orders: Vec<OrderInfo>,
+    }
+
+    /// Funds that `from` has reserved for `to`.
+    #[derive(Copy)]
+    pub struct HoldInfo {
+        pub from: AccountId,
+        pub to: AccountId,
+        pub hold_id: u64,
+        #[serde(with = "Decimal")]
+        pub amount: u64,
+        pub expiry_slot: Slot,
+    }
+
+    /// Part of a list.
+    pub struct Page<T> {
+        pub items: Vec<T>,
+        /// The `cursor` of the next page, or null after the last.
+        pub next_cursor: Option<String>,
+    }
+}
+
+impl AccountInfo {
+    pub fn new(id: AccountId, record: &Account) -> Self {
+        Self { id, wallet: record.wallet, asset: record.asset, balance: record.balance, held: record.held }
+    }
+}
+
+impl WalletInfo {
+    /// Returns the wallet's account in `asset`.
+    pub fn find_account(&self, asset: AssetId) -> Option<&AccountInfo> {
+        self.accounts.iter().find(|account| account.asset == asset)
+    }
+}
+
+impl AssetInfo {
+    pub fn new(id: AssetId, record: &Asset) -> Self {
+        let Asset { issuer, decimals, supply, .. } = *record;
+        Self { id, symbol: decode_symbol(&record.symbol).into_owned(), decimals, issuer, supply }
+    }
+}
+
+impl MarketInfo {
+    pub fn new(id: MarketId, record: &Market) -> Self {
+        let Market { base_asset, quote_asset, tick_size, lot_size, .. } = *record;
+        Self { id, base_asset, quote_asset, tick_size, lot_size }
+    }
+}
+
+impl From<&Order> for OrderInfo {
+    fn from(record: &Order) -> Self {
+        let Order { client_order_id, price, quantity, sequence, .. } = *record;
+        Self { client_order_id, side: record.get_side(), price, quantity, sequence }
+    }
+}
+
+impl SeatInfo {
+    pub fn new(record: &Seat, orders: Vec<OrderInfo>) -> Self {
+        let Seat { base_free, base_locked, quote_free, quote_locked, cancel_at_slot, .. } = *record;
+        let cancel_at_slot = (cancel_at_slot.0 != 0).then_some(cancel_at_slot);
+        Self { base_free, base_locked, quote_free, quote_locked, cancel_at_slot, orders }
+    }
+}
+
+impl From<&Hold> for HoldInfo {
+    fn from(&Hold { from, to, hold_id, amount, expiry_slot }: &Hold) -> Self {
+        Self { from, to, hold_id, amount, expiry_slot }
+    }
+}

@@ -1,0 +1,88 @@
+//! Submission results and transaction outcomes.
+
+use mesa_types::{Slot, TransactionId, WalletId};
+
+use crate::encoding::Base64;
+use crate::{Commitment, Receipt, RpcError};
+
+define_objects! {
+    /// A receipt with its position in the chain.
+    pub struct TransactionRecord {
+        /// The block's slot.
+        pub slot: Slot,
+        /// The block's height.
+        pub height: u64,
+        /// The leader's Unix time.
+        pub timestamp_ms: u64,
+        /// The receipt's index in the block.
+        pub entry_index: u32,
+        /// The block's commitment when the response was built.
+        pub commitment: Commitment,
+        /// The sender, or null for the block receipt.
+        pub wallet: Option<WalletId>,
+        /// The consumed nonce, or null for the block receipt.
+        pub nonce: Option<u64>,
+        /// The payment reference. Bytes that are not UTF-8 become U+FFFD.
+        pub reference: String,
+        /// The signed transaction. It is empty for the block receipt.
+        pub transaction: Base64,
+        /// The result.
+        pub receipt: Receipt,
+    }
+
+    /// The fields of a transaction that determine its status.
+    #[derive(Copy)]
+    pub struct TransactionKey {
+        /// The transaction id.
+        pub id: TransactionId,
+        /// The sender.
+        pub wallet: WalletId,
+        /// The transaction's nonce.
+        pub nonce: u64,
+        /// The last slot in which it can apply.
+        pub expiry_slot: Slot,
+    }
+}
+
+define_unions! {
+    "status",
+    /// What a validator knows about a transaction. Only `executed`, `superseded` and `expired` are final.
+    pub enum TransactionStatus {
+        /// The validator holds the transaction and retries it.
+        Pending {
+            /// The lowest earlier nonce of the sender for which the validator holds no transaction.
+            missing_nonce: Option<u64>,
+        },
+        /// The transaction consumed its nonce. `receipt.code` tells whether it applied or failed.
+        Executed(Box<TransactionRecord>),
+        /// Another transaction consumed the nonce.
+        Superseded,
+        /// The expiry slot has passed and the nonce is unconsumed.
+        Expired,
+        /// The validator does not hold the transaction. It can still apply through another validator.
+        Unknown,
+        /// The validator did not admit the transaction. It can still apply through another validator.
+        Refused {
+            /// The cause.
+            error: RpcError,
+        },
+    }
+}
+
+define_objects! {
+    /// The result of submitting one transaction.
+    pub struct SubmitResult {
+        /// The transaction id, or null if the transaction is malformed.
+        pub id: Option<TransactionId>,
+        /// The transaction's status.
+        #[serde(flatten)]
+        pub status: TransactionStatus,
+    }
+}
+
+impl TransactionStatus {
+    /// Whether the status can no longer change.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Executed(_) | Self::Superseded | Self::Expired)
+    }
+}

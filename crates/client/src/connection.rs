@@ -1,0 +1,192 @@
+//! Typed calls to one validator, multiplexed on one WebSocket.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures_util::SinkExt;
+use mesa_api::{Method, ReadMethod, ReadOptions, Response, RpcError, ServerMessage};
+use parking_lot::Mutex;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
+
+use crate::ClientError;
+use crate::socket::{SocketReader, SocketWriter, open_socket};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(130);
+const QUEUED_REQUEST_LIMIT: usize = 256;
+
+/// The calls that await a response, or the error that ended the connection.
+type CallTable = Mutex<Result<HashMap<u64, oneshot::Sender<Utf8Bytes>>, ClientError>>;
+
+/// A connection to one validator. Clones share the socket, and calls run concurrently. It does not reconnect.
+#[derive(Clone)]
+pub struct Connection {
+    address: Arc<str>,
+    requests: mpsc::Sender<String>,
+    calls: Arc<CallTable>,
+    next_id: Arc<AtomicU64>,
+    timeout: Duration,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Request<P> {
+    jsonrpc: &'static str,
+    id: u64,
+    method: &'static str,
+    params: P,
+}
+
+impl<P: Serialize> Request<P> {
+    pub(crate) fn encode(id: u64, method: &'static str, params: P) -> String {
+        serde_json::to_string(&Self { jsonrpc: "2.0", id, method, params })
+            .expect("parameters are valid JSON")
+    }
+}
+
+#[derive(Serialize)]
+struct ReadParams<'a, M> {
+    #[serde(flatten)]
+    method: &'a M,
+    #[serde(flatten)]
+    options: ReadOptions,
+}
+
+/// Decodes a JSON-RPC response.
+pub(crate) fn decode_response<T: DeserializeOwned>(text: &str) -> Result<Response<T>, ClientError> {
+    #[derive(Deserialize)]
+    struct Reply<T> {
+        result: Option<Response<T>>,
+        error: Option<RpcError>,
+    }
+    match serde_json::from_str(text)? {
+        Reply { error: Some(error), .. } => Err(error.into()),
+        Reply { result: Some(response), .. } => Ok(response),
+        Reply { .. } => Err(ClientError::InvalidResponse("it has neither result nor error".into())),
+    }
+}
+
+/// Removes a call from the table when its future completes or is dropped.
+struct CallGuard<'a>(&'a CallTable, u64);
+
+impl Drop for CallGuard<'_> {
+    fn drop(&mut self) {
+        if let Ok(calls) = &mut *self.0.lock() {
+            calls.remove(&self.1);
+        }
+    }
+}
+
+impl Connection {
+    /// Connects to `address`, which is `host:port` with an optional `http://` or `ws://` prefix.
+    pub async fn connect(address: &str) -> Result<Self, ClientError> {
+        let (writer, reader) = open_socket(address).await?;
+        let (requests, request_queue) = mpsc::channel(QUEUED_REQUEST_LIMIT);
+        let calls = Arc::new(Mutex::new(Ok(HashMap::new())));
+        let address: Arc<str> = address.into();
+        let (task_address, task_calls) = (address.clone(), calls.clone());
+        tokio::spawn(async move {
+            let error = tokio::select! {
+                error = route_responses(reader, &task_calls) => error,
+                cause = write_requests(writer, request_queue) => ClientError::from_transport(&task_address, cause),
+            };
+            *task_calls.lock() = Err(error);
+        });
+        Ok(Self { address, requests, calls, next_id: Arc::default(), timeout: DEFAULT_TIMEOUT })
+    }
+
+    /// Sets the longest wait for a response. The default exceeds the server's longest wait.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Calls a method. A read uses the default options, which request finalized state.
+    pub async fn call<M: Method>(&self, method: &M) -> Result<Response<M::Output>, ClientError> {
+        decode_response(&self.send_request(M::NAME, method).await?)
+    }
+
+    /// Calls a read method with `options`.
+    pub async fn read<M: ReadMethod>(
+        &self,
+        method: &M,
+        options: ReadOptions,
+    ) -> Result<Response<M::Output>, ClientError> {
+        decode_response(&self.send_request(M::NAME, ReadParams { method, options }).await?)
+    }
+
+    async fn send_request(
+        &self,
+        method: &'static str,
+        params: impl Serialize,
+    ) -> Result<Utf8Bytes, ClientError> {
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        let request = Request::encode(id, method, params);
+        let (sender, response) = oneshot::channel();
+        self.calls.lock().as_mut().map_err(|error| error.clone())?.insert(id, sender);
+        let _guard = CallGuard(&self.calls, id);
+        let exchange = async {
+            self.requests.send(request).await.ok()?;
+            response.await.ok()
+        };
+        let cause = match tokio::time::timeout(self.timeout, exchange).await {
+            Ok(Some(text)) => return Ok(text),
+            Ok(None) => "it is closed".to_owned(),
+            Err(_) => format!("no response to {method} within {:?}", self.timeout),
+        };
+        let connection_error = self.calls.lock().as_ref().err().cloned();
+        Err(connection_error.unwrap_or_else(|| ClientError::from_transport(&self.address, cause)))
+    }
+}
+
+/// Writes requests until the socket fails or every clone is dropped, and returns the cause.
+async fn write_requests(mut writer: SocketWriter, mut queue: mpsc::Receiver<String>) -> String {
+    let mut batch = Vec::new();
+    while queue.recv_many(&mut batch, QUEUED_REQUEST_LIMIT).await > 0 {
+        let mut messages = futures_util::stream::iter(batch.drain(..).map(|text| Ok(Message::text(text))));
+        if let Err(error) = writer.send_all(&mut messages).await {
+            return error.to_string();
+        }
+    }
+    writer.close().await.err().map_or("it is closed".to_owned(), |error| error.to_string())
+}
+
+/// Hands each response to its call until the connection fails, and returns the cause.
+async fn route_responses(mut reader: SocketReader, calls: &CallTable) -> ClientError {
+    loop {
+        let routed = reader.read_text().await.and_then(|text| Ok((find_response_id(&text)?, text)));
+        match routed {
+            Ok((id, text)) => {
+                if let Some(call) = calls.lock().as_mut().ok().and_then(|calls| calls.remove(&id)) {
+                    // The caller may have timed out.
+                    call.send(text).ok();
+                }
+            }
+            Err(error) => return error,
+        }
+    }
+}
+
+/// Returns the id of a response. A message without one reports why the connection ends.
+fn find_response_id(text: &str) -> Result<u64, ClientError> {
+    #[derive(Deserialize)]
+    struct Header {
+        id: Option<u64>,
+    }
+    // Mesa's server writes the id first, which saves a pass over a large result.
+    let leading_id =
+        text.strip_prefix(r#"{"jsonrpc":"2.0","id":"#).and_then(|rest| rest.split_once(',')?.0.parse().ok());
+    if let Some(id) = leading_id {
+        return Ok(id);
+    }
+    if let Some(id) = serde_json::from_str::<Header>(text)?.id {
+        return Ok(id);
+    }
+    if let Ok(ServerMessage::Termination(termination)) = serde_json::from_str(text) {
+        return Err(termination.error.into());
+    }
+    decode_response::<IgnoredAny>(text)?;
+    Err(ClientError::InvalidResponse("it has no id".into()))
+}

@@ -1,0 +1,41 @@
+//! The error type of every client operation.
+
+use mesa_api::{ErrorCode, RpcError};
+
+/// Why a client operation failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages describe the variants")]
+pub enum ClientError {
+    #[error(transparent)]
+    Rpc(Box<RpcError>),
+    #[error("connection to {address} failed: {cause}")]
+    Transport { address: String, cause: String },
+    #[error("response is invalid: {0}")]
+    InvalidResponse(String),
+}
+
+impl ClientError {
+    /// Returns the server's error code, if the server answered.
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Rpc(error) => Some(error.name()),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn from_transport(address: &str, cause: impl ToString) -> Self {
+        Self::Transport { address: address.to_owned(), cause: cause.to_string() }
+    }
+}
+
+impl From<RpcError> for ClientError {
+    fn from(error: RpcError) -> Self {
+        Self::Rpc(Box::new(error))
+    }
+}
+
+impl From<serde_json::Error> for ClientError {
+    fn from(error: serde_json::Error) -> Self {
+        Self::InvalidResponse(error.to_string())
+    }
+}

@@ -1,0 +1,97 @@
+//! Streaming submission: many transactions in flight on one socket, and one notification per block.
+
+use std::fmt::Write;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use futures_util::SinkExt;
+use mesa_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_REQUEST_BYTES};
+use mesa_api::methods::StreamTransactions;
+use mesa_api::{BlockOutcomes, Method, Refusals, ServerMessage, Watermark};
+use mesa_types::transaction::MAX_TRANSACTION_BYTES;
+use tokio_tungstenite::tungstenite::Message;
+
+use crate::ClientError;
+use crate::socket::{SocketReader, SocketWriter, open_socket};
+
+/// A message of this length still has room for the longest transaction.
+const MESSAGE_TARGET_BYTES: usize = MAX_REQUEST_BYTES - 2 * MAX_TRANSACTION_BYTES;
+
+/// Opens a submission stream to the validator at `address`. Neither half spawns a task.
+///
+/// While the connection lasts, each sequence number is reported exactly once, in `Outcomes` or `Refusals`.
+/// After an error, send the unreported transactions again on a new stream: that is safe.
+pub async fn open_stream(address: &str) -> Result<(StreamSender, StreamReceiver), ClientError> {
+    let (writer, reader) = open_socket(address).await?;
+    Ok((StreamSender { address: address.to_owned(), writer }, StreamReceiver { reader }))
+}
+
+/// The sending half of a submission stream.
+pub struct StreamSender {
+    address: String,
+    writer: SocketWriter,
+}
+
+/// The receiving half of a submission stream. The server disconnects a client that does not read it.
+pub struct StreamReceiver {
+    reader: SocketReader,
+}
+
+/// A report on streamed transactions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StreamEvent {
+    /// A confirmed block ended these transactions. A retry may name an earlier block.
+    Outcomes(BlockOutcomes),
+    /// The validator did not admit these transactions.
+    Refusals(Refusals),
+    /// Every outcome up to this height is finalized.
+    Finalized(Watermark),
+}
+
+impl StreamSender {
+    /// Sends `transactions`, numbered from `first_sequence`, in as many messages as the limits require.
+    pub async fn send_transactions(
+        &mut self,
+        first_sequence: u64,
+        transactions: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<(), ClientError> {
+        let mut transactions = transactions.into_iter().peekable();
+        let mut sequence = first_sequence;
+        while transactions.peek().is_some() {
+            let mut text =
+                String::with_capacity(128 + 256 * transactions.size_hint().0.min(MAX_BATCH_TRANSACTIONS));
+            let method = StreamTransactions::NAME;
+            write!(text, r#"{{"jsonrpc":"2.0","method":"{method}","params":{{"firstSequence":{sequence},"transactions":["#)
+                .expect("writing to a String cannot fail");
+            for transaction in transactions.by_ref().take(MAX_BATCH_TRANSACTIONS) {
+                text.push('"');
+                STANDARD.encode_string(transaction, &mut text);
+                text.push_str("\",");
+                sequence = sequence.wrapping_add(1);
+                if text.len() >= MESSAGE_TARGET_BYTES {
+                    break;
+                }
+            }
+            text.pop();
+            text.push_str("]}}");
+            let result = self.writer.send(Message::text(text)).await;
+            result.map_err(|error| ClientError::from_transport(&self.address, error))?;
+        }
+        Ok(())
+    }
+}
+
+impl StreamReceiver {
+    /// Waits for the next report. It is safe to cancel.
+    pub async fn receive_event(&mut self) -> Result<StreamEvent, ClientError> {
+        match serde_json::from_str(&self.reader.read_text().await?)? {
+            ServerMessage::Outcomes(outcomes) => Ok(StreamEvent::Outcomes(outcomes)),
+            ServerMessage::Refusals(refusals) => Ok(StreamEvent::Refusals(refusals)),
+            ServerMessage::Finalized(watermark) => Ok(StreamEvent::Finalized(watermark)),
+            ServerMessage::Termination(termination) => Err(termination.error.into()),
+            ServerMessage::Subscription(_) => Err(ClientError::InvalidResponse(
+                "a submission stream received a subscription message".into(),
+            )),
+        }
+    }
+}

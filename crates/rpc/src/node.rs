@@ -1,0 +1,174 @@
+//! What the server needs from the validator besides the chain store.
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use mesa_api::{ErrorCode, NodeStatus, RpcError};
+use mesa_types::state::AccountProof;
+use mesa_types::{AccountId, Envelope, PublicKey, Slot, TransactionId, WalletId};
+
+/// The validator behind a server. The server applies its own timeout to each future.
+pub trait Node: Send + Sync + 'static {
+    /// Decodes `transactions`, checks their signatures and admits them to the mempool. Returns one result for
+    /// each, in order. Resubmitting a pending transaction is accepted. Runs on the server's submission threads.
+    fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>>;
+
+    /// Returns the pending transaction of `wallet` that has `nonce`.
+    fn get_pending(&self, wallet: WalletId, nonce: u64) -> Option<PendingTransaction>;
+
+    /// Resolves once the chain store reflects every slot that was finalized anywhere before this call.
+    /// The server shares one call among all the reads that arrived before it.
+    fn wait_for_read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>>;
+
+    /// Proves `account` in the state after the last executed block, or returns `None` if it does not exist there.
+    fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>>;
+
+    /// Fails while the chain store may be far behind the network. A halted validator still answers reads.
+    /// The server calls this for every read, so it must be cheap.
+    fn check_readable(&self) -> Result<(), Unavailable>;
+
+    /// Returns the validator's state and counters.
+    fn get_status(&self) -> NodeStatus;
+}
+
+/// A transaction that the validator retries until its nonce is consumed or it expires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Admission {
+    /// The transaction id.
+    pub id: TransactionId,
+    /// The sender, nonce and expiry.
+    pub envelope: Envelope,
+}
+
+/// A transaction in the mempool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PendingTransaction {
+    /// The transaction id.
+    pub id: TransactionId,
+    /// The lowest earlier nonce for which the mempool holds no transaction.
+    pub missing_nonce: Option<u64>,
+}
+
+/// Why the validator cannot serve a request now.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "`ErrorCode` describes each variant under the same name")]
+pub enum Unavailable {
+    Overloaded { retry_after_ms: u64 },
+    Halted { reason: String },
+    CatchingUp,
+    QuorumUnavailable,
+}
+
+/// Why the validator did not admit a transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "`ErrorCode` describes each variant under the same name")]
+pub enum Refusal {
+    Malformed {
+        reason: String,
+    },
+    InvalidSignature,
+    Expired {
+        expiry_slot: Slot,
+        current_slot: Slot,
+    },
+    ExpiryTooFar {
+        expiry_slot: Slot,
+        max_expiry_slot: Slot,
+    },
+    FeeTooLow {
+        fee: u64,
+        min_fee: u64,
+    },
+    /// `available` is 0 if the fee account is not the sender's account in asset 0.
+    FeeUnaffordable {
+        fee: u64,
+        available: u64,
+    },
+    UnknownSigner {
+        wallet: WalletId,
+    },
+    UnauthorizedKey {
+        wallet: WalletId,
+        expected: PublicKey,
+        actual: PublicKey,
+    },
+    NonceConsumed {
+        nonce: u64,
+        next_nonce: u64,
+    },
+    NonceTooFarAhead {
+        nonce: u64,
+        max_nonce: u64,
+    },
+    NonceConflict {
+        nonce: u64,
+        pending_id: TransactionId,
+    },
+    Unavailable(Unavailable),
+}
+
+impl From<Unavailable> for RpcError {
+    fn from(cause: Unavailable) -> Self {
+        match cause {
+            Unavailable::Overloaded { retry_after_ms } => {
+                Self::from_full_queue("the validator's queue", retry_after_ms)
+            }
+            Unavailable::Halted { reason } => {
+                Self::new(ErrorCode::Halted, format!("the validator is halted: {reason}"))
+            }
+            Unavailable::CatchingUp => Self::new(ErrorCode::CatchingUp, "the validator is catching up"),
+            Unavailable::QuorumUnavailable => Self::new(
+                ErrorCode::QuorumUnavailable,
+                "no quorum reported its finalized slot; set minContextSlot to read this validator's state",
+            ),
+        }
+    }
+}
+
+impl From<Refusal> for RpcError {
+    fn from(refusal: Refusal) -> Self {
+        use ErrorCode as Name;
+        match refusal {
+            Refusal::Malformed { reason } => Self::new(Name::Malformed, reason),
+            Refusal::InvalidSignature => Self::new(
+                Name::InvalidSignature,
+                "a signature does not verify; check the chain id and the signed message",
+            ),
+            Refusal::Expired { expiry_slot, current_slot } => {
+                Self::from_values(Name::Expired, "expiry_slot", expiry_slot, "at least", current_slot)
+            }
+            Refusal::ExpiryTooFar { expiry_slot, max_expiry_slot } => {
+                Self::from_values(Name::ExpiryTooFar, "expiry_slot", expiry_slot, "at most", max_expiry_slot)
+            }
+            Refusal::FeeTooLow { fee, min_fee } => {
+                Self::from_values(Name::FeeTooLow, "fee", fee, "at least", min_fee)
+            }
+            Refusal::FeeUnaffordable { fee, available } => Self::from_values(
+                Name::FeeUnaffordable,
+                "the available amount of fee_account",
+                available,
+                "at least",
+                fee,
+            ),
+            Refusal::UnknownSigner { wallet } => {
+                Self::from_values(Name::UnknownSigner, "the signer", wallet, "", "an existing wallet")
+            }
+            Refusal::UnauthorizedKey { wallet, expected, actual } => Self::from_values(
+                Name::UnauthorizedKey,
+                &format!("the key for wallet {wallet}"),
+                actual,
+                "",
+                expected,
+            ),
+            Refusal::NonceConsumed { nonce, next_nonce } => {
+                Self::from_values(Name::NonceConsumed, "nonce", nonce, "at least", next_nonce)
+            }
+            Refusal::NonceTooFarAhead { nonce, max_nonce } => {
+                Self::from_values(Name::NonceTooFarAhead, "nonce", nonce, "at most", max_nonce)
+            }
+            Refusal::NonceConflict { nonce, pending_id } => {
+                Self::new(Name::NonceConflict, format!("pending transaction {pending_id} has nonce {nonce}"))
+            }
+            Refusal::Unavailable(cause) => cause.into(),
+        }
+    }
+}
