@@ -1,0 +1,76 @@
+//! Predicts nonces at a chain tip from the envelopes in its unconfirmed blocks.
+
+use mesa_types::{Block, BlockId, Envelope, WalletId};
+use rustc_hash::FxHashMap;
+
+/// The maximum number of retained blocks. Rule B3 leaves blocks beyond 32 unconfirmed ones empty.
+const MAX_BLOCK_COUNT: usize = 256;
+
+/// The known blocks above the confirmed one, on any fork.
+#[derive(Default)]
+pub struct UnconfirmedChain {
+    blocks: FxHashMap<BlockId, Block>,
+}
+
+impl UnconfirmedChain {
+    /// Adds `block`, evicting the lowest block at capacity.
+    pub fn insert(&mut self, block: Block) {
+        if self.blocks.len() >= MAX_BLOCK_COUNT
+            && let Some(lowest) = self.blocks.values().min_by_key(|known| known.header().slot).map(Block::id)
+        {
+            self.blocks.remove(&lowest);
+        }
+        self.blocks.insert(block.id(), block);
+    }
+
+    /// Drops the blocks at or below the slot of `confirmed`.
+    pub fn handle_confirmed(&mut self, confirmed: &Block) {
+        self.blocks.retain(|_, block| block.header().slot > confirmed.header().slot);
+    }
+
+    /// Lists `tip` and its unconfirmed ancestors, oldest first.
+    pub fn list_ancestors(&self, tip: BlockId) -> Vec<Block> {
+        let ancestors =
+            std::iter::successors(self.blocks.get(&tip), |block| self.blocks.get(&block.header().parent_id));
+        let mut blocks: Vec<Block> = ancestors.cloned().collect();
+        blocks.reverse();
+        blocks
+    }
+}
+
+/// Each wallet's latest run of consecutive nonces in a sequence of unconfirmed blocks.
+#[derive(Default)]
+pub struct NoncePrediction {
+    runs: FxHashMap<WalletId, std::ops::Range<u64>>,
+}
+
+impl NoncePrediction {
+    /// Scans `blocks`, oldest first, for the wallets that `is_relevant` selects.
+    pub fn from_blocks(blocks: &[Block], is_relevant: impl Fn(WalletId) -> bool) -> Self {
+        let mut prediction = Self::default();
+        for envelope in blocks.iter().flat_map(Block::iter_entries).filter_map(Envelope::peek) {
+            if is_relevant(envelope.wallet) {
+                prediction.record(envelope.wallet, envelope.nonce);
+            }
+        }
+        prediction
+    }
+
+    /// Records that a transaction with `nonce` follows the ones seen so far.
+    pub fn record(&mut self, wallet: WalletId, nonce: u64) {
+        let run = self.runs.entry(wallet).or_insert(nonce..nonce);
+        if run.end != nonce {
+            run.start = nonce;
+        }
+        run.end = nonce.saturating_add(1);
+    }
+
+    /// Returns the wallet's next nonce. A run that starts above `confirmed_nonce` follows a rejected
+    /// transaction, so it is rejected too and does not count.
+    pub fn predict_nonce(&self, wallet: WalletId, confirmed_nonce: u64) -> u64 {
+        self.runs
+            .get(&wallet)
+            .filter(|run| run.contains(&confirmed_nonce))
+            .map_or(confirmed_nonce, |run| run.end)
+    }
+}

@@ -1,0 +1,184 @@
+//! Moves transactions from an outbox through a leader pool into blocks.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mesa_mempool::{LeaderPool, Outbox, OutboxError, PackingLimits, PendingTransaction, list_target_windows};
+use mesa_types::block::{BLOCK_VERSION, Entries};
+use mesa_types::state::{TableDelta, Wallet};
+use mesa_types::transaction::Authorization;
+use mesa_types::*;
+
+const LIMITS: PackingLimits = PackingLimits { byte_count: 1 << 20, static_cost: 1_000_000 };
+const ORIGIN: ValidatorId = ValidatorId(1);
+
+fn build_expiring_transaction(wallet: u32, nonce: u64, expiry_slot: u64) -> PendingTransaction {
+    let expiry_slot = Slot(expiry_slot);
+    let envelope =
+        Envelope { wallet: WalletId(wallet), nonce, expiry_slot, fee: 0, fee_account: AccountId(wallet) };
+    let body = TransactionBody::new(envelope, ShortList::default(), Instruction::Noop);
+    let authorization = Authorization { public_key: PublicKey::ZERO, signature: Signature::ZERO };
+    let (id, bytes) = body.encode_signed(&ChainId::ZERO, |_, _| authorization);
+    PendingTransaction { id, envelope, bytes: bytes.into() }
+}
+
+fn build_transaction(wallet: u32, nonce: u64) -> PendingTransaction {
+    build_expiring_transaction(wallet, nonce, u64::MAX)
+}
+
+fn build_payload(keys: &[(u32, u64)]) -> Bytes {
+    let mut payload = PayloadBuilder::default();
+    keys.iter().for_each(|(wallet, nonce)| payload.push(&build_transaction(*wallet, *nonce).bytes));
+    payload.finish()
+}
+
+fn build_block(slot: u64, payload: Bytes) -> Block {
+    let header = BlockHeader {
+        version: BLOCK_VERSION,
+        slot: Slot(slot),
+        height: slot,
+        parent_id: BlockId::ZERO,
+        confirmed_id: BlockId::ZERO,
+        timestamp_ms: 0,
+        payload_hash: Hash::digest(&[&payload]),
+    };
+    Block::new(&ChainId::ZERO, header, payload).unwrap()
+}
+
+fn build_executed(block: Block, code: Code, nonces: &[(u32, u64)]) -> ExecutedBlock {
+    let mut receipts = ReceiptList::default();
+    block.iter_entries().for_each(|_| receipts.push(TransactionId::ZERO, code, 0, &[]));
+    let wallets =
+        nonces.iter().map(|(wallet, nonce)| (*wallet, Wallet { nonce: *nonce, ..Wallet::default() }));
+    let delta = Arc::new(StateDelta { wallets: TableDelta(wallets.collect()), ..StateDelta::default() });
+    let result = BlockResult {
+        parent_result_hash: Hash::ZERO,
+        block_id: block.id(),
+        state_hash: Hash::ZERO,
+        receipts_hash: Hash::ZERO,
+    };
+    ExecutedBlock { block, result, receipts, delta }
+}
+
+fn list_keys(payload: &[u8]) -> Vec<(u32, u64)> {
+    Entries::new(payload)
+        .filter_map(Envelope::peek)
+        .map(|envelope| (envelope.wallet.0, envelope.nonce))
+        .collect()
+}
+
+fn drain_forwards(outbox: &mut Outbox) -> Vec<(u32, u64)> {
+    std::iter::from_fn(|| outbox.poll_forward()).flat_map(|batch| list_keys(&batch.payload)).collect()
+}
+
+#[test]
+fn next_leader_is_targeted_from_the_second_block() {
+    let targets: Vec<_> = (3..8).map(|slot| list_target_windows(Slot(slot), 1)).collect();
+    assert_eq!(targets, [1..=1, 1..=1, 1..=2, 1..=2, 2..=2]);
+    assert_eq!(list_target_windows(Slot(4), 5), 5..=5);
+}
+
+#[test]
+fn each_window_gets_what_the_chain_lacks() {
+    let mut outbox = Outbox::new(100, 1 << 20);
+    outbox.set_targets(1..=1, &[]);
+    (0..3).for_each(|nonce| outbox.insert(build_transaction(7, nonce), 0).unwrap());
+    assert_eq!(drain_forwards(&mut outbox), [(7, 0), (7, 1), (7, 2)]);
+    assert_eq!(drain_forwards(&mut outbox), []);
+
+    let block = build_block(4, build_payload(&[(7, 0), (7, 1)]));
+    outbox.set_targets(2..=2, std::slice::from_ref(&block));
+    assert_eq!(drain_forwards(&mut outbox), [(7, 2)]);
+
+    outbox.set_targets(3..=3, &[]);
+    assert_eq!(drain_forwards(&mut outbox), [(7, 0), (7, 1), (7, 2)], "the fork was abandoned");
+
+    outbox.handle_confirmed(&build_executed(block, Code::Applied, &[(7, 2)]));
+    assert_eq!(outbox.get_occupancy(), 1);
+}
+
+#[test]
+fn insertion_reports_nonce_errors_and_gaps() {
+    let mut outbox = Outbox::new(100, 1 << 20);
+    let gapped = build_transaction(7, 9);
+    outbox.insert(gapped.clone(), 5).unwrap();
+    outbox.insert(gapped.clone(), 5).unwrap();
+    outbox.insert(build_transaction(7, 5), 5).unwrap();
+    assert_eq!(outbox.get_occupancy(), 2);
+    assert_eq!(outbox.find_pending(&gapped.id).unwrap().missing_nonce, Some(6));
+    assert_eq!(
+        outbox.insert(build_transaction(7, 4), 5),
+        Err(OutboxError::NonceConsumed { expected: 5, actual: 4 })
+    );
+    assert_eq!(
+        outbox.insert(build_transaction(7, 106), 5),
+        Err(OutboxError::NonceTooFarAhead { limit: 105, actual: 106 })
+    );
+    assert_eq!(
+        outbox.insert(build_expiring_transaction(7, 9, 50), 5),
+        Err(OutboxError::NonceInUse { pending_id: gapped.id })
+    );
+}
+
+#[test]
+fn one_sender_leaves_room_for_others() {
+    let mut outbox = Outbox::new(100, 1 << 20);
+    let accepted_count =
+        (0..100).take_while(|nonce| outbox.insert(build_transaction(1, *nonce), 0).is_ok()).count();
+    assert_eq!(accepted_count, 50);
+    let other_count =
+        (2..200).filter(|wallet| outbox.insert(build_transaction(*wallet, 0), 0).is_ok()).count();
+    assert_eq!(other_count, 50);
+}
+
+#[test]
+fn expired_transactions_are_dropped() {
+    let mut outbox = Outbox::new(100, 1 << 20);
+    outbox.insert(build_expiring_transaction(1, 0, 8), 0).unwrap();
+    outbox.insert(build_expiring_transaction(2, 0, 9), 0).unwrap();
+    outbox.handle_confirmed(&build_executed(build_block(8, Bytes::new()), Code::Applied, &[]));
+    outbox.set_targets(2..=2, &[]);
+    assert_eq!(drain_forwards(&mut outbox), [(2, 0)]);
+}
+
+#[test]
+fn leader_orders_nonces_across_origins_and_drops_duplicates() {
+    let mut pool = LeaderPool::default();
+    pool.insert(ValidatorId(0), 1, build_payload(&[(7, 2), (7, 3), (8, 5), (9, 0)]));
+    pool.insert(ORIGIN, 1, build_payload(&[(7, 0), (7, 1), (7, 1)]));
+    let parent = build_block(3, build_payload(&[(7, 0)]));
+    let payload = pool.pack_block(Slot(4), &[parent], LIMITS, |wallet| (wallet.0 != 9).then_some(0));
+    assert_eq!(list_keys(&payload), [(7, 1), (7, 2), (7, 3)]);
+}
+
+#[test]
+fn leader_repacks_a_nonce_whose_predecessor_was_rejected() {
+    let mut pool = LeaderPool::default();
+    pool.insert(ORIGIN, 1, build_payload(&[(7, 0), (7, 1)]));
+    let parent = build_block(3, build_payload(&[(7, 1)]));
+    assert_eq!(list_keys(&pool.pack_block(Slot(4), &[parent], LIMITS, |_| Some(0))), [(7, 0), (7, 1)]);
+}
+
+#[test]
+fn full_block_is_shared_between_origins_and_the_rest_waits() {
+    let mut pool = LeaderPool::default();
+    pool.insert(ValidatorId(0), 1, build_payload(&(0..1000).map(|nonce| (7, nonce)).collect::<Vec<_>>()));
+    pool.insert(ORIGIN, 1, build_payload(&[(8, 0)]));
+    let first = build_block(
+        4,
+        pool.pack_block(Slot(4), &[], PackingLimits { static_cost: 30_000, ..LIMITS }, |_| Some(0)),
+    );
+    assert!(first.entry_count() < 200 && list_keys(first.payload()).contains(&(8, 0)));
+    let second = pool.pack_block(Slot(5), std::slice::from_ref(&first), LIMITS, |_| Some(0));
+    assert_eq!(first.entry_count() + list_keys(&second).len(), 1001);
+}
+
+#[test]
+fn origin_of_a_forged_transaction_becomes_suspect() {
+    let mut pool = LeaderPool::default();
+    pool.insert(ORIGIN, 1, build_payload(&[(7, 0)]));
+    let block = build_block(4, pool.pack_block(Slot(4), &[], LIMITS, |_| Some(0)));
+    assert!(!pool.is_suspect(ORIGIN));
+    pool.handle_confirmed(&build_executed(block, Code::InvalidSignature, &[]));
+    assert!(pool.is_suspect(ORIGIN));
+}

@@ -1,0 +1,112 @@
+//! The validator's TOML configuration. `docs/operations.md` lists every key.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+/// One validator's settings. Relative paths are relative to the configuration file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network's `genesis.json`.
+    pub genesis_file: PathBuf,
+    /// The network's `genesis.snapshot`.
+    pub genesis_snapshot_file: PathBuf,
+    /// A JSON array with each validator's `host:port`, in genesis order.
+    pub peers_file: PathBuf,
+    /// The validator's private key.
+    pub key_file: PathBuf,
+    /// Holds the block log, snapshots, history, incident bundles and the admin socket.
+    pub data_directory: PathBuf,
+    /// Where other validators connect.
+    pub peer_listen: SocketAddr,
+    /// Where clients connect.
+    #[serde(default = "get_default_rpc_listen")]
+    pub rpc_listen: SocketAddr,
+    /// Where metrics, health checks and the status page are served. They are off if this is absent.
+    pub monitoring_listen: Option<SocketAddr>,
+    /// Settings with defaults that suit most machines.
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+/// Resource limits and performance settings. None of them affects results.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// The cores that this process may assume; thread counts derive from it. Defaults to all.
+    pub core_count: Option<usize>,
+    /// The maximum number of accepted transactions that await confirmation.
+    pub mempool_capacity: usize,
+    /// The minimum interval between two batches forwarded to one leader.
+    pub forward_interval_ms: u64,
+    /// The static cost up to which this validator fills its blocks. A transfer costs about 255.
+    pub block_cost_target: u64,
+    /// A snapshot is written after this many transactions.
+    pub snapshot_interval_transactions: u64,
+    /// A snapshot is written after this many blocks, however few transactions they hold.
+    pub snapshot_interval_blocks: u64,
+    /// The minimum time between two snapshots.
+    pub snapshot_min_interval_s: u64,
+    /// History older than this many blocks is deleted. All history is kept if this is absent.
+    pub history_retention_blocks: Option<u64>,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            core_count: None,
+            mempool_capacity: 131_072,
+            forward_interval_ms: 3,
+            block_cost_target: 3_500_000,
+            snapshot_interval_transactions: 1_500_000,
+            snapshot_interval_blocks: 30_000,
+            snapshot_min_interval_s: 30,
+            history_retention_blocks: None,
+        }
+    }
+}
+
+fn get_default_rpc_listen() -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], 8900))
+}
+
+impl Config {
+    /// Reads the file at `path` and resolves its relative paths.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let context = || format!("cannot read config file {}", path.display());
+        let mut config: Self =
+            toml::from_str(&std::fs::read_to_string(path).with_context(context)?).with_context(context)?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        for field in [
+            &mut config.genesis_file,
+            &mut config.genesis_snapshot_file,
+            &mut config.peers_file,
+            &mut config.key_file,
+            &mut config.data_directory,
+        ] {
+            *field = directory.join(&field);
+        }
+        Ok(config)
+    }
+
+    /// Writes the configuration to `path`.
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        std::fs::write(path, toml::to_string(self)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Returns the path of the admin socket.
+    pub fn get_admin_socket_path(&self) -> PathBuf {
+        self.data_directory.join("admin.sock")
+    }
+}
+
+impl Tuning {
+    /// Returns the configured core count, or the machine's.
+    pub fn get_core_count(&self) -> usize {
+        self.core_count.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from)).max(1)
+    }
+}
