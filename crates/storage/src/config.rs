@@ -1,0 +1,66 @@
+//! The settings and callbacks of a [`crate::ChainStore`].
+
+use std::path::Path;
+use std::time::Duration;
+
+use crate::StorageError;
+
+/// The settings of a [`crate::ChainStore`].
+#[derive(Clone, Debug)]
+pub struct StoreConfig {
+    /// A snapshot is due after this many entries.
+    pub snapshot_interval_transactions: u64,
+    /// A snapshot is also due after this many blocks.
+    pub snapshot_interval_blocks: u64,
+    /// The minimum time between the starts of two snapshots.
+    pub snapshot_min_interval: Duration,
+    /// The fraction of the intervals, from 0 to 1, that counts as elapsed at the start. Set it to
+    /// `validator index / validator count`, so that validators write at different times.
+    pub snapshot_stagger: f64,
+    /// The limit on the write rate of a snapshot.
+    pub snapshot_bytes_per_second: u64,
+    /// A sidecar lists the ancestors down to this many slots below the tower root of the snapshot's block.
+    pub ancestor_slot_span: u64,
+    /// Prunes history and log segments that are at least this many blocks old. `None` keeps everything.
+    pub history_retention_blocks: Option<u64>,
+    /// The number of index entries that are kept in memory before they are written as a sorted run.
+    pub index_memory_entries: usize,
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        Self {
+            snapshot_interval_transactions: 1_500_000,
+            snapshot_interval_blocks: 10_000,
+            snapshot_min_interval: Duration::from_secs(30),
+            snapshot_stagger: 0.0,
+            snapshot_bytes_per_second: 128 << 20,
+            ancestor_slot_span: 0,
+            history_retention_blocks: None,
+            index_memory_entries: 1 << 21,
+        }
+    }
+}
+
+/// Something that a background thread reports.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the variants' comments describe the fields")]
+pub enum StorageEvent {
+    /// The snapshot at `height` is verified and durable, `duration` after it was started.
+    SnapshotPublished { height: u64, duration: Duration },
+    /// The verifier refused the snapshot at `height`. It was not published.
+    SnapshotRejected { height: u64, reason: String },
+    /// A write failed. The store accepts no more blocks, and the validator must stop signing.
+    Failed(StorageError),
+}
+
+/// Decides whether the tables of the snapshot file at a path match its header.
+pub type SnapshotVerifier = Box<dyn Fn(&Path) -> Result<(), String> + Send + Sync>;
+
+/// The callbacks of a [`crate::ChainStore`]. They run on its background threads.
+pub struct StoreHooks {
+    /// Runs at low priority before a snapshot is published.
+    pub verify_snapshot: SnapshotVerifier,
+    /// Must not block or call the store.
+    pub handle_event: Box<dyn Fn(StorageEvent) + Send + Sync>,
+}

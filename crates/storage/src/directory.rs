@@ -1,0 +1,143 @@
+//! The data directory: its lock, its layout and its published snapshots.
+
+use std::fs::TryLockError;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use mesa_types::ChainId;
+
+use crate::error::{IoContext, Result, StorageError};
+use crate::files::{self, Metadata, NamedFile, TEMPORARY_SUFFIX};
+use crate::{SnapshotHeader, SnapshotSidecar};
+
+const RETAINED_SNAPSHOT_COUNT: usize = 2;
+
+/// A data directory that this process has locked. The lock is released when the last clone is dropped.
+#[derive(Clone, Debug)]
+pub struct DataDirectory {
+    path: PathBuf,
+    chain_id: ChainId,
+    _lock: Arc<NamedFile>,
+}
+
+/// A published snapshot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredSnapshot {
+    /// The snapshot file.
+    pub path: PathBuf,
+    /// Its header.
+    pub header: SnapshotHeader,
+    /// Its sidecar.
+    pub sidecar: SnapshotSidecar,
+}
+
+impl DataDirectory {
+    /// Locks `path`, creating it if it is absent, and removes unpublished snapshots.
+    pub fn open(path: &Path, chain_id: ChainId) -> Result<Self> {
+        files::create_directory(path)?;
+        let lock = NamedFile::open_writable(&path.join("lock"))?;
+        match lock.file.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(StorageError::Locked { path: path.to_owned() }),
+            Err(TryLockError::Error(error)) => return Err(error).add_context("lock", &lock.path),
+        }
+        let directory = Self { path: path.to_owned(), chain_id, _lock: Arc::new(lock) };
+        let snapshot_path = directory.get_snapshots_path();
+        for path in [&directory.get_log_path(), &directory.get_history_path(), &snapshot_path] {
+            files::create_directory(path)?;
+        }
+        for name in files::list_names(&snapshot_path)?.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX))
+        {
+            files::remove_file(&snapshot_path.join(name))?;
+        }
+        Ok(directory)
+    }
+
+    /// Returns the directory's path.
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns the chain that the directory was opened for.
+    pub fn get_chain_id(&self) -> ChainId {
+        self.chain_id
+    }
+
+    pub(crate) fn get_log_path(&self) -> PathBuf {
+        self.path.join("log")
+    }
+
+    pub(crate) fn get_history_path(&self) -> PathBuf {
+        self.path.join("history")
+    }
+
+    fn get_snapshots_path(&self) -> PathBuf {
+        self.path.join("snapshots")
+    }
+
+    /// Returns the path that the snapshot at `height` has once it is published.
+    pub fn get_snapshot_path(&self, height: u64) -> PathBuf {
+        self.get_snapshots_path().join(format!("{height:016}.snapshot"))
+    }
+
+    pub(crate) fn check_chain_id(&self, path: &Path, actual: ChainId) -> Result<()> {
+        if actual != self.chain_id {
+            return Err(StorageError::WrongChain { path: path.to_owned(), expected: self.chain_id, actual });
+        }
+        Ok(())
+    }
+
+    /// Returns the heights of the snapshot files, highest first.
+    pub(crate) fn list_snapshot_heights(&self) -> Result<Vec<u64>> {
+        let names = files::list_names(&self.get_snapshots_path())?;
+        Ok(names.iter().rev().filter_map(|name| name.strip_suffix(".snapshot")?.parse().ok()).collect())
+    }
+
+    /// Returns the published snapshots, newest first. One with a damaged header or sidecar is omitted.
+    pub fn list_snapshots(&self) -> Result<Vec<StoredSnapshot>> {
+        let mut snapshots = Vec::new();
+        for height in self.list_snapshot_heights()? {
+            match self.read_stored_snapshot(height) {
+                Ok(snapshot) => snapshots.push(snapshot),
+                Err(error) if error.is_damage() => tracing::warn!(%error, "ignoring a damaged snapshot"),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(snapshots)
+    }
+
+    fn read_stored_snapshot(&self, height: u64) -> Result<StoredSnapshot> {
+        let path = self.get_snapshot_path(height);
+        let sidecar = SnapshotSidecar::read_file(&path.with_extension("sidecar"))?;
+        // The header has no checksum of its own, so any value that the sidecar contradicts is damage.
+        let header = SnapshotHeader::read(&path).map_err(|error| match error {
+            StorageError::Version { .. } => StorageError::corrupt(&path, error),
+            error => error,
+        })?;
+        sidecar.validate(&header).map_err(|reason| StorageError::corrupt(&path, reason))?;
+        self.check_chain_id(&path, header.chain_id)?;
+        Ok(StoredSnapshot { path, header, sidecar })
+    }
+
+    /// Publishes the verified snapshot at `source`, which must be on this file system, and removes all but the
+    /// last two.
+    pub fn publish_snapshot(&self, source: &Path, sidecar: SnapshotSidecar) -> Result<StoredSnapshot> {
+        let header = SnapshotHeader::read(source)?;
+        self.check_chain_id(source, header.chain_id)?;
+        sidecar.validate(&header).map_err(|reason| StorageError::corrupt(source, reason))?;
+        let path = self.get_snapshot_path(header.height);
+        sidecar.write_file(&path.with_extension("sidecar"))?;
+        NamedFile::open(source)?.publish(&path)?;
+        for height in self.list_snapshot_heights()?.into_iter().skip(RETAINED_SNAPSHOT_COUNT) {
+            self.remove_snapshot(height)?;
+        }
+        Ok(StoredSnapshot { path, header, sidecar })
+    }
+
+    /// Removes the snapshot at `height`, for example because its tables do not match its `state_hash`.
+    pub fn remove_snapshot(&self, height: u64) -> Result<()> {
+        let path = self.get_snapshot_path(height);
+        files::remove_file(&path.with_extension("sidecar"))?;
+        files::remove_file(&path)
+    }
+}

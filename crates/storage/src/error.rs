@@ -1,0 +1,62 @@
+//! The error type of the crate.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use mesa_types::{BlockId, ChainId};
+
+/// Why a storage operation failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages describe the variants")]
+pub enum StorageError {
+    #[error("cannot {operation} {path}: {message}")]
+    Io { operation: &'static str, path: PathBuf, kind: io::ErrorKind, message: String },
+    #[error("{path} is corrupt: {reason}")]
+    Corrupt { path: PathBuf, reason: String },
+    #[error("{path} has format version {actual}, expected {expected}")]
+    Version { path: PathBuf, expected: u32, actual: u32 },
+    #[error("{path} belongs to chain {actual}, expected {expected}")]
+    WrongChain { path: PathBuf, expected: ChainId, actual: ChainId },
+    #[error("data directory {path} is locked by another process")]
+    Locked { path: PathBuf },
+    #[error("data directory {path} already has a block log, expected an unused directory")]
+    AlreadyInitialized { path: PathBuf },
+    #[error("log record has {actual} bytes, expected at most {limit}")]
+    RecordTooLong { limit: usize, actual: usize },
+    #[error("block at height {height} has parent {actual}, expected {expected}")]
+    OutOfOrder { height: u64, expected: BlockId, actual: BlockId },
+    #[error("block {block_id} is not confirmed")]
+    NotConfirmed { block_id: BlockId },
+    #[error("history is unavailable for heights {first_height} to {last_height} on this validator")]
+    HistoryUnavailable { first_height: u64, last_height: u64 },
+    #[error("the store is closed")]
+    Closed,
+}
+
+/// The result of a storage operation.
+pub type Result<T, E = StorageError> = std::result::Result<T, E>;
+
+impl StorageError {
+    pub(crate) fn corrupt(path: &Path, reason: impl ToString) -> Self {
+        Self::Corrupt { path: path.to_owned(), reason: reason.to_string() }
+    }
+
+    /// Whether stored data is damaged or missing, as opposed to the device refusing an operation.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Corrupt { .. } | Self::Io { kind: io::ErrorKind::NotFound, .. })
+    }
+}
+
+/// Adds the operation and the path to an I/O error.
+pub(crate) trait IoContext<T> {
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T> {
+        self.map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => StorageError::corrupt(path, "the file is truncated"),
+            kind => StorageError::Io { operation, path: path.to_owned(), kind, message: error.to_string() },
+        })
+    }
+}

@@ -1,0 +1,153 @@
+//! File primitives: positioned I/O with error context, atomic replacement and checksummed metadata files.
+
+use std::fs::{self, File, OpenOptions};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::error::{IoContext, Result, StorageError};
+
+/// The suffix of a file that is not published yet.
+pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
+
+/// An open file with the path that its errors name.
+#[derive(Debug)]
+pub(crate) struct NamedFile {
+    pub file: File,
+    pub path: PathBuf,
+}
+
+impl NamedFile {
+    fn open_with(path: &Path, options: &mut OpenOptions) -> Result<Self> {
+        Ok(Self { file: options.read(true).open(path).add_context("open", path)?, path: path.to_owned() })
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        Self::open_with(path, &mut OpenOptions::new())
+    }
+
+    /// Opens `path` for writing, creating it if it is absent.
+    pub fn open_writable(path: &Path) -> Result<Self> {
+        Self::open_with(path, OpenOptions::new().write(true).create(true))
+    }
+
+    /// Creates an empty file that [`Self::publish`] later renames to `path`.
+    pub fn create_temporary(path: &Path) -> Result<Self> {
+        let mut name = path.as_os_str().to_owned();
+        name.push(TEMPORARY_SUFFIX);
+        Self::open_with(Path::new(&name), OpenOptions::new().write(true).create(true).truncate(true))
+    }
+
+    /// Makes the content durable and then renames the file to `path`, durably.
+    pub fn publish(self, path: &Path) -> Result<Self> {
+        self.sync_data()?;
+        rename_durably(&self.path, path)?;
+        Ok(Self { file: self.file, path: path.to_owned() })
+    }
+
+    pub fn get_length(&self) -> Result<u64> {
+        Ok(self.file.metadata().add_context("stat", &self.path)?.len())
+    }
+
+    pub fn set_length(&self, length: u64) -> Result<()> {
+        self.file.set_len(length).add_context("truncate", &self.path)
+    }
+
+    pub fn read_into(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
+        self.file.read_exact_at(buffer, offset).add_context("read", &self.path)
+    }
+
+    pub fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let mut buffer = vec![0; length];
+        self.read_into(&mut buffer, offset)?;
+        Ok(buffer)
+    }
+
+    pub fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        self.file.write_all_at(bytes, offset).add_context("write", &self.path)
+    }
+
+    pub fn sync_data(&self) -> Result<()> {
+        self.file.sync_data().add_context("fdatasync", &self.path)
+    }
+}
+
+/// Makes the directory entry of `path` durable.
+pub(crate) fn sync_parent(path: &Path) -> Result<()> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    File::open(parent).and_then(|directory| directory.sync_all()).add_context("fsync", parent)
+}
+
+pub(crate) fn rename_durably(source: &Path, target: &Path) -> Result<()> {
+    fs::rename(source, target).add_context("rename", source)?;
+    sync_parent(target)
+}
+
+pub(crate) fn create_directory(path: &Path) -> Result<()> {
+    fs::create_dir_all(path).add_context("create", path)?;
+    sync_parent(path)
+}
+
+pub(crate) fn remove_file(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result.add_context("remove", path),
+    }
+}
+
+/// Returns the names in `directory`, sorted.
+pub(crate) fn list_names(directory: &Path) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(directory).add_context("list", directory)? {
+        names.extend(entry.add_context("list", directory)?.file_name().into_string());
+    }
+    names.sort_unstable();
+    Ok(names)
+}
+
+/// A small value that is stored as `magic:8 || version:u32 || Borsh encoding || crc32c:u32`.
+pub(crate) trait Metadata: BorshSerialize + BorshDeserialize {
+    const MAGIC: &'static [u8; 8];
+    const VERSION: u32 = 1;
+
+    fn encode_framed(&self) -> Vec<u8> {
+        let mut bytes = encode(&(Self::MAGIC, Self::VERSION, self));
+        bytes.extend_from_slice(&crc32c::crc32c(&bytes).to_le_bytes());
+        bytes
+    }
+
+    /// Decodes `bytes`, which were read from `path`.
+    fn decode_framed(bytes: &[u8], path: &Path) -> Result<Self> {
+        let framed = bytes.split_last_chunk().filter(|(framed, checksum)| {
+            framed.starts_with(Self::MAGIC) && crc32c::crc32c(framed).to_le_bytes() == **checksum
+        });
+        let (version, body) = framed
+            .and_then(|(framed, _)| framed[Self::MAGIC.len()..].split_first_chunk())
+            .ok_or_else(|| StorageError::corrupt(path, "the magic number or the checksum does not match"))?;
+        check_version(path, Self::VERSION, u32::from_le_bytes(*version))?;
+        borsh::from_slice(body).map_err(|error| StorageError::corrupt(path, error))
+    }
+
+    fn read_file(path: &Path) -> Result<Self> {
+        Self::decode_framed(&fs::read(path).add_context("read", path)?, path)
+    }
+
+    /// Replaces `path` atomically and durably.
+    fn write_file(&self, path: &Path) -> Result<()> {
+        let file = NamedFile::create_temporary(path)?;
+        file.write_at(&self.encode_framed(), 0)?;
+        file.publish(path).map(drop)
+    }
+}
+
+pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to a Vec cannot fail")
+}
+
+pub(crate) fn check_version(path: &Path, expected: u32, actual: u32) -> Result<()> {
+    if actual != expected {
+        return Err(StorageError::Version { path: path.to_owned(), expected, actual });
+    }
+    Ok(())
+}
