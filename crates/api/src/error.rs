@@ -45,7 +45,7 @@ define_error_codes! {
     UnknownSigner = 1006,
     /// A key is not permitted to sign this transaction for its wallet.
     UnauthorizedKey = 1007,
-    /// Another transaction consumed the nonce.
+    /// The nonce is consumed in a block that has not reached the commitment.
     NonceConsumed = 1008,
     /// The nonce is further ahead of the wallet's than the validator holds.
     NonceTooFarAhead = 1009,

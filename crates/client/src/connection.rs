@@ -103,6 +103,11 @@ impl Connection {
         Self { timeout, ..self }
     }
 
+    /// Whether the socket has not failed so far.
+    pub fn is_open(&self) -> bool {
+        self.calls.lock().is_ok()
+    }
+
     /// Calls a method. A read uses the default options, which request finalized state.
     pub async fn call<M: Method>(&self, method: &M) -> Result<Response<M::Output>, ClientError> {
         decode_response(&self.send_request(M::NAME, method).await?)

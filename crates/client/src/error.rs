@@ -1,6 +1,7 @@
 //! The error type of every client operation.
 
 use mesa_api::{ErrorCode, RpcError};
+use mesa_types::{ChainId, TransactionId};
 
 /// Why a client operation failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -12,6 +13,14 @@ pub enum ClientError {
     Transport { address: String, cause: String },
     #[error("response is invalid: {0}")]
     InvalidResponse(String),
+    #[error("{address} serves chain {actual}, expected {expected}")]
+    WrongChain { address: String, expected: ChainId, actual: ChainId },
+    #[error("proof is invalid: {0}")]
+    InvalidProof(String),
+    #[error("{0}")]
+    InvalidInput(String),
+    #[error("the outcome of transaction {id} is unknown, and it may still apply; last status: {last_status}")]
+    OutcomeUnknown { id: TransactionId, last_status: String },
 }
 
 impl ClientError {
@@ -20,6 +29,15 @@ impl ClientError {
         match self {
             Self::Rpc(error) => Some(error.name()),
             _ => None,
+        }
+    }
+
+    /// Whether the same request may succeed later or on another validator.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Rpc(error) => error.name().is_retryable(),
+            Self::InvalidInput(_) => false,
+            _ => true,
         }
     }
 

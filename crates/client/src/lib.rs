@@ -1,14 +1,31 @@
 //! The Rust client of the JSON-RPC API (`docs/api.md`).
 //!
-//! - [`Connection`] makes typed calls to one validator.
-//! - [`open_stream`] submits transactions at high rates.
+//! - [`Wallet`] signs instructions, manages nonces and gives every transaction a final [`Outcome`].
+//! - [`Client`] calls whichever of several validators answers, checks proofs and opens [`Subscription`]s.
+//! - [`Connection`] makes typed calls to one validator, without retries.
+//! - [`open_stream`] submits pre-signed transactions at high rates.
+//!
+//! `examples/` holds a wallet and a market maker.
 
+mod book;
+mod client;
 mod connection;
 mod error;
+mod nonces;
+mod proof;
 mod socket;
 mod stream;
+mod submission;
+mod subscription;
+mod wallet;
 
+pub use book::LocalBook;
+pub use client::{Client, ClientOptions};
 pub use connection::Connection;
 pub use error::ClientError;
 pub use mesa_api as api;
+pub use proof::{verify_account_proof, verify_receipt_proof};
 pub use stream::{StreamEvent, StreamReceiver, StreamSender, open_stream};
+pub use submission::{Outcome, SignedTransaction};
+pub use subscription::Subscription;
+pub use wallet::Wallet;

@@ -1,0 +1,122 @@
+//! Checks balances and receipts against a quorum's signatures, so that one validator cannot forge them.
+
+use mesa_api::methods::{GetAccountProof, GetReceiptProof};
+use mesa_api::{
+    AccountInfo, AccountProofInfo, Commitment, Context, ReadOptions, Receipt, ReceiptProofInfo, Response,
+    ResultProof,
+};
+use mesa_crypto::Committee;
+use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
+use mesa_types::{AccountId, BlockResult, Hash, ReceiptView, TransactionId};
+
+use crate::{Client, ClientError};
+
+fn require(condition: bool, failure: &str) -> Result<(), ClientError> {
+    condition.then_some(()).ok_or_else(|| ClientError::InvalidProof(failure.to_owned()))
+}
+
+/// Returns the proven block's result and its position, which satisfies `options`.
+fn verify_result(
+    committee: &Committee,
+    proof: &ResultProof,
+    options: ReadOptions,
+) -> Result<(BlockResult, Context), ClientError> {
+    let ResultProof { header, results, confirmation } = proof;
+    let result = *results.first().ok_or_else(|| ClientError::InvalidProof("results is empty".into()))?;
+    require(result.block_id == header.compute_id(&committee.chain_id()), "the header is another block's")?;
+    let mut result_hash = result.compute_hash();
+    for descendant in &results[1..] {
+        require(descendant.parent_result_hash == result_hash, "results is not a chain")?;
+        result_hash = descendant.compute_hash();
+    }
+    let is_finalized = result_hash == confirmation.vote.root_result_hash;
+    require(
+        is_finalized || result_hash == confirmation.vote.result_hash,
+        "the confirmation names another result",
+    )?;
+    let commitment = if is_finalized { Commitment::Finalized } else { Commitment::Confirmed };
+    require(commitment >= options.commitment, "the block is confirmed, expected finalized")?;
+    require(Some(header.slot) >= options.min_context_slot, "the block is older than minContextSlot")?;
+    committee
+        .verify_confirmation(confirmation)
+        .map_err(|error| ClientError::InvalidProof(error.to_string()))?;
+    Ok((result, Context { slot: header.slot, height: header.height, commitment }))
+}
+
+fn decode_state_commitment(bytes: &[u8]) -> Option<StateCommitment> {
+    let (global, tables) = bytes.split_at_checked(size_of::<Global>())?;
+    let [wallets, accounts, assets, holds, markets] =
+        bytemuck::try_pod_read_unaligned::<[TableCommitment; 5]>(tables).ok()?;
+    Some(StateCommitment {
+        global: bytemuck::pod_read_unaligned(global),
+        wallets,
+        accounts,
+        assets,
+        holds,
+        markets,
+    })
+}
+
+/// Checks that `proof` shows `account_id` in a block that satisfies `options`. A proof shows that the balance was
+/// correct at the returned slot; only `options.min_context_slot` bounds how old that slot is.
+pub fn verify_account_proof(
+    committee: &Committee,
+    account_id: AccountId,
+    proof: &AccountProofInfo,
+    options: ReadOptions,
+) -> Result<Response<AccountInfo>, ClientError> {
+    let (result, context) = verify_result(committee, &proof.block, options)?;
+    let (Ok(account), Some(commitment)) =
+        (bytemuck::try_pod_read_unaligned(&proof.record.0), decode_state_commitment(&proof.state.0))
+    else {
+        return Err(ClientError::InvalidProof("record or state has the wrong length".into()));
+    };
+    let inclusion = AccountProof { account_id, account, path: proof.path.clone(), commitment, result };
+    require(inclusion.verify(), "the account is not part of the block's state")?;
+    Ok(Response { context, value: AccountInfo::new(account_id, &account) })
+}
+
+/// Checks that `proof` shows the receipt with which transaction `id` consumed its nonce.
+pub fn verify_receipt_proof(
+    committee: &Committee,
+    id: TransactionId,
+    proof: &ReceiptProofInfo,
+    commitment: Commitment,
+) -> Result<Response<Receipt>, ClientError> {
+    let (result, context) = verify_result(committee, &proof.block, commitment.into())?;
+    let receipt = ReceiptView::decode_prefix(&mut &proof.receipt.0[..])
+        .map_err(|error| ClientError::InvalidProof(error.to_string()))?;
+    let root = proof.path.compute_root(proof.entry_index, Hash::digest(&[receipt.as_bytes()]));
+    require(root == result.receipts_hash, "the receipt is not part of the block")?;
+    require(receipt.id() == id, "the receipt is another transaction's")?;
+    require(!receipt.code().is_rejection(), "the receipt is a rejection, which is not final")?;
+    Ok(Response { context, value: receipt.into() })
+}
+
+impl Client {
+    /// Reads an account and checks its proof. A validator that sends an invalid proof is skipped.
+    pub async fn get_verified_balance(
+        &self,
+        account: AccountId,
+        options: ReadOptions,
+    ) -> Result<Response<AccountInfo>, ClientError> {
+        self.retry_call(|connection| async move {
+            let proof = connection.read(&GetAccountProof { account }, options).await?.value;
+            verify_account_proof(self.committee(), account, &proof, options)
+        })
+        .await
+    }
+
+    /// Reads a transaction's receipt and checks its proof. A validator that sends an invalid proof is skipped.
+    pub async fn get_verified_receipt(
+        &self,
+        id: TransactionId,
+        options: ReadOptions,
+    ) -> Result<Response<Receipt>, ClientError> {
+        self.retry_call(|connection| async move {
+            let proof = connection.read(&GetReceiptProof { id }, options).await?.value;
+            verify_receipt_proof(self.committee(), id, &proof, options.commitment)
+        })
+        .await
+    }
+}

@@ -1,0 +1,195 @@
+//! Signs and submits one wallet's transactions.
+
+use mesa_api::encoding::Base64;
+use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
+use mesa_api::methods::{GetWallet, Submit};
+use mesa_api::{Commitment, ErrorCode, ReadOptions, RpcError};
+use mesa_crypto::SigningKey;
+use mesa_types::{AccountId, AssetId, Envelope, Instruction, ShortList, Slot, TransactionBody, WalletId};
+use parking_lot::Mutex;
+
+use crate::nonces::NonceTracker;
+use crate::submission::Submission;
+use crate::{Client, ClientError, Outcome, SignedTransaction};
+
+/// A wallet with its key. Its methods may run concurrently, and transactions apply in the order of signing.
+///
+/// If a transaction is refused, expires or is abandoned, the wallet fills its nonce with a `noop` so that later
+/// ones can apply. It never signs an instruction twice, so no retry can pay twice.
+pub struct Wallet {
+    client: Client,
+    id: WalletId,
+    key: SigningKey,
+    fee_account: AccountId,
+    nonces: Mutex<NonceTracker>,
+}
+
+/// Marks the nonces of `transactions` as active until it is dropped.
+struct ActiveNonces<'a> {
+    tracker: &'a Mutex<NonceTracker>,
+    transactions: &'a [SignedTransaction],
+}
+
+impl Drop for ActiveNonces<'_> {
+    fn drop(&mut self) {
+        let mut tracker = self.tracker.lock();
+        self.transactions
+            .iter()
+            .for_each(|transaction| tracker.release_nonce(transaction.envelope.nonce, false));
+    }
+}
+
+impl Wallet {
+    /// Reads the wallet's nonce and checks that `key` is its key or its trade key.
+    pub async fn open(client: Client, id: WalletId, key: SigningKey) -> Result<Self, ClientError> {
+        let info = client.read(&GetWallet { wallet: id }, ReadOptions::CONFIRMED).await?.value;
+        let public_key = key.public_key();
+        if public_key != info.key && Some(public_key) != info.trade_key {
+            let subject = format!("the key for wallet {id}");
+            return Err(RpcError::from_values(
+                ErrorCode::UnauthorizedKey,
+                &subject,
+                public_key,
+                "",
+                info.key,
+            )
+            .into());
+        }
+        let fee_account = info.find_account(AssetId::FEE).map(|account| account.id).ok_or_else(|| {
+            ClientError::InvalidInput(format!("wallet {id} has no account in asset 0, which pays fees"))
+        })?;
+        Ok(Self { client, id, key, fee_account, nonces: NonceTracker::new(info.nonce).into() })
+    }
+
+    /// Returns the wallet id.
+    pub fn id(&self) -> WalletId {
+        self.id
+    }
+
+    /// Returns the client.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Signs `instruction`, submits it and waits for its outcome at `commitment`.
+    pub async fn execute_instruction(
+        &self,
+        instruction: Instruction,
+        commitment: Commitment,
+    ) -> Result<Outcome, ClientError> {
+        let transactions = self.sign_instructions([instruction]).await?;
+        Ok(self.submit_transactions(&transactions, commitment).await?.remove(0))
+    }
+
+    /// Signs `instructions` with consecutive nonces and the minimum fee. Pass the result to
+    /// [`Self::submit_transactions`], after storing it if the outcome must survive a crash.
+    pub async fn sign_instructions(
+        &self,
+        instructions: impl IntoIterator<Item = Instruction>,
+    ) -> Result<Vec<SignedTransaction>, ClientError> {
+        let expiry_slot = self.estimate_expiry_slot().await?;
+        let instructions: Vec<_> = instructions.into_iter().collect();
+        let nonces: Vec<_> = {
+            let mut tracker = self.nonces.lock();
+            instructions.iter().map(|_| tracker.assign_nonce()).collect()
+        };
+        let pairs = nonces.into_iter().zip(instructions);
+        Ok(pairs.map(|(nonce, instruction)| self.sign_instruction(nonce, expiry_slot, instruction)).collect())
+    }
+
+    /// Submits this wallet's `transactions` for the first time and waits for their outcomes at `commitment`.
+    pub async fn submit_transactions(
+        &self,
+        transactions: &[SignedTransaction],
+        commitment: Commitment,
+    ) -> Result<Vec<Outcome>, ClientError> {
+        self.run_submission(transactions, commitment, true).await
+    }
+
+    /// Like [`Self::submit_transactions`] for transactions that a validator may already hold.
+    pub async fn resubmit_transactions(
+        &self,
+        transactions: &[SignedTransaction],
+        commitment: Commitment,
+    ) -> Result<Vec<Outcome>, ClientError> {
+        self.run_submission(transactions, commitment, false).await
+    }
+
+    async fn run_submission(
+        &self,
+        transactions: &[SignedTransaction],
+        commitment: Commitment,
+        is_first: bool,
+    ) -> Result<Vec<Outcome>, ClientError> {
+        transactions
+            .iter()
+            .for_each(|transaction| self.nonces.lock().activate_nonce(transaction.envelope.nonce));
+        let _active_nonces = ActiveNonces { tracker: &self.nonces, transactions };
+        let mut submission = Submission::new(&self.client, transactions, commitment, is_first);
+        let mut is_released = vec![false; transactions.len()];
+        loop {
+            if let Some(outcomes) = submission.poll_outcomes()? {
+                if outcomes.contains(&Outcome::Superseded) {
+                    // Another process uses this wallet. If the read fails, the next outcome repeats it.
+                    self.refresh_nonce().await.ok();
+                }
+                return Ok(outcomes);
+            }
+            let missing_nonces = submission.run_attempt().await;
+            // In descending order, so that a run of unused nonces at the end is assigned again.
+            for (index, outcome) in submission.outcomes().iter().enumerate().rev() {
+                if let Some(outcome) = outcome.as_ref().filter(|_| !is_released[index]) {
+                    is_released[index] = true;
+                    self.release_nonce(transactions[index].envelope.nonce, outcome);
+                }
+            }
+            if let Some(first_missing) = missing_nonces.into_iter().min() {
+                // The next attempt reports the gap again if this fails.
+                self.fill_gaps(first_missing).await.ok();
+            }
+        }
+    }
+
+    fn release_nonce(&self, nonce: u64, outcome: &Outcome) {
+        let mut tracker = self.nonces.lock();
+        if matches!(outcome, Outcome::Executed(_) | Outcome::Superseded) {
+            tracker.observe_chain_nonce(nonce.saturating_add(1));
+        }
+        tracker.release_nonce(nonce, true);
+    }
+
+    async fn refresh_nonce(&self) -> Result<(), ClientError> {
+        let info = self.client.read(&GetWallet { wallet: self.id }, ReadOptions::CONFIRMED).await?.value;
+        self.nonces.lock().observe_chain_nonce(info.nonce);
+        Ok(())
+    }
+
+    async fn fill_gaps(&self, first_missing: u64) -> Result<(), ClientError> {
+        let expiry_slot = self.estimate_expiry_slot().await?;
+        let gaps: Vec<_> = self.nonces.lock().list_gaps(first_missing).take(MAX_BATCH_TRANSACTIONS).collect();
+        let sign_noop = |nonce| Base64(self.sign_instruction(nonce, expiry_slot, Instruction::Noop).bytes);
+        let transactions: Vec<_> = gaps.into_iter().map(sign_noop).collect();
+        if !transactions.is_empty() {
+            self.client.call(&Submit { transactions }).await?;
+        }
+        Ok(())
+    }
+
+    async fn estimate_expiry_slot(&self) -> Result<Slot, ClientError> {
+        self.client.estimate_slot_after(self.client.options().transaction_lifetime).await
+    }
+
+    fn sign_instruction(&self, nonce: u64, expiry_slot: Slot, instruction: Instruction) -> SignedTransaction {
+        let genesis = self.client.genesis();
+        let envelope = Envelope {
+            wallet: self.id,
+            nonce,
+            expiry_slot,
+            fee: genesis.min_fee,
+            fee_account: self.fee_account,
+        };
+        let body = TransactionBody::new(envelope, ShortList::default(), instruction);
+        let (id, bytes) = body.encode_signed(&genesis.chain_id, |_, id| self.key.authorize(id));
+        SignedTransaction { id, envelope, bytes: bytes.into() }
+    }
+}
