@@ -11,5 +11,7 @@ mod outbox;
 mod prediction;
 
 pub use leader_pool::{LeaderPool, PackingLimits};
-pub use outbox::{ForwardBatch, Outbox, OutboxError, PendingStatus, PendingTransaction, list_target_windows};
+pub use outbox::{
+    ForwardBatch, Outbox, OutboxError, PendingStatus, PendingTransaction, select_target_windows,
+};
 pub use prediction::{NoncePrediction, UnconfirmedChain};

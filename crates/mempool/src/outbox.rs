@@ -54,8 +54,8 @@ pub enum OutboxError {
 /// The state of a transaction in the outbox.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PendingStatus {
-    /// The transaction's envelope.
-    pub envelope: Envelope,
+    /// The transaction's id.
+    pub id: TransactionId,
     /// The lowest earlier nonce that is neither confirmed nor in this outbox.
     pub missing_nonce: Option<u64>,
 }
@@ -69,11 +69,14 @@ pub struct ForwardBatch {
     pub payload: Bytes,
 }
 
-/// Lists the windows whose leaders need our transactions. The next leader is added once half of the current
-/// window's blocks have arrived, because the last one may be packed before another message gets there.
-pub fn list_target_windows(tip_slot: Slot, current_window: u64) -> std::ops::RangeInclusive<u64> {
-    let next_slot = (tip_slot.0 + 1).max(current_window * Slot::PER_WINDOW);
-    next_slot / Slot::PER_WINDOW..=(next_slot + Slot::PER_WINDOW / 2) / Slot::PER_WINDOW
+/// Selects from `upcoming_windows` those whose leaders need our transactions, given the lowest slot without a
+/// block. The second leader is added once half of the first one's blocks have arrived, because the last block
+/// may be packed before another message gets there.
+pub fn select_target_windows(next_slot: Slot, upcoming_windows: &[u64]) -> &[u64] {
+    let is_ending = upcoming_windows
+        .first()
+        .is_some_and(|window| next_slot.0 >= window * Slot::PER_WINDOW + Slot::PER_WINDOW / 2);
+    &upcoming_windows[..upcoming_windows.len().min(1 + usize::from(is_ending))]
 }
 
 /// A wallet's progress in forwarding to one target.
@@ -116,7 +119,6 @@ struct Target {
 pub struct Outbox {
     // Clients choose the keys, so the map uses the standard library's keyed hasher.
     wallets: HashMap<WalletId, WalletQueue>,
-    /// Indexed by the window's parity.
     targets: [Target; 2],
     capacity: usize,
     unit_count: usize,
@@ -209,15 +211,14 @@ impl Outbox {
         Ok(())
     }
 
-    /// Finds a transaction by id. The time is linear in the occupancy.
-    pub fn find_pending(&self, id: &TransactionId) -> Option<PendingStatus> {
-        self.wallets.values().find_map(|queue| {
-            let position = queue.transactions.iter().position(|transaction| transaction.id == *id)?;
-            let mut expected = (queue.confirmed_nonce..).zip(queue.transactions.range(..=position));
-            let missing_nonce =
-                expected.find(|(nonce, held)| held.envelope.nonce != *nonce).map(|(nonce, _)| nonce);
-            Some(PendingStatus { envelope: queue.transactions[position].envelope, missing_nonce })
-        })
+    /// Finds the transaction of `wallet` that has `nonce`.
+    pub fn find_pending(&self, wallet: WalletId, nonce: u64) -> Option<PendingStatus> {
+        let queue = self.wallets.get(&wallet)?;
+        let position = queue.search(nonce).ok()?;
+        let mut expected = (queue.confirmed_nonce..).zip(queue.transactions.range(..=position));
+        let missing_nonce =
+            expected.find(|(nonce, held)| held.envelope.nonce != *nonce).map(|(nonce, _)| nonce);
+        Some(PendingStatus { id: queue.transactions[position].id, missing_nonce })
     }
 
     /// Drops the transactions whose nonce `executed` consumed, and those whose key it no longer accepts.
@@ -261,18 +262,20 @@ impl Outbox {
 
     /// Forwards to the leaders of `windows` from now on. A window that is new gets every transaction that is
     /// not in `unconfirmed_blocks`: the chain tip and its unconfirmed ancestors, oldest first.
-    pub fn set_targets(&mut self, windows: std::ops::RangeInclusive<u64>, unconfirmed_blocks: &[Block]) {
+    pub fn set_targets(&mut self, windows: &[u64], unconfirmed_blocks: &[Block]) {
         for target in &mut self.targets {
             target.window.take_if(|window| !windows.contains(window));
         }
         for window in windows {
-            if self.targets[window as usize % 2].window != Some(window) {
-                self.open_target(window, unconfirmed_blocks);
+            if self.targets.iter().all(|target| target.window != Some(*window))
+                && let Some(target_index) = self.targets.iter().position(|target| target.window.is_none())
+            {
+                self.open_target(target_index, *window, unconfirmed_blocks);
             }
         }
     }
 
-    fn open_target(&mut self, window: u64, unconfirmed_blocks: &[Block]) {
+    fn open_target(&mut self, target_index: usize, window: u64, unconfirmed_blocks: &[Block]) {
         let confirmed_slot = self.confirmed_slot;
         self.wallets.retain(|_, queue| {
             let is_blocked = queue.search(queue.confirmed_nonce).is_err();
@@ -285,14 +288,14 @@ impl Outbox {
         let blocks = if self.wallets.is_empty() { &[] } else { unconfirmed_blocks };
         let prediction = NoncePrediction::from_blocks(blocks, |wallet| self.wallets.contains_key(&wallet));
         let bytes_per_window = self.confirmed_byte_counts.iter().sum::<usize>() / 2;
-        let target = &mut self.targets[window as usize % 2];
+        let target = &mut self.targets[target_index];
         target.window = Some(window);
         target.quota_bytes = self.base_quota_bytes + QUOTA_GROWTH_FACTOR * bytes_per_window;
         let mut waiting_wallets = Vec::new();
         for (wallet, queue) in &mut self.wallets {
             let next_nonce = prediction.predict_nonce(*wallet, queue.confirmed_nonce);
             let is_queued = queue.transactions.back().is_some_and(|last| last.envelope.nonce >= next_nonce);
-            queue.cursors[window as usize % 2] = Cursor { next_nonce, is_queued };
+            queue.cursors[target_index] = Cursor { next_nonce, is_queued };
             waiting_wallets.extend(is_queued.then_some((queue.progress_slot, *wallet)));
         }
         // The wallets that have waited longest go first, so none starves when the quota binds.

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_mempool::{LeaderPool, Outbox, OutboxError, PackingLimits, PendingTransaction, list_target_windows};
+use mesa_mempool::{
+    LeaderPool, Outbox, OutboxError, PackingLimits, PendingTransaction, select_target_windows,
+};
 use mesa_types::block::{BLOCK_VERSION, Entries};
 use mesa_types::state::{TableDelta, Wallet};
 use mesa_types::transaction::Authorization;
@@ -73,24 +75,24 @@ fn drain_forwards(outbox: &mut Outbox) -> Vec<(u32, u64)> {
 
 #[test]
 fn next_leader_is_targeted_from_the_second_block() {
-    let targets: Vec<_> = (3..8).map(|slot| list_target_windows(Slot(slot), 1)).collect();
-    assert_eq!(targets, [1..=1, 1..=1, 1..=2, 1..=2, 2..=2]);
-    assert_eq!(list_target_windows(Slot(4), 5), 5..=5);
+    let counts: Vec<_> = (4..8).map(|slot| select_target_windows(Slot(slot), &[1, 3, 4]).len()).collect();
+    assert_eq!(counts, [1, 1, 2, 2]);
+    assert_eq!(select_target_windows(Slot(7), &[2, 3]), [2], "the leader of window 1 is skipped");
 }
 
 #[test]
 fn each_window_gets_what_the_chain_lacks() {
     let mut outbox = Outbox::new(100, 1 << 20);
-    outbox.set_targets(1..=1, &[]);
+    outbox.set_targets(&[1], &[]);
     (0..3).for_each(|nonce| outbox.insert(build_transaction(7, nonce), 0).unwrap());
     assert_eq!(drain_forwards(&mut outbox), [(7, 0), (7, 1), (7, 2)]);
     assert_eq!(drain_forwards(&mut outbox), []);
 
     let block = build_block(4, build_payload(&[(7, 0), (7, 1)]));
-    outbox.set_targets(2..=2, std::slice::from_ref(&block));
+    outbox.set_targets(&[2], std::slice::from_ref(&block));
     assert_eq!(drain_forwards(&mut outbox), [(7, 2)]);
 
-    outbox.set_targets(3..=3, &[]);
+    outbox.set_targets(&[3], &[]);
     assert_eq!(drain_forwards(&mut outbox), [(7, 0), (7, 1), (7, 2)], "the fork was abandoned");
 
     outbox.handle_confirmed(&build_executed(block, Code::Applied, &[(7, 2)]));
@@ -105,7 +107,7 @@ fn insertion_reports_nonce_errors_and_gaps() {
     outbox.insert(gapped.clone(), 5).unwrap();
     outbox.insert(build_transaction(7, 5), 5).unwrap();
     assert_eq!(outbox.get_occupancy(), 2);
-    assert_eq!(outbox.find_pending(&gapped.id).unwrap().missing_nonce, Some(6));
+    assert_eq!(outbox.find_pending(WalletId(7), 9).unwrap().missing_nonce, Some(6));
     assert_eq!(
         outbox.insert(build_transaction(7, 4), 5),
         Err(OutboxError::NonceConsumed { expected: 5, actual: 4 })
@@ -137,7 +139,7 @@ fn expired_transactions_are_dropped() {
     outbox.insert(build_expiring_transaction(1, 0, 8), 0).unwrap();
     outbox.insert(build_expiring_transaction(2, 0, 9), 0).unwrap();
     outbox.handle_confirmed(&build_executed(build_block(8, Bytes::new()), Code::Applied, &[]));
-    outbox.set_targets(2..=2, &[]);
+    outbox.set_targets(&[2], &[]);
     assert_eq!(drain_forwards(&mut outbox), [(2, 0)]);
 }
 
