@@ -1,0 +1,47 @@
+//! Gets a leader's proposal to every validator.
+//!
+//! A small proposal is sent whole to each peer. A large one is erasure-coded into one shard per peer,
+//! and each peer relays its shard to the others, so the leader's upload does not grow with the network.
+//! Proposals are opaque bytes here: consensus verifies them and repairs any that do not arrive.
+//!
+//! [`ProposalEncoder`] and [`ShardCollector`] do no I/O. [`Disseminator`] connects them to the transport.
+
+mod coding;
+mod collector;
+mod encoder;
+mod merkle;
+mod service;
+mod wire;
+
+pub use coding::DecodeJob;
+pub use collector::{Reception, ShardCollector, ShardError};
+pub use encoder::ProposalEncoder;
+use serde::{Deserialize, Serialize};
+pub use service::{DisseminationConfig, DisseminationStatistics, Disseminator, ReceivedProposal};
+
+/// How a leader sends its proposals. Receivers accept any choice, so validators need not agree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DisseminationOptions {
+    /// The total length of the shards as a percentage of the proposal's, at most 400. It is raised
+    /// if needed so that a proposal decodes with a third of the validators down (150 at 40).
+    pub expansion_percent: usize,
+    /// A proposal of at most this length is sent whole to every peer.
+    pub direct_max_bytes: usize,
+    /// In a network of at most this many validators, every proposal is sent whole to every peer.
+    pub direct_max_validators: usize,
+    /// A sharded proposal of at most this length is also sent whole to the next leader. A longer one
+    /// would take more time on one connection than its shards take over two hops.
+    pub next_leader_max_bytes: usize,
+}
+
+impl Default for DisseminationOptions {
+    fn default() -> Self {
+        Self {
+            expansion_percent: 200,
+            direct_max_bytes: 32 << 10,
+            direct_max_validators: 7,
+            next_leader_max_bytes: 256 << 10,
+        }
+    }
+}

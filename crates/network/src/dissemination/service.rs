@@ -1,0 +1,184 @@
+//! Runs dissemination on the transport. Shards are checked and relayed on the I/O threads; one
+//! worker thread encodes and decodes, so that neither delays consensus or a frame.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{io, thread};
+
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, Sender};
+use mesa_crypto::{Committee, SigningKey};
+use mesa_types::{Slot, ValidatorId};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use super::{DecodeJob, DisseminationOptions, ProposalEncoder, ShardCollector};
+use crate::{Channel, NetworkHandle};
+
+/// Jobs beyond this are dropped, and consensus repairs the proposal.
+const MAX_QUEUED_JOBS: usize = 32;
+
+/// The bytes that `leader` disseminated for `slot`. They have not been parsed or verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReceivedProposal {
+    /// The validator that sent the proposal or signed its shards.
+    pub leader: ValidatorId,
+    /// The slot that the leader claims.
+    pub slot: Slot,
+    /// The proposal.
+    pub bytes: Bytes,
+}
+
+/// Who this validator is.
+pub struct DisseminationConfig {
+    /// The validator set.
+    pub committee: Arc<Committee>,
+    /// This validator.
+    pub own_id: ValidatorId,
+    /// Its genesis key.
+    pub key: SigningKey,
+    /// Tuning.
+    pub options: DisseminationOptions,
+}
+
+/// Totals since the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct DisseminationStatistics {
+    /// Proposals that arrived in one frame.
+    pub whole_proposals: u64,
+    /// Proposals that were rebuilt from shards.
+    pub sharded_proposals: u64,
+    /// Those of them that needed Reed-Solomon decoding.
+    pub recovered_proposals: u64,
+    /// Frames that were invalid, implausible or beyond a limit.
+    pub discarded_frames: u64,
+}
+
+enum Job {
+    Encode { slot: Slot, proposal: Bytes, next_leader: Option<ValidatorId> },
+    Decode(DecodeJob),
+}
+
+struct SharedState {
+    network: NetworkHandle,
+    validator_count: usize,
+    encoder: ProposalEncoder,
+    collector: Mutex<ShardCollector>,
+    deliver: Box<dyn Fn(ReceivedProposal) + Send + Sync>,
+    whole_proposals: AtomicU64,
+    sharded_proposals: AtomicU64,
+    recovered_proposals: AtomicU64,
+    discarded_frames: AtomicU64,
+}
+
+impl SharedState {
+    fn run_job(&self, job: Job) {
+        let result = match job {
+            Job::Encode { slot, proposal, next_leader } => {
+                let send = |peer, frame| self.network.send(peer, Channel::Shard, frame);
+                self.encoder.encode_proposal(slot, &proposal, next_leader, send)
+            }
+            Job::Decode(job) => {
+                self.sharded_proposals.fetch_add(1, Relaxed);
+                self.recovered_proposals.fetch_add(job.needs_recovery().into(), Relaxed);
+                job.decode_proposal().map(&self.deliver)
+            }
+        };
+        if let Err(error) = result {
+            tracing::error!(%error, "erasure coding failed");
+        }
+    }
+
+    fn run_worker(&self, jobs: Receiver<Job>) {
+        jobs.into_iter().for_each(|job| self.run_job(job));
+    }
+}
+
+/// Sends and receives proposals. The worker thread ends when the last clone is dropped.
+#[derive(Clone)]
+pub struct Disseminator {
+    shared: Arc<SharedState>,
+    jobs: Sender<Job>,
+}
+
+impl Disseminator {
+    /// Starts the worker thread.
+    ///
+    /// `is_plausible(leader, slot)` runs on I/O threads; see [`ShardCollector::new`]. `deliver` receives
+    /// each version of each peer's proposal once, on an I/O thread or the worker, and must not block.
+    /// Consecutive slots can be delivered out of order.
+    pub fn start(
+        config: DisseminationConfig,
+        network: NetworkHandle,
+        is_plausible: impl Fn(ValidatorId, Slot) -> bool + Send + 'static,
+        deliver: impl Fn(ReceivedProposal) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let DisseminationConfig { committee, own_id, key, options } = config;
+        let shared = Arc::new(SharedState {
+            network,
+            validator_count: committee.validator_count(),
+            encoder: ProposalEncoder::new(committee.clone(), own_id, key, options),
+            collector: Mutex::new(ShardCollector::new(committee, own_id, is_plausible)),
+            deliver: Box::new(deliver),
+            whole_proposals: AtomicU64::new(0),
+            sharded_proposals: AtomicU64::new(0),
+            recovered_proposals: AtomicU64::new(0),
+            discarded_frames: AtomicU64::new(0),
+        });
+        let (jobs, job_receiver) = crossbeam_channel::bounded(MAX_QUEUED_JOBS);
+        let worker_state = shared.clone();
+        thread::Builder::new()
+            .name("net-coding".into())
+            .spawn(move || worker_state.run_worker(job_receiver))?;
+        Ok(Self { shared, jobs })
+    }
+
+    /// Sends this validator's `proposal` to all others without blocking. `next_leader` is served first.
+    pub fn disseminate(&self, slot: Slot, proposal: Bytes, next_leader: Option<ValidatorId>) {
+        let is_direct = self.shared.encoder.is_direct(proposal.len());
+        let job = Job::Encode { slot, proposal, next_leader };
+        if is_direct { self.shared.run_job(job) } else { self.queue_job(job) }
+    }
+
+    /// Handles a frame of [`Channel::Shard`]. Call it from the transport's handler.
+    pub fn handle_frame(&self, sender: ValidatorId, frame: Bytes) {
+        let shared = &self.shared;
+        let result = shared.collector.lock().receive_frame(sender, &frame);
+        let reception = match result {
+            Ok(reception) => reception,
+            Err(error) => {
+                shared.discarded_frames.fetch_add(1, Relaxed);
+                return tracing::debug!(%sender, %error, "shard frame discarded");
+            }
+        };
+        if let Some(leader) = reception.relay_except {
+            let peers =
+                (0..=u16::MAX).take(shared.validator_count).map(ValidatorId).filter(|peer| *peer != leader);
+            peers.for_each(|peer| shared.network.send(peer, Channel::Shard, frame.clone()));
+        }
+        if let Some(proposal) = reception.proposal {
+            shared.whole_proposals.fetch_add(1, Relaxed);
+            (shared.deliver)(proposal);
+        }
+        if let Some(job) = reception.decode_job {
+            self.queue_job(Job::Decode(job));
+        }
+    }
+
+    fn queue_job(&self, job: Job) {
+        if self.jobs.try_send(job).is_err() {
+            tracing::warn!("{MAX_QUEUED_JOBS} erasure coding jobs are queued; a proposal is dropped");
+        }
+    }
+
+    /// Reads the counters.
+    pub fn get_statistics(&self) -> DisseminationStatistics {
+        DisseminationStatistics {
+            whole_proposals: self.shared.whole_proposals.load(Relaxed),
+            sharded_proposals: self.shared.sharded_proposals.load(Relaxed),
+            recovered_proposals: self.shared.recovered_proposals.load(Relaxed),
+            discarded_frames: self.shared.discarded_frames.load(Relaxed),
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! How other threads pass work to an I/O thread, with at most one wake-up per batch.
+
+use std::io;
+
+use bytes::Bytes;
+use mesa_types::ValidatorId;
+use parking_lot::Mutex;
+
+use super::Channel;
+use super::connection::Connection;
+use super::framing::FRAME_OVERHEAD_BYTES;
+
+/// The token of the wake-up event.
+pub const WAKE_TOKEN: mio::Token = mio::Token(usize::MAX);
+/// Bounds each channel's frames while the I/O thread is stalled.
+const CHANNEL_LIMIT_BYTES: usize = 128 << 20;
+
+/// A request to an I/O thread.
+pub enum Command {
+    /// Queues a frame for one peer, or for each of the thread's neighbors.
+    Send { peer: Option<ValidatorId>, channel: Channel, frame: Bytes },
+    /// Takes over an authenticated connection.
+    Adopt { peer: ValidatorId, connection: Box<Connection> },
+    /// Reports that a requested dial failed.
+    EndDial(ValidatorId),
+    /// Ends the thread.
+    Stop,
+}
+
+#[derive(Default)]
+struct Contents {
+    commands: Vec<Command>,
+    byte_counts: [usize; Channel::COUNT],
+    is_reader_blocked: bool,
+}
+
+/// The commands for one I/O thread.
+pub struct Mailbox {
+    contents: Mutex<Contents>,
+    waker: mio::Waker,
+}
+
+impl Mailbox {
+    /// Builds the mailbox of the thread that waits on `poll`.
+    pub fn new(poll: &mio::Poll) -> io::Result<Self> {
+        Ok(Self { contents: Mutex::default(), waker: mio::Waker::new(poll.registry(), WAKE_TOKEN)? })
+    }
+
+    /// Appends `command` and returns true, unless it is a frame beyond the limit.
+    pub fn post_command(&self, command: Command) -> bool {
+        let mut contents = self.contents.lock();
+        if let Command::Send { channel, frame, .. } = &command {
+            let byte_count = &mut contents.byte_counts[*channel as usize];
+            if *byte_count > CHANNEL_LIMIT_BYTES {
+                return false;
+            }
+            *byte_count += frame.len() + FRAME_OVERHEAD_BYTES;
+        }
+        contents.commands.push(command);
+        let is_reader_blocked = std::mem::take(&mut contents.is_reader_blocked);
+        drop(contents);
+        if is_reader_blocked && let Err(error) = self.waker.wake() {
+            tracing::error!(%error, "waking an I/O thread failed");
+        }
+        true
+    }
+
+    /// Moves all commands into the empty vector `commands`.
+    pub fn take_commands(&self, commands: &mut Vec<Command>) {
+        let mut contents = self.contents.lock();
+        std::mem::swap(&mut contents.commands, commands);
+        contents.byte_counts = [0; Channel::COUNT];
+    }
+
+    /// Returns whether the reader may block. If so, the next command wakes it.
+    pub fn request_wake_up(&self) -> bool {
+        let mut contents = self.contents.lock();
+        contents.is_reader_blocked = contents.commands.is_empty();
+        contents.is_reader_blocked
+    }
+
+    /// Records that the reader is running, so that commands need no wake-up.
+    pub fn cancel_wake_up(&self) {
+        self.contents.lock().is_reader_blocked = false;
+    }
+}

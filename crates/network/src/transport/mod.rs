@@ -1,0 +1,207 @@
+//! Mutual TLS 1.3 over TCP, with one connection per pair of validators.
+//!
+//! A connector thread resolves names, dials, accepts and authenticates, so that none of this delays a
+//! frame. It passes each established connection to the I/O thread that owns the peer.
+
+mod channel;
+mod connection;
+mod connector;
+mod framing;
+mod handle;
+mod io_thread;
+mod mailbox;
+mod peer;
+mod tls;
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use bytes::Bytes;
+use mesa_types::{ChainId, PublicKey, ValidatorId};
+use serde::{Deserialize, Serialize};
+
+pub use channel::Channel;
+use connector::Connector;
+use handle::SharedState;
+pub use handle::{NetworkHandle, NetworkStatistics};
+use io_thread::IoThread;
+use mailbox::{Command, Mailbox};
+
+/// The version of everything that validators send each other. The handshake requires equal versions.
+pub const WIRE_VERSION: u16 = 1;
+
+type FrameHandler = Arc<dyn Fn(ValidatorId, Channel, Bytes) + Send + Sync>;
+
+/// The settings that an operator may change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TransportOptions {
+    /// The number of threads that encrypt, write, read and call the handler. 0 selects one per two
+    /// cores, at most 4.
+    pub io_thread_count: usize,
+    /// The longest interval between writes on a connection. Failed dials are also retried at it.
+    pub heartbeat_interval_ms: u64,
+    /// A connection is closed when nothing has arrived on it for this long.
+    pub idle_timeout_ms: u64,
+    /// The limit for the TCP handshake. A new attempt avoids the kernel's SYN backoff.
+    pub connect_timeout_ms: u64,
+}
+
+impl Default for TransportOptions {
+    fn default() -> Self {
+        Self {
+            io_thread_count: 0,
+            heartbeat_interval_ms: 400,
+            idle_timeout_ms: 2_000,
+            connect_timeout_ms: 600,
+        }
+    }
+}
+
+/// Who this validator is and whom it talks to.
+#[derive(Clone)]
+pub struct TransportConfig {
+    /// Peers on another chain are refused.
+    pub chain_id: ChainId,
+    /// This validator.
+    pub own_id: ValidatorId,
+    /// The seed of this validator's Ed25519 key.
+    pub key_seed: [u8; 32],
+    /// The genesis keys, indexed by validator id.
+    pub validator_keys: Vec<PublicKey>,
+    /// `host:port` of each validator, indexed by validator id. Names are resolved on every dial.
+    pub addresses: Vec<String>,
+    /// The peers that are kept connected and that a broadcast reaches; `None` means all. Any other
+    /// validator is dialed when a frame is sent to it.
+    pub neighbors: Option<Vec<ValidatorId>>,
+    /// Tuning.
+    pub options: TransportOptions,
+}
+
+/// Why a transport could not start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages describe the variants")]
+pub enum TransportError {
+    #[error("{actual} peer addresses are configured, expected {expected} (one per genesis validator)")]
+    AddressCount { expected: usize, actual: usize },
+    #[error("address of validator {validator} is {actual:?}, expected host:port")]
+    Address { validator: usize, actual: String },
+    #[error("validator id is {actual}, expected less than {validator_count}")]
+    UnknownValidator { actual: ValidatorId, validator_count: usize },
+    #[error("the private key does not match the genesis key {expected} of validator {validator}")]
+    KeyMismatch { validator: ValidatorId, expected: PublicKey },
+    #[error("heartbeat_interval_ms is {actual}, expected 10 to {maximum} (half of idle_timeout_ms)")]
+    HeartbeatInterval { actual: u64, maximum: u64 },
+    #[error("TLS setup failed: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("transport setup failed: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl TransportConfig {
+    fn validate(&self) -> Result<(), TransportError> {
+        let validator_count = self.validator_keys.len();
+        if self.addresses.len() != validator_count {
+            return Err(TransportError::AddressCount {
+                expected: validator_count,
+                actual: self.addresses.len(),
+            });
+        }
+        let has_port =
+            |address: &str| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        if let Some(validator) = self.addresses.iter().position(|address| !has_port(address)) {
+            return Err(TransportError::Address { validator, actual: self.addresses[validator].clone() });
+        }
+        let mut ids = self.neighbors.iter().flatten().chain([&self.own_id]);
+        if let Some(&actual) = ids.find(|id| id.to_index() >= validator_count) {
+            return Err(TransportError::UnknownValidator { actual, validator_count });
+        }
+        let (actual, maximum) = (self.options.heartbeat_interval_ms, self.options.idle_timeout_ms / 2);
+        if !(10..=maximum).contains(&actual) {
+            return Err(TransportError::HeartbeatInterval { actual, maximum });
+        }
+        Ok(())
+    }
+}
+
+/// A transport whose threads have not started. Its handle already accepts frames, so that the
+/// frame handler can hold one.
+pub struct Transport {
+    config: TransportConfig,
+    shared: Arc<SharedState>,
+    polls: Vec<mio::Poll>,
+    connector: Connector,
+}
+
+impl Transport {
+    /// Validates `config` and prepares to accept peers on `listener`.
+    pub fn new(config: TransportConfig, listener: TcpListener) -> Result<Self, TransportError> {
+        config.validate()?;
+        let thread_count = match config.options.io_thread_count {
+            0 => (thread::available_parallelism()?.get() / 2).clamp(1, 4),
+            count => count,
+        };
+        let thread_count = thread_count.min(config.validator_keys.len().saturating_sub(1)).max(1);
+        let polls = (0..thread_count).map(|_| mio::Poll::new()).collect::<io::Result<Vec<_>>>()?;
+        let mailboxes = polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
+        let shared = Arc::new(SharedState::new(config.own_id, config.validator_keys.len(), mailboxes));
+        let connector = Connector::new(&config, listener, shared.clone())?;
+        Ok(Self { config, shared, polls, connector })
+    }
+
+    /// Returns a handle for sending.
+    pub fn get_handle(&self) -> NetworkHandle {
+        NetworkHandle(self.shared.clone())
+    }
+
+    /// Starts the threads. `handler` receives each frame on an I/O thread and must not block.
+    pub fn start(
+        self,
+        handler: impl Fn(ValidatorId, Channel, Bytes) + Send + Sync + 'static,
+    ) -> Result<RunningTransport, TransportError> {
+        let handler: FrameHandler = Arc::new(handler);
+        let (dial_sender, dial_receiver) = tokio::sync::mpsc::unbounded_channel();
+        let mut running = RunningTransport { shared: self.shared.clone(), threads: Vec::new() };
+        for (index, poll) in self.polls.into_iter().enumerate() {
+            let io_thread = IoThread::new(
+                index,
+                poll,
+                &self.config,
+                self.shared.clone(),
+                handler.clone(),
+                dial_sender.clone(),
+            );
+            running
+                .threads
+                .push(thread::Builder::new().name(format!("net-io-{index}")).spawn(|| io_thread.run())?);
+        }
+        let connector = self.connector;
+        running
+            .threads
+            .push(thread::Builder::new().name("net-connect".into()).spawn(|| connector.run(dial_receiver))?);
+        Ok(running)
+    }
+}
+
+/// Dropping this closes every connection and the listener, and joins the threads.
+#[must_use = "dropping it stops the transport"]
+pub struct RunningTransport {
+    shared: Arc<SharedState>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Drop for RunningTransport {
+    fn drop(&mut self) {
+        // The connector stops when the last I/O thread has dropped its dial sender.
+        for mailbox in &self.shared.mailboxes {
+            mailbox.post_command(Command::Stop);
+        }
+        for thread in self.threads.drain(..) {
+            if thread.join().is_err() {
+                tracing::error!("a transport thread panicked");
+            }
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! Transports on loopback sockets.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use crossbeam_channel::Receiver;
+use mesa_crypto::SigningKey;
+use mesa_network::{Channel, NetworkHandle, RunningTransport, Transport, TransportConfig, TransportOptions};
+use mesa_types::{ChainId, ValidatorId};
+
+/// Reached only when a test fails.
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+fn wait_until(condition: impl Fn() -> bool) {
+    let start_time = Instant::now();
+    while !condition() {
+        assert!(start_time.elapsed() < TEST_TIMEOUT, "the condition did not become true");
+        thread::sleep(Duration::from_millis(2));
+    }
+}
+
+fn bind_listener() -> TcpListener {
+    TcpListener::bind("127.0.0.1:0").unwrap()
+}
+
+fn build_configs(validator_count: u8) -> Vec<(TransportConfig, TcpListener)> {
+    let listeners: Vec<_> = (0..validator_count).map(|_| bind_listener()).collect();
+    let addresses: Vec<_> =
+        listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect();
+    let build_config = |index: u8| TransportConfig {
+        chain_id: ChainId([1; 32]),
+        own_id: ValidatorId(index.into()),
+        key_seed: [index; 32],
+        validator_keys: (0..validator_count)
+            .map(|seed| SigningKey::from_seed([seed; 32]).public_key())
+            .collect(),
+        addresses: addresses.clone(),
+        neighbors: None,
+        options: TransportOptions {
+            io_thread_count: 2,
+            heartbeat_interval_ms: 50,
+            idle_timeout_ms: 120_000,
+            connect_timeout_ms: 120_000,
+        },
+    };
+    (0..validator_count).map(build_config).zip(listeners).collect()
+}
+
+struct Node {
+    handle: NetworkHandle,
+    frames: Receiver<(ValidatorId, Channel, Bytes)>,
+    _transport: RunningTransport,
+}
+
+impl Node {
+    fn start((config, listener): (TransportConfig, TcpListener)) -> Self {
+        let transport = Transport::new(config, listener).unwrap();
+        let (handle, (sender, frames)) = (transport.get_handle(), crossbeam_channel::unbounded());
+        let handler = move |peer, channel, frame| drop(sender.send((peer, channel, frame)));
+        Self { handle, frames, _transport: transport.start(handler).unwrap() }
+    }
+
+    fn receive_frame(&self) -> (ValidatorId, Channel, Bytes) {
+        self.frames.recv_timeout(TEST_TIMEOUT).unwrap()
+    }
+
+    fn send_text(&self, peer: u16, text: &'static str) {
+        self.handle.send(ValidatorId(peer), Channel::Consensus, text.into());
+    }
+
+    fn expect_text(&self, peer: u16, text: &'static str) {
+        assert_eq!(self.receive_frame(), (ValidatorId(peer), Channel::Consensus, text.into()));
+    }
+}
+
+#[test]
+fn broadcasts_queued_before_connecting_reach_every_peer() {
+    let nodes: Vec<_> = build_configs(6).into_iter().map(Node::start).collect();
+    for (index, node) in nodes.iter().enumerate() {
+        node.handle.broadcast(Channel::Shard, vec![index as u8; 100_000].into());
+    }
+    for (index, node) in nodes.iter().enumerate() {
+        let mut actual: Vec<_> = (0..5).map(|_| node.receive_frame()).collect();
+        actual.sort();
+        let build_expected =
+            |peer: u8| (ValidatorId(peer.into()), Channel::Shard, vec![peer; 100_000].into());
+        assert_eq!(
+            actual,
+            (0..6).filter(|peer| *peer != index as u8).map(build_expected).collect::<Vec<_>>()
+        );
+        assert_eq!(node.handle.get_statistics().bytes_received[Channel::Shard as usize], 500_000);
+    }
+}
+
+#[test]
+fn longest_frames_arrive_in_priority_order_and_longer_ones_are_dropped() {
+    let mut configs = build_configs(2);
+    configs[1].0.neighbors = Some(Vec::new());
+    let (receiver_config, sender) = (configs.pop().unwrap(), Node::start(configs.pop().unwrap()));
+    let build_frame =
+        |channel: Channel| (0..channel.get_frame_limit()).map(|offset| (offset % 251) as u8).collect();
+    sender.handle.send(
+        ValidatorId(1),
+        Channel::Consensus,
+        vec![0; Channel::Consensus.get_frame_limit() + 1].into(),
+    );
+    for channel in Channel::ALL.into_iter().rev() {
+        sender.handle.send(ValidatorId(1), channel, build_frame(channel));
+    }
+    wait_until(|| sender.handle.get_statistics().frames_sent == [1; Channel::COUNT]);
+    let receiver = Node::start(receiver_config);
+    for channel in Channel::ALL {
+        assert!(receiver.receive_frame() == (ValidatorId(0), channel, build_frame(channel)), "{channel:?}");
+    }
+    assert_eq!(sender.handle.get_statistics().frames_dropped, 1);
+}
+
+#[test]
+fn restarted_peer_reconnects() {
+    let mut configs = build_configs(2);
+    let (config, listener) = configs.pop().unwrap();
+    let stable = Node::start(configs.pop().unwrap());
+    for _ in 0..3 {
+        let restarted = Node::start((config.clone(), listener.try_clone().unwrap()));
+        restarted.send_text(0, "request");
+        stable.expect_text(1, "request");
+        stable.send_text(1, "reply");
+        restarted.expect_text(0, "reply");
+        drop(restarted);
+        wait_until(|| !stable.handle.is_connected(ValidatorId(1)));
+    }
+}
+
+#[test]
+fn two_processes_with_one_key_are_both_served() {
+    let configs = build_configs(2);
+    let second_process = Node::start((configs[1].0.clone(), bind_listener()));
+    let nodes: Vec<_> = configs.into_iter().map(Node::start).collect();
+    for process in [&nodes[1], &second_process] {
+        process.send_text(0, "request");
+        nodes[0].expect_text(1, "request");
+    }
+    nodes[0].send_text(1, "reply");
+    nodes[1].expect_text(0, "reply");
+    second_process.expect_text(0, "reply");
+}
+
+#[test]
+fn validator_that_is_no_neighbor_is_dialed_on_demand() {
+    let mut configs = build_configs(3);
+    configs.iter_mut().for_each(|(config, _)| config.neighbors = Some(Vec::new()));
+    let nodes: Vec<_> = configs.into_iter().map(Node::start).collect();
+    nodes[0].handle.broadcast(Channel::Consensus, "for neighbors".into());
+    nodes[0].send_text(2, "request");
+    nodes[2].expect_text(0, "request");
+    nodes[2].send_text(0, "reply");
+    nodes[0].expect_text(2, "reply");
+    let counts = nodes.iter().map(|node| node.handle.get_statistics().connections_established);
+    assert_eq!(counts.collect::<Vec<_>>(), [1, 0, 1]);
+}
+
+#[test]
+fn other_chain_and_unknown_key_are_refused() {
+    let change_chain = |config: &mut TransportConfig| config.chain_id = ChainId([2; 32]);
+    let change_key = |config: &mut TransportConfig| {
+        config.key_seed = [9; 32];
+        config.validator_keys[1] = SigningKey::from_seed([9; 32]).public_key();
+    };
+    for change_config in [change_chain, change_key] {
+        let mut configs = build_configs(2);
+        change_config(&mut configs[1].0);
+        let nodes: Vec<_> = configs.into_iter().map(Node::start).collect();
+        nodes[1].send_text(0, "request");
+        wait_until(|| nodes[0].handle.get_statistics().handshakes_failed >= 4);
+        assert_eq!(nodes[0].handle.get_statistics().connections_established, 0);
+        assert!(nodes[0].frames.is_empty());
+    }
+}
+
+#[test]
+fn bytes_that_are_not_tls_close_the_socket() {
+    let configs = build_configs(2);
+    let mut socket = TcpStream::connect(&configs[0].0.addresses[0]).unwrap();
+    let nodes: Vec<_> = configs.into_iter().map(Node::start).collect();
+    socket.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    // The close can surface as an end of stream or as a reset.
+    drop(socket.read_to_end(&mut Vec::new()));
+    wait_until(|| nodes[0].handle.get_statistics().handshakes_failed == 1);
+    nodes[1].send_text(0, "request");
+    nodes[0].expect_text(1, "request");
+}
+
+/// Forwards connections to `target`. Incrementing the result silences those that are open.
+fn start_proxy(listener: TcpListener, target: String) -> Arc<AtomicUsize> {
+    let generation = Arc::new(AtomicUsize::new(0));
+    let result = generation.clone();
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(&target) else { return };
+            for (source, sink) in [(&client, &server), (&server, &client)] {
+                let (mut source, mut sink) = (source.try_clone().unwrap(), sink.try_clone().unwrap());
+                let (own_generation, generation) = (generation.load(Ordering::SeqCst), generation.clone());
+                thread::spawn(move || {
+                    let mut buffer = [0; 4096];
+                    while let Ok(length @ 1..) = source.read(&mut buffer) {
+                        if generation.load(Ordering::SeqCst) == own_generation {
+                            drop(sink.write_all(&buffer[..length]));
+                        }
+                    }
+                });
+            }
+        }
+    });
+    result
+}
+
+#[test]
+fn silent_connection_is_replaced() {
+    let (mut configs, proxy_listener) = (build_configs(2), bind_listener());
+    let proxy_address = proxy_listener.local_addr().unwrap().to_string();
+    let generation =
+        start_proxy(proxy_listener, std::mem::replace(&mut configs[0].0.addresses[1], proxy_address));
+    configs[0].0.options.idle_timeout_ms = 1_000;
+    configs[1].0.neighbors = Some(Vec::new());
+    let nodes: Vec<_> = configs.into_iter().map(Node::start).collect();
+    wait_until(|| nodes[0].handle.is_connected(ValidatorId(1)));
+    generation.fetch_add(1, Ordering::SeqCst);
+    wait_until(|| {
+        nodes[0].send_text(1, "request");
+        !nodes[1].frames.is_empty()
+    });
+    assert!(nodes[0].handle.get_statistics().connections_established >= 2);
+}
+
+#[test]
+fn invalid_configuration_names_the_values() {
+    let get_error = |change_config: fn(&mut TransportConfig)| {
+        let (mut config, listener) = build_configs(2).remove(0);
+        change_config(&mut config);
+        Transport::new(config, listener).err().unwrap().to_string()
+    };
+    assert_eq!(
+        get_error(|config| config.addresses[1] = "example".into()),
+        r#"address of validator 1 is "example", expected host:port"#
+    );
+    assert_eq!(get_error(|config| config.own_id = ValidatorId(2)), "validator id is 2, expected less than 2");
+    assert!(
+        get_error(|config| config.addresses.clear())
+            .starts_with("0 peer addresses are configured, expected 2")
+    );
+    assert!(get_error(|config| config.key_seed = [9; 32]).starts_with("the private key does not match"));
+}
