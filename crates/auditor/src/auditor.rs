@@ -1,0 +1,252 @@
+//! The stateful second stage: execution, hashing and undo.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io::{self, BufReader, Read, Write};
+use std::path::Path;
+
+use crate::block::{BlockChecker, CheckedBlock};
+use crate::commitment::Commitment;
+use crate::fault::Fault;
+use crate::invariants::{self, Violation};
+use crate::receipts::Receipts;
+use crate::snapshot::{self, SnapshotError};
+use crate::state::{RecordChange, State, StateChanges, Table};
+use crate::{Hash, ZERO, hash_parts, programs};
+
+/// Blocks whose receipts are smaller than this are hashed on the calling thread, because waking the rayon pool
+/// costs more than it saves.
+const MIN_PARALLEL_RECEIPT_BYTES: usize = 32 << 10;
+
+/// The last executed block. It is also the header of a snapshot (specification section 7).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Head {
+    pub chain_id: Hash,
+    pub slot: u64,
+    pub height: u64,
+    pub block_id: Hash,
+    pub parent_result_hash: Hash,
+    pub state_hash: Hash,
+    pub receipts_hash: Hash,
+}
+
+impl Head {
+    /// Returns the hash that validators vote on for this block.
+    pub fn compute_result_hash(&self) -> Hash {
+        hash_parts(&[
+            b"mesa-result",
+            &self.parent_result_hash,
+            &self.block_id,
+            &self.state_hash,
+            &self.receipts_hash,
+        ])
+    }
+}
+
+/// The result of one block (specification section 5).
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct BlockResult {
+    pub block_id: Hash,
+    pub result_hash: Hash,
+    pub state_hash: Hash,
+    pub receipts_hash: Hash,
+    /// The concatenated receipts, the block receipt last.
+    pub receipt_bytes: Vec<u8>,
+    receipt_offsets: Vec<usize>,
+}
+
+impl BlockResult {
+    /// Yields the bytes of each receipt, the block receipt last.
+    pub fn iter_receipts(&self) -> impl Iterator<Item = &[u8]> {
+        self.receipt_offsets.windows(2).map(|range| &self.receipt_bytes[range[0]..range[1]])
+    }
+}
+
+/// Why a block has no result. The auditor's state is unchanged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ExecuteError {
+    #[error("block has parent_id {}, expected {}", hex::encode(.actual), hex::encode(.expected))]
+    WrongParent { expected: Hash, actual: Hash },
+    #[error(transparent)]
+    Violation(Violation),
+}
+
+/// The id is not that of the last finalized block or of a block executed after it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("block {} is neither the last finalized block nor executed after it", hex::encode(.0))]
+pub struct UnknownBlock(pub Hash);
+
+struct Undo {
+    parent: Head,
+    changes: StateChanges,
+}
+
+/// A copy of the ledger that executes blocks serially.
+pub struct Auditor {
+    head: Head,
+    state: State,
+    commitment: Commitment,
+    /// One entry per block that is not finalized, oldest first.
+    undo_log: VecDeque<Undo>,
+    fault: Option<Fault>,
+}
+
+impl Auditor {
+    /// Loads a snapshot with the checks of [`verify_snapshot`](crate::verify_snapshot). Its block counts as finalized.
+    pub fn load_snapshot(reader: impl Read) -> Result<Self, SnapshotError> {
+        let (head, state, commitment) = snapshot::load_state(reader)?;
+        Ok(Self { head, state, commitment, undo_log: VecDeque::new(), fault: None })
+    }
+
+    /// Loads the snapshot in the file at `path`.
+    pub fn load_snapshot_file(path: &Path) -> Result<Self, SnapshotError> {
+        Self::load_snapshot(BufReader::new(File::open(path)?))
+    }
+
+    /// Writes the current state as a snapshot.
+    pub fn write_snapshot(&self, writer: impl Write) -> io::Result<()> {
+        snapshot::write_state(writer, &self.head, &self.state)
+    }
+
+    /// Returns the last executed block, which after loading is the snapshot's.
+    pub fn get_head(&self) -> Head {
+        self.head
+    }
+
+    /// Returns the first stage for this chain. It stays valid for the life of the chain.
+    pub fn get_checker(&self) -> BlockChecker {
+        BlockChecker { chain_id: self.head.chain_id, block_cost_limit: self.state.global.block_cost_limit }
+    }
+
+    /// Executes a child of the head. Its undo data is kept until [`finalize`](Self::finalize).
+    pub fn execute(&mut self, block: &CheckedBlock) -> Result<BlockResult, ExecuteError> {
+        let parent = self.head;
+        if block.header.parent_id != parent.block_id {
+            return Err(ExecuteError::WrongParent {
+                expected: parent.block_id,
+                actual: block.header.parent_id,
+            });
+        }
+        let receipts = programs::run_block(&mut self.state, block, self.fault);
+        let changes = self.state.take_changes();
+        let receipts_hash = self.check_and_hash(block, &changes, &receipts).map_err(|violation| {
+            self.revert_changes(&changes);
+            ExecuteError::Violation(violation)
+        })?;
+        self.head = Head {
+            chain_id: parent.chain_id,
+            slot: block.header.slot,
+            height: block.header.height,
+            block_id: block.block_id,
+            parent_result_hash: parent.compute_result_hash(),
+            state_hash: self.commitment.compute_state_hash(&self.state.global),
+            receipts_hash,
+        };
+        self.undo_log.push_back(Undo { parent, changes });
+        Ok(BlockResult {
+            block_id: block.block_id,
+            result_hash: self.head.compute_result_hash(),
+            state_hash: self.head.state_hash,
+            receipts_hash,
+            receipt_bytes: receipts.bytes,
+            receipt_offsets: receipts.offsets,
+        })
+    }
+
+    /// Checks the invariants, updates the commitment in either case, and returns the receipts hash.
+    fn check_and_hash(
+        &mut self,
+        block: &CheckedBlock,
+        changes: &StateChanges,
+        receipts: &Receipts,
+    ) -> Result<Hash, Violation> {
+        let (state, Commitment { wallets, accounts, minor }) = (&self.state, &mut self.commitment);
+        let (mut verdict, mut receipts_hash) = (Ok(()), ZERO);
+        let tasks: [&mut (dyn FnMut() + Send); 3] = [
+            &mut || wallets.update_records(&state.wallets, &changes.wallets.indexes),
+            &mut || verdict = invariants::check_block(state, changes, block, &receipts.codes),
+            &mut || {
+                receipts_hash = receipts.compute_hash();
+                minor.update_tables(state, changes);
+            },
+        ];
+        let mut hash_accounts = || accounts.update_records(&state.accounts, &changes.accounts.indexes);
+        if receipts.bytes.len() < MIN_PARALLEL_RECEIPT_BYTES {
+            tasks.into_iter().for_each(|task| task());
+            hash_accounts();
+        } else {
+            rayon::in_place_scope(|scope| {
+                tasks.into_iter().for_each(|task| scope.spawn(|_| task()));
+                hash_accounts();
+            });
+        }
+        verdict.map(|()| receipts_hash)
+    }
+
+    fn revert_changes(&mut self, changes: &StateChanges) {
+        self.state.revert_changes(changes);
+        self.commitment.update_tables(&self.state, changes);
+    }
+
+    /// Returns how many entries of the undo log belong to `block_id` and its ancestors.
+    fn find_undo_position(&self, block_id: &Hash) -> Result<usize, UnknownBlock> {
+        let ancestors = self.undo_log.iter().map(|undo| &undo.parent);
+        ancestors
+            .chain([&self.head])
+            .position(|head| head.block_id == *block_id)
+            .ok_or(UnknownBlock(*block_id))
+    }
+
+    /// Undoes every block after `block_id`.
+    pub fn rollback_to(&mut self, block_id: &Hash) -> Result<(), UnknownBlock> {
+        let position = self.find_undo_position(block_id)?;
+        for undo in self.undo_log.split_off(position).into_iter().rev() {
+            self.revert_changes(&undo.changes);
+            self.head = undo.parent;
+        }
+        Ok(())
+    }
+
+    /// Drops the undo data of `block_id` and its ancestors.
+    pub fn finalize(&mut self, block_id: &Hash) -> Result<(), UnknownBlock> {
+        let position = self.find_undo_position(block_id)?;
+        self.undo_log.drain(..position);
+        Ok(())
+    }
+
+    /// Returns a record's bytes (specification section 2), or `None` if it does not exist.
+    pub fn get_record(&self, table: Table, index: u32) -> Option<&[u8]> {
+        let (bytes, record_size) = self.state.get_table_bytes(table);
+        bytes.chunks_exact(record_size).nth(index as usize)
+    }
+
+    /// Returns the number of records in `table`, vacant ones included.
+    pub fn get_table_length(&self, table: Table) -> u32 {
+        let (bytes, record_size) = self.state.get_table_bytes(table);
+        (bytes.len() / record_size) as u32
+    }
+
+    /// Returns the balance of `account`, or `None` if it does not exist.
+    pub fn get_balance(&self, account: u32) -> Option<u64> {
+        self.state.accounts.find_record(account).map(|account| account.balance)
+    }
+
+    /// Returns the next nonce of `wallet`, or `None` if it does not exist.
+    pub fn get_nonce(&self, wallet: u32) -> Option<u64> {
+        self.state.wallets.find_record(wallet).map(|wallet| wallet.nonce)
+    }
+
+    /// Lists the records that the head block wrote, with their prior values. It is empty once that block is finalized.
+    pub fn list_last_changes(&self) -> Vec<RecordChange> {
+        self.undo_log.back().map_or_else(Vec::new, |undo| self.state.list_changes(&undo.changes))
+    }
+
+    /// Enables one bug in the following blocks, or none.
+    #[cfg(feature = "fault-injection")]
+    pub fn set_fault(&mut self, fault: Option<Fault>) {
+        self.fault = fault;
+    }
+}

@@ -1,0 +1,253 @@
+//! The stateless first stage: block id, decoding, transaction ids and signature verdicts.
+
+use rayon::prelude::*;
+
+use crate::cursor::Cursor;
+use crate::signatures::{SignedDigest, verify_signatures};
+use crate::transaction::{Instruction, SIGNER_BYTES, Transaction};
+use crate::{Hash, ZERO};
+
+const HEADER_BYTES: usize = 121;
+const MAX_PAYLOAD_BYTES: usize = 4_194_304;
+const MAX_ENTRIES: usize = 32_768;
+const TRANSACTION_DOMAIN: u8 = 0;
+const SIGNATURE_COST: u64 = 100;
+const OPEN_ACCOUNT_COST: u64 = 2000;
+
+/// Bounds on the signatures per batch. Larger batches cost less per signature, and smaller ones use more
+/// cores; see `journal/auditor.md`.
+const MIN_BATCH_SIGNATURES: usize = 192;
+const MAX_BATCH_SIGNATURES: usize = 2048;
+
+/// Why a block is invalid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum BlockError {
+    #[error("block header has {0} bytes, expected {HEADER_BYTES}")]
+    HeaderLength(usize),
+    #[error("block header has version {0}, expected 1")]
+    Version(u8),
+    #[error("payload has {0} bytes, expected at most {MAX_PAYLOAD_BYTES}")]
+    PayloadLength(usize),
+    #[error("payload hash is {}, expected {}", hex::encode(.actual), hex::encode(.expected))]
+    PayloadHash { expected: Hash, actual: Hash },
+    #[error("payload ends inside entry {0}")]
+    TruncatedEntry(usize),
+    #[error("payload has more than {MAX_ENTRIES} entries")]
+    TooManyEntries,
+    #[error("{actual} signature verdicts were supplied, expected {expected}")]
+    VerdictCount { expected: usize, actual: usize },
+}
+
+/// A decoded block header (specification section 4).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct BlockHeader {
+    pub slot: u64,
+    pub height: u64,
+    pub parent_id: Hash,
+    pub confirmed_id: Hash,
+    pub timestamp_ms: u64,
+    pub payload_hash: Hash,
+}
+
+impl BlockHeader {
+    fn decode(bytes: &[u8]) -> Result<Self, BlockError> {
+        let read_fields = |cursor: &mut Cursor| {
+            let header = Self {
+                slot: cursor.read_u64()?,
+                height: cursor.read_u64()?,
+                parent_id: cursor.read_array()?,
+                confirmed_id: cursor.read_array()?,
+                timestamp_ms: cursor.read_u64()?,
+                payload_hash: cursor.read_array()?,
+            };
+            cursor.0.is_empty().then_some(header)
+        };
+        match bytes {
+            [1, fields @ ..] => read_fields(&mut Cursor(fields)).ok_or(BlockError::HeaderLength(bytes.len())),
+            [version, ..] => Err(BlockError::Version(*version)),
+            [] => Err(BlockError::HeaderLength(0)),
+        }
+    }
+}
+
+pub(crate) struct Entry {
+    /// `None` if the entry is malformed.
+    pub transaction: Option<Transaction>,
+    pub id: Hash,
+    pub has_valid_signatures: bool,
+    /// The part of the entry's cost that does not depend on the state.
+    pub static_cost: u64,
+}
+
+impl Entry {
+    fn decode(bytes: &[u8]) -> Self {
+        let transaction = Transaction::decode(bytes);
+        let extra_cost = transaction.as_ref().map_or(SIGNATURE_COST, |transaction| {
+            let opens_account = matches!(transaction.instruction, Instruction::OpenAccount { .. });
+            transaction.count_signers() as u64 * SIGNATURE_COST + u64::from(opens_account) * OPEN_ACCOUNT_COST
+        });
+        Self {
+            transaction,
+            id: ZERO,
+            has_valid_signatures: false,
+            static_cost: bytes.len() as u64 + extra_cost,
+        }
+    }
+
+    fn count_signers(&self) -> usize {
+        self.transaction.as_ref().map_or(0, Transaction::count_signers)
+    }
+
+    /// Splits the entry's `bytes` into the body and the signers' keys and signatures.
+    fn split_body<'a>(&self, bytes: &'a [u8]) -> (&'a [u8], &'a [[u8; SIGNER_BYTES]]) {
+        let (body, signers) = bytes.split_at(bytes.len() - self.count_signers() * SIGNER_BYTES);
+        (body, signers.as_chunks().0)
+    }
+
+    fn compute_id(&mut self, chain_id: &Hash, bytes: &[u8]) {
+        if self.transaction.is_some() {
+            self.id = blake3::keyed_hash(chain_id, self.split_body(bytes).0).into();
+        }
+    }
+}
+
+/// A valid block, ready for [`Auditor::execute`](crate::Auditor::execute).
+pub struct CheckedBlock {
+    /// `K(0xB1 || header)`.
+    pub block_id: Hash,
+    /// The decoded header.
+    pub header: BlockHeader,
+    /// The number of entries in the payload.
+    pub entry_count: usize,
+    /// The entries that static costs alone do not put beyond the block's cost limit.
+    pub(crate) entries: Vec<Entry>,
+}
+
+/// The stateless first stage. It may run on any thread, for any number of blocks at once.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockChecker {
+    pub(crate) chain_id: Hash,
+    pub(crate) block_cost_limit: u64,
+}
+
+impl BlockChecker {
+    /// Decodes a block and verifies its signatures, on the global rayon pool if there are many.
+    pub fn check_block(&self, header: &[u8], payload: &[u8]) -> Result<CheckedBlock, BlockError> {
+        let (mut block, entry_bytes) = self.decode_block(header, payload)?;
+        let signature_count: usize = block.entries.iter().map(Entry::count_signers).sum();
+        let thread_count = rayon::current_num_threads();
+        let batch_count = (signature_count / MIN_BATCH_SIGNATURES)
+            .min(signature_count.div_ceil(MAX_BATCH_SIGNATURES).next_multiple_of(thread_count));
+        if batch_count <= 1 {
+            self.verify_entries(&mut block.entries, &entry_bytes);
+        } else {
+            split_batches(&mut block.entries, &entry_bytes, signature_count.div_ceil(batch_count))
+                .into_par_iter()
+                .with_max_len(1)
+                .for_each(|(entries, entry_bytes)| self.verify_entries(entries, entry_bytes));
+        }
+        Ok(block)
+    }
+
+    /// Like [`check_block`](Self::check_block), but takes `verdicts[i]` as whether all signatures of entry `i` are
+    /// valid. It is meant for soak tests and fuzzing; a validator must not use it.
+    pub fn check_block_with_verdicts(
+        &self,
+        header: &[u8],
+        payload: &[u8],
+        verdicts: &[bool],
+    ) -> Result<CheckedBlock, BlockError> {
+        let (mut block, entry_bytes) = self.decode_block(header, payload)?;
+        if verdicts.len() != block.entry_count {
+            return Err(BlockError::VerdictCount { expected: block.entry_count, actual: verdicts.len() });
+        }
+        for ((entry, bytes), verdict) in block.entries.iter_mut().zip(entry_bytes).zip(verdicts) {
+            entry.compute_id(&self.chain_id, bytes);
+            entry.has_valid_signatures = *verdict;
+        }
+        Ok(block)
+    }
+
+    fn decode_block<'a>(
+        &self,
+        header_bytes: &[u8],
+        payload: &'a [u8],
+    ) -> Result<(CheckedBlock, Vec<&'a [u8]>), BlockError> {
+        let header = BlockHeader::decode(header_bytes)?;
+        if payload.len() > MAX_PAYLOAD_BYTES {
+            return Err(BlockError::PayloadLength(payload.len()));
+        }
+        let payload_hash: Hash = blake3::hash(payload).into();
+        if payload_hash != header.payload_hash {
+            return Err(BlockError::PayloadHash { expected: header.payload_hash, actual: payload_hash });
+        }
+        let entry_bytes = split_payload(payload)?;
+        let mut entries = Vec::with_capacity(entry_bytes.len());
+        let mut static_cost = 0;
+        for bytes in &entry_bytes {
+            if static_cost >= self.block_cost_limit {
+                break;
+            }
+            let entry = Entry::decode(bytes);
+            static_cost += entry.static_cost;
+            entries.push(entry);
+        }
+        let block_id =
+            blake3::Hasher::new_keyed(&self.chain_id).update(&[0xB1]).update(header_bytes).finalize().into();
+        Ok((CheckedBlock { block_id, header, entry_count: entry_bytes.len(), entries }, entry_bytes))
+    }
+
+    fn verify_entries(&self, entries: &mut [Entry], entry_bytes: &[&[u8]]) {
+        let mut items = Vec::with_capacity(entries.len());
+        for (entry, bytes) in entries.iter_mut().zip(entry_bytes) {
+            entry.compute_id(&self.chain_id, bytes);
+            for signer in entry.split_body(bytes).1 {
+                let (key, signature) =
+                    (bytemuck::from_bytes(&signer[..32]), bytemuck::from_bytes(&signer[32..]));
+                items.push(SignedDigest::new(key, signature, TRANSACTION_DOMAIN, &entry.id));
+            }
+        }
+        let verdicts = verify_signatures(&items);
+        let mut start = 0;
+        for entry in entries {
+            let end = start + entry.count_signers();
+            entry.has_valid_signatures = !verdicts[start..end].contains(&false);
+            start = end;
+        }
+    }
+}
+
+fn split_payload(payload: &[u8]) -> Result<Vec<&[u8]>, BlockError> {
+    let mut cursor = Cursor(payload);
+    let mut entries = Vec::new();
+    while !cursor.0.is_empty() {
+        if entries.len() == MAX_ENTRIES {
+            return Err(BlockError::TooManyEntries);
+        }
+        let entry = cursor.read_u16().and_then(|length| cursor.read_bytes(length.into()));
+        entries.push(entry.ok_or(BlockError::TruncatedEntry(entries.len()))?);
+    }
+    Ok(entries)
+}
+
+/// Splits the entries into runs of about `batch_signatures` signatures.
+fn split_batches<'a>(
+    mut entries: &'a mut [Entry],
+    mut entry_bytes: &'a [&'a [u8]],
+    batch_signatures: usize,
+) -> Vec<(&'a mut [Entry], &'a [&'a [u8]])> {
+    let mut batches = Vec::new();
+    while !entries.is_empty() {
+        let (mut length, mut signature_count) = (0, 0);
+        while length < entries.len() && signature_count < batch_signatures {
+            signature_count += entries[length].count_signers();
+            length += 1;
+        }
+        let (batch, remaining_entries) = entries.split_at_mut(length);
+        batches.push((batch, &entry_bytes[..length]));
+        (entries, entry_bytes) = (remaining_entries, &entry_bytes[length..]);
+    }
+    batches
+}

@@ -1,0 +1,158 @@
+//! The state hash, maintained at a cost proportional to what changed.
+
+use bytemuck::Pod;
+
+use crate::column::Column;
+use crate::merkle::{Tree, build_column, hash_records};
+use crate::records::{Global, Market};
+use crate::state::{Book, State, StateChanges};
+use crate::{Hash, ZERO, hash_parts};
+
+/// `commit(table)` of the specification.
+pub type Commit = [u8; 36];
+
+pub fn encode_commit(length: usize, root: Hash) -> Commit {
+    let mut commit = [0; 36];
+    commit[..4].copy_from_slice(&(length as u32).to_le_bytes());
+    commit[4..].copy_from_slice(&root);
+    commit
+}
+
+pub fn hash_market(market: &Market, seats: Commit, orders: Commit) -> Hash {
+    hash_parts(&[bytemuck::bytes_of(market), &seats, &orders])
+}
+
+pub fn hash_state(global: &Global, commits: [Commit; 5]) -> Hash {
+    hash_parts(&[b"mesa-state", bytemuck::bytes_of(global), commits.as_flattened()])
+}
+
+/// Whether a record of type `T` is its own leaf.
+pub const fn is_leaf<T>() -> bool {
+    size_of::<T>() == size_of::<Hash>()
+}
+
+pub struct TableTree {
+    /// Empty if the records are their own leaves.
+    leaves: Column<Hash>,
+    tree: Tree,
+    length: usize,
+}
+
+impl TableTree {
+    fn build<T: Pod + Sync>(records: &[T]) -> Self {
+        let length = records.len();
+        if is_leaf::<T>() {
+            return Self {
+                leaves: Column::default(),
+                tree: Tree::build(bytemuck::cast_slice(records)),
+                length,
+            };
+        }
+        let leaves =
+            build_column(length, |start, leaves| hash_records(leaves, |offset| &records[start + offset]));
+        Self { tree: Tree::build(&leaves), leaves, length }
+    }
+
+    pub fn update_records<T: Pod>(&mut self, records: &[T], changed_indexes: &[u32]) {
+        self.length = records.len();
+        if is_leaf::<T>() {
+            return self.tree.update_paths(bytemuck::cast_slice(records), changed_indexes);
+        }
+        let stored_count = changed_indexes.partition_point(|index| (*index as usize) < records.len());
+        let mut new_leaves = vec![ZERO; stored_count];
+        hash_records(&mut new_leaves, |position| &records[changed_indexes[position] as usize]);
+        self.leaves.resize(records.len());
+        let leaves = &mut self.leaves[..];
+        for (&index, leaf) in changed_indexes.iter().zip(new_leaves) {
+            leaves[index as usize] = leaf;
+        }
+        self.tree.update_paths(leaves, changed_indexes);
+    }
+
+    fn get_commit(&self) -> Commit {
+        encode_commit(self.length, self.tree.get_root())
+    }
+}
+
+struct BookTrees {
+    seats: TableTree,
+    orders: TableTree,
+}
+
+impl BookTrees {
+    fn build(book: &Book) -> Self {
+        Self { seats: TableTree::build(&book.seats), orders: TableTree::build(&book.orders) }
+    }
+
+    fn compute_leaf(&self, market: &Market) -> Hash {
+        hash_market(market, self.seats.get_commit(), self.orders.get_commit())
+    }
+}
+
+/// The trees of every table but wallets and accounts.
+pub struct MinorTrees {
+    assets: TableTree,
+    holds: TableTree,
+    books: Vec<BookTrees>,
+    market_leaves: Vec<Hash>,
+    markets: TableTree,
+}
+
+impl MinorTrees {
+    pub fn update_tables(&mut self, state: &State, changes: &StateChanges) {
+        self.assets.update_records(&state.assets, &changes.assets.indexes);
+        self.holds.update_records(&state.holds, &changes.holds.indexes);
+        self.books.truncate(state.books.len());
+        self.books.extend(state.books[self.books.len()..].iter().map(BookTrees::build));
+        self.market_leaves.resize(state.books.len(), ZERO);
+        for book_changes in &changes.books {
+            let market = book_changes.market as usize;
+            if let Some(trees) = self.books.get_mut(market) {
+                trees.seats.update_records(&state.books[market].seats, &book_changes.seats.indexes);
+                trees.orders.update_records(&state.books[market].orders, &book_changes.orders.indexes);
+                self.market_leaves[market] = trees.compute_leaf(&state.markets[market]);
+            }
+        }
+        let changed_markets: Vec<u32> = changes.books.iter().map(|book| book.market).collect();
+        self.markets.update_records(&self.market_leaves, &changed_markets);
+    }
+}
+
+/// The three fields can be updated concurrently.
+pub struct Commitment {
+    pub wallets: TableTree,
+    pub accounts: TableTree,
+    pub minor: MinorTrees,
+}
+
+impl Commitment {
+    pub fn build(state: &State) -> Self {
+        let books: Vec<BookTrees> = state.books.iter().map(BookTrees::build).collect();
+        let market_leaves: Vec<Hash> = books
+            .iter()
+            .zip(state.markets.iter())
+            .map(|(trees, market)| trees.compute_leaf(market))
+            .collect();
+        let minor = MinorTrees {
+            assets: TableTree::build(&state.assets),
+            holds: TableTree::build(&state.holds),
+            markets: TableTree::build(&market_leaves),
+            books,
+            market_leaves,
+        };
+        Self { wallets: TableTree::build(&state.wallets), accounts: TableTree::build(&state.accounts), minor }
+    }
+
+    /// Follows `state` after `changes` were either applied or reverted.
+    pub fn update_tables(&mut self, state: &State, changes: &StateChanges) {
+        self.wallets.update_records(&state.wallets, &changes.wallets.indexes);
+        self.accounts.update_records(&state.accounts, &changes.accounts.indexes);
+        self.minor.update_tables(state, changes);
+    }
+
+    pub fn compute_state_hash(&self, global: &Global) -> Hash {
+        let tables =
+            [&self.wallets, &self.accounts, &self.minor.assets, &self.minor.holds, &self.minor.markets];
+        hash_state(global, tables.map(TableTree::get_commit))
+    }
+}

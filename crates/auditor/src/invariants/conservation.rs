@@ -1,0 +1,160 @@
+//! Invariants 1 to 4: totals that must agree, and an uncrossed book.
+
+use rustc_hash::FxHashMap;
+
+use super::{Executed, Violation, ensure_invariant, subtract};
+use crate::records::{BUY, Funds, MAX_ASSETS, SELL, is_vacant};
+use crate::state::{BookChanges, State, StateChanges};
+use crate::transaction::Instruction;
+
+pub fn check_supplies(state: &State, changes: &StateChanges, executed: &[Executed]) -> Result<(), Violation> {
+    #[derive(Clone, Copy, Default)]
+    struct Deltas {
+        funds: i128,
+        supply: i128,
+        issued: i128,
+    }
+    let mut deltas = vec![Deltas::default(); state.assets.len().min(MAX_ASSETS)];
+    for (id, before, after) in changes.accounts.iter_pairs(&state.accounts) {
+        let keeps_asset = id >= changes.accounts.old_length || before.asset == after.asset;
+        let is_valid = keeps_asset && (after.asset as usize) < deltas.len();
+        ensure_invariant!(
+            1,
+            is_valid,
+            "the asset of account {id} changed from {} to {}",
+            before.asset,
+            after.asset
+        );
+        deltas[after.asset as usize].funds += subtract(after.balance, before.balance);
+    }
+    for (id, before, after) in changes.markets.iter_pairs(&state.markets) {
+        let [old_terms, new_terms] =
+            [before, after].map(|market| (market.base_asset, market.quote_asset, market.lot_size));
+        let is_valid = id >= changes.markets.old_length || old_terms == new_terms;
+        ensure_invariant!(
+            1,
+            is_valid,
+            "the assets and lot size of market {id} changed from {old_terms:?} to {new_terms:?}"
+        );
+    }
+    let subtract_funds = |after: Funds, before: Funds| {
+        subtract(after.free, before.free) + subtract(after.locked, before.locked)
+    };
+    for book_changes in &changes.books {
+        let market = &state.markets[book_changes.market as usize];
+        for (_, before, after) in
+            book_changes.seats.iter_pairs(&state.books[book_changes.market as usize].seats)
+        {
+            deltas[market.base_asset as usize].funds += subtract_funds(after.base, before.base);
+            deltas[market.quote_asset as usize].funds += subtract_funds(after.quote, before.quote);
+        }
+    }
+    for (id, before, after) in changes.assets.iter_pairs(&state.assets) {
+        let keeps_issuer = id >= changes.assets.old_length || before.issuer == after.issuer;
+        ensure_invariant!(
+            1,
+            keeps_issuer,
+            "the issuer of asset {id} changed from {} to {}",
+            before.issuer,
+            after.issuer
+        );
+        deltas[id as usize].supply = subtract(after.supply, before.supply);
+    }
+    for Executed { entry_index, transaction, .. } in executed.iter().filter(|entry| entry.is_applied) {
+        let (id, issued) = match transaction.instruction {
+            Instruction::Mint { asset, amount, .. } => (asset, i128::from(amount)),
+            Instruction::Burn { asset, amount, .. } => (asset, -i128::from(amount)),
+            _ => continue,
+        };
+        let is_signed =
+            state.assets.find_record(id).is_some_and(|asset| transaction.has_signer(asset.issuer));
+        ensure_invariant!(
+            1,
+            is_signed,
+            "entry {entry_index} changed the supply of asset {id} without its issuer's signature"
+        );
+        deltas[id as usize].issued += issued;
+    }
+    for (id, Deltas { funds, supply, issued }) in deltas.into_iter().enumerate() {
+        ensure_invariant!(
+            1,
+            funds == supply && supply == issued,
+            "the funds of asset {id} changed by {funds} and its supply by {supply}, expected {issued} from mints and burns"
+        );
+    }
+    Ok(())
+}
+
+pub fn check_holds(state: &State, changes: &StateChanges) -> Result<(), Violation> {
+    // For each account, the change of `held` less the change of its holds.
+    let mut differences: FxHashMap<u32, i128> = FxHashMap::default();
+    for (id, before, after) in changes.accounts.iter_pairs(&state.accounts) {
+        ensure_invariant!(
+            2,
+            after.held <= after.balance,
+            "account {id} has held {} above balance {}",
+            after.held,
+            after.balance
+        );
+        if before.held != after.held {
+            differences.insert(id, subtract(after.held, before.held));
+        }
+    }
+    for (_, before, after) in changes.holds.iter_pairs(&state.holds) {
+        *differences.entry(before.from).or_default() += i128::from(before.amount);
+        *differences.entry(after.from).or_default() -= i128::from(after.amount);
+    }
+    for (id, difference) in differences {
+        ensure_invariant!(
+            2,
+            difference == 0,
+            "held of account {id} differs from the sum of its holds by {difference}"
+        );
+    }
+    Ok(())
+}
+
+pub fn check_book(state: &State, changes: &BookChanges) -> Result<(), Violation> {
+    let market = changes.market;
+    let (book, lot_size) = (&state.books[market as usize], state.markets[market as usize].lot_size);
+    // For each seat, the change of (order count, locked base, locked quote) less that of its orders.
+    let mut differences: FxHashMap<u32, [i128; 3]> = FxHashMap::default();
+    for (index, before, after) in changes.seats.iter_pairs(&book.seats) {
+        let count_delta = subtract(after.order_count.into(), before.order_count.into());
+        let base_delta = subtract(after.base.locked, before.base.locked);
+        differences
+            .insert(index, [count_delta, base_delta, subtract(after.quote.locked, before.quote.locked)]);
+    }
+    for (index, before, after) in changes.orders.iter_pairs(&book.orders) {
+        for (order, sign) in [(before, 1), (after, -1)].into_iter().filter(|(order, _)| !is_vacant(*order)) {
+            let (column, unit_amount) = if order.side == BUY { (2, order.price) } else { (1, lot_size) };
+            let locked_amount = order.quantity.checked_mul(unit_amount).unwrap_or(0);
+            let has_seat = book.seats.find_record(order.seat).is_some_and(|seat| seat.wallet == order.wallet);
+            ensure_invariant!(
+                3,
+                locked_amount > 0 && has_seat,
+                "order {index} of market {market} is invalid: {order:?}"
+            );
+            let difference = differences.entry(order.seat).or_default();
+            difference[0] += sign;
+            difference[column] += sign * i128::from(locked_amount);
+        }
+    }
+    for (index, [count, base, quote]) in differences {
+        ensure_invariant!(
+            3,
+            [count, base, quote] == [0; 3],
+            "seat {index} of market {market} differs from its orders by order_count {count}, base_locked {base}, quote_locked {quote}"
+        );
+    }
+    let find_best_price =
+        |side| book.orders.get_lookup().iter_side(side).next().map(|index| book.orders[index as usize].price);
+    if let (Some(buy_price), Some(sell_price)) = (find_best_price(BUY), find_best_price(SELL)) {
+        ensure_invariant!(
+            4,
+            buy_price < sell_price,
+            "market {market} has a buy at {buy_price} and a sell at {sell_price}"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,155 @@
+//! The operations on one market that its instructions are composed of: rest, cancel and match.
+
+use bytemuck::Zeroable;
+
+use super::{Outcome, require};
+use crate::receipts::{Code, EventTag, Receipts};
+use crate::records::{BUY, Market, Order, Seat};
+use crate::state::Book;
+use crate::table::LoggedTable;
+use crate::transaction::{NewOrder, Quote};
+
+const MAX_MATCH_STEPS: usize = 4096;
+
+pub fn get_opposite(side: u8) -> u8 {
+    side ^ 1
+}
+
+/// Whether `quote` crosses an order of the other side at `price`.
+pub fn crosses_price(quote: &Quote, price: u64) -> bool {
+    if quote.side == BUY { quote.price >= price } else { price >= quote.price }
+}
+
+/// What the taker of one order traded.
+#[derive(Default)]
+pub struct Match {
+    pub paid: u64,
+    pub received: u64,
+    /// The quantity that was neither filled nor discarded.
+    pub remainder: u64,
+}
+
+pub struct Venue<'a> {
+    pub market_id: u32,
+    /// The record as of the start of the instruction; only `next_sequence` can be stale.
+    pub market: Market,
+    pub markets: &'a mut LoggedTable<Market>,
+    pub book: &'a mut Book,
+    pub receipts: &'a mut Receipts,
+}
+
+impl Venue<'_> {
+    pub fn find_seat(&self, wallet: u32) -> Outcome<(u32, Seat)> {
+        let index = *self.book.seats.get_lookup().by_wallet.get(&wallet).ok_or(Code::NoSeat)?;
+        Ok((index, self.book.seats[index as usize]))
+    }
+
+    pub fn find_order(&self, wallet: u32, client_order_id: u64) -> Option<u32> {
+        self.book.orders.get_lookup().find_order(self.find_seat(wallet).ok()?.0, client_order_id)
+    }
+
+    /// Yields the orders of `side`, best first.
+    pub fn iter_orders(&self, side: u8) -> impl Iterator<Item = &Order> {
+        self.book.orders.get_lookup().iter_side(side).map(|index| &self.book.orders[index as usize])
+    }
+
+    /// Returns what `side` pays for `quantity` lots at `price`.
+    fn compute_payment(&self, side: u8, price: u64, quantity: u64) -> u64 {
+        quantity * if side == BUY { price } else { self.market.lot_size }
+    }
+
+    /// Returns the quote's requirement.
+    pub fn check_quote(&self, quote: &Quote) -> Outcome<u64> {
+        require(quote.quantity != 0, Code::InvalidAmount)?;
+        require(quote.price != 0 && quote.price.is_multiple_of(self.market.tick_size), Code::InvalidPrice)?;
+        quote.quantity.checked_mul(quote.price.max(self.market.lot_size)).ok_or(Code::Overflow)?;
+        Ok(self.compute_payment(quote.side, quote.price, quote.quantity))
+    }
+
+    pub fn rest_quote(&mut self, seat: u32, quote: Quote) {
+        let Quote { client_order_id, side, price, quantity } = quote;
+        let requirement = self.compute_payment(side, price, quantity);
+        let wallet = self.book.seats.update_record(seat, |seat| {
+            let funds = seat.get_funds_mut(side);
+            funds.free -= requirement;
+            funds.locked += requirement;
+            seat.order_count += 1;
+            seat.wallet
+        });
+        let sequence = self.markets.update_record(self.market_id, |market| {
+            let sequence = market.next_sequence;
+            market.next_sequence = sequence.wrapping_add(1);
+            sequence
+        });
+        let order = Order { price, quantity, sequence, client_order_id, seat, wallet, side, pad: [0; 7] };
+        let vacant_index = self.book.orders.get_lookup().vacant.first().copied();
+        self.book.orders.store_record(vacant_index, order);
+        self.receipts.emit_order(EventTag::OrderPlaced, self.market_id, &order, &[quantity]);
+    }
+
+    pub fn cancel_order(&mut self, index: u32) {
+        let order = self.book.orders.update_record(index, |order| std::mem::replace(order, Order::zeroed()));
+        let locked_amount = self.compute_payment(order.side, order.price, order.quantity);
+        self.book.seats.update_record(order.seat, |seat| {
+            let funds = seat.get_funds_mut(order.side);
+            funds.locked -= locked_amount;
+            funds.free += locked_amount;
+            seat.order_count -= 1;
+        });
+        self.receipts.emit_order(EventTag::OrderCancelled, self.market_id, &order, &[order.quantity]);
+    }
+
+    pub fn cancel_all_orders(&mut self, seat: u32) {
+        let orders = &self.book.orders;
+        let mut queue: Vec<(u64, u32)> = orders
+            .get_lookup()
+            .iter_seat(seat)
+            .map(|index| (orders[index as usize].sequence, index))
+            .collect();
+        queue.sort_unstable();
+        for (_, index) in queue {
+            self.cancel_order(index);
+        }
+    }
+
+    /// Runs the matching loop and settles the makers. The caller settles the taker.
+    pub fn match_order(&mut self, sender: u32, taker: &NewOrder) -> Match {
+        let mut result = Match { remainder: taker.quote.quantity, ..Match::default() };
+        let mut step_count = 0;
+        while result.remainder > 0 {
+            let best_index = self.book.orders.get_lookup().iter_side(get_opposite(taker.quote.side)).next();
+            let Some(index) = best_index else { break };
+            let order = self.book.orders[index as usize];
+            if !crosses_price(&taker.quote, order.price) {
+                break;
+            }
+            if step_count == MAX_MATCH_STEPS || (order.wallet == sender && taker.cancels_taking) {
+                result.remainder = 0;
+            } else if order.wallet == sender {
+                self.cancel_order(index);
+            } else {
+                self.fill_order(index, order, &mut result);
+            }
+            step_count += 1;
+        }
+        result
+    }
+
+    fn fill_order(&mut self, index: u32, order: Order, taker: &mut Match) {
+        let quantity = order.quantity.min(taker.remainder);
+        let remaining = order.quantity - quantity;
+        let maker_payment = self.compute_payment(order.side, order.price, quantity);
+        let taker_payment = self.compute_payment(get_opposite(order.side), order.price, quantity);
+        self.book.seats.update_record(order.seat, |seat| {
+            seat.get_funds_mut(order.side).locked -= maker_payment;
+            seat.get_funds_mut(get_opposite(order.side)).free += taker_payment;
+            seat.order_count -= u32::from(remaining == 0);
+        });
+        let new_order = if remaining == 0 { Order::zeroed() } else { Order { quantity: remaining, ..order } };
+        self.book.orders.update_record(index, |record| *record = new_order);
+        self.receipts.emit_order(EventTag::Fill, self.market_id, &order, &[quantity, remaining]);
+        taker.remainder -= quantity;
+        taker.paid += taker_payment;
+        taker.received += maker_payment;
+    }
+}

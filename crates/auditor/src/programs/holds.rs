@@ -1,0 +1,74 @@
+//! `place_hold`, `capture_hold`, `void_hold` and the expiry of holds.
+
+use bytemuck::Zeroable;
+
+use super::{Interpreter, Outcome, require};
+use crate::receipts::{CloseReason, Code, EventTag};
+use crate::records::Hold;
+use crate::transaction::{HoldKey, Leg, Transaction};
+
+const MAX_LIVE_HOLDS: usize = 4_194_304;
+const MAX_EXPIRIES_PER_BLOCK: usize = 4096;
+
+impl Interpreter<'_> {
+    pub(super) fn place_hold(&mut self, transaction: &Transaction, leg: Leg, expiry_slot: u64) -> Outcome {
+        let account = self.check_route(transaction, leg)?;
+        require(expiry_slot >= self.slot, Code::HoldExpired)?;
+        require(account.wallet == transaction.sender.wallet, Code::NotAuthorized)?;
+        let lookup = self.state.holds.get_lookup();
+        require(lookup.by_id.len() < MAX_LIVE_HOLDS, Code::LimitExceeded)?;
+        let vacant_index = lookup.vacant.first().copied();
+        let (Leg { from, to, amount }, hold_id) = (leg, transaction.nonce);
+        self.state.accounts.update_record(from, |account| account.held += amount);
+        self.state.holds.store_record(vacant_index, Hold { from, to, hold_id, amount, expiry_slot });
+        self.receipts.emit_event(EventTag::HoldPlaced, &[from, to], &[hold_id, amount, expiry_slot]);
+        Ok(())
+    }
+
+    /// Returns the table index of a live hold whose payee is a signer.
+    fn find_authorized_hold(&self, transaction: &Transaction, key: HoldKey) -> Outcome<u32> {
+        let index = self
+            .state
+            .holds
+            .get_lookup()
+            .by_id
+            .get(&(key.from, key.to, key.hold_id))
+            .ok_or(Code::UnknownHold)?;
+        require(transaction.has_signer(self.state.accounts[key.to as usize].wallet), Code::NotAuthorized)?;
+        Ok(*index)
+    }
+
+    pub(super) fn capture_hold(&mut self, transaction: &Transaction, key: HoldKey, amount: u64) -> Outcome {
+        let index = self.find_authorized_hold(transaction, key)?;
+        let hold = &self.state.holds[index as usize];
+        require(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
+        require((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
+        self.close_hold(index, CloseReason::Captured);
+        self.debit_account(key.from, amount);
+        self.credit_account(key.to, amount);
+        Ok(())
+    }
+
+    pub(super) fn void_hold(&mut self, transaction: &Transaction, key: HoldKey) -> Outcome {
+        let index = self.find_authorized_hold(transaction, key)?;
+        self.close_hold(index, CloseReason::Voided);
+        Ok(())
+    }
+
+    pub(super) fn close_expired_holds(&mut self) {
+        for _ in 0..MAX_EXPIRIES_PER_BLOCK {
+            match self.state.holds.get_lookup().by_expiry.first() {
+                Some(&(expiry_slot, index)) if expiry_slot <= self.slot => {
+                    self.close_hold(index, CloseReason::Expired)
+                }
+                _ => break,
+            }
+        }
+    }
+
+    fn close_hold(&mut self, index: u32, reason: CloseReason) {
+        let hold = self.state.holds.update_record(index, |hold| std::mem::replace(hold, Hold::zeroed()));
+        self.state.accounts.update_record(hold.from, |account| account.held -= hold.amount);
+        self.receipts.emit_hold_closed(&hold, reason);
+    }
+}

@@ -1,0 +1,222 @@
+//! The market instructions and scheduled cancellations.
+
+use bytemuck::Zeroable;
+
+use super::book::{Venue, crosses_price, get_opposite};
+use super::{EVENT_COST, Interpreter, Outcome, require};
+use crate::receipts::Code;
+use crate::records::{Account, BUY, SELL, Seat};
+use crate::transaction::{NewOrder, Quote, TimeInForce};
+
+const MAX_MARKET_ORDERS: usize = 250_000;
+const MAX_SEAT_ORDERS: u32 = 20_000;
+/// No further scheduled cancellation starts once the block receipt has this many events.
+const MAX_BLOCK_EVENTS: u32 = 50_000;
+
+impl Interpreter<'_> {
+    fn get_venue(&mut self, market_id: u32) -> Outcome<Venue<'_>> {
+        Ok(Venue {
+            market_id,
+            market: *self.state.markets.find_record(market_id).ok_or(Code::UnknownMarket)?,
+            markets: &mut self.state.markets,
+            book: &mut self.state.books[market_id as usize],
+            receipts: &mut self.receipts,
+        })
+    }
+
+    /// Runs the checks common to `deposit` and `withdraw`. Returns the account and the side that pays in its asset.
+    fn check_seat_transfer(
+        &self,
+        sender: u32,
+        market_id: u32,
+        account_id: u32,
+        amount: u64,
+    ) -> Outcome<(Account, u8)> {
+        let market = self.state.markets.find_record(market_id).ok_or(Code::UnknownMarket)?;
+        require(amount != 0, Code::InvalidAmount)?;
+        let account = self.get_account(account_id)?;
+        require(account.wallet == sender, Code::NotAuthorized)?;
+        require([market.base_asset, market.quote_asset].contains(&account.asset), Code::AssetMismatch)?;
+        Ok((account, if account.asset == market.base_asset { SELL } else { BUY }))
+    }
+
+    pub(super) fn deposit_funds(
+        &mut self,
+        sender: u32,
+        market_id: u32,
+        account_id: u32,
+        amount: u64,
+    ) -> Outcome {
+        let (account, side) = self.check_seat_transfer(sender, market_id, account_id, amount)?;
+        require(account.get_available() >= amount, Code::InsufficientFunds)?;
+        let venue = self.get_venue(market_id)?;
+        let seat_index = match venue.find_seat(sender) {
+            Ok((index, _)) => index,
+            Err(_) => venue.book.seats.append_record(Seat { wallet: sender, ..Seat::zeroed() }),
+        };
+        venue.book.seats.update_record(seat_index, |seat| seat.get_funds_mut(side).free += amount);
+        self.debit_account(account_id, amount);
+        Ok(())
+    }
+
+    pub(super) fn withdraw_funds(
+        &mut self,
+        sender: u32,
+        market_id: u32,
+        account_id: u32,
+        amount: u64,
+    ) -> Outcome {
+        let (_, side) = self.check_seat_transfer(sender, market_id, account_id, amount)?;
+        let venue = self.get_venue(market_id)?;
+        let (seat_index, mut seat) = venue.find_seat(sender)?;
+        require(seat.get_funds_mut(side).free >= amount, Code::InsufficientFunds)?;
+        venue.book.seats.update_record(seat_index, |seat| seat.get_funds_mut(side).free -= amount);
+        self.credit_account(account_id, amount);
+        Ok(())
+    }
+
+    pub(super) fn place_order(&mut self, sender: u32, order: &NewOrder) -> Outcome {
+        let requirement = self.get_venue(order.market)?.check_quote(&order.quote)?;
+        match order.funding_accounts {
+            None => self.place_seat_order(sender, order, requirement),
+            Some(accounts) => self.place_account_order(sender, order, requirement, accounts),
+        }
+    }
+
+    fn place_seat_order(&mut self, sender: u32, order: &NewOrder, requirement: u64) -> Outcome {
+        let mut venue = self.get_venue(order.market)?;
+        let quote = order.quote;
+        let (seat_index, mut seat) = venue.find_seat(sender)?;
+        let can_rest = order.time_in_force != TimeInForce::ImmediateOrCancel;
+        if can_rest {
+            require(venue.find_order(sender, quote.client_order_id).is_none(), Code::DuplicateOrderId)?;
+            let order_count = venue.book.orders.get_lookup().count_orders();
+            require(
+                order_count < MAX_MARKET_ORDERS && seat.order_count < MAX_SEAT_ORDERS,
+                Code::LimitExceeded,
+            )?;
+        }
+        require(seat.get_funds_mut(quote.side).free >= requirement, Code::InsufficientFunds)?;
+        if order.time_in_force == TimeInForce::PostOnly {
+            let best_order = venue.iter_orders(get_opposite(quote.side)).next();
+            require(best_order.is_none_or(|best| !crosses_price(&quote, best.price)), Code::WouldCross)?;
+        }
+        let result = venue.match_order(sender, order);
+        if result.paid > 0 {
+            venue.book.seats.update_record(seat_index, |seat| {
+                seat.get_funds_mut(quote.side).free -= result.paid;
+                seat.get_funds_mut(get_opposite(quote.side)).free += result.received;
+            });
+        }
+        if can_rest && result.remainder > 0 {
+            venue.rest_quote(seat_index, Quote { quantity: result.remainder, ..quote });
+        }
+        Ok(())
+    }
+
+    fn place_account_order(
+        &mut self,
+        sender: u32,
+        order: &NewOrder,
+        requirement: u64,
+        [base_id, quote_id]: [u32; 2],
+    ) -> Outcome {
+        require(order.time_in_force == TimeInForce::ImmediateOrCancel, Code::InvalidParameter)?;
+        let (base, quote) = (self.get_account(base_id)?, self.get_account(quote_id)?);
+        require(base.wallet == sender && quote.wallet == sender, Code::NotAuthorized)?;
+        let mut venue = self.get_venue(order.market)?;
+        require(
+            (base.asset, quote.asset) == (venue.market.base_asset, venue.market.quote_asset),
+            Code::AssetMismatch,
+        )?;
+        let (source, source_id, destination_id) =
+            if order.quote.side == BUY { (quote, quote_id, base_id) } else { (base, base_id, quote_id) };
+        require(source.get_available() >= requirement, Code::InsufficientFunds)?;
+        let result = venue.match_order(sender, order);
+        if result.paid > 0 {
+            self.debit_account(source_id, result.paid);
+            self.credit_account(destination_id, result.received);
+        }
+        Ok(())
+    }
+
+    pub(super) fn cancel_order(&mut self, sender: u32, market_id: u32, client_order_id: u64) -> Outcome {
+        let mut venue = self.get_venue(market_id)?;
+        let index = venue.find_order(sender, client_order_id).ok_or(Code::UnknownOrder)?;
+        venue.cancel_order(index);
+        Ok(())
+    }
+
+    pub(super) fn replace_quotes(&mut self, sender: u32, market_id: u32, quotes: &[Quote]) -> Outcome {
+        let mut venue = self.get_venue(market_id)?;
+        let (seat_index, seat) = venue.find_seat(sender)?;
+        if let Err((position, code)) = check_replacement(&venue, seat, quotes) {
+            self.failing_index = position as u16;
+            if code == Code::WouldCross {
+                self.block_cost += EVENT_COST * u64::from(seat.order_count);
+            }
+            return Err(code);
+        }
+        venue.cancel_all_orders(seat_index);
+        for quote in quotes {
+            venue.rest_quote(seat_index, *quote);
+        }
+        Ok(())
+    }
+
+    pub(super) fn schedule_cancel(&mut self, sender: u32, market_id: u32, cancel_at_slot: u64) -> Outcome {
+        let venue = self.get_venue(market_id)?;
+        let (seat_index, _) = venue.find_seat(sender)?;
+        venue.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = cancel_at_slot);
+        Ok(())
+    }
+
+    pub(super) fn run_scheduled_cancels(&mut self) {
+        let (slot, mut market_id) = (self.slot, 0);
+        while let Ok(mut venue) = self.get_venue(market_id) {
+            while let Some(&(cancel_at_slot, seat_index)) =
+                venue.book.seats.get_lookup().by_cancel_slot.first()
+                && cancel_at_slot <= slot
+                && venue.receipts.event_count < MAX_BLOCK_EVENTS
+            {
+                venue.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = 0);
+                venue.cancel_all_orders(seat_index);
+            }
+            market_id += 1;
+        }
+    }
+}
+
+/// Runs both passes of `replace_quotes`. An error carries the position of the failing quote.
+fn check_replacement(venue: &Venue, mut seat: Seat, quotes: &[Quote]) -> Result<(), (usize, Code)> {
+    seat.base.free += seat.base.locked;
+    seat.quote.free += seat.quote.locked;
+    let other_order_count = venue.book.orders.get_lookup().count_orders() - seat.order_count as usize;
+    let mut reserve_funds = |position: usize, quote: &Quote| {
+        let requirement = venue.check_quote(quote)?;
+        let is_unique =
+            quotes[..position].iter().all(|earlier| earlier.client_order_id != quote.client_order_id);
+        require(is_unique, Code::DuplicateOrderId)?;
+        require(other_order_count + position < MAX_MARKET_ORDERS, Code::LimitExceeded)?;
+        let funds = seat.get_funds_mut(quote.side);
+        funds.free = funds.free.checked_sub(requirement).ok_or(Code::InsufficientFunds)?;
+        Ok(())
+    };
+    for (position, quote) in quotes.iter().enumerate() {
+        reserve_funds(position, quote).map_err(|code| (position, code))?;
+    }
+
+    let mut best_prices = [BUY, SELL].map(|side| {
+        venue.iter_orders(side).find(|order| order.wallet != seat.wallet).map(|order| order.price)
+    });
+    for (position, quote) in quotes.iter().enumerate() {
+        if best_prices[usize::from(get_opposite(quote.side))].is_some_and(|price| crosses_price(quote, price))
+        {
+            return Err((position, Code::WouldCross));
+        }
+        let best_price = best_prices[usize::from(quote.side)].get_or_insert(quote.price);
+        *best_price =
+            if quote.side == BUY { quote.price.max(*best_price) } else { quote.price.min(*best_price) };
+    }
+    Ok(())
+}

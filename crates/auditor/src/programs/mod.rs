@@ -1,0 +1,207 @@
+//! Serial execution of a block's entries (specification section 4).
+//!
+//! Every instruction but `settle` completes its checks before its first write, so a failure has nothing to undo.
+
+mod book;
+mod holds;
+mod markets;
+mod payments;
+mod registry;
+
+use std::hint::black_box;
+
+use crate::ZERO;
+use crate::block::{CheckedBlock, Entry};
+use crate::fault::Fault;
+use crate::receipts::{Code, EventTag, Receipts};
+use crate::records::Account;
+use crate::state::State;
+use crate::transaction::{Instruction, Transaction};
+
+const EVENT_COST: u64 = 25;
+/// The records of this many entries are loaded together, so that their cache misses overlap.
+const PRELOAD_ENTRY_COUNT: usize = 32;
+
+type Outcome<T = ()> = Result<T, Code>;
+
+fn require(condition: bool, code: Code) -> Outcome {
+    if condition { Ok(()) } else { Err(code) }
+}
+
+struct Interpreter<'a> {
+    state: &'a mut State,
+    receipts: Receipts,
+    slot: u64,
+    fault: Option<Fault>,
+    block_cost: u64,
+    collected_fees: u64,
+    /// The `index` of the open receipt if its instruction fails.
+    failing_index: u16,
+}
+
+/// Applies `block` to `state`, whose tables log the writes.
+pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) -> Receipts {
+    let receipts = Receipts::new(block.entry_count + 1);
+    let slot = block.header.slot;
+    let mut interpreter =
+        Interpreter { state, receipts, slot, fault, block_cost: 0, collected_fees: 0, failing_index: 0 };
+    for entries in block.entries.chunks(PRELOAD_ENTRY_COUNT) {
+        interpreter.preload_records(entries);
+        for entry in entries {
+            interpreter.run_entry(entry);
+        }
+    }
+    for _ in block.entries.len()..block.entry_count {
+        interpreter.reject_excess_entry();
+    }
+    interpreter.receipts.open_receipt();
+    if interpreter.collected_fees > 0 {
+        interpreter.credit_account(interpreter.state.global.treasury, interpreter.collected_fees);
+    }
+    interpreter.close_expired_holds();
+    interpreter.run_scheduled_cancels();
+    interpreter.receipts.close_receipt(&block.block_id, Code::Applied, 0);
+    interpreter.receipts
+}
+
+impl Interpreter<'_> {
+    fn preload_records(&self, entries: &[Entry]) {
+        let (wallets, accounts) = (&self.state.wallets[..], &self.state.accounts[..]);
+        let load_account = |id: u32| accounts.get(id as usize).map_or(0, |account| account.balance);
+        let mut checksum = 0;
+        for transaction in entries.iter().filter_map(|entry| entry.transaction.as_ref()) {
+            if let Some(wallet) = wallets.get(transaction.sender.wallet as usize) {
+                checksum ^= u64::from(wallet.key[0]) ^ wallet.nonce;
+            }
+            checksum ^= load_account(transaction.fee_account);
+            if let Instruction::Transfer(leg) = transaction.instruction {
+                checksum ^= load_account(leg.from) ^ load_account(leg.to);
+            }
+        }
+        black_box(checksum);
+    }
+
+    fn reject_excess_entry(&mut self) {
+        self.receipts.open_receipt();
+        self.receipts.close_receipt(&ZERO, Code::BlockCostExceeded, 0);
+    }
+
+    fn run_entry(&mut self, entry: &Entry) {
+        if self.block_cost >= self.state.global.block_cost_limit {
+            return self.reject_excess_entry();
+        }
+        self.receipts.open_receipt();
+        self.failing_index = 0;
+        match self.run_transaction(entry) {
+            Ok(()) => self.receipts.close_receipt(&entry.id, Code::Applied, 0),
+            Err(code) => self.receipts.close_receipt(&entry.id, code, self.failing_index),
+        }
+        self.block_cost += entry.static_cost + EVENT_COST * u64::from(self.receipts.event_count);
+    }
+
+    fn run_transaction(&mut self, entry: &Entry) -> Outcome {
+        let transaction = entry.transaction.as_ref().ok_or(Code::Malformed)?;
+        require(entry.has_valid_signatures, Code::InvalidSignature)?;
+        self.check_admission(transaction)?;
+        self.state.wallets.update_record(transaction.sender.wallet, |wallet| wallet.nonce += 1);
+        self.take_fee(transaction)?;
+        require(transaction.is_declared, Code::UndeclaredResource)?;
+        self.run_instruction(transaction)
+    }
+
+    fn check_admission(&self, transaction: &Transaction) -> Outcome {
+        let (wallets, min_fee) = (&self.state.wallets, self.state.global.min_fee);
+        require(self.slot <= transaction.expiry_slot, Code::Expired)?;
+        require(transaction.fee >= min_fee, Code::FeeTooLow)?;
+        let sender = wallets.find_record(transaction.sender.wallet).ok_or(Code::UnknownSigner)?;
+        let mut cosigner_keys_match = true;
+        for cosigner in &transaction.cosigners {
+            cosigner_keys_match &=
+                wallets.find_record(cosigner.wallet).ok_or(Code::UnknownSigner)?.key == cosigner.key;
+        }
+        let sender_key_matches = transaction.sender.key == sender.key
+            || (transaction.sender.key == sender.trade_key
+                && sender.trade_key != ZERO
+                && transaction.fee == min_fee
+                && permits_trade_key(&transaction.instruction));
+        require(sender_key_matches && cosigner_keys_match, Code::UnauthorizedKey)?;
+        require(transaction.nonce == sender.nonce && transaction.nonce != u64::MAX, Code::WrongNonce)
+    }
+
+    fn take_fee(&mut self, transaction: &Transaction) -> Outcome {
+        let account =
+            self.state.accounts.find_record(transaction.fee_account).ok_or(Code::InvalidFeeAccount)?;
+        require(account.wallet == transaction.sender.wallet && account.asset == 0, Code::InvalidFeeAccount)?;
+        let fee = transaction.fee.saturating_sub(Fault::WrongFee.is_enabled(self.fault).into());
+        let amount = fee.min(account.get_available());
+        if amount > 0 {
+            self.lower_balance(EventTag::Fee, transaction.fee_account, amount);
+            self.collected_fees += amount;
+        }
+        require(amount == fee, Code::InsufficientFeeFunds)
+    }
+
+    fn run_instruction(&mut self, transaction: &Transaction) -> Outcome {
+        use Instruction::*;
+        let sender = transaction.sender.wallet;
+        match transaction.instruction {
+            Noop => Ok(()),
+            Transfer(leg) => self.run_transfer(transaction, leg),
+            Settle(ref legs) => self.settle_legs(transaction, legs),
+            Mint { asset, account, amount } => self.mint_asset(transaction, asset, account, amount),
+            Burn { asset, account, amount } => self.burn_asset(transaction, asset, account, amount),
+            OpenWallet { key } => self.open_wallet(key),
+            OpenAccount { wallet, asset } => self.open_account(wallet, asset),
+            CreateAsset { issuer, decimals, symbol } => {
+                self.create_asset(transaction, issuer, decimals, symbol)
+            }
+            CreateMarket { base_asset, quote_asset, tick_size, lot_size } => {
+                self.create_market(transaction, [base_asset, quote_asset], tick_size, lot_size)
+            }
+            Deposit { market, account, amount } => self.deposit_funds(sender, market, account, amount),
+            Withdraw { market, account, amount } => self.withdraw_funds(sender, market, account, amount),
+            PlaceOrder(ref order) => self.place_order(sender, order),
+            CancelOrder { market, client_order_id } => self.cancel_order(sender, market, client_order_id),
+            ReplaceQuotes { market, ref quotes } => self.replace_quotes(sender, market, quotes),
+            ScheduleCancel { market, cancel_at_slot } => self.schedule_cancel(sender, market, cancel_at_slot),
+            PlaceHold { leg, expiry_slot } => self.place_hold(transaction, leg, expiry_slot),
+            CaptureHold { hold, amount } => self.capture_hold(transaction, hold, amount),
+            VoidHold { hold } => self.void_hold(transaction, hold),
+            RotateKey { key } => self.rotate_key(sender, key),
+            SetTradeKey { key } => self.set_trade_key(sender, key),
+        }
+    }
+
+    fn get_account(&self, id: u32) -> Outcome<Account> {
+        self.state.accounts.find_record(id).copied().ok_or(Code::UnknownAccount)
+    }
+
+    // Balances wrap instead of panicking: only a bug can overflow one, and the invariants then report it.
+    fn lower_balance(&mut self, tag: EventTag, id: u32, amount: u64) {
+        let balance = self.state.accounts.update_record(id, |account| {
+            account.balance = account.balance.wrapping_sub(amount);
+            account.balance
+        });
+        self.receipts.emit_event(tag, &[id], &[amount, balance]);
+    }
+
+    fn debit_account(&mut self, id: u32, amount: u64) {
+        self.lower_balance(EventTag::Debit, id, amount);
+    }
+
+    fn credit_account(&mut self, id: u32, amount: u64) {
+        let balance = self.state.accounts.update_record(id, |account| {
+            account.balance = account.balance.wrapping_add(amount);
+            account.balance
+        });
+        self.receipts.emit_event(EventTag::Credit, &[id], &[amount, balance]);
+    }
+}
+
+fn permits_trade_key(instruction: &Instruction) -> bool {
+    use Instruction::*;
+    match instruction {
+        PlaceOrder(order) => order.funding_accounts.is_none(),
+        other => matches!(other, Noop | CancelOrder { .. } | ReplaceQuotes { .. } | ScheduleCancel { .. }),
+    }
+}

@@ -1,0 +1,91 @@
+//! `transfer`, `settle`, `mint` and `burn`.
+
+use super::{Interpreter, Outcome, require};
+use crate::fault::Fault;
+use crate::receipts::Code;
+use crate::records::{Account, Asset};
+use crate::transaction::{Leg, Transaction};
+
+impl Interpreter<'_> {
+    /// Returns the account `leg.from`.
+    pub(super) fn check_route(&self, transaction: &Transaction, leg: Leg) -> Outcome<Account> {
+        require(leg.amount != 0, Code::InvalidAmount)?;
+        let (from, to) = (self.get_account(leg.from)?, self.get_account(leg.to)?);
+        require(from.asset == to.asset, Code::AssetMismatch)?;
+        let is_authorized =
+            transaction.has_signer(from.wallet) || Fault::SkipOwnerCheck.is_enabled(self.fault);
+        require(is_authorized, Code::NotAuthorized)?;
+        require(from.get_available() >= leg.amount, Code::InsufficientFunds)?;
+        Ok(from)
+    }
+
+    pub(super) fn run_transfer(&mut self, transaction: &Transaction, leg: Leg) -> Outcome {
+        self.check_route(transaction, leg)?;
+        self.debit_account(leg.from, leg.amount);
+        self.credit_account(
+            leg.to,
+            leg.amount.wrapping_add(Fault::TransferCreatesValue.is_enabled(self.fault).into()),
+        );
+        Ok(())
+    }
+
+    pub(super) fn settle_legs(&mut self, transaction: &Transaction, legs: &[Leg]) -> Outcome {
+        require(!legs.is_empty(), Code::InvalidAmount)?;
+        let (log_length, savepoint) = (self.state.accounts.get_log_length(), self.receipts.get_savepoint());
+        for (index, leg) in (0..).zip(legs) {
+            if let Err(code) = self.check_route(transaction, *leg) {
+                self.state.accounts.revert_log(log_length);
+                self.receipts.discard_events(savepoint);
+                self.failing_index = index;
+                return Err(code);
+            }
+            self.debit_account(leg.from, leg.amount);
+            self.credit_account(leg.to, leg.amount);
+        }
+        Ok(())
+    }
+
+    fn check_issuance(
+        &self,
+        transaction: &Transaction,
+        asset_id: u32,
+        account_id: u32,
+        amount: u64,
+    ) -> Outcome<(Asset, Account)> {
+        require(amount != 0, Code::InvalidAmount)?;
+        let asset = *self.state.assets.find_record(asset_id).ok_or(Code::UnknownAsset)?;
+        let account = self.get_account(account_id)?;
+        require(account.asset == asset_id, Code::AssetMismatch)?;
+        require(transaction.has_signer(asset.issuer), Code::NotAuthorized)?;
+        Ok((asset, account))
+    }
+
+    pub(super) fn mint_asset(
+        &mut self,
+        transaction: &Transaction,
+        asset_id: u32,
+        account_id: u32,
+        amount: u64,
+    ) -> Outcome {
+        let (asset, _) = self.check_issuance(transaction, asset_id, account_id, amount)?;
+        let supply = asset.supply.checked_add(amount).ok_or(Code::Overflow)?;
+        self.state.assets.update_record(asset_id, |asset| asset.supply = supply);
+        self.credit_account(account_id, amount);
+        Ok(())
+    }
+
+    pub(super) fn burn_asset(
+        &mut self,
+        transaction: &Transaction,
+        asset_id: u32,
+        account_id: u32,
+        amount: u64,
+    ) -> Outcome {
+        let (_, account) = self.check_issuance(transaction, asset_id, account_id, amount)?;
+        require(transaction.has_signer(account.wallet), Code::NotAuthorized)?;
+        require(account.get_available() >= amount, Code::InsufficientFunds)?;
+        self.state.assets.update_record(asset_id, |asset| asset.supply = asset.supply.wrapping_sub(amount));
+        self.debit_account(account_id, amount);
+        Ok(())
+    }
+}

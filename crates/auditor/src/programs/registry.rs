@@ -1,0 +1,116 @@
+//! Instructions that append wallets, accounts, assets and markets, and those that set keys.
+
+use super::{Interpreter, Outcome, require};
+use crate::ZERO;
+use crate::column::Column;
+use crate::receipts::{Code, EventTag};
+use crate::records::{Account, Asset, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, Market, NONE, Wallet};
+use crate::state::Book;
+use crate::transaction::Transaction;
+
+const MAX_DECIMALS: u8 = 18;
+
+/// The 255-bit encodings of the y coordinates of small-order points, as low and high halves. With
+/// p = 2^255 - 19 they are 0, 1, p - 1, p, p + 1 and the two roots of d*y^4 + 2*y^2 - 1.
+const WEAK_COORDINATES: [[u128; 2]; 7] = [
+    [0x00000000000000000000000000000000, 0x00000000000000000000000000000000],
+    [0x00000000000000000000000000000001, 0x00000000000000000000000000000000],
+    [0xffffffffffffffffffffffffffffffec, 0x7fffffffffffffffffffffffffffffff],
+    [0xffffffffffffffffffffffffffffffed, 0x7fffffffffffffffffffffffffffffff],
+    [0xffffffffffffffffffffffffffffffee, 0x7fffffffffffffffffffffffffffffff],
+    [0xf098eff289f4c345b027b2c28f95e826, 0x05fc536d880238b13933c6d305acdfd5],
+    [0x0f67100d760b3cba4fd84d3d706a17c7, 0x7a03ac9277fdc74ec6cc392cfa53202a],
+];
+
+fn is_weak_key(key: [u8; 32]) -> bool {
+    let [low, high]: [u128; 2] = bytemuck::cast(key);
+    WEAK_COORDINATES.contains(&[low, high & (u128::MAX >> 1)])
+}
+
+fn is_valid_symbol(symbol: &[u8; 16]) -> bool {
+    let length = symbol.iter().take_while(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit()).count();
+    length > 0 && symbol[length..].iter().all(|byte| *byte == 0)
+}
+
+impl Interpreter<'_> {
+    pub(super) fn open_wallet(&mut self, key: [u8; 32]) -> Outcome {
+        require(!is_weak_key(key), Code::InvalidKey)?;
+        require(
+            self.state.wallets.len().max(self.state.accounts.len()) < MAX_TABLE_LENGTH,
+            Code::LimitExceeded,
+        )?;
+        let record = Wallet { key, trade_key: ZERO, nonce: 0, last_account: NONE, pad: [0; 4] };
+        let wallet = self.state.wallets.append_record(record);
+        self.receipts.emit_event(EventTag::WalletOpened, &[wallet], &[]);
+        self.append_account(wallet, 0);
+        Ok(())
+    }
+
+    pub(super) fn open_account(&mut self, wallet: u32, asset: u32) -> Outcome {
+        let mut account_id = self.state.wallets.find_record(wallet).ok_or(Code::UnknownWallet)?.last_account;
+        self.state.assets.find_record(asset).ok_or(Code::UnknownAsset)?;
+        while account_id != NONE {
+            let account = &self.state.accounts[account_id as usize];
+            require(account.asset != asset, Code::AccountExists)?;
+            account_id = account.previous_account;
+        }
+        require(self.state.accounts.len() < MAX_TABLE_LENGTH, Code::LimitExceeded)?;
+        self.append_account(wallet, asset);
+        Ok(())
+    }
+
+    fn append_account(&mut self, wallet: u32, asset: u32) {
+        let previous_account = self.state.wallets[wallet as usize].last_account;
+        let record = Account { wallet, asset, balance: 0, held: 0, previous_account, marker: 1 };
+        let account = self.state.accounts.append_record(record);
+        self.state.wallets.update_record(wallet, |wallet| wallet.last_account = account);
+        self.receipts.emit_event(EventTag::AccountOpened, &[account, wallet, asset], &[]);
+    }
+
+    pub(super) fn create_asset(
+        &mut self,
+        transaction: &Transaction,
+        issuer: u32,
+        decimals: u8,
+        symbol: [u8; 16],
+    ) -> Outcome {
+        require(transaction.has_signer(self.state.global.operator), Code::NotAuthorized)?;
+        self.state.wallets.find_record(issuer).ok_or(Code::UnknownWallet)?;
+        require(decimals <= MAX_DECIMALS && is_valid_symbol(&symbol), Code::InvalidParameter)?;
+        require(self.state.assets.len() < MAX_ASSETS, Code::LimitExceeded)?;
+        let asset =
+            self.state.assets.append_record(Asset { issuer, decimals, pad: [0; 3], supply: 0, symbol });
+        self.receipts.emit_event(EventTag::AssetCreated, &[asset], &[]);
+        Ok(())
+    }
+
+    pub(super) fn create_market(
+        &mut self,
+        transaction: &Transaction,
+        [base_asset, quote_asset]: [u32; 2],
+        tick_size: u64,
+        lot_size: u64,
+    ) -> Outcome {
+        require(transaction.has_signer(self.state.global.operator), Code::NotAuthorized)?;
+        self.state.assets.find_record(base_asset.max(quote_asset)).ok_or(Code::UnknownAsset)?;
+        require(base_asset != quote_asset && tick_size != 0 && lot_size != 0, Code::InvalidParameter)?;
+        require(self.state.markets.len() < MAX_MARKETS, Code::LimitExceeded)?;
+        let record = Market { base_asset, quote_asset, tick_size, lot_size, next_sequence: 0 };
+        let market = self.state.markets.append_record(record);
+        self.state.books.push(Book::new(Column::default(), Column::default()));
+        self.receipts.emit_event(EventTag::MarketCreated, &[market], &[]);
+        Ok(())
+    }
+
+    pub(super) fn rotate_key(&mut self, sender: u32, key: [u8; 32]) -> Outcome {
+        require(!is_weak_key(key), Code::InvalidKey)?;
+        self.state.wallets.update_record(sender, |wallet| (wallet.key, wallet.trade_key) = (key, ZERO));
+        Ok(())
+    }
+
+    pub(super) fn set_trade_key(&mut self, sender: u32, key: [u8; 32]) -> Outcome {
+        require(key == ZERO || !is_weak_key(key), Code::InvalidKey)?;
+        self.state.wallets.update_record(sender, |wallet| wallet.trade_key = key);
+        Ok(())
+    }
+}

@@ -1,0 +1,119 @@
+//! The state's records, laid out as in section 2 of the specification.
+
+use bytemuck::{Pod, Zeroable};
+
+pub const NONE: u32 = u32::MAX;
+pub const BUY: u8 = 0;
+pub const SELL: u8 = 1;
+
+/// The most wallets, and the most accounts.
+pub const MAX_TABLE_LENGTH: usize = 1 << 31;
+pub const MAX_ASSETS: usize = 1024;
+pub const MAX_MARKETS: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Global {
+    pub operator: u32,
+    pub treasury: u32,
+    pub min_fee: u64,
+    pub block_cost_limit: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Wallet {
+    pub key: [u8; 32],
+    pub trade_key: [u8; 32],
+    pub nonce: u64,
+    pub last_account: u32,
+    pub pad: [u8; 4],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Account {
+    pub wallet: u32,
+    pub asset: u32,
+    pub balance: u64,
+    pub held: u64,
+    pub previous_account: u32,
+    pub marker: u32,
+}
+
+impl Account {
+    pub fn get_available(&self) -> u64 {
+        self.balance.saturating_sub(self.held)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Asset {
+    pub issuer: u32,
+    pub decimals: u8,
+    pub pad: [u8; 3],
+    pub supply: u64,
+    pub symbol: [u8; 16],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Hold {
+    pub from: u32,
+    pub to: u32,
+    pub hold_id: u64,
+    pub amount: u64,
+    pub expiry_slot: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Market {
+    pub base_asset: u32,
+    pub quote_asset: u32,
+    pub tick_size: u64,
+    pub lot_size: u64,
+    pub next_sequence: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Funds {
+    pub free: u64,
+    pub locked: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Seat {
+    pub wallet: u32,
+    pub order_count: u32,
+    pub base: Funds,
+    pub quote: Funds,
+    pub cancel_at_slot: u64,
+}
+
+impl Seat {
+    /// Returns the funds that an order of `side` pays with.
+    pub fn get_funds_mut(&mut self, side: u8) -> &mut Funds {
+        if side == BUY { &mut self.quote } else { &mut self.base }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Order {
+    pub price: u64,
+    pub quantity: u64,
+    pub sequence: u64,
+    pub client_order_id: u64,
+    pub seat: u32,
+    pub wallet: u32,
+    pub side: u8,
+    pub pad: [u8; 7],
+}
+
+pub fn is_vacant<T: Pod>(record: &T) -> bool {
+    bytemuck::bytes_of(record).iter().fold(0, |bits, byte| bits | byte) == 0
+}

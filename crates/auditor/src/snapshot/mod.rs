@@ -1,0 +1,224 @@
+//! Reading, verifying and writing snapshots (specification section 7).
+
+mod scan;
+
+use std::io::{self, Read, Write};
+
+use bytemuck::Pod;
+
+use crate::auditor::Head;
+use crate::column::Column;
+use crate::commitment::{Commit, Commitment, encode_commit, hash_market, hash_state, is_leaf};
+use crate::invariants::Violation;
+use crate::merkle::{DEPTH, compute_root, hash_records};
+use crate::records::{Global, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH};
+use crate::state::{Book, State, Table};
+use crate::table::LoggedTable;
+use crate::{Hash, ZERO};
+use scan::Scan;
+
+const MAGIC: [u8; 8] = *b"MESASNAP";
+const VERSION: u32 = 1;
+/// The streaming scan hashes one subtree of this height at a time.
+const CHUNK_HEIGHT: usize = 6;
+const CHUNK_LENGTH: usize = 1 << (2 * CHUNK_HEIGHT);
+
+/// Why a snapshot is refused.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum SnapshotError {
+    #[error("cannot read the snapshot: {0}")]
+    Io(#[from] io::Error),
+    #[error("malformed snapshot: {0}")]
+    Malformed(String),
+    #[error("snapshot records hash to {}, expected state_hash {}", hex::encode(.actual), hex::encode(.expected))]
+    StateHash { expected: Hash, actual: Hash },
+    #[error("in the snapshot, {0}")]
+    Violation(Violation),
+}
+
+impl From<Violation> for SnapshotError {
+    fn from(violation: Violation) -> Self {
+        Self::Violation(violation)
+    }
+}
+
+/// Returns [`SnapshotError::Malformed`] unless the condition holds.
+macro_rules! ensure_format {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err(SnapshotError::Malformed(format!($($message)+)));
+        }
+    };
+}
+use ensure_format;
+
+struct Source<R>(R);
+
+impl<R: Read> Source<R> {
+    fn read_records<T: Pod>(&mut self, records: &mut [T]) -> Result<(), SnapshotError> {
+        self.0.read_exact(bytemuck::cast_slice_mut(records)).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => SnapshotError::Malformed("the data is truncated".into()),
+            _ => error.into(),
+        })
+    }
+
+    fn read_value<T: Pod>(&mut self) -> Result<T, SnapshotError> {
+        let mut value = [T::zeroed()];
+        self.read_records(&mut value)?;
+        Ok(value[0])
+    }
+
+    fn read_header(&mut self) -> Result<(Head, Global), SnapshotError> {
+        let magic: [u8; 8] = self.read_value()?;
+        ensure_format!(magic == MAGIC, "it starts with \"{}\", expected \"MESASNAP\"", magic.escape_ascii());
+        let version: u32 = self.read_value()?;
+        ensure_format!(version == VERSION, "version is {version}, expected {VERSION}");
+        let head = Head {
+            chain_id: self.read_value()?,
+            slot: self.read_value()?,
+            height: self.read_value()?,
+            block_id: self.read_value()?,
+            parent_result_hash: self.read_value()?,
+            state_hash: self.read_value()?,
+            receipts_hash: self.read_value()?,
+        };
+        Ok((head, self.read_value()?))
+    }
+
+    fn read_length(&mut self, max_length: usize) -> Result<usize, SnapshotError> {
+        let length = self.read_value::<u32>()? as usize;
+        ensure_format!(length <= max_length, "a table has {length} records, expected at most {max_length}");
+        Ok(length)
+    }
+
+    fn read_table<T: Pod>(&mut self, max_length: usize) -> Result<Column<T>, SnapshotError> {
+        let mut records = Column::allocate(self.read_length(max_length)?)?;
+        self.read_records(&mut records)?;
+        Ok(records)
+    }
+
+    /// Passes a table to `visit` in chunks and returns its commit.
+    fn stream_table<T: Pod>(
+        &mut self,
+        mut visit: impl FnMut(&[T]) -> Result<(), SnapshotError>,
+    ) -> Result<Commit, SnapshotError> {
+        let length = self.read_length(MAX_TABLE_LENGTH)?;
+        let mut buffer = vec![T::zeroed(); length.min(CHUNK_LENGTH)];
+        let mut subtree_roots = Vec::new();
+        for start in (0..length).step_by(CHUNK_LENGTH) {
+            let chunk = &mut buffer[..CHUNK_LENGTH.min(length - start)];
+            self.read_records(chunk)?;
+            visit(chunk)?;
+            subtree_roots.push(compute_records_root(chunk, CHUNK_HEIGHT));
+        }
+        Ok(encode_commit(length, compute_root(&subtree_roots, DEPTH - CHUNK_HEIGHT)))
+    }
+
+    fn check_end(&mut self) -> Result<(), SnapshotError> {
+        let extra_length = self.0.by_ref().take(1).read_to_end(&mut Vec::new())?;
+        ensure_format!(extra_length == 0, "data follows the last table");
+        Ok(())
+    }
+}
+
+fn compute_records_root<T: Pod>(records: &[T], level_count: usize) -> Hash {
+    if is_leaf::<T>() {
+        return compute_root(bytemuck::cast_slice(records), level_count);
+    }
+    let mut leaves = vec![ZERO; records.len()];
+    hash_records(&mut leaves, |index| &records[index]);
+    compute_root(&leaves, level_count)
+}
+
+fn compute_commit<T: Pod>(records: &[T]) -> Commit {
+    encode_commit(records.len(), compute_records_root(records, DEPTH))
+}
+
+fn check_state_hash(head: &Head, actual: Hash) -> Result<(), SnapshotError> {
+    if actual == head.state_hash {
+        Ok(())
+    } else {
+        Err(SnapshotError::StateHash { expected: head.state_hash, actual })
+    }
+}
+
+/// Checks a snapshot's state hash and invariants 1 to 4, and returns its header.
+///
+/// It runs on the calling thread and keeps 16 bytes per wallet and one market's book in memory. The caller decides
+/// whether the header is to be trusted, by comparing [`Head::compute_result_hash`] with a confirmation.
+pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
+    let mut source = Source(reader);
+    let (head, global) = source.read_header()?;
+    let mut scan = Scan::new(global);
+    let wallets = source.stream_table(|wallets| scan.visit_wallets(wallets))?;
+    let accounts = source.stream_table(|accounts| scan.visit_accounts(accounts))?;
+    let assets = source.read_table(MAX_ASSETS)?;
+    let holds = source.stream_table(|holds| scan.visit_holds(holds))?;
+    let markets = source.read_table(MAX_MARKETS)?;
+    let mut market_leaves = Vec::new();
+    for (id, market) in markets.iter().enumerate() {
+        let (seats, orders) = (source.read_table(MAX_TABLE_LENGTH)?, source.read_table(MAX_TABLE_LENGTH)?);
+        scan.visit_market(id, market, &seats, &orders)?;
+        market_leaves.push(hash_market(market, compute_commit(&seats), compute_commit(&orders)));
+    }
+    source.check_end()?;
+    let commits = [wallets, accounts, compute_commit(&assets), holds, compute_commit(&market_leaves)];
+    check_state_hash(&head, hash_state(&global, commits))?;
+    scan.check_totals(&assets)?;
+    Ok(head)
+}
+
+/// Loads a snapshot with the same checks as [`verify_snapshot`], hashing on the rayon pool.
+pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment), SnapshotError> {
+    let mut source = Source(reader);
+    let (head, global) = source.read_header()?;
+    let wallets = LoggedTable::new(source.read_table(MAX_TABLE_LENGTH)?);
+    let accounts = LoggedTable::new(source.read_table(MAX_TABLE_LENGTH)?);
+    let assets = LoggedTable::new(source.read_table(MAX_ASSETS)?);
+    let holds = LoggedTable::new(source.read_table(MAX_TABLE_LENGTH)?);
+    let markets = LoggedTable::new(source.read_table(MAX_MARKETS)?);
+    let mut scan = Scan::new(global);
+    scan.visit_wallets(&wallets)?;
+    let mut books = Vec::new();
+    for (id, market) in markets.iter().enumerate() {
+        let (seats, orders) = (source.read_table(MAX_TABLE_LENGTH)?, source.read_table(MAX_TABLE_LENGTH)?);
+        scan.visit_market(id, market, &seats, &orders)?;
+        books.push(Book::new(seats, orders));
+    }
+    source.check_end()?;
+    let state = State { global, wallets, accounts, assets, holds, markets, books };
+    let (scan_result, commitment) = rayon::join(
+        || scan.visit_accounts(&state.accounts).and_then(|()| scan.visit_holds(&state.holds)),
+        || Commitment::build(&state),
+    );
+    scan_result?;
+    check_state_hash(&head, commitment.compute_state_hash(&global))?;
+    scan.check_totals(&state.assets)?;
+    Ok((head, state, commitment))
+}
+
+pub(crate) fn write_state(mut writer: impl Write, head: &Head, state: &State) -> io::Result<()> {
+    let header: [&[u8]; 10] = [
+        &MAGIC,
+        &VERSION.to_le_bytes(),
+        &head.chain_id,
+        &head.slot.to_le_bytes(),
+        &head.height.to_le_bytes(),
+        &head.block_id,
+        &head.parent_result_hash,
+        &head.state_hash,
+        &head.receipts_hash,
+        bytemuck::bytes_of(&state.global),
+    ];
+    writer.write_all(&header.concat())?;
+    let book_tables =
+        (0..state.books.len() as u32).flat_map(|market| [Table::Seats(market), Table::Orders(market)]);
+    let tables = [Table::Wallets, Table::Accounts, Table::Assets, Table::Holds, Table::Markets];
+    for table in tables.into_iter().chain(book_tables) {
+        let (bytes, record_size) = state.get_table_bytes(table);
+        writer.write_all(&((bytes.len() / record_size) as u32).to_le_bytes())?;
+        writer.write_all(bytes)?;
+    }
+    writer.flush()
+}

@@ -1,0 +1,237 @@
+//! The full-state check of invariants 1 to 4, and of the references between records that execution relies on.
+
+use rustc_hash::FxHashMap;
+
+use super::{SnapshotError, ensure_format};
+use crate::invariants::ensure_invariant;
+use crate::records::{
+    Account, Asset, BUY, Global, Hold, MAX_ASSETS, Market, NONE, Order, SELL, Seat, Wallet, is_vacant,
+};
+
+struct AccountList {
+    last_account: u32,
+    latest_visited: u32,
+    /// Bit `i` is set if the wallet has an account in asset `i`, for the first 64 assets.
+    asset_mask: u64,
+}
+
+/// Visit the wallets first, and the accounts before the holds.
+pub struct Scan {
+    global: Global,
+    lists: Vec<AccountList>,
+    /// (wallet, asset) of the accounts that `asset_mask` does not cover.
+    high_asset_accounts: Vec<(u32, u32)>,
+    account_count: u32,
+    /// The funds in each asset; the length is one more than the highest asset id referred to.
+    totals: Vec<u128>,
+    /// For each account, `held` less the holds visited so far.
+    unexplained_held: FxHashMap<u32, i128>,
+    hold_keys: Vec<(u32, u32, u64)>,
+}
+
+fn find_duplicate<T: Copy + Ord>(mut items: Vec<T>) -> Option<T> {
+    items.sort_unstable();
+    items.windows(2).find(|pair| pair[0] == pair[1]).map(|pair| pair[0])
+}
+
+impl Scan {
+    pub fn new(global: Global) -> Self {
+        Self {
+            global,
+            lists: Vec::new(),
+            high_asset_accounts: Vec::new(),
+            account_count: 0,
+            totals: Vec::new(),
+            unexplained_held: FxHashMap::default(),
+            hold_keys: Vec::new(),
+        }
+    }
+
+    #[inline]
+    fn add_funds(&mut self, asset: u32, amount: u128) -> Result<(), SnapshotError> {
+        let asset = asset as usize;
+        if asset >= self.totals.len() {
+            ensure_format!(
+                asset < MAX_ASSETS,
+                "a record refers to asset {asset}, expected an id below {MAX_ASSETS}"
+            );
+            self.totals.resize(asset + 1, 0);
+        }
+        self.totals[asset] += amount;
+        Ok(())
+    }
+
+    pub fn visit_wallets(&mut self, wallets: &[Wallet]) -> Result<(), SnapshotError> {
+        self.lists.reserve(wallets.len());
+        for wallet in wallets {
+            ensure_format!(wallet.pad == [0; 4], "wallet {} has non-zero padding", self.lists.len());
+            self.lists.push(AccountList {
+                last_account: wallet.last_account,
+                latest_visited: NONE,
+                asset_mask: 0,
+            });
+        }
+        Ok(())
+    }
+
+    pub fn visit_accounts(&mut self, accounts: &[Account]) -> Result<(), SnapshotError> {
+        for account in accounts {
+            let (id, &Account { wallet, asset, balance, held, previous_account, marker }) =
+                (self.account_count, account);
+            ensure_format!(
+                marker == 1 && (wallet as usize) < self.lists.len(),
+                "account {id} is invalid: {account:?}"
+            );
+            ensure_format!(
+                id != self.global.treasury || asset == 0,
+                "treasury account {id} holds asset {asset}, expected 0"
+            );
+            let list = &mut self.lists[wallet as usize];
+            let expected = std::mem::replace(&mut list.latest_visited, id);
+            ensure_format!(
+                previous_account == expected,
+                "account {id} has previous_account {previous_account}, expected {expected}"
+            );
+            if let Some(bit) = 1u64.checked_shl(asset) {
+                ensure_format!(
+                    list.asset_mask & bit == 0,
+                    "wallet {wallet} has two accounts in asset {asset}"
+                );
+                list.asset_mask |= bit;
+            } else {
+                self.high_asset_accounts.push((wallet, asset));
+            }
+            self.add_funds(asset, balance.into())?;
+            if held > 0 {
+                ensure_invariant!(2, held <= balance, "account {id} has held {held} above balance {balance}");
+                self.unexplained_held.insert(id, held.into());
+            }
+            self.account_count += 1;
+        }
+        Ok(())
+    }
+
+    pub fn visit_holds(&mut self, holds: &[Hold]) -> Result<(), SnapshotError> {
+        for hold in holds.iter().filter(|hold| !is_vacant(*hold)) {
+            ensure_format!(
+                hold.amount > 0 && hold.from.max(hold.to) < self.account_count,
+                "{hold:?} is invalid"
+            );
+            *self.unexplained_held.entry(hold.from).or_default() -= i128::from(hold.amount);
+            self.hold_keys.push((hold.from, hold.to, hold.hold_id));
+        }
+        Ok(())
+    }
+
+    pub fn visit_market(
+        &mut self,
+        id: usize,
+        market: &Market,
+        seats: &[Seat],
+        orders: &[Order],
+    ) -> Result<(), SnapshotError> {
+        let is_valid =
+            market.base_asset != market.quote_asset && market.tick_size != 0 && market.lot_size != 0;
+        ensure_format!(is_valid, "market {id} is invalid: {market:?}");
+        // For each seat, the count, base amount and quote amount of its orders.
+        let mut order_totals = vec![[0u128; 3]; seats.len()];
+        let iter_live_orders = || orders.iter().filter(|order| !is_vacant(*order));
+        for order in iter_live_orders() {
+            let is_valid = order.side <= SELL
+                && order.pad == [0; 7]
+                && order.sequence < market.next_sequence
+                && order.price.min(order.quantity) > 0
+                && order.quantity.checked_mul(order.price.max(market.lot_size)).is_some()
+                && seats.get(order.seat as usize).is_some_and(|seat| seat.wallet == order.wallet);
+            ensure_format!(is_valid, "an order of market {id} is invalid: {order:?}");
+            let (column, unit_amount) =
+                if order.side == BUY { (2, order.price) } else { (1, market.lot_size) };
+            order_totals[order.seat as usize][0] += 1;
+            order_totals[order.seat as usize][column] += u128::from(order.quantity * unit_amount);
+        }
+        let (mut base_total, mut quote_total) = (0, 0);
+        for (index, (seat, expected)) in seats.iter().zip(order_totals).enumerate() {
+            ensure_format!(
+                (seat.wallet as usize) < self.lists.len(),
+                "seat {index} of market {id} has unknown wallet {}",
+                seat.wallet
+            );
+            let actual: [u128; 3] =
+                [seat.order_count.into(), seat.base.locked.into(), seat.quote.locked.into()];
+            ensure_invariant!(
+                3,
+                actual == expected,
+                "seat {index} of market {id} has order_count, base_locked and quote_locked {actual:?}, expected {expected:?}"
+            );
+            base_total += u128::from(seat.base.free) + actual[1];
+            quote_total += u128::from(seat.quote.free) + actual[2];
+        }
+        self.add_funds(market.base_asset, base_total)?;
+        self.add_funds(market.quote_asset, quote_total)?;
+
+        let duplicate = find_duplicate(seats.iter().map(|seat| seat.wallet).collect());
+        ensure_format!(duplicate.is_none(), "market {id} has two seats of wallet {duplicate:?}");
+        let duplicate = find_duplicate(iter_live_orders().map(|order| order.sequence).collect());
+        ensure_format!(duplicate.is_none(), "market {id} has two orders with sequence {duplicate:?}");
+        let duplicate =
+            find_duplicate(iter_live_orders().map(|order| (order.seat, order.client_order_id)).collect());
+        ensure_format!(
+            duplicate.is_none(),
+            "market {id} has two orders with seat and client_order_id {duplicate:?}"
+        );
+
+        let iter_prices =
+            |side| iter_live_orders().filter(move |order| order.side == side).map(|order| order.price);
+        if let (Some(buy_price), Some(sell_price)) = (iter_prices(BUY).max(), iter_prices(SELL).min()) {
+            ensure_invariant!(
+                4,
+                buy_price < sell_price,
+                "market {id} has a buy at {buy_price} and a sell at {sell_price}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Completes the scan.
+    pub fn check_totals(self, assets: &[Asset]) -> Result<(), SnapshotError> {
+        let Global { operator, treasury, .. } = self.global;
+        ensure_format!((operator as usize) < self.lists.len(), "operator wallet {operator} does not exist");
+        ensure_format!(treasury < self.account_count, "treasury account {treasury} does not exist");
+        ensure_format!(
+            self.totals.len() <= assets.len(),
+            "a record refers to unknown asset {}",
+            self.totals.len() - 1
+        );
+        for (id, AccountList { last_account, latest_visited, .. }) in self.lists.iter().enumerate() {
+            ensure_format!(
+                last_account == latest_visited,
+                "wallet {id} has last_account {last_account}, expected {latest_visited}"
+            );
+        }
+        let duplicate = find_duplicate(self.high_asset_accounts);
+        ensure_format!(duplicate.is_none(), "two accounts have wallet and asset {duplicate:?}");
+        let duplicate = find_duplicate(self.hold_keys);
+        ensure_format!(duplicate.is_none(), "two holds have from, to and hold_id {duplicate:?}");
+        for (id, asset) in assets.iter().enumerate() {
+            ensure_format!(
+                asset.pad == [0; 3] && (asset.issuer as usize) < self.lists.len(),
+                "asset {id} is invalid: {asset:?}"
+            );
+            let total = self.totals.get(id).copied().unwrap_or(0);
+            ensure_invariant!(
+                1,
+                total == asset.supply.into(),
+                "the funds of asset {id} sum to {total}, expected supply {}",
+                asset.supply
+            );
+        }
+        for (id, difference) in self.unexplained_held {
+            ensure_invariant!(
+                2,
+                difference == 0,
+                "held of account {id} differs from the sum of its holds by {difference}"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,154 @@
+//! A table of records with a write log and a derived index. All writes go through it, so the undo data and the
+//! invariant checks see every change that a program makes.
+
+use std::ops::Deref;
+
+use bytemuck::Pod;
+
+use crate::column::Column;
+
+/// Lookup structures that are a function of a table's records.
+pub trait Index<T>: Default {
+    fn insert(&mut self, index: u32, record: &T);
+    fn remove(&mut self, index: u32, record: &T);
+    /// Whether replacing `old` with `new` leaves the index as it is.
+    fn has_same_keys(old: &T, new: &T) -> bool;
+}
+
+impl<T> Index<T> for () {
+    fn insert(&mut self, _: u32, _: &T) {}
+    fn remove(&mut self, _: u32, _: &T) {}
+    fn has_same_keys(_: &T, _: &T) -> bool {
+        true
+    }
+}
+
+/// The records of one table that a block wrote.
+pub struct Changes<T> {
+    pub old_length: u32,
+    /// Ascending and distinct.
+    pub indexes: Vec<u32>,
+    /// The prior value for each of `indexes`; zeroed if the block appended the record.
+    pub before: Vec<T>,
+}
+
+impl<T> Changes<T> {
+    /// Yields the index, the prior value and the value in `records` of each changed record.
+    pub fn iter_pairs<'a>(&'a self, records: &'a [T]) -> impl Iterator<Item = (u32, &'a T, &'a T)> {
+        self.indexes
+            .iter()
+            .zip(&self.before)
+            .map(|(&index, before)| (index, before, &records[index as usize]))
+    }
+}
+
+pub struct LoggedTable<T, I = ()> {
+    records: Column<T>,
+    lookup: I,
+    /// The overwritten values, in write order, since the last `take_changes`.
+    log: Vec<(u32, T)>,
+    old_length: u32,
+}
+
+impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
+    pub fn new(records: Column<T>) -> Self {
+        let mut lookup = I::default();
+        for (index, record) in records.iter().enumerate() {
+            lookup.insert(index as u32, record);
+        }
+        Self { old_length: records.len() as u32, records, lookup, log: Vec::new() }
+    }
+
+    pub fn get_lookup(&self) -> &I {
+        &self.lookup
+    }
+
+    #[inline]
+    pub fn find_record(&self, index: u32) -> Option<&T> {
+        self.records.get(index as usize)
+    }
+
+    /// Changes an existing record and returns what `change` returns.
+    #[inline]
+    pub fn update_record<R>(&mut self, index: u32, change: impl FnOnce(&mut T) -> R) -> R {
+        let record = &mut self.records[index as usize];
+        let old = *record;
+        let output = change(record);
+        if !I::has_same_keys(&old, record) {
+            self.lookup.remove(index, &old);
+            self.lookup.insert(index, record);
+        }
+        self.log.push((index, old));
+        output
+    }
+
+    pub fn append_record(&mut self, record: T) -> u32 {
+        let index = self.records.len();
+        self.records.resize(index + 1);
+        self.records[index] = record;
+        self.lookup.insert(index as u32, &record);
+        self.log.push((index as u32, T::zeroed()));
+        index as u32
+    }
+
+    /// Writes `record` at `vacant_index`, or appends it if that is `None`.
+    pub fn store_record(&mut self, vacant_index: Option<u32>, record: T) {
+        match vacant_index {
+            Some(index) => self.update_record(index, |vacant| *vacant = record),
+            None => drop(self.append_record(record)),
+        }
+    }
+
+    pub fn get_log_length(&self) -> usize {
+        self.log.len()
+    }
+
+    /// Undoes the updates after the first `log_length`. None of them may be an append.
+    pub fn revert_log(&mut self, log_length: usize) {
+        for (index, old) in self.log.split_off(log_length).into_iter().rev() {
+            self.update_record(index, |record| *record = old);
+        }
+        self.log.truncate(log_length);
+    }
+
+    /// Ends a block: empties the log and returns the first overwritten value of each record.
+    pub fn take_changes(&mut self) -> Changes<T> {
+        let mut sort_keys: Vec<u64> = self
+            .log
+            .iter()
+            .enumerate()
+            .map(|(position, entry)| u64::from(entry.0) << 32 | position as u64)
+            .collect();
+        sort_keys.sort_unstable();
+        sort_keys.dedup_by_key(|key| *key >> 32);
+        let (indexes, before) = sort_keys.iter().map(|key| self.log[*key as u32 as usize]).unzip();
+        self.log.clear();
+        let old_length = std::mem::replace(&mut self.old_length, self.records.len() as u32);
+        Changes { old_length, indexes, before }
+    }
+
+    /// Undoes the latest block that has not been undone.
+    pub fn revert_changes(&mut self, changes: &Changes<T>) {
+        // A key may have moved between records, so all removals precede all insertions.
+        for &index in &changes.indexes {
+            self.lookup.remove(index, &self.records[index as usize]);
+        }
+        self.records.resize(changes.old_length as usize);
+        self.old_length = changes.old_length;
+        for (&index, before) in changes.indexes.iter().zip(&changes.before) {
+            if index < changes.old_length {
+                self.records[index as usize] = *before;
+                self.lookup.insert(index, before);
+            }
+        }
+    }
+}
+
+impl<T: Pod, I> Deref for LoggedTable<T, I> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        &self.records
+    }
+}

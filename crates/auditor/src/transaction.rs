@@ -1,0 +1,278 @@
+//! Decoding of transactions, and the check of their declared resources (specification section 3).
+
+use crate::cursor::Cursor;
+
+/// A public key and a signature.
+pub const SIGNER_BYTES: usize = 96;
+
+const WALLET: u8 = 0;
+const ACCOUNT: u8 = 1;
+const ASSET: u8 = 2;
+const MARKET: u8 = 3;
+const HOLDS: u8 = 4;
+const REGISTRY: u8 = 5;
+
+#[derive(Clone, Copy)]
+pub struct Leg {
+    pub from: u32,
+    pub to: u32,
+    pub amount: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Quote {
+    pub client_order_id: u64,
+    pub side: u8,
+    pub price: u64,
+    pub quantity: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum TimeInForce {
+    GoodTillCancelled,
+    ImmediateOrCancel,
+    PostOnly,
+}
+
+#[derive(Clone, Copy)]
+pub struct NewOrder {
+    pub market: u32,
+    pub quote: Quote,
+    pub time_in_force: TimeInForce,
+    pub cancels_taking: bool,
+    /// The base and the quote account, or `None` if the order is funded from the seat.
+    pub funding_accounts: Option<[u32; 2]>,
+}
+
+#[derive(Clone, Copy)]
+pub struct HoldKey {
+    pub from: u32,
+    pub to: u32,
+    pub hold_id: u64,
+}
+
+pub enum Instruction {
+    Noop,
+    Transfer(Leg),
+    Settle(Vec<Leg>),
+    Mint { asset: u32, account: u32, amount: u64 },
+    Burn { asset: u32, account: u32, amount: u64 },
+    OpenWallet { key: [u8; 32] },
+    OpenAccount { wallet: u32, asset: u32 },
+    CreateAsset { issuer: u32, decimals: u8, symbol: [u8; 16] },
+    CreateMarket { base_asset: u32, quote_asset: u32, tick_size: u64, lot_size: u64 },
+    Deposit { market: u32, account: u32, amount: u64 },
+    Withdraw { market: u32, account: u32, amount: u64 },
+    PlaceOrder(NewOrder),
+    CancelOrder { market: u32, client_order_id: u64 },
+    ReplaceQuotes { market: u32, quotes: Vec<Quote> },
+    ScheduleCancel { market: u32, cancel_at_slot: u64 },
+    PlaceHold { leg: Leg, expiry_slot: u64 },
+    CaptureHold { hold: HoldKey, amount: u64 },
+    VoidHold { hold: HoldKey },
+    RotateKey { key: [u8; 32] },
+    SetTradeKey { key: [u8; 32] },
+}
+
+#[derive(Clone, Copy)]
+pub struct Signer {
+    pub wallet: u32,
+    pub key: [u8; 32],
+}
+
+pub struct Transaction {
+    pub sender: Signer,
+    pub cosigners: Vec<Signer>,
+    pub nonce: u64,
+    pub expiry_slot: u64,
+    pub fee: u64,
+    pub fee_account: u32,
+    /// Whether everything that the instruction must declare is declared.
+    pub is_declared: bool,
+    pub instruction: Instruction,
+}
+
+impl Transaction {
+    /// Returns `None` if `entry` is malformed.
+    pub fn decode(entry: &[u8]) -> Option<Self> {
+        let cursor = &mut Cursor(entry);
+        if cursor.read_u8()? != 1 {
+            return None;
+        }
+        let wallet = cursor.read_u32()?;
+        let (nonce, expiry_slot, fee) = (cursor.read_u64()?, cursor.read_u64()?, cursor.read_u64()?);
+        let fee_account = cursor.read_u32()?;
+        let mut cosigners =
+            cursor.read_list(31, |cursor| Some(Signer { wallet: cursor.read_u32()?, key: [0; 32] }))?;
+        let (writes, reads) = (read_resources(cursor)?, read_resources(cursor)?);
+        let instruction = read_instruction(cursor)?;
+        let mut sender = Signer { wallet, key: [0; 32] };
+        for signer in std::iter::once(&mut sender).chain(&mut cosigners) {
+            signer.key = cursor.read_array()?;
+            cursor.read_bytes(64)?;
+        }
+        if !cursor.0.is_empty() {
+            return None;
+        }
+        let is_declared =
+            Declarations { wallet, fee_account, writes, reads }.covers_instruction(&instruction);
+        Some(Self { sender, cosigners, nonce, expiry_slot, fee, fee_account, is_declared, instruction })
+    }
+
+    pub fn count_signers(&self) -> usize {
+        1 + self.cosigners.len()
+    }
+
+    pub fn has_signer(&self, wallet: u32) -> bool {
+        self.sender.wallet == wallet || self.cosigners.iter().any(|signer| signer.wallet == wallet)
+    }
+}
+
+type Resource = [u8; 5];
+
+fn read_resources<'a>(cursor: &mut Cursor<'a>) -> Option<&'a [Resource]> {
+    let count = usize::from(cursor.read_u8()?);
+    let resources = cursor.read_bytes(count * size_of::<Resource>())?.as_chunks().0;
+    let is_valid =
+        |resource: &Resource| matches!(resource, [WALLET..=MARKET, ..] | [HOLDS | REGISTRY, 0, 0, 0, 0]);
+    resources.iter().all(is_valid).then_some(resources)
+}
+
+fn read_leg(cursor: &mut Cursor) -> Option<Leg> {
+    Some(Leg { from: cursor.read_u32()?, to: cursor.read_u32()?, amount: cursor.read_u64()? })
+}
+
+fn read_quote(cursor: &mut Cursor) -> Option<Quote> {
+    Some(Quote {
+        client_order_id: cursor.read_u64()?,
+        side: cursor.read_bounded(1)?,
+        price: cursor.read_u64()?,
+        quantity: cursor.read_u64()?,
+    })
+}
+
+fn read_hold_key(cursor: &mut Cursor) -> Option<HoldKey> {
+    Some(HoldKey { from: cursor.read_u32()?, to: cursor.read_u32()?, hold_id: cursor.read_u64()? })
+}
+
+fn read_new_order(cursor: &mut Cursor) -> Option<NewOrder> {
+    Some(NewOrder {
+        market: cursor.read_u32()?,
+        quote: read_quote(cursor)?,
+        time_in_force: match cursor.read_u8()? {
+            0 => TimeInForce::GoodTillCancelled,
+            1 => TimeInForce::ImmediateOrCancel,
+            2 => TimeInForce::PostOnly,
+            _ => return None,
+        },
+        cancels_taking: cursor.read_bounded(1)? == 1,
+        funding_accounts: match cursor.read_bounded(1)? {
+            0 => None,
+            _ => Some([cursor.read_u32()?, cursor.read_u32()?]),
+        },
+    })
+}
+
+fn read_instruction(cursor: &mut Cursor) -> Option<Instruction> {
+    use Instruction::*;
+    let instruction = match cursor.read_u8()? {
+        0 => Noop,
+        1 => Transfer(read_leg(cursor)?),
+        2 => Settle(cursor.read_list(64, read_leg)?),
+        3 => Mint { asset: cursor.read_u32()?, account: cursor.read_u32()?, amount: cursor.read_u64()? },
+        4 => Burn { asset: cursor.read_u32()?, account: cursor.read_u32()?, amount: cursor.read_u64()? },
+        5 => OpenWallet { key: cursor.read_array()? },
+        6 => OpenAccount { wallet: cursor.read_u32()?, asset: cursor.read_u32()? },
+        7 => CreateAsset {
+            issuer: cursor.read_u32()?,
+            decimals: cursor.read_u8()?,
+            symbol: cursor.read_array()?,
+        },
+        8 => CreateMarket {
+            base_asset: cursor.read_u32()?,
+            quote_asset: cursor.read_u32()?,
+            tick_size: cursor.read_u64()?,
+            lot_size: cursor.read_u64()?,
+        },
+        9 => Deposit { market: cursor.read_u32()?, account: cursor.read_u32()?, amount: cursor.read_u64()? },
+        10 => {
+            Withdraw { market: cursor.read_u32()?, account: cursor.read_u32()?, amount: cursor.read_u64()? }
+        }
+        11 => PlaceOrder(read_new_order(cursor)?),
+        12 => CancelOrder { market: cursor.read_u32()?, client_order_id: cursor.read_u64()? },
+        13 => ReplaceQuotes { market: cursor.read_u32()?, quotes: cursor.read_list(32, read_quote)? },
+        14 => ScheduleCancel { market: cursor.read_u32()?, cancel_at_slot: cursor.read_u64()? },
+        15 => PlaceHold { leg: read_leg(cursor)?, expiry_slot: cursor.read_u64()? },
+        16 => CaptureHold { hold: read_hold_key(cursor)?, amount: cursor.read_u64()? },
+        17 => VoidHold { hold: read_hold_key(cursor)? },
+        18 => RotateKey { key: cursor.read_array()? },
+        19 => SetTradeKey { key: cursor.read_array()? },
+        _ => return None,
+    };
+    if matches!(instruction, Transfer(_) | Settle(_) | PlaceHold { .. }) {
+        let reference_length = cursor.read_bounded(35)?;
+        cursor.read_bytes(reference_length.into())?;
+    }
+    Some(instruction)
+}
+
+/// No instruction must declare a read of a wallet or of the registry, so the implicit reads are omitted.
+struct Declarations<'a> {
+    wallet: u32,
+    fee_account: u32,
+    writes: &'a [Resource],
+    reads: &'a [Resource],
+}
+
+fn encode_resource(kind: u8, id: u32) -> Resource {
+    let id = id.to_le_bytes();
+    [kind, id[0], id[1], id[2], id[3]]
+}
+
+impl Declarations<'_> {
+    fn can_write(&self, kind: u8, id: u32) -> bool {
+        (kind, id) == (WALLET, self.wallet)
+            || (kind, id) == (ACCOUNT, self.fee_account)
+            || self.writes.contains(&encode_resource(kind, id))
+    }
+
+    fn can_read(&self, kind: u8, id: u32) -> bool {
+        self.can_write(kind, id) || self.reads.contains(&encode_resource(kind, id))
+    }
+
+    fn can_write_accounts(&self, accounts: [u32; 2]) -> bool {
+        accounts.iter().all(|account| self.can_write(ACCOUNT, *account))
+    }
+
+    fn covers_instruction(&self, instruction: &Instruction) -> bool {
+        use Instruction::*;
+        match *instruction {
+            Noop | RotateKey { .. } | SetTradeKey { .. } => true,
+            Transfer(leg) => self.can_write_accounts([leg.from, leg.to]),
+            Settle(ref legs) => legs.iter().all(|leg| self.can_write_accounts([leg.from, leg.to])),
+            Mint { asset, account, .. } | Burn { asset, account, .. } => {
+                self.can_write(ASSET, asset) && self.can_write(ACCOUNT, account)
+            }
+            OpenWallet { .. } | CreateAsset { .. } | CreateMarket { .. } => self.can_write(REGISTRY, 0),
+            OpenAccount { wallet, asset } => {
+                self.can_write(REGISTRY, 0) && self.can_write(WALLET, wallet) && self.can_read(ASSET, asset)
+            }
+            Deposit { market, account, .. } | Withdraw { market, account, .. } => {
+                self.can_write(MARKET, market) && self.can_write(ACCOUNT, account)
+            }
+            PlaceOrder(NewOrder { market, funding_accounts, .. }) => {
+                self.can_write(MARKET, market)
+                    && funding_accounts.is_none_or(|ids| self.can_write_accounts(ids))
+            }
+            CancelOrder { market, .. } | ReplaceQuotes { market, .. } | ScheduleCancel { market, .. } => {
+                self.can_write(MARKET, market)
+            }
+            PlaceHold { leg: Leg { from, to, .. }, .. } | VoidHold { hold: HoldKey { from, to, .. } } => {
+                self.can_write(HOLDS, 0) && self.can_write(ACCOUNT, from) && self.can_read(ACCOUNT, to)
+            }
+            CaptureHold { hold, .. } => {
+                self.can_write(HOLDS, 0) && self.can_write_accounts([hold.from, hold.to])
+            }
+        }
+    }
+}
