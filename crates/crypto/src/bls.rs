@@ -31,12 +31,10 @@ fn decode_signature(signature: &BlsSignature) -> Option<Signature> {
     Signature::deserialize(&signature.0).ok()
 }
 
-/// Adds `signatures`, or returns the index of the first one that is not a curve point. The list is not empty.
-pub(crate) fn add_signatures(signatures: &[BlsSignature]) -> Result<BlsSignature, usize> {
-    let points =
-        signatures.iter().enumerate().map(|(index, signature)| decode_signature(signature).ok_or(index));
-    let sum: AggregateSignature = points.collect::<Result<Vec<_>, _>>()?.add();
-    Ok(BlsSignature(sum.to_signature().serialize()))
+/// Adds `signatures`, which is not empty. Returns `None` if one is not a curve point.
+pub(crate) fn add_signatures(signatures: &[BlsSignature]) -> Option<BlsSignature> {
+    let sum: AggregateSignature = signatures.iter().map(decode_signature).collect::<Option<Vec<_>>>()?.add();
+    Some(BlsSignature(sum.to_signature().serialize()))
 }
 
 /// The decompressed keys of a committee.

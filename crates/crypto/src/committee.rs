@@ -251,13 +251,13 @@ impl Committee {
         digest: &[u8; 32],
         shares: &[(ValidatorId, SignatureShare)],
     ) -> Vec<ValidatorId> {
-        if self.verify_shares(domain, digest, shares) {
-            return Vec::new();
-        }
-        if shares.len() <= 1 {
-            return shares.iter().map(|(signer, _)| *signer).collect();
-        }
         if self.scheme() == SignatureScheme::Bls {
+            if self.verify_shares(domain, digest, shares) {
+                return Vec::new();
+            }
+            if shares.len() <= 1 {
+                return shares.iter().map(|(signer, _)| *signer).collect();
+            }
             let halves = shares.chunks(shares.len().div_ceil(2));
             return halves.flat_map(|half| self.find_invalid_shares(domain, digest, half)).collect();
         }
@@ -371,5 +371,5 @@ fn combine_signatures(
             ed25519_shares.into_iter().map(|(_, signature)| signature).collect(),
         ));
     }
-    bls::add_signatures(bls_shares).map(SignatureData::Bls).map_err(|_| QuorumError::InvalidSignature)
+    bls::add_signatures(bls_shares).map(SignatureData::Bls).ok_or(QuorumError::InvalidSignature)
 }

@@ -7,7 +7,7 @@ use super::SignatureCheck;
 /// Larger batches gain under 10%, and one invalid signature would waste more work.
 const BATCH_SIZE: usize = 256;
 
-pub(super) fn verify_signature(check: &SignatureCheck) -> bool {
+fn verify_signature(check: &SignatureCheck) -> bool {
     VerificationKey::try_from(check.public_key.0)
         .and_then(|key| key.verify(&Signature::from_bytes(&check.signature.0), &check.build_message()))
         .is_ok()
@@ -29,4 +29,32 @@ fn verify_batch(checks: &[SignatureCheck]) -> bool {
         verifier.queue((key, Signature::from_bytes(&check.signature.0), &check.build_message()));
     }
     verifier.verify(rand::rng()).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_types::SigningDomain;
+
+    use super::*;
+    use crate::SigningKey;
+
+    #[test]
+    fn each_signature_gets_its_own_verdict() {
+        let (key, domain, digest) = (SigningKey::from_seed([1; 32]), SigningDomain::Vote, [2; 32]);
+        let check = SignatureCheck {
+            public_key: key.public_key(),
+            signature: key.sign(domain, &digest),
+            domain,
+            digest,
+        };
+        assert!(verify_batch(&[check; 3]));
+        for count in [1, 2, 3, BATCH_SIZE + 1, 2 * BATCH_SIZE + 3] {
+            let mut checks = vec![check; count];
+            checks[count / 2].digest[0] ^= 1;
+            assert_eq!(
+                verify_signatures(&checks),
+                Vec::from_iter((0..count).map(|index| index != count / 2))
+            );
+        }
+    }
 }

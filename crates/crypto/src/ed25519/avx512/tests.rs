@@ -1,0 +1,221 @@
+//! Compares each layer with `num-bigint`, `curve25519-dalek` or `aws-lc-rs`. The integration tests cannot see a
+//! combined equation that wrongly fails, because the individual equations then give the right verdicts.
+
+#![allow(unsafe_code, reason = "calls functions with target features")]
+
+use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::{EdwardsPoint, Scalar as ReferenceScalar};
+use mesa_types::SigningDomain;
+use num_bigint::BigUint;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::field::{self, LIMB_MASK, Reduced, Unreduced};
+use super::lanes::{LANE_COUNT, Lanes};
+use super::scalar::Scalar;
+use super::{Avx512, batch, decompress, multiscalar, sha512};
+use crate::{SignatureCheck, SigningKey};
+
+const REDUCED_LIMB_BOUND: u64 = (1 << 51) + (1 << 18);
+const PRODUCT_LIMB_BOUND: u64 = 267 << 52;
+
+/// Defines a test that runs if the CPU has the required features.
+macro_rules! define_test {
+    (fn $name:ident($generator:ident) $body:block) => {
+        #[test]
+        fn $name() {
+            #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+            fn run_test($generator: &mut StdRng) $body
+
+            if Avx512::detect().is_some() {
+                // SAFETY: `detect` found the features that `run_test` enables.
+                unsafe { run_test(&mut StdRng::seed_from_u64(0)) };
+            }
+        }
+    };
+}
+
+fn get_modulus() -> BigUint {
+    (BigUint::from(1u8) << 255u32) - 19u8
+}
+
+fn to_integers(limbs: [Lanes; 5]) -> [BigUint; LANE_COUNT] {
+    std::array::from_fn(|lane| (0..5).map(|i| BigUint::from(limbs[i].to_array()[lane]) << (51 * i)).sum())
+}
+
+fn to_residues(limbs: [Lanes; 5]) -> [BigUint; LANE_COUNT] {
+    to_integers(limbs).map(|value| value % get_modulus())
+}
+
+fn find_largest_limb(limbs: [Lanes; 5]) -> u64 {
+    limbs.into_iter().flat_map(Lanes::to_array).max().unwrap()
+}
+
+/// Lane 0 has every limb at `maximum`, lane 1 is near p, and the others mix boundary and random limbs.
+fn generate_limbs(maximum: u64, generator: &mut StdRng) -> [Lanes; 5] {
+    std::array::from_fn(|i| {
+        Lanes::from_array(std::array::from_fn(|lane| match lane {
+            0 => maximum,
+            1 if i == 0 => LIMB_MASK - generator.random_range(0..40),
+            1 => LIMB_MASK,
+            _ => *[
+                0,
+                1,
+                LIMB_MASK - 18,
+                LIMB_MASK,
+                LIMB_MASK + 1,
+                maximum,
+                generator.random_range(0..=maximum),
+            ]
+            .choose(generator)
+            .unwrap(),
+        }))
+    })
+}
+
+fn generate_checks(count: usize, generator: &mut StdRng) -> Vec<SignatureCheck> {
+    let generate_check = |_| {
+        let key = SigningKey::from_seed([generator.random(); 32]);
+        let (domain, digest) = (SigningDomain::Ack, generator.random());
+        SignatureCheck { public_key: key.public_key(), signature: key.sign(domain, &digest), domain, digest }
+    };
+    (0..count).map(generate_check).collect()
+}
+
+define_test! {
+    fn products_are_right_and_bounded_at_the_limb_bounds(generator) {
+        for _ in 0..2000 {
+            let left = Reduced(generate_limbs((1 << 52) - 1, generator));
+            let right = Reduced(generate_limbs((1 << 52) - 1, generator));
+            for (product, factor) in [(left * right, right), (left.square(), left)] {
+                let (left, factor) = (to_integers(left.0), to_integers(factor.0));
+                assert_eq!(to_residues(product.0), std::array::from_fn(|i| &left[i] * &factor[i] % get_modulus()));
+                assert!(find_largest_limb(product.0) < PRODUCT_LIMB_BOUND);
+            }
+        }
+    }
+}
+
+define_test! {
+    fn differences_and_carries_are_right_at_the_limb_bounds(generator) {
+        for _ in 0..2000 {
+            let left = Unreduced(generate_limbs(3 * PRODUCT_LIMB_BOUND, generator));
+            let right = Unreduced(generate_limbs(3 * PRODUCT_LIMB_BOUND, generator));
+            assert_eq!(to_residues(((left - right).carry().widen() + right).0), to_residues(left.0));
+            assert_eq!(to_residues((Reduced::from_integer(0).widen() - right + right).0), [BigUint::ZERO; 8]);
+
+            let value = Unreduced(generate_limbs(u64::MAX, generator));
+            assert_eq!(to_residues(value.carry().0), to_residues(value.0));
+            assert!(find_largest_limb(value.carry().0) < REDUCED_LIMB_BOUND);
+        }
+    }
+}
+
+define_test! {
+    fn canonical_limbs_are_the_residue(generator) {
+        for _ in 0..2000 {
+            let value = Reduced(generate_limbs(REDUCED_LIMB_BOUND - 1, generator));
+            let residues = to_residues(value.0);
+            assert_eq!(to_integers(value.compute_canonical_limbs()), residues);
+            let zero_lanes: u8 = (0..LANE_COUNT).map(|lane| u8::from(residues[lane] == BigUint::ZERO) << lane).sum();
+            assert_eq!(value.widen().find_zero(), zero_lanes);
+        }
+    }
+}
+
+define_test! {
+    fn root_exponent_matches_modular_exponentiation(generator) {
+        let bases = Reduced(generate_limbs(REDUCED_LIMB_BOUND - 1, generator));
+        let exponent = (get_modulus() - 5u8) / 8u8;
+        let expected = to_integers(bases.0).map(|base| base.modpow(&exponent, &get_modulus()));
+        assert_eq!(to_residues(field::raise_to_root_exponent(&[bases])[0].0), expected);
+    }
+}
+
+define_test! {
+    fn challenges_match_sha512(generator) {
+        for count in 1..=LANE_COUNT {
+            let checks = generate_checks(count, generator);
+            for (check, words) in checks.iter().zip(sha512::compute_challenges(&checks)) {
+                let input = [&check.signature.0[..32], &check.public_key.0, &check.build_message()].concat();
+                let expected = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA512, &input);
+                assert_eq!(bytemuck::bytes_of(&words), expected.as_ref());
+            }
+        }
+    }
+}
+
+define_test! {
+    fn decompression_accepts_the_same_encodings_as_the_reference(generator) {
+        for count in 1..80 {
+            let encodings: Vec<[u8; 32]> = (0..count).map(|_| generator.random()).collect();
+            let expected: Vec<bool> = encodings
+                .iter()
+                .map(|encoding| curve25519_dalek::edwards::CompressedEdwardsY(*encoding).decompress().is_some())
+                .collect();
+            assert_eq!(decompress::decompress_points(&encodings).is_on_curve, expected);
+        }
+    }
+}
+
+define_test! {
+    fn multiscalar_sums_match_the_reference_for_every_window_plan(generator) {
+        for (full_count, short_count) in [(0, 0), (1, 1), (5, 9), (20, 20), (2, 100), (100, 100), (40, 600), (600, 600)] {
+            let mut encodings = Vec::new();
+            let mut coefficients = Vec::new();
+            let mut sum = ReferenceScalar::ZERO;
+            for index in 0..full_count + short_count {
+                // Equal points and extreme digits make buckets collide.
+                let logarithm = ReferenceScalar::from(generator.random_range(0..50u64));
+                encodings.push((EdwardsPoint::mul_base(&logarithm) + EIGHT_TORSION[index % 8]).compress().0);
+                let mut bytes = *[[0; 32], [0x7f; 32], [0x80; 32], [0xff; 32], generator.random()].choose(generator).unwrap();
+                bytes[31] &= 0x0f;
+                if index >= full_count {
+                    bytes[15] &= 0x3f;
+                    bytes[16..].fill(0);
+                }
+                sum += logarithm * ReferenceScalar::from_bytes_mod_order(bytes);
+                coefficients.push(Scalar::from_canonical_bytes(bytes).unwrap());
+            }
+            encodings.push(EdwardsPoint::mul_base(&ReferenceScalar::ONE).compress().0);
+            let points = decompress::decompress_points(&encodings).addends;
+            let terms: Vec<_> = points.iter().zip(coefficients).collect();
+            for error in [0u8, 1] {
+                let correction = Scalar::from_canonical_bytes((ReferenceScalar::from(error) - sum).to_bytes()).unwrap();
+                let full_terms = [&terms[..full_count], &[(points.last().unwrap(), correction)]].concat();
+                assert_eq!(multiscalar::has_small_order_sum(&full_terms, &terms[full_count..]), error == 0);
+            }
+        }
+    }
+}
+
+define_test! {
+    fn combined_equation_accepts_valid_batches(generator) {
+        for count in [9, 27, 200, 1000] {
+            let (batch, equations) = batch::Batch::decode(&generate_checks(count, generator));
+            assert_eq!(equations.len(), count);
+            assert!(batch.verify_combination(&equations));
+            assert!(batch.verify_combination(&equations[count / 2..]));
+        }
+    }
+}
+
+#[test]
+fn scalar_reduction_matches_the_remainder() {
+    let mut generator = StdRng::seed_from_u64(0);
+    let order = BigUint::from_bytes_le((-ReferenceScalar::ONE).as_bytes()) + 1u8;
+    for _ in 0..5000 {
+        let words: [u64; 8] =
+            std::array::from_fn(|_| *[0, u64::MAX, generator.random()].choose(&mut generator).unwrap());
+        let value = BigUint::from_bytes_le(bytemuck::bytes_of(&words));
+        let multiple = &value - &value % &order;
+        for value in [value, multiple.clone().max(order.clone()) - 1u8, multiple] {
+            let mut words = [0; 8];
+            words.iter_mut().zip(value.iter_u64_digits()).for_each(|(word, digit)| *word = digit);
+            let to_integer = |scalar: Scalar| BigUint::from_bytes_le(bytemuck::bytes_of(&scalar.0));
+            assert_eq!(to_integer(Scalar::reduce(&words)), &value % &order);
+            assert_eq!(to_integer(Scalar::reduce(&words).negate()), (&order - value % &order) % &order);
+        }
+    }
+}
