@@ -1,0 +1,284 @@
+//! Collects unverified signatures, and verifies them in one batch when they reach a quorum.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use mesa_types::{QuorumSignature, ValidatorId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::authenticator::Authenticator;
+use crate::config::Protocol;
+use crate::stake::Tally;
+use crate::statement::{PartialSignature, Signed, Statement};
+
+/// A sender's oldest part is dropped beyond this count, so a flood displaces only the flooder's signatures.
+const MAX_PARTS_PER_SENDER: usize = 128;
+const MAX_COMPLETED_STATEMENTS: usize = 256;
+
+/// A sender has one part for its own share and one for what it relays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct PartKey {
+    sender: ValidatorId,
+    is_relayed: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Part {
+    signature: PartialSignature,
+    stake: u64,
+    is_verified: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Entry {
+    parts: BTreeMap<PartKey, Part>,
+    /// The union of the parts' claimed signers.
+    claimed: Tally,
+}
+
+/// Signatures of one type of statement.
+#[derive(Clone)]
+pub(crate) struct Collector<S> {
+    protocol: Arc<Protocol>,
+    authenticator: Arc<dyn Authenticator>,
+    entries: BTreeMap<u64, BTreeMap<S, Entry>>,
+    completed: BTreeSet<S>,
+    /// Statements at lower positions are ignored.
+    floor: u64,
+    arrivals: FxHashMap<ValidatorId, VecDeque<(S, PartKey)>>,
+    /// Senders of an invalid part. Their parts are verified on arrival, so they spoil no further batch.
+    suspects: FxHashSet<ValidatorId>,
+    invalid_count: u64,
+}
+
+impl<S: Statement> Collector<S> {
+    pub fn new(protocol: Arc<Protocol>, authenticator: Arc<dyn Authenticator>) -> Self {
+        Self {
+            protocol,
+            authenticator,
+            entries: BTreeMap::new(),
+            completed: BTreeSet::new(),
+            floor: 0,
+            arrivals: FxHashMap::default(),
+            suspects: FxHashSet::default(),
+            invalid_count: 0,
+        }
+    }
+
+    /// Stores a part. Returns the stake that claims to have signed the statement, or `None` if nothing changed.
+    pub fn insert(&mut self, sender: ValidatorId, signed: Signed<S>) -> Option<u64> {
+        let Signed { statement, signature } = signed;
+        if statement.get_position() < self.floor || self.completed.contains(&statement) {
+            return None;
+        }
+        let key = PartKey { sender, is_relayed: !signature.is_share_of(sender) };
+        let stake = self.protocol.stakes.sum_stake(signature.iter_signers());
+        let previous_stake =
+            self.get_entry(&statement).and_then(|entry| entry.parts.get(&key)).map(|part| part.stake);
+        if stake <= previous_stake.unwrap_or(0) {
+            return None;
+        }
+        let is_suspect = self.suspects.contains(&sender);
+        if !self.is_well_formed(&signature)
+            || (is_suspect && self.verify(&statement, &[&signature]).is_none())
+        {
+            self.invalid_count += 1;
+            return None;
+        }
+        if previous_stake.is_none() {
+            self.record_arrival(statement, key);
+        }
+        let stakes = &self.protocol.stakes;
+        let entry = self.entries.entry(statement.get_position()).or_default().entry(statement);
+        let entry = entry.or_insert_with(|| Entry { parts: BTreeMap::new(), claimed: Tally::new(stakes) });
+        entry.claimed.insert_all(stakes, signature.iter_signers());
+        entry.parts.insert(key, Part { signature, stake, is_verified: is_suspect });
+        Some(entry.claimed.get_stake())
+    }
+
+    /// Stores a part, and returns a verified quorum the first time that one exists.
+    pub fn collect_quorum(&mut self, sender: ValidatorId, signed: Signed<S>) -> Option<QuorumSignature> {
+        let statement = signed.statement;
+        let claimed_stake = self.insert(sender, signed)?;
+        if !self.protocol.stakes.is_quorum(claimed_stake) {
+            return None;
+        }
+        let protocol = self.protocol.clone();
+        let quorum = self.aggregate(&statement, |stake| protocol.stakes.is_quorum(stake))?;
+        self.complete(statement);
+        Some(quorum)
+    }
+
+    /// Returns a verified aggregate whose stake satisfies `is_enough`, and drops the invalid parts that it finds.
+    pub fn aggregate(&mut self, statement: &S, is_enough: impl Fn(u64) -> bool) -> Option<QuorumSignature> {
+        loop {
+            let entry = self.get_entry(statement)?;
+            let (keys, stake) = self.select_disjoint_parts(entry);
+            let parts: Vec<_> = keys.iter().map(|key| &entry.parts[key]).collect();
+            let is_verified = parts.iter().all(|part| part.is_verified);
+            if is_enough(stake) && is_verified {
+                let signatures: Vec<_> = parts.iter().map(|part| &part.signature).collect();
+                return self.authenticator.combine_parts(&signatures);
+            }
+            if !is_enough(entry.claimed.get_stake()) || is_verified {
+                return None;
+            }
+            // Short of the stake only through overlaps, the selection may still hold a forged aggregate that
+            // displaces valid parts, so it is verified in that case too.
+            if let Some(aggregate) = self.verify_or_trace(statement, &keys) {
+                return is_enough(stake).then_some(aggregate);
+            }
+        }
+    }
+
+    /// Verifies every part of `statement`, and returns the validators that really signed it.
+    pub fn list_verified_signers(&mut self, statement: &S) -> Vec<ValidatorId> {
+        let parts = self.get_entry(statement).into_iter().flat_map(|entry| &entry.parts);
+        let unverified: Vec<_> = parts.filter(|(_, part)| !part.is_verified).map(|(key, _)| *key).collect();
+        for key in unverified {
+            self.verify_or_trace(statement, &[key]);
+        }
+        self.rebuild_claims(statement);
+        self.get_entry(statement).map_or(Vec::new(), |entry| entry.claimed.iter().collect())
+    }
+
+    /// Iterates over the open statements at `position`, with their claimed signers.
+    pub fn iter_claims(&self, position: u64) -> impl Iterator<Item = (&S, &Tally)> {
+        self.entries
+            .get(&position)
+            .into_iter()
+            .flatten()
+            .map(|(statement, entry)| (statement, &entry.claimed))
+    }
+
+    /// Stops collecting `statement`, whose quorum is known.
+    pub fn complete(&mut self, statement: S) {
+        self.remove_entry(&statement);
+        self.completed.insert(statement);
+        if self.completed.len() > MAX_COMPLETED_STATEMENTS {
+            self.completed.pop_first();
+        }
+    }
+
+    /// Drops and ignores all statements below `floor`.
+    pub fn raise_floor(&mut self, floor: u64) {
+        self.floor = self.floor.max(floor);
+        while self.entries.first_key_value().is_some_and(|(position, _)| *position < floor) {
+            self.entries.pop_first();
+        }
+        while self.completed.first().is_some_and(|statement| statement.get_position() < floor) {
+            self.completed.pop_first();
+        }
+    }
+
+    pub fn count_statements(&self) -> usize {
+        self.entries.values().map(BTreeMap::len).sum()
+    }
+
+    pub fn get_invalid_count(&self) -> u64 {
+        self.invalid_count
+    }
+
+    fn get_entry(&self, statement: &S) -> Option<&Entry> {
+        self.entries.get(&statement.get_position())?.get(statement)
+    }
+
+    fn get_entry_mut(&mut self, statement: &S) -> Option<&mut Entry> {
+        self.entries.get_mut(&statement.get_position())?.get_mut(statement)
+    }
+
+    fn remove_entry(&mut self, statement: &S) {
+        if let Some(entries) = self.entries.get_mut(&statement.get_position()) {
+            entries.remove(statement);
+            if entries.is_empty() {
+                self.entries.remove(&statement.get_position());
+            }
+        }
+    }
+
+    /// Rejects parts whose size a sender could inflate.
+    fn is_well_formed(&self, signature: &PartialSignature) -> bool {
+        let PartialSignature::Aggregate(aggregate) = signature else { return true };
+        let has_surplus = matches!(&aggregate.data, mesa_types::confirmation::SignatureData::Ed25519(signatures)
+            if signatures.len() > aggregate.signers.iter().count());
+        aggregate.signers.is_well_formed(self.protocol.stakes.get_validator_count()) && !has_surplus
+    }
+
+    fn record_arrival(&mut self, statement: S, key: PartKey) {
+        let arrivals = self.arrivals.entry(key.sender).or_default();
+        while arrivals.front().is_some_and(|(oldest, _)| oldest.get_position() < self.floor) {
+            arrivals.pop_front();
+        }
+        arrivals.push_back((statement, key));
+        if arrivals.len() > MAX_PARTS_PER_SENDER
+            && let Some((oldest, oldest_key)) = arrivals.pop_front()
+        {
+            self.remove_part(&oldest, oldest_key);
+        }
+    }
+
+    fn remove_part(&mut self, statement: &S, key: PartKey) {
+        if self.get_entry_mut(statement).is_some_and(|entry| entry.parts.remove(&key).is_some()) {
+            self.rebuild_claims(statement);
+        }
+    }
+
+    fn rebuild_claims(&mut self, statement: &S) {
+        let Some(entry) = self.get_entry(statement) else { return };
+        let mut claimed = Tally::new(&self.protocol.stakes);
+        claimed.insert_all(
+            &self.protocol.stakes,
+            entry.parts.values().flat_map(|part| part.signature.iter_signers()),
+        );
+        match self.get_entry_mut(statement) {
+            Some(entry) if !entry.parts.is_empty() => entry.claimed = claimed,
+            _ => self.remove_entry(statement),
+        }
+    }
+
+    /// Chooses parts with disjoint signers, largest first.
+    fn select_disjoint_parts(&self, entry: &Entry) -> (Vec<PartKey>, u64) {
+        let mut parts: Vec<_> = entry.parts.iter().collect();
+        parts.sort_by_key(|(key, part)| (Reverse(part.stake), key.is_relayed));
+        let mut signers = Tally::new(&self.protocol.stakes);
+        let mut keys = Vec::new();
+        for (key, part) in parts {
+            if !part.signature.iter_signers().any(|signer| signers.contains(signer)) {
+                signers.insert_all(&self.protocol.stakes, part.signature.iter_signers());
+                keys.push(*key);
+            }
+        }
+        (keys, signers.get_stake())
+    }
+
+    fn verify(&self, statement: &S, signatures: &[&PartialSignature]) -> Option<QuorumSignature> {
+        let digest = statement.compute_digest(&self.protocol.chain_id);
+        let aggregate = self.authenticator.combine_parts(signatures)?;
+        self.authenticator.verify_aggregate(S::DOMAIN, &digest, &aggregate).then_some(aggregate)
+    }
+
+    /// Returns the aggregate of the disjoint parts `keys` if it is valid. Otherwise it finds the invalid parts by
+    /// bisection and drops them.
+    fn verify_or_trace(&mut self, statement: &S, keys: &[PartKey]) -> Option<QuorumSignature> {
+        let entry = self.get_entry(statement)?;
+        let signatures: Vec<_> = keys.iter().map(|key| &entry.parts[key].signature).collect();
+        let aggregate = self.verify(statement, &signatures);
+        match (keys, &aggregate) {
+            // BLS errors can cancel in a sum, so only a part that was verified alone is known to be valid.
+            ([key], Some(_)) => self.get_entry_mut(statement)?.parts.get_mut(key)?.is_verified = true,
+            ([], _) | (_, Some(_)) => {}
+            ([key], None) => {
+                self.invalid_count += 1;
+                self.suspects.insert(key.sender);
+                self.remove_part(statement, *key);
+            }
+            (_, None) => {
+                for half in keys.chunks(keys.len().div_ceil(2)) {
+                    self.verify_or_trace(statement, half);
+                }
+            }
+        }
+        aggregate
+    }
+}

@@ -1,0 +1,167 @@
+//! The core's parameters, and what it restores from disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mesa_types::{BlockHeader, BlockId, ChainId, Genesis, Hash, Slot, ValidatorId};
+
+use crate::safety_state::SafetyState;
+use crate::schedule::Schedule;
+use crate::stake::StakeTable;
+
+/// The confirmation count at which a block becomes the root (L1).
+pub const TOWER_DEPTH: u64 = 32;
+/// The largest network in which every validator hears every other one directly.
+const MAX_FULL_MESH_VALIDATORS: usize = 64;
+
+/// What all validators of a network derive from its genesis.
+#[derive(Clone, Debug)]
+pub struct Protocol {
+    pub(crate) chain_id: ChainId,
+    pub(crate) genesis_result_hash: Hash,
+    pub(crate) stakes: StakeTable,
+    pub(crate) schedule: Schedule,
+    pub(crate) slot_duration: Duration,
+    pub(crate) window_timeout: Duration,
+    pub(crate) max_block_bytes: usize,
+    pub(crate) tower_depth: u64,
+}
+
+impl Protocol {
+    /// Derives the parameters from a validated `genesis`.
+    pub fn new(genesis: &Genesis) -> Self {
+        let stakes = StakeTable::new(genesis);
+        Self {
+            chain_id: genesis.compute_chain_id(),
+            genesis_result_hash: genesis.compute_result().compute_hash(),
+            schedule: Schedule::new(&stakes, genesis.epoch_length_windows),
+            stakes,
+            slot_duration: Duration::from_millis(genesis.slot_duration_ms),
+            window_timeout: Duration::from_millis(genesis.window_timeout_ms),
+            max_block_bytes: genesis.max_block_bytes as usize,
+            tower_depth: TOWER_DEPTH,
+        }
+    }
+
+    /// Replaces [`TOWER_DEPTH`], so that a small model reaches finalization.
+    #[cfg(feature = "fault-injection")]
+    pub fn with_tower_depth(self, tower_depth: u64) -> Self {
+        Self { tower_depth, ..self }
+    }
+
+    /// Returns the chain id.
+    pub fn get_chain_id(&self) -> ChainId {
+        self.chain_id
+    }
+
+    /// Returns the leader of `window` in the base schedule (S1).
+    pub fn get_base_leader(&self, window: u64) -> ValidatorId {
+        self.schedule.get_base_leader(window)
+    }
+
+    /// Whether `headers` (a finalized block, then its parent, and so on) must be extended with the next older
+    /// header to serve as [`Restore::headers`]. They reach back to the start of the second epoch before the
+    /// block's own (S2) and to the block's root (S1): under three epochs unless finalization was stalled.
+    pub fn needs_older_header(&self, headers: &[BlockHeader]) -> bool {
+        let (Some(base), Some(oldest)) = (headers.first(), headers.last()) else { return false };
+        if oldest.height <= 1 {
+            return false;
+        }
+        let confirmed_index = headers.iter().position(|header| header.parent_id == base.confirmed_id);
+        let has_root = confirmed_index.is_some_and(|index| (headers.len() - index) as u64 > self.tower_depth);
+        !has_root || oldest.slot > self.schedule.get_first_relevant_slot(base.slot)
+    }
+}
+
+/// One validator's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The network's parameters.
+    pub protocol: Arc<Protocol>,
+    /// This validator.
+    pub validator: ValidatorId,
+    /// A random number, fresh on every start, from which nonces derive.
+    pub nonce_seed: u64,
+    /// The peers that are asked for missing blocks. With an overlay, list the direct neighbors.
+    pub repair_peers: Vec<ValidatorId>,
+    /// Whether to sign TIMEOUT at once in the window of a leader that has been silent for a window timeout.
+    /// It needs a full mesh, where silence is observable.
+    pub skips_silent_leaders: bool,
+    /// The lag, in blocks, above which the core asks for a snapshot.
+    pub snapshot_lag_blocks: u64,
+    /// The minimum interval between read-barrier rounds.
+    pub read_round_interval: Duration,
+    /// The time after which a read barrier fails.
+    pub read_timeout: Duration,
+}
+
+impl Config {
+    /// Builds the default settings.
+    pub fn new(protocol: Arc<Protocol>, validator: ValidatorId, nonce_seed: u64) -> Self {
+        Self {
+            validator,
+            nonce_seed,
+            repair_peers: protocol.stakes.iter_validators().filter(|peer| *peer != validator).collect(),
+            skips_silent_leaders: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
+            snapshot_lag_blocks: 15_000,
+            read_round_interval: protocol.slot_duration / 5,
+            read_timeout: protocol.window_timeout * 5,
+            protocol,
+        }
+    }
+}
+
+/// What the disk held at startup. The blocks above the base follow as [`Input`](crate::Input)s.
+#[derive(Clone, Debug)]
+pub struct Restore {
+    /// The last persisted state. `None`, for an empty or corrupt disk, starts recovery (R3).
+    pub safety_state: Option<SafetyState>,
+    /// The finalized block whose state the executors hold.
+    pub base_id: BlockId,
+    /// The base's result.
+    pub base_result_hash: Hash,
+    /// The base's header, then its parent's, for as long as [`Protocol::needs_older_header`] holds.
+    /// Empty if the base is genesis. The core verifies them against `base_id`.
+    pub headers: Vec<BlockHeader>,
+    /// The lowest height that [`Output::ServeStored`](crate::Output::ServeStored) may ask for.
+    pub first_stored_height: u64,
+}
+
+impl Restore {
+    /// Starts from the genesis block.
+    pub fn from_genesis(protocol: &Protocol, safety_state: Option<SafetyState>) -> Self {
+        Self {
+            safety_state,
+            base_id: BlockId(protocol.chain_id.0),
+            base_result_hash: protocol.genesis_result_hash,
+            headers: Vec::new(),
+            first_stored_height: 1,
+        }
+    }
+
+    pub(crate) fn validate(&self, protocol: &Protocol) -> Result<(), RestoreError> {
+        let mut expected = self.base_id;
+        for header in &self.headers {
+            let actual = header.compute_id(&protocol.chain_id);
+            if actual != expected {
+                return Err(RestoreError::BrokenChain { slot: header.slot, expected, actual });
+            }
+            expected = header.parent_id;
+        }
+        let lacks_base = self.headers.is_empty() && self.base_id.0 != protocol.chain_id.0;
+        if lacks_base || protocol.needs_older_header(&self.headers) {
+            return Err(RestoreError::MissingHeader { block_id: expected });
+        }
+        Ok(())
+    }
+}
+
+/// Why [`Restore::headers`] are unusable.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages describe the variants")]
+pub enum RestoreError {
+    #[error("the header at slot {slot} has id {actual}, expected {expected}")]
+    BrokenChain { slot: Slot, expected: BlockId, actual: BlockId },
+    #[error("the leader schedule needs the header of block {block_id}")]
+    MissingHeader { block_id: BlockId },
+}

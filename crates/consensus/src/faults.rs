@@ -1,0 +1,58 @@
+//! Deliberate misbehavior for tests. Without the feature `fault-injection`, nothing can switch it on.
+
+/// A rule that a mutation test removes, to show that the checkers notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SafetyRule {
+    /// A1: ACK only above the last acked slot.
+    AckSlotIncreases,
+    /// A2: inside a window, ACK only a child of the last acked block.
+    AckExtendsLastAck,
+    /// A3: the parent of a window's first block is certified.
+    ParentIsCertified,
+    /// A3: a slot gap needs a timeout certificate.
+    GapNeedsTimeoutCertificate,
+    /// A3: the parent is at or above every `high_slot`.
+    ParentReachesHighSlot,
+    /// V1: vote only for a certified block.
+    VoteNeedsCertificate,
+    /// V1: a certificate obtained after a TIMEOUT gives no vote.
+    NoVoteAfterTimeout,
+    /// V1: a certificate raises the `high_slot` of later TIMEOUTs.
+    TimeoutReportsCertificate,
+    /// L2: the lockouts.
+    Lockout,
+    /// R1: fsync before sending.
+    PersistBeforeSend,
+    /// R3: recover after a disk loss.
+    RecoverAfterDiskLoss,
+    /// R3: the recovery quorum does not count the recovering validator.
+    RecoveryExcludesSelf,
+    /// R3: the fence is one above the highest proven window.
+    FenceAboveProvenWindow,
+    /// R3: wait for a certificate above the fence.
+    RecoveryAwaitsCertificate,
+}
+
+/// The misbehavior of one validator. It can change at run time.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Faults {
+    /// As leader, send half of the peers another block for every slot.
+    pub equivocate: bool,
+    /// Vote for a wrong result.
+    pub vote_wrong_hash: bool,
+    /// Veto every certified block. Odd validators claim a wrong auditor result, even ones the correct one.
+    pub send_false_vetoes: bool,
+    /// Rules that are not enforced.
+    pub removed_rules: Vec<SafetyRule>,
+}
+
+impl Faults {
+    pub(crate) fn enforces(&self, rule: SafetyRule) -> bool {
+        !self.is_active(|faults| faults.removed_rules.contains(&rule))
+    }
+
+    /// Reads a switch. It is constant `false` in default builds, so the compiler removes the faulty code.
+    pub(crate) fn is_active(&self, select: impl Fn(&Self) -> bool) -> bool {
+        cfg!(feature = "fault-injection") && select(self)
+    }
+}

@@ -1,0 +1,238 @@
+//! What the core consumes and produces. The driver owns threads, clocks, disks and sockets, and decides nothing.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use mesa_types::block::BLOCK_VERSION;
+use mesa_types::{Block, BlockError, BlockHeader, BlockId, ChainId, Confirmation, Hash, Slot, ValidatorId};
+
+use crate::message::{Message, Proposal};
+use crate::safety_state::{HaltReason, SafetyState};
+use crate::window::Window;
+
+/// An event for [`Core::handle`](crate::Core::handle).
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the variants' comments describe their fields")]
+pub enum Input {
+    /// A message from the authenticated peer `from`.
+    Message { from: ValidatorId, message: Message },
+    /// A disseminated proposal (`from` is its leader), or one that `from` sent directly.
+    Proposal { from: ValidatorId, proposal: Proposal },
+    /// [`Core::next_deadline`](crate::Core::next_deadline) has passed.
+    Tick,
+    /// Answers [`Output::BuildPayload`] with [`BlockTemplate::build_block`].
+    PayloadReady(Block),
+    /// Every log write up to the [`Output::Persist`] with this `sequence` is on disk.
+    Durable { sequence: u64 },
+    /// Answers [`Output::Execute`]: both executors computed `result_hash`.
+    Executed { block_id: BlockId, result_hash: Hash },
+    /// The executors disagree on a block, and the tie-break has started (H1).
+    Vetoed { block_id: BlockId, auditor_result_hash: Hash },
+    /// A re-run agreed with the auditor on `result_hash`. It answers [`Output::Recheck`], or follows
+    /// [`Input::Vetoed`], where it also answers the [`Output::Execute`].
+    TieBreakSettled { block_id: BlockId, result_hash: Hash },
+    /// A re-run disagreed with the auditor. The halt ends when the block replays correctly after a restart.
+    TieBreakFailed { block_id: BlockId },
+    /// Any other fault, such as a failed invariant scan. Only an operator ends this halt.
+    Halt { description: String },
+    /// Starts a read barrier. `request` must increase; the barrier also covers every lower request.
+    ReadBarrier { request: u64 },
+    /// Blocks below `first_stored_height` were pruned, or those from it were backfilled.
+    StoredRangeChanged { first_stored_height: u64 },
+    /// A proposal from the local log, above the base. Feed records in log order, while
+    /// [`Core::can_accept_stored`](crate::Core::can_accept_stored) holds.
+    StoredProposal(Proposal),
+    /// A confirmation from the local log.
+    StoredConfirmation(Confirmation),
+    /// The local log has no more records. Required after every start: the core signs nothing before it.
+    ReplayFinished,
+}
+
+/// A command or notification from [`Core::poll_output`](crate::Core::poll_output).
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the variants' comments describe their fields")]
+pub enum Output {
+    /// Send `message` to one peer. Any message may be lost.
+    Send { to: ValidatorId, message: Message },
+    /// Send these messages to every other validator, in one frame.
+    Broadcast(Vec<Message>),
+    /// Send our own proposal to every other validator.
+    Disseminate(Proposal),
+    /// Send a whole proposal to one peer.
+    SendProposal { to: ValidatorId, proposal: Proposal },
+    /// Read the finalized proposals at `heights` from disk and send each to one peer.
+    ServeStored { to: ValidatorId, heights: Range<u64> },
+    /// Ask the mempool for a payload, and answer with [`Input::PayloadReady`].
+    BuildPayload(BlockTemplate),
+    /// Append a proposal to the log. It needs no fsync until the next [`Output::Persist`].
+    StoreProposal(Proposal),
+    /// Append `state` to the same log, fsync it, and answer with [`Input::Durable`].
+    Persist { sequence: u64, state: Box<SafetyState> },
+    /// Run a block on both executors. Its parent is the previous block, or an ancestor of that one at or above
+    /// the last [`Output::Confirmed`]. Answers must arrive in order. A block may be executed again.
+    Execute(Block),
+    /// Re-run an unfinalized ancestor of the last [`Output::Execute`], or that block itself (H2).
+    Recheck(BlockId),
+    /// The next block of the chain is confirmed with our own result. The confirmation is of that block or of a
+    /// descendant. Store it, without fsync, if `confirmation.vote.block_id` is the block's id.
+    Confirmed(SettledBlock),
+    /// The next block of the chain is finalized. The confirmation's root is that block or a descendant.
+    Finalized(SettledBlock),
+    /// The window or the newest block changed.
+    ViewChanged(LeaderView),
+    /// Every read barrier up to `request` may read the state after the preceding [`Output::Finalized`].
+    ReadReady { request: u64 },
+    /// Every unanswered read barrier up to `request` timed out.
+    ReadFailed { request: u64 },
+    /// Peers pruned the blocks that we need, or are too far ahead. Load a snapshot from `peer` or another
+    /// validator, and replace the core. It repeats at most once a second, and block repair continues meanwhile.
+    NeedSnapshot { peer: ValidatorId },
+    /// The validator stopped signing and reporting finalization. Refuse writes.
+    Halted(HaltReason),
+    /// The halt ended.
+    Resumed,
+}
+
+/// A confirmed or finalized block with its proof.
+#[derive(Clone, Debug)]
+pub struct SettledBlock {
+    /// The block.
+    pub block: Block,
+    /// Its result.
+    pub result_hash: Hash,
+    /// The quorum of votes that settled it.
+    pub confirmation: Confirmation,
+}
+
+/// The block that a leader is about to propose.
+#[derive(Clone, Debug)]
+pub struct BlockTemplate {
+    /// The block's slot.
+    pub slot: Slot,
+    /// The block's height.
+    pub height: u64,
+    /// The parent.
+    pub parent_id: BlockId,
+    /// The highest confirmed ancestor.
+    pub confirmed_id: BlockId,
+    /// The payload limit. It is 0 when B3 requires an empty block.
+    pub max_payload_bytes: usize,
+    /// The ancestors that [`Output::Confirmed`] has not reported, oldest first. The last one is the parent.
+    pub pending_ancestors: Vec<Block>,
+}
+
+impl BlockTemplate {
+    /// Completes the block. It hashes the payload, so call it off the consensus thread.
+    pub fn build_block(
+        &self,
+        chain_id: &ChainId,
+        payload: Bytes,
+        timestamp_ms: u64,
+    ) -> Result<Block, BlockError> {
+        let header = BlockHeader {
+            version: BLOCK_VERSION,
+            slot: self.slot,
+            height: self.height,
+            parent_id: self.parent_id,
+            confirmed_id: self.confirmed_id,
+            timestamp_ms,
+            payload_hash: Hash::digest(&[&payload]),
+        };
+        Block::new(chain_id, header, payload)
+    }
+}
+
+/// Where transactions should be forwarded.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LeaderView {
+    /// The newest block on the preferred fork.
+    pub tip_id: BlockId,
+    /// That block's slot.
+    pub tip_slot: Slot,
+    /// The lowest slot that has no block yet and was not skipped.
+    pub next_slot: Slot,
+    /// The next windows with their leaders, from the window of `next_slot`. Leaders that are silent, and whose
+    /// windows will therefore be skipped, are left out.
+    pub leaders: Vec<(Window, ValidatorId)>,
+}
+
+/// How far a validator is through its start (R2, R3).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecoveryPhase {
+    /// Replaying the local log, or waiting for R2 replies.
+    Starting,
+    /// The disk was lost; collecting replies from a quorum of other validators (R3).
+    CollectingReplies,
+    /// The disk was lost; waiting for a block certificate in a window above `fence` (R3).
+    AwaitingCertificate {
+        /// The highest window in which the validator may have signed.
+        fence: Window,
+    },
+    /// Signing.
+    Active,
+}
+
+/// A summary for operators and metrics.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The current window.
+    pub window: Window,
+    /// Its leader on the preferred fork.
+    pub leader: ValidatorId,
+    /// The slot of the highest block certificate.
+    pub certified_slot: Slot,
+    /// The slot of the highest confirmation seen, even if its block is missing.
+    pub network_confirmed_slot: Slot,
+    /// The slot of the last [`Output::Confirmed`].
+    pub confirmed_slot: Slot,
+    /// The height of the last [`Output::Confirmed`].
+    pub confirmed_height: u64,
+    /// The slot of the last [`Output::Finalized`].
+    pub finalized_slot: Slot,
+    /// The height of the last [`Output::Finalized`].
+    pub finalized_height: u64,
+    /// The slot of the last vote since this start.
+    pub last_voted_slot: Option<Slot>,
+    /// The slots in the tower, from the root to the top. The top has confirmation count 1.
+    pub tower_slots: Vec<Slot>,
+    /// The start phase.
+    pub recovery: RecoveryPhase,
+    /// Whether blocks are being fetched by height, or execution is far behind the confirmed chain.
+    pub is_catching_up: bool,
+    /// Why the validator is halted, if it is.
+    pub halt: Option<HaltReason>,
+    /// Totals since this start.
+    pub counters: Counters,
+    /// The sizes of the core's buffers.
+    pub usage: MemoryUsage,
+}
+
+/// Event totals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Windows for which we signed TIMEOUT.
+    pub timeout_count: u64,
+    /// Signatures and certificates that failed verification.
+    pub invalid_signature_count: u64,
+    /// Proposals that broke a validity rule.
+    pub invalid_block_count: u64,
+    /// Block and range requests sent.
+    pub repair_request_count: u64,
+    /// Local vetoes.
+    pub veto_count: u64,
+    /// Re-runs that peers' dissent caused.
+    pub recheck_count: u64,
+}
+
+/// Buffer sizes. Each has a bound that does not depend on uptime.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MemoryUsage {
+    /// Unfinalized blocks, including those whose parent is missing.
+    pub block_count: usize,
+    /// The payload bytes of those blocks.
+    pub payload_bytes: usize,
+    /// Statements with collected signatures.
+    pub statement_count: usize,
+    /// Outputs that wait for an fsync.
+    pub held_output_count: usize,
+}

@@ -1,0 +1,40 @@
+//! Mesa's consensus protocol as a deterministic state machine. `docs/consensus.md` states the rules that the
+//! comments cite (B1, A3, ...).
+//!
+//! [`Core`] takes an [`Input`] and the current time, and queues [`Output`]s. Threads, clocks, disks, sockets and
+//! entropy belong to the caller, so the validator and the simulator run the same code. The core holds every
+//! signed message until the state that it depends on is durable, and every buffer in it is bounded.
+
+mod authenticator;
+mod collector;
+mod config;
+mod faults;
+mod interface;
+mod lockout;
+mod message;
+mod safety_state;
+mod schedule;
+mod stake;
+mod state_machine;
+mod statement;
+mod tree;
+pub mod window;
+
+pub use authenticator::{Authenticator, CommitteeAuthenticator};
+pub use config::{Config, Protocol, Restore, RestoreError, TOWER_DEPTH};
+#[cfg(feature = "fault-injection")]
+pub use faults::{Faults, SafetyRule};
+pub use interface::{
+    BlockTemplate, Counters, Input, LeaderView, MemoryUsage, Output, RecoveryPhase, SettledBlock, Status,
+};
+pub use mesa_crypto::SignatureShare;
+pub use message::{
+    DecodeError, FORMAT_VERSION, Message, Proofs, Proposal, RangeReply, RangeRequest, RestartReply,
+    SignedHistory,
+};
+pub use safety_state::{HaltReason, RestartPoint, SafetyState};
+pub use state_machine::Core;
+pub use statement::{
+    Ack, BlockCertificate, PartialSignature, Signed, Statement, Timeout, TimeoutCertificate, Veto,
+};
+pub use window::Window;

@@ -1,0 +1,91 @@
+//! Stake arithmetic.
+
+use mesa_types::{Genesis, SignerSet, ValidatorId};
+
+/// The fixed voting weights.
+#[derive(Clone, Debug)]
+pub(crate) struct StakeTable {
+    stakes: Vec<u64>,
+    total_stake: u64,
+    quorum_stake: u64,
+}
+
+impl StakeTable {
+    pub fn new(genesis: &Genesis) -> Self {
+        let stakes: Vec<u64> = genesis.validators.iter().map(|validator| validator.stake).collect();
+        Self { total_stake: stakes.iter().sum(), quorum_stake: genesis.compute_quorum_stake(), stakes }
+    }
+
+    pub fn get_validator_count(&self) -> usize {
+        self.stakes.len()
+    }
+
+    pub fn iter_validators(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+        (0..self.stakes.len() as u16).map(ValidatorId)
+    }
+
+    pub fn contains(&self, validator: ValidatorId) -> bool {
+        validator.to_index() < self.stakes.len()
+    }
+
+    /// Returns 0 for a validator outside the table.
+    pub fn get_stake(&self, validator: ValidatorId) -> u64 {
+        self.stakes.get(validator.to_index()).copied().unwrap_or(0)
+    }
+
+    pub fn get_total_stake(&self) -> u64 {
+        self.total_stake
+    }
+
+    pub fn sum_stake(&self, validators: impl Iterator<Item = ValidatorId>) -> u64 {
+        validators.map(|validator| self.get_stake(validator)).sum()
+    }
+
+    pub fn is_quorum(&self, stake: u64) -> bool {
+        stake >= self.quorum_stake
+    }
+
+    pub fn exceeds_one_third(&self, stake: u64) -> bool {
+        stake * 3 > self.total_stake
+    }
+}
+
+/// A set of validators with its total stake.
+#[derive(Clone, Debug)]
+pub(crate) struct Tally {
+    members: SignerSet,
+    stake: u64,
+}
+
+impl Tally {
+    pub fn new(stakes: &StakeTable) -> Self {
+        Self { members: SignerSet::new(stakes.get_validator_count()), stake: 0 }
+    }
+
+    /// Adds `validator` and returns whether it is a new member.
+    pub fn insert(&mut self, stakes: &StakeTable, validator: ValidatorId) -> bool {
+        let is_new = stakes.contains(validator) && self.members.insert(validator);
+        if is_new {
+            self.stake += stakes.get_stake(validator);
+        }
+        is_new
+    }
+
+    pub fn insert_all(&mut self, stakes: &StakeTable, validators: impl Iterator<Item = ValidatorId>) {
+        for validator in validators {
+            self.insert(stakes, validator);
+        }
+    }
+
+    pub fn contains(&self, validator: ValidatorId) -> bool {
+        self.members.contains(validator)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = ValidatorId> + '_ {
+        self.members.iter()
+    }
+
+    pub fn get_stake(&self) -> u64 {
+        self.stake
+    }
+}

@@ -1,0 +1,176 @@
+//! Admits proposals to the tree, and buffers those that cannot join it yet.
+
+use std::time::Duration;
+
+use mesa_types::{BlockId, Slot, ValidatorId};
+use rustc_hash::FxHashMap;
+
+use super::Core;
+use crate::interface::Output;
+use crate::message::Proposal;
+use crate::window::get_window;
+
+const MAX_ORPHANS: usize = 64;
+/// An equivocating leader gets this many blocks per slot into the tree, unless a certificate needs another.
+const MAX_UNREQUESTED_PER_SLOT: usize = 2;
+const MAX_FETCHED_PER_SLOT: usize = 8;
+/// Forks and unrequested blocks further below the current window are dropped.
+const RETAINED_WINDOWS: u64 = 4;
+
+#[derive(Clone)]
+struct Orphan {
+    proposal: Proposal,
+    received_at: Duration,
+}
+
+/// Signed proposals that lack a parent, are ahead of our window, or arrived during an execution backlog.
+#[derive(Clone, Default)]
+pub(super) struct Orphans(Vec<Orphan>);
+
+impl Orphans {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Proposal> {
+        self.0.iter().map(|orphan| &orphan.proposal)
+    }
+
+    /// Iterates over `id` and its ancestors, for as long as they are orphans.
+    pub fn iter_chain(&self, id: BlockId) -> impl Iterator<Item = &Proposal> {
+        let find = |id| self.iter().find(|proposal| proposal.block.id() == id);
+        std::iter::successors(find(id), move |proposal| find(proposal.block.header().parent_id))
+    }
+
+    pub fn remove_children(&mut self, parent_id: BlockId) {
+        self.0.retain(|orphan| orphan.proposal.block.header().parent_id != parent_id);
+    }
+
+    /// When full, evicts the oldest orphan of the leader that has the most, so a flood displaces only its own.
+    fn insert(&mut self, orphan: Orphan) {
+        self.0.push(orphan);
+        if self.0.len() > MAX_ORPHANS {
+            let mut counts: FxHashMap<ValidatorId, usize> = FxHashMap::default();
+            self.iter().for_each(|proposal| *counts.entry(proposal.leader).or_default() += 1);
+            let victim = (0..self.0.len()).rev().max_by_key(|index| counts[&self.0[*index].proposal.leader]);
+            self.0.remove(victim.unwrap_or(0));
+        }
+    }
+}
+
+impl Core {
+    pub(super) fn handle_proposal(&mut self, from: ValidatorId, proposal: Proposal) {
+        let Some(proposal) = self.catch_up.claim(from, proposal, self.now) else { return };
+        let is_duplicate = self
+            .orphans
+            .iter()
+            .any(|orphan| orphan.block.id() == proposal.block.id() && orphan.leader == proposal.leader);
+        if self.examine_proposal(&proposal) && !is_duplicate {
+            self.orphans.insert(Orphan { proposal, received_at: self.now });
+        }
+    }
+
+    pub(super) fn handle_stored_proposal(&mut self, proposal: Proposal) {
+        // A halted validator reads its whole log without executing it, so it must not keep all of it.
+        if self.examine_proposal(&proposal)
+            && !self.is_backlogged()
+            && let Some(node) = self.tree.insert(proposal, Duration::ZERO)
+        {
+            // The log does not say which blocks we promised to serve.
+            node.is_acked = true;
+        }
+    }
+
+    /// Applies the attached proofs, and returns whether the block is new and signed by the validator that it names.
+    fn examine_proposal(&mut self, proposal: &Proposal) -> bool {
+        let Proposal { block, leader, signature, proofs } = proposal;
+        if block.header().slot <= self.tree.get_base().slot {
+            return false;
+        }
+        proofs.confirmation.iter().for_each(|confirmation| self.absorb_confirmation(confirmation));
+        proofs.certificate.iter().for_each(|certificate| self.absorb_certificate(certificate));
+        proofs
+            .timeout_certificate
+            .iter()
+            .for_each(|certificate| self.absorb_timeout_certificate(certificate));
+        if self.tree.get(block.id()).is_some() {
+            return false;
+        }
+        let is_signed = self.authenticator.verify_proposal(*leader, block.id(), signature);
+        if is_signed {
+            self.peers.record_proposal(proposal);
+        } else {
+            self.counters.invalid_signature_count += 1;
+        }
+        is_signed
+    }
+
+    /// Moves every admissible orphan into the tree.
+    pub(super) fn link_orphans(&mut self) {
+        let base_slot = self.tree.get_base().slot;
+        let tree = &self.tree;
+        self.orphans.0.retain(|Orphan { proposal: Proposal { block, .. }, .. }| {
+            block.header().slot > base_slot && tree.get(block.id()).is_none()
+        });
+        while let Some(index) = self.orphans.0.iter().position(|orphan| self.is_admissible(&orphan.proposal))
+        {
+            let Orphan { proposal, received_at } = self.orphans.0.remove(index);
+            self.link(proposal, received_at);
+        }
+    }
+
+    fn is_admissible(&self, proposal: &Proposal) -> bool {
+        let (id, header) = (proposal.block.id(), proposal.block.header());
+        if self.tree.get(header.parent_id).is_none() || self.is_backlogged() {
+            return false;
+        }
+        let window = self.state.get_window();
+        let is_recent =
+            (window.saturating_sub(RETAINED_WINDOWS)..=window + 1).contains(&get_window(header.slot));
+        let certified_id = self.state.highest_certificate.get_block_id();
+        (is_recent && self.count_blocks_in(header.slot) < MAX_UNREQUESTED_PER_SLOT)
+            || self.orphans.iter_chain(certified_id).any(|ancestor| ancestor.block.id() == id)
+    }
+
+    fn count_blocks_in(&self, slot: Slot) -> usize {
+        self.tree.iter_from(slot).take_while(|node| node.slot == slot).count()
+    }
+
+    /// Links a block that catch-up fetched, and returns whether the tree now covers it.
+    pub(super) fn link_fetched_proposal(&mut self, proposal: Proposal) -> bool {
+        let (id, header) = (proposal.block.id(), *proposal.block.header());
+        if self.examine_proposal(&proposal)
+            && get_window(header.slot) <= self.state.get_window() + 1
+            && self.count_blocks_in(header.slot) < MAX_FETCHED_PER_SLOT
+            && self.tree.get(header.parent_id).is_some()
+        {
+            self.link(proposal, self.now);
+        }
+        header.height <= self.tree.get_base().height || self.tree.get(id).is_some()
+    }
+
+    pub(super) fn link_own_proposal(&mut self, proposal: Proposal) {
+        self.link(proposal, self.now);
+    }
+
+    fn link(&mut self, proposal: Proposal, received_at: Duration) {
+        if self.tree.get(proposal.block.id()).is_some() {
+            return;
+        }
+        if self.tree.insert(proposal.clone(), received_at).is_some() {
+            self.outbox.push(Output::StoreProposal(proposal));
+            self.needs_advance = true;
+        } else {
+            self.counters.invalid_block_count += 1;
+        }
+    }
+
+    /// Drops old forks. A block that we acked stays until a higher certificate exists, because its own certificate
+    /// may still appear, and the chain would then need a copy.
+    pub(super) fn prune_forks(&mut self) {
+        let (window, anchor_slot) = (self.state.get_window(), self.get_anchor().slot);
+        let halted_block = self.state.halt.as_ref().and_then(|reason| reason.get_replayable_block());
+        let (certificates, execution) = (&self.certificates, &self.execution);
+        self.tree.prune_forks(|node| {
+            let is_promised = node.slot >= anchor_slot && (node.is_acked || certificates.is_certified(node));
+            let is_in_use = execution.is_in_use(node) || halted_block == Some(node.id);
+            get_window(node.slot) + RETAINED_WINDOWS < window && !is_promised && !is_in_use
+        });
+    }
+}

@@ -1,0 +1,202 @@
+//! Fetches long gaps by height, in pipelined chunks from several peers.
+//!
+//! Fetched blocks join the tree oldest first, under the usual validity rules. Each carries the confirmation of a
+//! recent ancestor, so execution and finalization proceed while later chunks are in flight.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use mesa_types::ValidatorId;
+
+use super::Core;
+use super::repair::MAX_RANGE_BLOCKS;
+use crate::interface::Output;
+use crate::message::{Message, Proposal, RangeReply, RangeRequest};
+
+const MAX_CHUNKS: usize = 4;
+/// The number of peers in a row that must have pruned our next block before we ask for a snapshot.
+const PRUNED_REPLY_LIMIT: usize = 3;
+const SNAPSHOT_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One range request.
+#[derive(Clone)]
+struct Chunk {
+    peer: ValidatorId,
+    requested_height: u64,
+    /// The heights that have not joined the tree.
+    heights: Range<u64>,
+    received: BTreeMap<u64, Proposal>,
+    last_progress_at: Duration,
+}
+
+impl Chunk {
+    fn find_missing_height(&self) -> Option<u64> {
+        self.heights.clone().find(|height| !self.received.contains_key(height))
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct CatchUp {
+    /// The height after the last chunk. `None` when inactive.
+    next_height: Option<u64>,
+    chunks: VecDeque<Chunk>,
+    /// The height that the last reply reported. It only decides how far to pipeline.
+    peer_tip_height: u64,
+    /// Failures since a block last joined the tree.
+    failure_count: u32,
+    pruned_reply_count: usize,
+    retry_at: Duration,
+    next_snapshot_request_at: Duration,
+}
+
+impl CatchUp {
+    pub fn is_active(&self) -> bool {
+        self.next_height.is_some()
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.chunks.is_empty()
+    }
+
+    pub fn stop(&mut self) {
+        *self = Self { next_snapshot_request_at: self.next_snapshot_request_at, ..Self::default() };
+    }
+
+    pub fn iter_buffered(&self) -> impl Iterator<Item = &Proposal> {
+        self.chunks.iter().flat_map(|chunk| chunk.received.values())
+    }
+
+    /// Keeps `proposal` if it answers a request, and returns it otherwise.
+    pub fn claim(&mut self, from: ValidatorId, proposal: Proposal, now: Duration) -> Option<Proposal> {
+        let height = proposal.block.header().height;
+        match self.chunks.iter_mut().find(|chunk| chunk.peer == from && chunk.heights.contains(&height)) {
+            Some(chunk) if !chunk.received.contains_key(&height) => {
+                chunk.received.insert(height, proposal);
+                chunk.last_progress_at = now;
+                None
+            }
+            _ => Some(proposal),
+        }
+    }
+}
+
+impl Core {
+    pub(super) fn advance_catch_up(&mut self) -> Option<Duration> {
+        self.link_chunks();
+        let timeout = self.protocol.window_timeout * (1 << (self.catch_up.failure_count / 2).min(4));
+        for index in 0..self.catch_up.chunks.len() {
+            let chunk = &self.catch_up.chunks[index];
+            if let Some(height) =
+                chunk.find_missing_height().filter(|_| chunk.last_progress_at + timeout <= self.now)
+            {
+                let (failed_peer, end_height) = (chunk.peer, chunk.heights.end);
+                self.avoid_repair_peer(failed_peer);
+                self.catch_up.failure_count += 1;
+                let peer = self.request_range(height..end_height)?;
+                let chunk = &mut self.catch_up.chunks[index];
+                (chunk.peer, chunk.requested_height, chunk.last_progress_at) = (peer, height, self.now);
+            }
+        }
+        let anchor_height = self.get_anchor().height;
+        let mut next_height = *self.catch_up.next_height.get_or_insert(anchor_height + 1);
+        next_height = if self.catch_up.has_requests() {
+            next_height
+        } else {
+            next_height.max(self.tree.get_trunk_tip().height + 1)
+        };
+        while self.catch_up.retry_at <= self.now
+            && !self.is_backlogged()
+            && (!self.catch_up.has_requests()
+                || (self.catch_up.chunks.len() < MAX_CHUNKS && next_height <= self.catch_up.peer_tip_height))
+        {
+            let heights = next_height..next_height + MAX_RANGE_BLOCKS;
+            let peer = self.request_range(heights.clone())?;
+            let (requested_height, received) = (next_height, BTreeMap::new());
+            next_height = heights.end;
+            self.catch_up.next_height = Some(next_height);
+            self.catch_up.chunks.push_back(Chunk {
+                peer,
+                requested_height,
+                heights,
+                received,
+                last_progress_at: self.now,
+            });
+        }
+        let waiting = self.catch_up.chunks.iter().filter(|chunk| chunk.find_missing_height().is_some());
+        let retry_at = Some(self.catch_up.retry_at).filter(|time| *time > self.now);
+        waiting.map(|chunk| chunk.last_progress_at + timeout).chain(retry_at).min()
+    }
+
+    fn request_range(&mut self, heights: Range<u64>) -> Option<ValidatorId> {
+        let peer = self.choose_repair_peer()?;
+        let tip_id = self.state.highest_certificate.get_block_id();
+        let request =
+            RangeRequest { tip_id, first_height: heights.start, block_count: heights.end - heights.start };
+        self.counters.repair_request_count += 1;
+        self.outbox.send(peer, Message::RangeRequest(request));
+        Some(peer)
+    }
+
+    /// Moves the oldest fetched blocks into the tree.
+    fn link_chunks(&mut self) {
+        while !self.is_backlogged()
+            && let Some(chunk) = self.catch_up.chunks.front_mut()
+        {
+            if chunk.heights.is_empty() {
+                self.catch_up.chunks.pop_front();
+                continue;
+            }
+            let Some(proposal) = chunk.received.remove(&chunk.heights.start) else { return };
+            chunk.heights.start += 1;
+            let peer = chunk.peer;
+            if !self.link_fetched_proposal(proposal) {
+                return self.restart_catch_up(peer);
+            }
+            self.catch_up.failure_count = 0;
+        }
+    }
+
+    /// Starts again from the confirmed chain, because our fork or `peer`'s is not the certified one.
+    fn restart_catch_up(&mut self, peer: ValidatorId) {
+        self.avoid_repair_peer(peer);
+        self.prune_forks();
+        self.catch_up.chunks.clear();
+        self.catch_up.next_height = Some(self.tree.get_trunk_tip().height + 1);
+        self.catch_up.peer_tip_height = 0;
+        self.catch_up.failure_count += 1;
+        self.catch_up.retry_at = self.now + self.protocol.slot_duration * self.catch_up.failure_count.min(8);
+    }
+
+    pub(super) fn handle_range_reply(&mut self, from: ValidatorId, reply: RangeReply) {
+        let is_answered = |chunk: &Chunk| chunk.peer == from && chunk.requested_height == reply.first_height;
+        let Some(index) = self.catch_up.chunks.iter().position(is_answered) else { return };
+        self.needs_advance = true;
+        self.consider_snapshot(from, reply);
+        self.catch_up.peer_tip_height = reply.tip_height;
+        let end_height = reply.first_height.saturating_add(reply.block_count);
+        if reply.block_count == 0 && index == 0 {
+            self.restart_catch_up(from);
+        } else if end_height < self.catch_up.chunks[index].heights.end {
+            self.catch_up.chunks[index].heights.end = end_height;
+            self.catch_up.chunks.truncate(index + 1);
+            self.catch_up.next_height = Some(end_height);
+            self.catch_up.peer_tip_height = 0;
+        }
+    }
+
+    fn consider_snapshot(&mut self, peer: ValidatorId, reply: RangeReply) {
+        let is_pruned = reply.first_stored_height > reply.first_height;
+        self.catch_up.pruned_reply_count = if is_pruned { self.catch_up.pruned_reply_count + 1 } else { 0 };
+        // The peer's height is unverified, but the verified slot of a confirmation bounds it.
+        let tip = self.tree.get_trunk_tip();
+        let slot_lag = self.certificates.highest_confirmed_slot.0.saturating_sub(tip.slot.0);
+        let is_far_behind =
+            reply.tip_height.saturating_sub(tip.height).min(slot_lag) > self.config.snapshot_lag_blocks;
+        let is_unavailable = self.catch_up.pruned_reply_count >= PRUNED_REPLY_LIMIT;
+        if (is_far_behind || is_unavailable) && self.catch_up.next_snapshot_request_at <= self.now {
+            self.catch_up.next_snapshot_request_at = self.now + SNAPSHOT_REQUEST_INTERVAL;
+            self.outbox.push(Output::NeedSnapshot { peer });
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Chooses which blocks to execute, and reports confirmed and finalized blocks in chain order.
+
+use std::collections::VecDeque;
+
+use mesa_types::{BlockId, Confirmation, Hash, Slot};
+
+use super::Core;
+use crate::interface::{Output, SettledBlock};
+use crate::safety_state::HaltReason;
+use crate::tree::Node;
+
+/// Enough for signature checks to run ahead of execution during catch-up.
+const MAX_OUTSTANDING_EXECUTIONS: usize = 16;
+/// No block joins the tree while this many confirmed blocks await execution.
+const MAX_BACKLOG_BLOCKS: u64 = 128;
+
+#[derive(Clone)]
+pub(super) struct Execution {
+    /// The last block that was reported as confirmed. The executors never roll it back.
+    pub reported_height: u64,
+    pub reported_slot: Slot,
+    /// The executors' chain above that block, once they have run everything that they were given.
+    path: VecDeque<BlockId>,
+    outstanding: VecDeque<BlockId>,
+    is_abandoned: bool,
+    /// The last reported confirmation and the height of its root.
+    finality: Option<(u64, Confirmation)>,
+}
+
+impl Execution {
+    pub fn new(base: &Node) -> Self {
+        let (path, outstanding) = Default::default();
+        Self {
+            reported_height: base.height,
+            reported_slot: base.slot,
+            path,
+            outstanding,
+            is_abandoned: false,
+            finality: None,
+        }
+    }
+
+    fn is_on_path(&self, node: &Node) -> bool {
+        let index = node.height.checked_sub(self.reported_height + 1);
+        index.and_then(|index| self.path.get(index as usize)) == Some(&node.id)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.outstanding.is_empty() || self.is_abandoned
+    }
+
+    /// Forgets the executions that a failed guard will never answer.
+    pub fn abandon_outstanding(&mut self) {
+        self.is_abandoned = true;
+    }
+
+    pub fn is_in_use(&self, node: &Node) -> bool {
+        self.is_on_path(node) || self.outstanding.contains(&node.id)
+    }
+}
+
+impl Core {
+    pub(super) fn is_backlogged(&self) -> bool {
+        self.tree.get_trunk_tip().height - self.execution.reported_height >= MAX_BACKLOG_BLOCKS
+    }
+
+    /// Returns the highest height that may be reported as confirmed (H1).
+    pub(super) fn get_confirmed_limit(&self) -> u64 {
+        if self.state.halt.is_some() { self.state.halt_confirmed_height } else { u64::MAX }
+    }
+
+    /// Whether `node` is the last block given to the executors, or an ancestor of it.
+    pub(super) fn is_scheduled(&self, node: &Node) -> bool {
+        self.execution.is_on_path(node)
+            || (node.height <= self.execution.reported_height && self.tree.is_on_trunk(node))
+    }
+
+    pub(super) fn handle_executed(&mut self, block_id: BlockId, result_hash: Hash) {
+        if self.execution.outstanding.front() == Some(&block_id) {
+            self.execution.outstanding.pop_front();
+        }
+        self.record_result(block_id, result_hash);
+    }
+
+    pub(super) fn record_result(&mut self, block_id: BlockId, result_hash: Hash) {
+        let expected = self.tree.get_mut(block_id).map(|node| *node.result_hash.get_or_insert(result_hash));
+        match expected {
+            Some(expected) if expected != result_hash => {
+                self.halt(HaltReason::ResultChanged { block_id, expected, actual: result_hash })
+            }
+            _ => {
+                self.resume_if_settled(block_id);
+                self.review_dissent(block_id);
+            }
+        }
+    }
+
+    pub(super) fn advance_execution(&mut self) {
+        self.report_confirmed();
+        self.report_finalized();
+        while self.execution.outstanding.len() < MAX_OUTSTANDING_EXECUTIONS
+            && let Some(target) = self.choose_execution_target()
+        {
+            let unscheduled = self.tree.iter_ancestors(target).take_while(|node| !self.is_scheduled(node));
+            let blocks: Vec<_> = unscheduled.map(Node::clone_block).collect();
+            let capacity = MAX_OUTSTANDING_EXECUTIONS - self.execution.outstanding.len();
+            for block in blocks.into_iter().rev().take(capacity) {
+                self.execution
+                    .path
+                    .truncate((block.header().height - self.execution.reported_height - 1) as usize);
+                self.execution.path.push_back(block.id());
+                self.execution.outstanding.push_back(block.id());
+                self.outbox.push(Output::Execute(block));
+            }
+        }
+    }
+
+    /// Returns an unscheduled descendant of the last reported block: the confirmed chain first, then the blocks
+    /// that await our vote (V2), then the newest block, which runs while its ACKs are collected.
+    fn choose_execution_target(&self) -> Option<&Node> {
+        if let Some(reason) = &self.state.halt {
+            let replayed =
+                self.tree.get_trunk_node(self.get_confirmed_limit().min(self.tree.get_trunk_tip().height));
+            if let Some(node) = replayed.filter(|node| !self.is_scheduled(node)) {
+                return Some(node);
+            }
+            let node = self.tree.get(reason.get_replayable_block()?)?;
+            let is_ready = self.execution.reported_height >= self.get_confirmed_limit()
+                && self
+                    .tree
+                    .get_trunk_node(self.execution.reported_height)
+                    .is_some_and(|reported| self.tree.descends_from(node, reported));
+            return (self.disputes.awaits_replay && is_ready && !self.is_scheduled(node)).then_some(node);
+        }
+        let trunk_tip = self.tree.get_trunk_tip();
+        if !self.is_scheduled(trunk_tip) {
+            return Some(trunk_tip);
+        }
+        let votable = self.voting.votable.keys().filter_map(|(_, id)| self.tree.get(*id));
+        votable
+            .chain(std::iter::once_with(|| self.get_head()))
+            .find(|node| node.is_viable && node.result_hash.is_none() && !self.execution.is_in_use(node))
+    }
+
+    fn report_confirmed(&mut self) {
+        while let Some((node, confirmation)) = self.find_reportable_confirmation()
+            && node.height <= self.get_confirmed_limit()
+        {
+            let (block_id, height, root_height) = (node.id, node.height, self.tree.get_root_height(node));
+            let confirmation = confirmation.clone();
+            if let Some(local_hash) = node.result_hash.filter(|hash| *hash != confirmation.vote.result_hash) {
+                return self.halt(HaltReason::ResultDisputed { block_id, local_hash });
+            }
+            for height in self.execution.reported_height + 1..=height {
+                let settled = self.build_settled_block(height, &confirmation);
+                self.review_dissent(settled.block.id());
+                if height > self.get_confirmed_limit() {
+                    return;
+                }
+                self.execution.reported_height = height;
+                self.execution.reported_slot = settled.block.header().slot;
+                self.execution.path.pop_front();
+                self.outbox.push(Output::Confirmed(settled));
+            }
+            let pending = &mut self.certificates.pending_confirmations;
+            while pending
+                .first_key_value()
+                .is_some_and(|((slot, _), _)| *slot <= self.execution.reported_slot)
+            {
+                pending.pop_first();
+            }
+            self.execution.finality = Some((root_height, confirmation));
+            self.needs_advance = true;
+        }
+    }
+
+    /// Returns the lowest confirmation on the trunk, if the executors' chain already holds its block.
+    fn find_reportable_confirmation(&self) -> Option<(&Node, &Confirmation)> {
+        let tip_slot = self.tree.get_trunk_tip().slot;
+        let pending =
+            self.certificates.pending_confirmations.iter().take_while(|((slot, _), _)| *slot <= tip_slot);
+        pending
+            .filter_map(|((_, id), confirmation)| Some((self.tree.get(*id)?, confirmation)))
+            .find(|(node, _)| self.tree.is_on_trunk(node))
+            .filter(|(node, _)| {
+                self.execution.is_on_path(node) && !self.execution.outstanding.contains(&node.id)
+            })
+    }
+
+    fn report_finalized(&mut self) {
+        let Some((root_height, confirmation)) = &self.execution.finality else { return };
+        let mut base_id = None;
+        for height in self.tree.get_base().height + 1..=*root_height {
+            let settled = self.build_settled_block(height, confirmation);
+            let is_halted = self.state.halt.is_some() && height > self.state.halt_finalized_height;
+            if is_halted || self.disputes.is_open(settled.block.id()) {
+                break; // H1, H2
+            }
+            base_id = Some(settled.block.id());
+            self.outbox.push(Output::Finalized(settled));
+        }
+        if let Some(base_id) = base_id {
+            self.tree.finalize(base_id);
+            let floor = self.tree.get_base().slot.0 + 1;
+            self.votes.raise_floor(floor);
+            self.vetoes.raise_floor(floor);
+        }
+    }
+
+    fn build_settled_block(&self, height: u64, confirmation: &Confirmation) -> SettledBlock {
+        let node = self.tree.get_trunk_node(height).expect("a confirmed block above the base is in the tree");
+        let result_hash = node.result_hash.expect("the ancestors of an executed block are executed");
+        SettledBlock { block: node.clone_block(), result_hash, confirmation: confirmation.clone() }
+    }
+}

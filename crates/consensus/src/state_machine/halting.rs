@@ -1,0 +1,224 @@
+//! Halts (H1) and disputed results (H2).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use mesa_types::{BlockId, Hash, ValidatorId};
+use rustc_hash::FxHashMap;
+
+use super::Core;
+use crate::interface::Output;
+use crate::message::Message;
+use crate::safety_state::HaltReason;
+use crate::stake::Tally;
+use crate::statement::{Signed, Veto};
+use crate::tree::Node;
+use crate::window::Window;
+
+#[derive(Clone, Default)]
+pub(super) struct Disputes {
+    /// Blocks that hold finalization, and whether their re-run has been requested.
+    open: BTreeMap<BlockId, bool>,
+    /// Validators whose dissent was shown to be false, and the window from which it counts again.
+    ignored_until: FxHashMap<ValidatorId, Window>,
+    /// Our veto, and when to resend it.
+    own_veto: Option<(Signed<Veto>, Duration)>,
+    /// The halt was read from disk, and its block has not failed again in this process.
+    pub awaits_replay: bool,
+}
+
+impl Disputes {
+    pub fn is_open(&self, block_id: BlockId) -> bool {
+        self.open.contains_key(&block_id)
+    }
+}
+
+impl Core {
+    pub(super) fn restore_halt(&mut self) {
+        if let Some(reason) = &self.state.halt {
+            self.disputes.awaits_replay = reason.get_replayable_block().is_some();
+            self.outbox.push(Output::Halted(reason.clone()));
+        }
+    }
+
+    /// H1. A halt that needs an operator is never replaced.
+    pub(super) fn halt(&mut self, reason: HaltReason) {
+        let is_replaceable = |old: &HaltReason| *old != reason && old.get_replayable_block().is_some();
+        if self.state.halt.as_ref().is_none_or(is_replaceable) {
+            if self.state.halt.is_none() {
+                self.state.halt_confirmed_height = self.execution.reported_height;
+                self.state.halt_finalized_height = self.tree.get_base().height;
+            }
+            self.state.halt = Some(reason.clone());
+            self.disputes.awaits_replay = false;
+            self.outbox.request_persist();
+            self.outbox.push(Output::Halted(reason));
+            self.needs_advance = true;
+        }
+    }
+
+    /// Ends the halt if it is about `block_id`, on which both executors have just agreed.
+    pub(super) fn resume_if_settled(&mut self, block_id: BlockId) {
+        let is_settled = match &self.state.halt {
+            Some(HaltReason::ExecutorMismatch { block_id: halted_id }) => *halted_id == block_id,
+            Some(HaltReason::TieBreakFailed { block_id: halted_id }) => {
+                *halted_id == block_id && self.disputes.awaits_replay
+            }
+            _ => false,
+        };
+        if is_settled {
+            self.state.halt = None;
+            self.disputes.awaits_replay = false;
+            self.disputes.own_veto = None;
+            self.timer.restart(self.now);
+            self.outbox.request_persist();
+            self.outbox.push(Output::Resumed);
+        }
+    }
+
+    pub(super) fn handle_local_veto(&mut self, block_id: BlockId, auditor_result_hash: Hash) {
+        self.counters.veto_count += 1;
+        self.disputes.awaits_replay = false;
+        self.halt(HaltReason::ExecutorMismatch { block_id });
+        if let Some(node) = self.tree.get(block_id) {
+            let veto = self.sign(Veto { slot: node.slot, block_id, auditor_result_hash });
+            self.disputes.own_veto = Some((veto, self.now));
+        }
+    }
+
+    pub(super) fn handle_failed_tie_break(&mut self, block_id: BlockId) {
+        self.disputes.awaits_replay = false;
+        self.execution.abandon_outstanding();
+        self.halt(HaltReason::TieBreakFailed { block_id });
+    }
+
+    /// One re-run settles a block for all dissenters (H2).
+    pub(super) fn handle_tie_break(&mut self, block_id: BlockId, result_hash: Hash) {
+        let answers_execute = self.state.halt == Some(HaltReason::ExecutorMismatch { block_id });
+        self.disputes.open.remove(&block_id);
+        if let Some(node) = self.tree.get_mut(block_id) {
+            node.is_rechecked = true;
+        }
+        if answers_execute {
+            self.handle_executed(block_id, result_hash);
+        } else {
+            self.record_result(block_id, result_hash);
+        }
+        if self.state.halt.is_none() {
+            let until = self.state.get_window() + self.protocol.schedule.get_epoch_length();
+            for (dissenter, claimed_hash) in self.list_verified_dissent(block_id) {
+                if claimed_hash != result_hash {
+                    self.disputes.ignored_until.insert(dissenter, until);
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_veto(&mut self, from: ValidatorId, signed: Signed<Veto>) {
+        let block_id = signed.statement.block_id;
+        if self.vetoes.insert(from, signed).is_some() {
+            self.review_dissent(block_id);
+        }
+    }
+
+    /// Applies H1 and H2 to the vetoes and differing votes for `block_id`. Signatures are verified only if the
+    /// claims would have an effect, so ignored liars cost no verification.
+    pub(super) fn review_dissent(&mut self, block_id: BlockId) {
+        let Some(node) = self.tree.get(block_id) else { return };
+        let Some(local_hash) = node.result_hash else { return };
+        let (slot, is_rechecked) = (node.slot, node.is_rechecked);
+        let is_certified = self.certificates.is_certified(node) || self.tree.is_on_trunk(node);
+        if self.has_effective_dissent(node, local_hash) {
+            self.list_verified_dissent(block_id);
+        } else {
+            return;
+        }
+        if self
+            .protocol
+            .stakes
+            .exceeds_one_third(self.tally_differing_votes(slot.0, block_id, local_hash).get_stake())
+        {
+            return self.halt(HaltReason::ResultDisputed { block_id, local_hash });
+        }
+        let has_dissent =
+            self.tree.get(block_id).is_some_and(|node| self.has_effective_dissent(node, local_hash));
+        if has_dissent && is_certified && !is_rechecked {
+            self.disputes.open.entry(block_id).or_default();
+            self.needs_advance = true;
+        }
+    }
+
+    fn tally_differing_votes(&self, position: u64, block_id: BlockId, local_hash: Hash) -> Tally {
+        let claims = self.votes.iter_claims(position);
+        let claims = claims.filter(|(vote, _)| vote.block_id == block_id && vote.result_hash != local_hash);
+        let mut tally = Tally::new(&self.protocol.stakes);
+        tally.insert_all(&self.protocol.stakes, claims.flat_map(|(_, signers)| signers.iter()));
+        tally
+    }
+
+    /// Whether the claims, if genuine, would halt us or open a dispute.
+    fn has_effective_dissent(&self, node: &Node, local_hash: Hash) -> bool {
+        let voters = self.tally_differing_votes(node.slot.0, node.id, local_hash);
+        let vetoes = self.vetoes.iter_claims(node.slot.0).filter(|(veto, _)| veto.block_id == node.id);
+        let window = self.state.get_window();
+        let is_heeded =
+            |dissenter| self.disputes.ignored_until.get(&dissenter).is_none_or(|until| *until <= window);
+        let can_open = !node.is_rechecked
+            && !self.disputes.is_open(node.id)
+            && node.height > self.tree.get_base().height;
+        self.protocol.stakes.exceeds_one_third(voters.get_stake())
+            || (can_open
+                && voters.iter().chain(vetoes.flat_map(|(_, signers)| signers.iter())).any(is_heeded))
+    }
+
+    /// Drops forged dissent for `block_id`, and returns each real dissenter with the result that it claims.
+    fn list_verified_dissent(&mut self, block_id: BlockId) -> Vec<(ValidatorId, Hash)> {
+        let Some(node) = self.tree.get(block_id) else { return Vec::new() };
+        let votes = self.votes.iter_claims(node.slot.0).map(|(vote, _)| *vote);
+        let votes: Vec<_> = votes
+            .filter(|vote| vote.block_id == block_id && Some(vote.result_hash) != node.result_hash)
+            .collect();
+        let vetoes = self.vetoes.iter_claims(node.slot.0).map(|(veto, _)| *veto);
+        let vetoes: Vec<_> = vetoes.filter(|veto| veto.block_id == block_id).collect();
+        let mut dissent = Vec::new();
+        for vote in votes {
+            dissent.extend(
+                self.votes.list_verified_signers(&vote).into_iter().map(|signer| (signer, vote.result_hash)),
+            );
+        }
+        for veto in vetoes {
+            let signers = self.vetoes.list_verified_signers(&veto);
+            dissent.extend(signers.into_iter().map(|signer| (signer, veto.auditor_result_hash)));
+        }
+        dissent
+    }
+
+    /// Whether an ancestor of `node` at or below `height` awaits its re-run.
+    pub(super) fn is_disputed_up_to(&self, node: &Node, height: u64) -> bool {
+        let mut disputed = self.disputes.open.keys().filter_map(|id| self.tree.get(*id));
+        disputed.any(|disputed| disputed.height <= height && self.tree.descends_from(node, disputed))
+    }
+
+    /// Requests re-runs of disputed blocks that are on the executors' chain, and resends our veto.
+    pub(super) fn advance_disputes(&mut self) -> Option<Duration> {
+        let mut open = std::mem::take(&mut self.disputes.open);
+        open.retain(|id, _| self.tree.get(*id).is_some_and(|node| node.is_viable));
+        for (id, is_requested) in &mut open {
+            if !*is_requested
+                && self.state.halt.is_none()
+                && self.tree.get(*id).is_some_and(|node| self.is_scheduled(node))
+            {
+                *is_requested = true;
+                self.counters.recheck_count += 1;
+                self.outbox.push(Output::Recheck(*id));
+            }
+        }
+        self.disputes.open = open;
+        let (veto, resend_at) = self.disputes.own_veto.as_mut()?;
+        if *resend_at <= self.now {
+            *resend_at = self.now + self.protocol.window_timeout;
+            self.outbox.broadcast(Some(Message::Veto(veto.clone())));
+        }
+        Some(*resend_at)
+    }
+}

@@ -1,0 +1,251 @@
+//! Proposing and pacing (P1 to P3).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mesa_types::{Block, BlockId, Slot, ValidatorId};
+use rustc_hash::FxHashMap;
+
+use super::Core;
+use super::outbox::Held;
+use crate::interface::{BlockTemplate, LeaderView, Output};
+use crate::message::{Proofs, Proposal};
+use crate::safety_state::SafetyState;
+use crate::tree::Node;
+use crate::window::{
+    Window, get_first_slot, get_last_slot, get_next_slot, get_window, is_first_slot, is_last_slot,
+};
+
+/// Beyond this many unconfirmed blocks a leader proposes only its first slot. Every window then times out, and W3
+/// slows the chain to one block per maximum timeout, which bounds memory while finalization is blocked.
+const MAX_STREAMED_DEPTH: u64 = 256;
+const VIEW_LEADER_COUNT: usize = 4;
+const VIEW_WINDOW_COUNT: u64 = 24;
+
+/// A block that was requested from the mempool.
+#[derive(Clone)]
+struct Draft {
+    slot: Slot,
+    parent_id: BlockId,
+    confirmed_id: BlockId,
+    proofs: Proofs,
+    /// The next block is due one slot after this time.
+    scheduled_at: Duration,
+    /// Set once it is signed.
+    block_id: Option<BlockId>,
+}
+
+#[derive(Clone)]
+pub(super) struct Leader {
+    /// An earlier incarnation may have proposed up to this slot.
+    forfeited_slot: Slot,
+    /// The persist sequence that covers `SafetyState::reserved_slot`.
+    reservation_sequence: u64,
+    last_draft: Option<Draft>,
+    /// The uncertified parent of our last early start, with its leader.
+    early_parent: Option<(Slot, BlockId, ValidatorId)>,
+    /// Leaders after whom we do not start early, and the epoch for which that holds (P3).
+    suspensions: FxHashMap<ValidatorId, u64>,
+    /// The average time from a block's arrival to its certificate. It stands in for the time from a block's
+    /// creation to its arrival, which cannot be measured without synchronized clocks; both are about two hops.
+    transit_estimate: Duration,
+    view: LeaderView,
+}
+
+impl Leader {
+    pub fn new(state: &SafetyState) -> Self {
+        Self {
+            forfeited_slot: state.reserved_slot,
+            reservation_sequence: 0,
+            last_draft: None,
+            early_parent: None,
+            suspensions: FxHashMap::default(),
+            transit_estimate: Duration::ZERO,
+            view: LeaderView::default(),
+        }
+    }
+
+    pub fn forfeit_up_to(&mut self, slot: Slot) {
+        self.forfeited_slot = self.forfeited_slot.max(slot);
+    }
+
+    pub fn has_forfeited(&self, window: Window) -> bool {
+        get_first_slot(window) <= self.forfeited_slot
+    }
+}
+
+impl Core {
+    /// Returns the leader of `window` on the preferred fork.
+    pub(super) fn predict_leader(&self, window: Window) -> ValidatorId {
+        self.predict_leader_after(self.get_head(), window)
+    }
+
+    fn predict_leader_after(&self, head: &Node, window: Window) -> ValidatorId {
+        match self.tree.iter_ancestors(head).find(|node| get_window(node.slot) <= window) {
+            Some(node) if get_window(node.slot) == window => node.leader,
+            parent => self.tree.get_leader(window, parent.unwrap_or(head)),
+        }
+    }
+
+    pub(super) fn measure_transit(&mut self, block_id: BlockId) {
+        if let Some(node) = self.tree.get(block_id).filter(|node| node.leader != self.config.validator) {
+            let sample = (self.now - node.received_at).min(self.protocol.slot_duration);
+            self.leader.transit_estimate = (self.leader.transit_estimate * 7 + sample) / 8;
+        }
+    }
+
+    pub(super) fn advance_leader(&mut self) -> Option<Duration> {
+        if !self.can_sign() {
+            return None;
+        }
+        let window = self.state.get_window();
+        self.review_early_start(window);
+        if let Some(own_window) = [window + 1, window]
+            .into_iter()
+            .find(|window| self.predict_leader(*window) == self.config.validator)
+        {
+            self.reserve_window(own_window);
+        }
+        let (slot, parent) = self.plan_next_block(window)?;
+        let due_at = self.compute_build_time(parent);
+        if due_at > self.now {
+            return Some(due_at);
+        }
+        // Timer latency does not accumulate, but a long delay is not made up with a burst.
+        let scheduled_at =
+            if self.now - due_at < self.protocol.slot_duration / 2 { due_at } else { self.now };
+        let (template, proofs) = self.build_template(slot, parent);
+        if is_first_slot(slot) && !self.certificates.is_certified(parent) {
+            self.leader.early_parent = Some((parent.slot, parent.id, parent.leader));
+        }
+        let BlockTemplate { parent_id, confirmed_id, .. } = template;
+        self.leader.last_draft =
+            Some(Draft { slot, parent_id, confirmed_id, proofs, scheduled_at, block_id: None });
+        self.reserve_window(get_window(slot));
+        self.outbox.push(Output::BuildPayload(template));
+        None
+    }
+
+    /// Suspends early starts after a leader whose last block cost us a window (P3).
+    fn review_early_start(&mut self, window: Window) {
+        let Some((slot, block_id, leader)) = self.leader.early_parent else { return };
+        if self.certificates.certified.contains(&(slot, block_id)) {
+            self.leader.early_parent = None;
+        } else if window > get_window(slot) + 1 {
+            self.leader.early_parent = None;
+            self.leader.suspensions.insert(leader, self.protocol.schedule.get_epoch(slot));
+        }
+    }
+
+    fn reserve_window(&mut self, window: Window) {
+        if self.state.reserved_slot < get_last_slot(window) {
+            self.state.reserved_slot = get_last_slot(window);
+            self.leader.reservation_sequence = self.outbox.request_persist();
+        }
+    }
+
+    /// Returns the slot and the parent of the next block that we may propose.
+    fn plan_next_block(&self, window: Window) -> Option<(Slot, &Node)> {
+        let last_draft = self.leader.last_draft.as_ref();
+        if let Some(draft) =
+            last_draft.filter(|draft| get_window(draft.slot) >= window && !is_last_slot(draft.slot))
+        {
+            let parent = self.tree.get(draft.block_id?)?;
+            let depth = parent.height.saturating_sub(self.tree.get_trunk_tip().height);
+            return (parent.is_viable && depth < MAX_STREAMED_DEPTH)
+                .then_some((get_next_slot(draft.slot), parent)); // P1
+        }
+        let certified = self.tree.get(self.state.highest_certificate.get_block_id()); // P2
+        let acked = self.tree.get(self.state.last_acked.block_id).filter(|node| {
+            let epoch = self.protocol.schedule.get_epoch(node.slot);
+            node.slot == get_last_slot(window) && self.leader.suspensions.get(&node.leader) != Some(&epoch) // P3
+        });
+        [(window, certified), (window + 1, acked)].into_iter().find_map(|(window, parent)| {
+            let (slot, parent) = (get_first_slot(window), parent?);
+            let is_unused =
+                !self.leader.has_forfeited(window) && last_draft.is_none_or(|draft| draft.slot < slot);
+            let is_ours = || self.tree.get_leader(window, parent) == self.config.validator;
+            (is_unused && parent.slot < slot && parent.is_viable && is_ours()).then_some((slot, parent))
+        })
+    }
+
+    /// Returns the time one slot after `parent` was built.
+    fn compute_build_time(&self, parent: &Node) -> Duration {
+        let built_at = match &self.leader.last_draft {
+            Some(draft) if draft.block_id == Some(parent.id) => draft.scheduled_at,
+            _ => parent.received_at.saturating_sub(self.leader.transit_estimate),
+        };
+        built_at + self.protocol.slot_duration
+    }
+
+    fn build_template(&self, slot: Slot, parent: &Node) -> (BlockTemplate, Proofs) {
+        let tip = self.tree.get_trunk_tip();
+        let advances_confirmed = tip.height > parent.confirmed_height && tip.height <= parent.height;
+        let confirmation = self.certificates.trunk_confirmation.clone().filter(|_| advances_confirmed);
+        let (confirmed_id, confirmed_height) = if confirmation.is_some() {
+            (tip.id, tip.height)
+        } else {
+            (parent.confirmed_id, parent.confirmed_height)
+        };
+        let certificate = &self.state.highest_certificate;
+        let has_gap = get_next_slot(parent.slot) < slot;
+        let proofs = Proofs {
+            confirmation,
+            certificate: (is_first_slot(slot) && certificate.get_block_id() == parent.id)
+                .then(|| certificate.clone()),
+            timeout_certificate: self.state.highest_timeout_certificate.clone().filter(|_| has_gap),
+        };
+        let pending =
+            self.tree.iter_ancestors(parent).take_while(|node| node.height > self.execution.reported_height);
+        let mut pending_ancestors: Vec<Block> = pending.map(Node::clone_block).collect();
+        pending_ancestors.reverse();
+        let height = parent.height + 1;
+        let max_payload_bytes = self.tree.get_payload_limit(height, confirmed_height);
+        (
+            BlockTemplate {
+                slot,
+                height,
+                parent_id: parent.id,
+                confirmed_id,
+                max_payload_bytes,
+                pending_ancestors,
+            },
+            proofs,
+        )
+    }
+
+    /// Signs the block that answers the last template, at most once (P1).
+    pub(super) fn handle_payload(&mut self, block: Block) {
+        let (header, can_sign) = (block.header(), self.can_sign());
+        let Some(draft) = self.leader.last_draft.as_mut() else { return };
+        let is_answer = (draft.slot, draft.parent_id, draft.confirmed_id)
+            == (header.slot, header.parent_id, header.confirmed_id);
+        if !can_sign || !is_answer || draft.block_id.is_some() {
+            return;
+        }
+        draft.block_id = Some(block.id());
+        let proofs = Arc::new(std::mem::take(&mut draft.proofs));
+        let signature = self.authenticator.sign_proposal(block.id());
+        let proposal = Proposal { block, leader: self.config.validator, signature, proofs };
+        self.send_after(self.leader.reservation_sequence, Held::Proposal(proposal));
+    }
+
+    /// Tells the mempool about a new head or window.
+    pub(super) fn publish_view(&mut self) {
+        let head = self.get_head();
+        let next_slot = get_next_slot(head.slot).max(get_first_slot(self.state.get_window()));
+        if (head.id, next_slot) == (self.leader.view.tip_id, self.leader.view.next_slot) {
+            return;
+        }
+        let windows = get_window(next_slot)..get_window(next_slot) + VIEW_WINDOW_COUNT;
+        let leaders = windows
+            .map(|window| (window, self.predict_leader_after(head, window)))
+            .filter(|(window, leader)| {
+                self.get_skip_time(*leader, *window).is_none_or(|time| time > self.now)
+            })
+            .take(VIEW_LEADER_COUNT)
+            .collect();
+        self.leader.view = LeaderView { tip_id: head.id, tip_slot: head.slot, next_slot, leaders };
+        self.outbox.push(Output::ViewChanged(self.leader.view.clone()));
+    }
+}

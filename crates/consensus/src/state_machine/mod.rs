@@ -1,0 +1,270 @@
+//! The state machine. Each submodule implements one group of rules on the shared [`Core`].
+
+mod blocks;
+mod catch_up;
+mod certificates;
+mod execution;
+mod halting;
+mod leader;
+mod misbehavior;
+mod outbox;
+mod peers;
+mod read_barrier;
+mod recovery;
+mod repair;
+mod timeouts;
+mod voting;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mesa_types::{Slot, ValidatorId, Vote};
+
+use crate::authenticator::Authenticator;
+use crate::collector::Collector;
+use crate::config::{Config, Protocol, Restore, RestoreError};
+use crate::faults::Faults;
+use crate::interface::{Counters, Input, MemoryUsage, Output, Status};
+use crate::message::Message;
+use crate::safety_state::SafetyState;
+use crate::statement::{Ack, PartialSignature, Signed, Statement, Timeout, Veto};
+use crate::tree::BlockTree;
+
+/// One validator's consensus state.
+///
+/// Call [`Core::handle`] for every available input, then [`Core::poll_output`] until it returns `None`, then sleep
+/// until the next input or [`Core::next_deadline`]. Times are monotonic, from any origin.
+#[derive(Clone)]
+pub struct Core {
+    config: Arc<Config>,
+    protocol: Arc<Protocol>,
+    authenticator: Arc<dyn Authenticator>,
+    faults: Faults,
+    now: Duration,
+    /// Set by any event that may enable a rule. Most messages only add a signature, and leave it clear.
+    needs_advance: bool,
+    deadline: Option<Duration>,
+    counters: Counters,
+
+    state: SafetyState,
+    tree: BlockTree,
+    acks: Collector<Ack>,
+    votes: Collector<Vote>,
+    timeouts: Collector<Timeout>,
+    vetoes: Collector<Veto>,
+
+    catch_up: catch_up::CatchUp,
+    certificates: certificates::Certificates,
+    disputes: halting::Disputes,
+    execution: execution::Execution,
+    leader: leader::Leader,
+    orphans: blocks::Orphans,
+    outbox: outbox::Outbox,
+    peers: peers::Peers,
+    reads: read_barrier::ReadBarrier,
+    recovery: recovery::Recovery,
+    repair: repair::Repair,
+    timer: timeouts::WindowTimer,
+    voting: voting::Voting,
+}
+
+impl Core {
+    /// Starts a validator. It signs nothing until [`Input::ReplayFinished`] and the restart exchange (R2).
+    pub fn new(
+        config: Config,
+        authenticator: Arc<dyn Authenticator>,
+        restore: Restore,
+        now: Duration,
+    ) -> Result<Self, RestoreError> {
+        let protocol = config.protocol.clone();
+        restore.validate(&protocol)?;
+        let tree = BlockTree::new(protocol.clone(), &restore);
+        let state = restore.safety_state.unwrap_or_else(|| SafetyState {
+            is_recovering: true,
+            ..SafetyState::for_genesis(&protocol.chain_id)
+        });
+        let mut core = Self {
+            faults: Faults::default(),
+            now,
+            needs_advance: false,
+            deadline: Some(now),
+            counters: Counters::default(),
+            acks: Collector::new(protocol.clone(), authenticator.clone()),
+            votes: Collector::new(protocol.clone(), authenticator.clone()),
+            timeouts: Collector::new(protocol.clone(), authenticator.clone()),
+            vetoes: Collector::new(protocol.clone(), authenticator.clone()),
+            catch_up: Default::default(),
+            certificates: certificates::Certificates::new(tree.get_base()),
+            disputes: Default::default(),
+            execution: execution::Execution::new(tree.get_base()),
+            leader: leader::Leader::new(&state),
+            orphans: Default::default(),
+            outbox: Default::default(),
+            peers: peers::Peers::new(&config),
+            reads: read_barrier::ReadBarrier::new(&config),
+            recovery: recovery::Recovery::new(&config, &state, now),
+            repair: repair::Repair::new(restore.first_stored_height),
+            timer: Default::default(),
+            voting: voting::Voting::new(&state),
+            config: Arc::new(config),
+            protocol,
+            authenticator,
+            state,
+            tree,
+        };
+        core.restore_certificates();
+        core.restore_halt();
+        Ok(core)
+    }
+
+    /// Applies one input.
+    pub fn handle(&mut self, now: Duration, input: Input) {
+        self.now = self.now.max(now);
+        self.needs_advance |= !matches!(input, Input::Message { .. });
+        match input {
+            Input::Message { from, message } if self.is_peer(from) => {
+                self.record_message(from, &message);
+                self.handle_message(from, message);
+            }
+            Input::Proposal { from, proposal } if self.protocol.stakes.contains(from) => {
+                self.handle_proposal(from, proposal)
+            }
+            Input::Message { .. } | Input::Proposal { .. } | Input::Tick => {}
+            Input::PayloadReady(block) => self.handle_payload(block),
+            Input::Durable { sequence } => self.handle_durable(sequence),
+            Input::Executed { block_id, result_hash } => self.handle_executed(block_id, result_hash),
+            Input::Vetoed { block_id, auditor_result_hash } => {
+                self.handle_local_veto(block_id, auditor_result_hash)
+            }
+            Input::TieBreakSettled { block_id, result_hash } => self.handle_tie_break(block_id, result_hash),
+            Input::TieBreakFailed { block_id } => self.handle_failed_tie_break(block_id),
+            Input::Halt { description } => self.halt(crate::HaltReason::Local { description }),
+            Input::ReadBarrier { request } => self.reads.enqueue(request, self.now),
+            Input::StoredRangeChanged { first_stored_height } => {
+                self.repair.first_stored_height = first_stored_height
+            }
+            Input::StoredProposal(proposal) => self.handle_stored_proposal(proposal),
+            Input::StoredConfirmation(confirmation) => self.absorb_confirmation(&confirmation),
+            Input::ReplayFinished => self.recovery.is_replayed = true,
+        }
+        while std::mem::take(&mut self.needs_advance) {
+            self.advance();
+        }
+    }
+
+    /// Returns the next command or notification. Execute them in order.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outbox.poll_output(&self.state)
+    }
+
+    /// Returns the time at which [`Input::Tick`] is due.
+    pub fn next_deadline(&self) -> Option<Duration> {
+        self.deadline
+    }
+
+    /// Whether execution has caught up enough for another [`Input::StoredProposal`].
+    pub fn can_accept_stored(&self) -> bool {
+        !self.is_backlogged() || (self.state.halt.is_some() && self.execution.is_idle())
+    }
+
+    /// Summarizes the state, in time linear in the number of unfinalized blocks.
+    pub fn get_status(&self) -> Status {
+        let (window, base) = (self.state.get_window(), self.tree.get_base());
+        let collectors = [
+            (self.acks.count_statements(), self.acks.get_invalid_count()),
+            (self.votes.count_statements(), self.votes.get_invalid_count()),
+            (self.timeouts.count_statements(), self.timeouts.get_invalid_count()),
+            (self.vetoes.count_statements(), self.vetoes.get_invalid_count()),
+        ];
+        let mut counters = self.counters;
+        counters.invalid_signature_count += collectors.iter().map(|(_, count)| count).sum::<u64>();
+        let mut usage = MemoryUsage {
+            statement_count: collectors.iter().map(|(count, _)| count).sum(),
+            held_output_count: self.outbox.count_held(),
+            ..MemoryUsage::default()
+        };
+        let linked = self.tree.iter_from(Slot(0)).filter_map(|node| node.proposal.as_ref());
+        for proposal in linked.chain(self.orphans.iter()).chain(self.catch_up.iter_buffered()) {
+            usage.block_count += 1;
+            usage.payload_bytes += proposal.block.payload().len();
+        }
+        Status {
+            window,
+            leader: self.predict_leader(window),
+            certified_slot: self.state.highest_certificate.get_slot(),
+            network_confirmed_slot: self.certificates.highest_confirmed_slot,
+            confirmed_slot: self.execution.reported_slot,
+            confirmed_height: self.execution.reported_height,
+            finalized_slot: base.slot,
+            finalized_height: base.height,
+            last_voted_slot: self.voting.last_voted_slot,
+            tower_slots: self.state.tower.list_slots(),
+            recovery: self.recovery.phase,
+            is_catching_up: self.catch_up.is_active() || self.is_backlogged(),
+            halt: self.state.halt.clone(),
+            counters,
+            usage,
+        }
+    }
+
+    /// Replaces the validator's misbehavior.
+    #[cfg(feature = "fault-injection")]
+    pub fn set_faults(&mut self, faults: Faults) {
+        self.faults = faults;
+    }
+
+    /// Applies a message from a peer, or one of our own once it is sent.
+    fn handle_message(&mut self, from: ValidatorId, message: Message) {
+        match message {
+            Message::Ack(signed) => self.handle_ack(from, signed),
+            Message::Vote(signed) => self.handle_vote(from, signed),
+            Message::Timeout(signed, certificate) => self.handle_timeout(from, signed, &certificate),
+            Message::Veto(signed) => self.handle_veto(from, signed),
+            Message::Certificate(certificate) => self.absorb_certificate(&certificate),
+            Message::TimeoutCertificate(certificate) => self.absorb_timeout_certificate(&certificate),
+            Message::BlockRequest(block_id) => self.serve_block(from, block_id),
+            Message::RangeRequest(request) => self.serve_range(from, request),
+            Message::RangeReply(reply) => self.handle_range_reply(from, reply),
+            Message::RestartRequest { nonce } => self.serve_restart_request(from, nonce),
+            Message::RestartReply(reply) => self.handle_restart_reply(from, &reply),
+            Message::RootRequest { nonce } => self.serve_root_request(from, nonce),
+            Message::RootReply { nonce, root_height } => self.handle_root_reply(from, nonce, root_height),
+        }
+    }
+
+    /// Applies every rule that the current state enables. Each step returns the time at which it is next due.
+    fn advance(&mut self) {
+        self.link_orphans();
+        self.extend_trunk();
+        let recovery_deadline = self.advance_recovery();
+        self.advance_execution();
+        self.sign_acks();
+        self.sign_votes();
+        let deadlines = [
+            recovery_deadline,
+            self.advance_disputes(),
+            self.advance_timer(),
+            self.advance_leader(),
+            self.advance_repair(),
+            self.advance_reads(),
+            self.advance_outbox(),
+        ];
+        self.deadline = deadlines.into_iter().flatten().min();
+        self.publish_view();
+    }
+
+    fn is_peer(&self, validator: ValidatorId) -> bool {
+        validator != self.config.validator && self.protocol.stakes.contains(validator)
+    }
+
+    /// Whether ACKs, votes, TIMEOUTs and proposals may be signed (H1, R2, R3).
+    fn can_sign(&self) -> bool {
+        self.recovery.is_active() && self.state.halt.is_none() && !self.outbox.is_full()
+    }
+
+    fn sign<S: Statement>(&self, statement: S) -> Signed<S> {
+        let share =
+            self.authenticator.sign_share(S::DOMAIN, &statement.compute_digest(&self.protocol.chain_id));
+        Signed { statement, signature: PartialSignature::Share(self.config.validator, share) }
+    }
+}

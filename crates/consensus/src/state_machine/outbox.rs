@@ -1,0 +1,134 @@
+//! Orders outputs, and holds signed messages until the state that they depend on is durable (R1).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mesa_types::ValidatorId;
+
+use super::Core;
+use crate::faults::SafetyRule;
+use crate::interface::Output;
+use crate::message::{Message, Proposal};
+use crate::safety_state::SafetyState;
+
+/// Signing pauses at this many held items, which only a stalled disk causes.
+const MAX_HELD_ITEMS: usize = 512;
+const MAX_PENDING_PERSISTS: u64 = 8;
+const MAX_DEFERRED_PROOFS: usize = 4;
+
+/// Something signed that no peer may see yet.
+#[derive(Clone)]
+pub(super) enum Held {
+    Message(Message),
+    Proposal(Proposal),
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Outbox {
+    ready: VecDeque<Output>,
+    held: Vec<(u64, Held)>,
+    is_persist_requested: bool,
+    emitted_sequence: u64,
+    durable_sequence: u64,
+    /// W1's rebroadcasts, which wait for the next broadcast so that they cost no message of their own.
+    deferred_proofs: VecDeque<Message>,
+    deferred_since: Option<Duration>,
+}
+
+impl Outbox {
+    pub fn push(&mut self, output: Output) {
+        self.ready.push_back(output);
+    }
+
+    pub fn send(&mut self, to: ValidatorId, message: Message) {
+        self.push(Output::Send { to, message });
+    }
+
+    /// Broadcasts `message` and the deferred proofs, sharing a frame with a broadcast that was not polled yet.
+    pub fn broadcast(&mut self, message: Option<Message>) {
+        self.deferred_since = None;
+        let messages = self.deferred_proofs.drain(..).chain(message);
+        match self.ready.iter_mut().rev().take(8).find(|output| matches!(output, Output::Broadcast(_))) {
+            Some(Output::Broadcast(frame)) if frame.len() < 8 => frame.extend(messages),
+            _ => self.ready.push_back(Output::Broadcast(messages.collect())),
+        }
+    }
+
+    pub fn defer_proof(&mut self, proof: Message, now: Duration) {
+        if self.deferred_proofs.len() == MAX_DEFERRED_PROOFS {
+            self.deferred_proofs.pop_front();
+        }
+        self.deferred_proofs.push_back(proof);
+        self.deferred_since.get_or_insert(now);
+    }
+
+    /// Returns the sequence at which the current safety state, and every block stored so far, will be durable.
+    pub fn request_persist(&mut self) -> u64 {
+        self.is_persist_requested = true;
+        self.emitted_sequence + 1
+    }
+
+    /// A requested persist comes last, so it follows the blocks that it covers and absorbs all changes in a batch.
+    pub fn poll_output(&mut self, state: &SafetyState) -> Option<Output> {
+        self.ready.pop_front().or_else(|| {
+            let has_capacity = self.emitted_sequence - self.durable_sequence < MAX_PENDING_PERSISTS;
+            (self.is_persist_requested && has_capacity).then(|| {
+                self.is_persist_requested = false;
+                self.emitted_sequence += 1;
+                Output::Persist { sequence: self.emitted_sequence, state: Box::new(state.clone()) }
+            })
+        })
+    }
+
+    pub fn count_held(&self) -> usize {
+        self.held.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.held.len() >= MAX_HELD_ITEMS
+    }
+}
+
+impl Core {
+    /// Sends `item` once `sequence` is durable.
+    pub(super) fn send_after(&mut self, sequence: u64, item: Held) {
+        if sequence <= self.outbox.durable_sequence || !self.faults.enforces(SafetyRule::PersistBeforeSend) {
+            self.release(item);
+        } else {
+            self.outbox.held.push((sequence, item));
+        }
+    }
+
+    pub(super) fn handle_durable(&mut self, sequence: u64) {
+        self.outbox.durable_sequence =
+            sequence.clamp(self.outbox.durable_sequence, self.outbox.emitted_sequence);
+        for (sequence, item) in std::mem::take(&mut self.outbox.held) {
+            self.send_after(sequence, item);
+        }
+    }
+
+    /// Our own signature counts only from here, because a certificate would reveal it.
+    fn release(&mut self, item: Held) {
+        match item {
+            Held::Message(message) => {
+                self.outbox.broadcast(Some(message.clone()));
+                self.handle_message(self.config.validator, message);
+            }
+            Held::Proposal(proposal) => {
+                self.inject_equivocation(&proposal);
+                self.outbox.push(Output::Disseminate(proposal.clone()));
+                self.link_own_proposal(proposal);
+            }
+        }
+    }
+
+    /// Sends deferred proofs that found no broadcast within one slot.
+    pub(super) fn advance_outbox(&mut self) -> Option<Duration> {
+        let deadline = self.outbox.deferred_since? + self.protocol.slot_duration;
+        if deadline > self.now {
+            return Some(deadline);
+        }
+        self.outbox.broadcast(None);
+        None
+    }
+}

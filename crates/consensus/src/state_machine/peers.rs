@@ -1,0 +1,105 @@
+//! What we have heard from each peer.
+
+use std::time::Duration;
+
+use mesa_types::ValidatorId;
+use rustc_hash::FxHashMap;
+
+use super::Core;
+use crate::config::Config;
+use crate::message::{Message, Proposal, SignedHistory};
+use crate::statement::{Signed, Statement};
+use crate::window::{Window, get_window};
+
+/// A peer that failed a repair request is avoided for this many window timeouts.
+const PENALTY_TIMEOUTS: u32 = 16;
+
+#[derive(Clone, Default)]
+struct Peer {
+    /// Unverified: only the peer itself reads it, and it verifies its own signatures (R2).
+    history: SignedHistory,
+    /// When it last sent an ACK or a TIMEOUT, and for which window.
+    last_participation: Option<(Duration, Window)>,
+    last_heard_at: Option<Duration>,
+    avoided_until: Duration,
+}
+
+#[derive(Clone)]
+pub(super) struct Peers {
+    records: FxHashMap<ValidatorId, Peer>,
+    /// The position in `Config::repair_peers` of the last peer that was asked.
+    cursor: usize,
+}
+
+impl Peers {
+    pub fn new(config: &Config) -> Self {
+        Self { records: FxHashMap::default(), cursor: config.validator.to_index() }
+    }
+
+    pub fn get_history(&self, peer: ValidatorId) -> SignedHistory {
+        self.records.get(&peer).map(|record| record.history.clone()).unwrap_or_default()
+    }
+
+    pub fn get_last_participation(&self, peer: ValidatorId) -> Option<(Duration, Window)> {
+        self.records.get(&peer)?.last_participation
+    }
+
+    /// Records a proposal whose signature is valid.
+    pub fn record_proposal(&mut self, proposal: &Proposal) {
+        let latest = &mut self.records.entry(proposal.leader).or_default().history.proposal;
+        if latest.is_none_or(|(header, _)| header.slot < proposal.block.header().slot) {
+            *latest = Some((*proposal.block.header(), proposal.signature));
+        }
+    }
+}
+
+/// Replaces `latest` if `signed` is a later share of `peer` itself.
+fn keep_latest<S: Statement>(latest: &mut Option<Signed<S>>, peer: ValidatorId, signed: &Signed<S>) {
+    let position = signed.statement.get_position();
+    if signed.signature.is_share_of(peer)
+        && latest.as_ref().is_none_or(|old| old.statement.get_position() < position)
+    {
+        *latest = Some(signed.clone());
+    }
+}
+
+impl Core {
+    pub(super) fn record_message(&mut self, from: ValidatorId, message: &Message) {
+        let record = self.peers.records.entry(from).or_default();
+        record.last_heard_at = Some(self.now);
+        match message {
+            Message::Ack(signed) => {
+                record.last_participation = Some((self.now, get_window(signed.statement.slot)));
+                keep_latest(&mut record.history.ack, from, signed);
+            }
+            Message::Timeout(signed, _) => {
+                record.last_participation = Some((self.now, signed.statement.window));
+                keep_latest(&mut record.history.timeout, from, signed);
+            }
+            Message::Vote(signed) => keep_latest(&mut record.history.vote, from, signed),
+            _ => {}
+        }
+    }
+
+    /// Returns the next peer to ask for blocks, preferring those that are sending and have not failed us.
+    pub(super) fn choose_repair_peer(&mut self) -> Option<ValidatorId> {
+        let candidates = &self.config.repair_peers;
+        let silence_limit = self.protocol.window_timeout * 2;
+        let is_responsive = |offset: &usize| {
+            self.peers.records.get(&candidates[(self.peers.cursor + offset) % candidates.len()]).is_some_and(
+                |record| {
+                    record.avoided_until <= self.now
+                        && record.last_heard_at.is_some_and(|time| time + silence_limit >= self.now)
+                },
+            )
+        };
+        let offset = (1..=candidates.len()).find(is_responsive).unwrap_or(1);
+        self.peers.cursor = (self.peers.cursor + offset).checked_rem(candidates.len())?;
+        Some(candidates[self.peers.cursor])
+    }
+
+    pub(super) fn avoid_repair_peer(&mut self, peer: ValidatorId) {
+        let until = self.now + self.protocol.window_timeout * PENALTY_TIMEOUTS;
+        self.peers.records.entry(peer).or_default().avoided_until = until;
+    }
+}

@@ -1,0 +1,194 @@
+//! The restart exchange (R2) and recovery from a lost or stale disk (R3).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mesa_types::{Slot, ValidatorId};
+
+use super::Core;
+use crate::config::Config;
+use crate::faults::SafetyRule;
+use crate::interface::RecoveryPhase;
+use crate::lockout::Tower;
+use crate::message::{Message, RestartReply, SignedHistory};
+use crate::safety_state::SafetyState;
+use crate::stake::Tally;
+use crate::statement::{Signed, Statement};
+use crate::window::{Window, get_last_slot, get_window};
+
+#[derive(Clone)]
+pub(super) struct Recovery {
+    pub phase: RecoveryPhase,
+    pub is_replayed: bool,
+    replied: Tally,
+    request_count: u32,
+    next_request_at: Duration,
+    /// When the wait for the remaining peers ends, once a quorum has replied.
+    grace_deadline: Option<Duration>,
+    /// The highest certificate on disk at the start. No vote of ours is above it, unless the disk is stale.
+    stored_certificate_slot: Slot,
+}
+
+impl Recovery {
+    pub fn new(config: &Config, state: &SafetyState, now: Duration) -> Self {
+        Self {
+            phase: if state.is_recovering {
+                RecoveryPhase::CollectingReplies
+            } else {
+                RecoveryPhase::Starting
+            },
+            is_replayed: false,
+            replied: Tally::new(&config.protocol.stakes),
+            request_count: 0,
+            next_request_at: now,
+            grace_deadline: None,
+            stored_certificate_slot: state.highest_certificate.get_slot(),
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.phase == RecoveryPhase::Active
+    }
+
+    fn is_collecting(&self) -> bool {
+        matches!(self.phase, RecoveryPhase::Starting | RecoveryPhase::CollectingReplies)
+    }
+}
+
+impl Core {
+    pub(super) fn serve_restart_request(&mut self, from: ValidatorId, nonce: u64) {
+        if self.state.is_recovering {
+            return; // R3
+        }
+        let reply = RestartReply {
+            nonce,
+            certificate: self.state.highest_certificate.clone(),
+            timeout_certificate: self.state.get_entry_timeout_certificate().cloned(),
+            history: self.peers.get_history(from),
+        };
+        self.outbox.send(from, Message::RestartReply(Arc::new(reply)));
+    }
+
+    pub(super) fn handle_restart_reply(&mut self, from: ValidatorId, reply: &RestartReply) {
+        let is_expected = self.recovery.is_collecting() && reply.nonce == self.config.nonce_seed;
+        if !is_expected || !self.recovery.replied.insert(&self.protocol.stakes, from) {
+            return;
+        }
+        self.needs_advance = true;
+        self.absorb_certificate(&reply.certificate);
+        reply.timeout_certificate.iter().for_each(|proof| self.absorb_timeout_certificate(proof));
+        if self.recovery.phase == RecoveryPhase::Starting && self.is_ahead_of_disk(&reply.history) {
+            self.recovery.phase = RecoveryPhase::CollectingReplies;
+            self.state.is_recovering = true;
+            self.state.tower = Tower::default();
+            self.voting.voted_root_height = None;
+            self.outbox.request_persist();
+        }
+    }
+
+    /// Whether `history` holds a genuine message of ours that the disk does not account for (R2).
+    fn is_ahead_of_disk(&self, history: &SignedHistory) -> bool {
+        let state = &self.state;
+        let vote_limit = self.recovery.stored_certificate_slot.max(get_last_slot(state.fence));
+        self.is_own_and_above(&history.ack, state.last_acked.slot.0)
+            || self.is_own_and_above(&history.vote, vote_limit.0)
+            || self.is_own_and_above(&history.timeout, state.last_timeout_window.max(state.fence))
+            || history.proposal.is_some_and(|(header, signature)| {
+                let block_id = header.compute_id(&self.protocol.chain_id);
+                header.slot > state.reserved_slot
+                    && self.authenticator.verify_proposal(self.config.validator, block_id, &signature)
+            })
+    }
+
+    fn is_own_and_above<S: Statement>(&self, signed: &Option<Signed<S>>, position: u64) -> bool {
+        signed.as_ref().is_some_and(|Signed { statement, signature }| {
+            statement.get_position() > position
+                && signature.is_share_of(self.config.validator)
+                && self
+                    .authenticator
+                    .combine_parts(&[signature])
+                    .is_some_and(|share| self.verify(statement, &share))
+        })
+    }
+
+    pub(super) fn advance_recovery(&mut self) -> Option<Duration> {
+        let stakes = &self.protocol.stakes;
+        let peer_stake = self.recovery.replied.get_stake();
+        let stake_with_self = peer_stake + stakes.get_stake(self.config.validator);
+        let has_all_replies = stake_with_self == stakes.get_total_stake();
+        if self.recovery.phase == RecoveryPhase::CollectingReplies {
+            if !self.faults.enforces(SafetyRule::RecoverAfterDiskLoss) {
+                self.state.is_recovering = false;
+                self.recovery.phase = RecoveryPhase::Starting;
+            } else if stakes.is_quorum(if self.faults.enforces(SafetyRule::RecoveryExcludesSelf) {
+                peer_stake
+            } else {
+                stake_with_self
+            }) {
+                let margin = u64::from(self.faults.enforces(SafetyRule::FenceAboveProvenWindow));
+                self.recovery.phase =
+                    RecoveryPhase::AwaitingCertificate { fence: self.state.get_window() + margin };
+            }
+        }
+        let mut grace_deadline = None;
+        match self.recovery.phase {
+            RecoveryPhase::Starting if stakes.is_quorum(stake_with_self) => {
+                let deadline =
+                    *self.recovery.grace_deadline.get_or_insert(self.now + self.protocol.window_timeout / 2);
+                if !has_all_replies && deadline > self.now {
+                    grace_deadline = Some(deadline);
+                } else if self.recovery.is_replayed {
+                    self.activate();
+                }
+            }
+            RecoveryPhase::AwaitingCertificate { fence } => self.resume_above(fence),
+            _ => {}
+        }
+        let request_deadline =
+            (self.recovery.is_collecting() && !has_all_replies).then(|| self.request_replies());
+        grace_deadline.into_iter().chain(request_deadline).min()
+    }
+
+    /// Ends R3 once the highest certificate is above `fence`, and so above every vote that the lost disk held.
+    fn resume_above(&mut self, fence: Window) {
+        let has_certificate = get_window(self.state.highest_certificate.get_slot()) > fence;
+        if self.recovery.is_replayed
+            && (has_certificate || !self.faults.enforces(SafetyRule::RecoveryAwaitsCertificate))
+        {
+            self.state.is_recovering = false;
+            self.state.raise_fence(fence);
+            self.state.reserved_slot = self.state.reserved_slot.max(get_last_slot(self.state.get_window()));
+            self.leader.forfeit_up_to(self.state.reserved_slot);
+            self.outbox.request_persist();
+            self.activate();
+        }
+    }
+
+    fn activate(&mut self) {
+        self.recovery.phase = RecoveryPhase::Active;
+        self.timer.restart(self.now);
+    }
+
+    /// Asks the peers that have not replied, with exponential backoff, and returns the time of the next attempt.
+    fn request_replies(&mut self) -> Duration {
+        if self.recovery.next_request_at <= self.now {
+            let request = Message::RestartRequest { nonce: self.config.nonce_seed };
+            if self.recovery.request_count == 0 && self.state.is_recovering {
+                self.outbox.request_persist(); // R3's marker.
+            }
+            if self.recovery.replied.get_stake() == 0 {
+                self.outbox.broadcast(Some(request));
+            } else {
+                for peer in self.protocol.stakes.iter_validators() {
+                    if self.is_peer(peer) && !self.recovery.replied.contains(peer) {
+                        self.outbox.send(peer, request.clone());
+                    }
+                }
+            }
+            let interval = self.protocol.window_timeout / 2 * (1 << self.recovery.request_count.min(2));
+            self.recovery.next_request_at = self.now + interval;
+            self.recovery.request_count += 1;
+        }
+        self.recovery.next_request_at
+    }
+}

@@ -1,0 +1,137 @@
+//! Finds missing blocks, fetches single ones by id, and serves peers' requests.
+
+use std::time::Duration;
+
+use mesa_types::{BlockId, Slot, ValidatorId};
+
+use super::Core;
+use crate::interface::Output;
+use crate::message::{Message, RangeReply, RangeRequest};
+use crate::window::get_window;
+
+/// A gap of more slots, or a block that this many peers did not send, is fetched by height instead.
+const MAX_SLOT_GAP: u64 = 12;
+const MAX_ATTEMPTS: u32 = 3;
+pub(super) const MAX_RANGE_BLOCKS: u64 = 16;
+
+/// The newest missing ancestor of a block that we need.
+#[derive(Clone, Copy)]
+struct Gap {
+    block_id: BlockId,
+    /// The missing block's slot is at most this.
+    slot_bound: Slot,
+    is_certified: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Fetch {
+    block_id: BlockId,
+    attempt_count: u32,
+    next_attempt_at: Duration,
+}
+
+#[derive(Clone)]
+pub(super) struct Repair {
+    pub first_stored_height: u64,
+    fetch: Option<Fetch>,
+    /// Since when the tree has lacked a needed block without gaining the previous one that it lacked.
+    stalled_since: Option<(BlockId, Duration)>,
+}
+
+impl Repair {
+    pub fn new(first_stored_height: u64) -> Self {
+        Self { first_stored_height, fetch: None, stalled_since: None }
+    }
+}
+
+impl Core {
+    pub(super) fn advance_repair(&mut self) -> Option<Duration> {
+        if !self.recovery.is_replayed {
+            return None;
+        }
+        let Some(gap) = self.find_gap() else {
+            self.repair.fetch = None;
+            self.repair.stalled_since = None;
+            self.catch_up.stop();
+            return None;
+        };
+        // A certificate often overtakes the block's shards, so wait one slot for them.
+        let stalled_since = self.repair.stalled_since.filter(|(id, _)| self.tree.get(*id).is_none());
+        let (_, since) = *self.repair.stalled_since.insert(stalled_since.unwrap_or((gap.block_id, self.now)));
+        let start_at = since + self.protocol.slot_duration;
+        let fetch = self.repair.fetch.filter(|fetch| fetch.block_id == gap.block_id);
+        let mut fetch =
+            fetch.unwrap_or(Fetch { block_id: gap.block_id, attempt_count: 0, next_attempt_at: start_at });
+        let is_exhausted = fetch.attempt_count >= MAX_ATTEMPTS && fetch.next_attempt_at <= self.now;
+        let is_distant = gap.slot_bound.0 > self.get_anchor().slot.0 + MAX_SLOT_GAP;
+        if gap.is_certified && (is_distant || is_exhausted || self.catch_up.has_requests()) {
+            return if start_at > self.now && !self.catch_up.is_active() {
+                Some(start_at)
+            } else {
+                self.advance_catch_up()
+            };
+        }
+        self.catch_up.stop();
+        if is_exhausted {
+            self.orphans.remove_children(gap.block_id);
+            self.repair.fetch = None;
+            self.needs_advance = true;
+            return None;
+        }
+        if fetch.next_attempt_at <= self.now {
+            let peer = self.choose_repair_peer()?;
+            self.counters.repair_request_count += 1;
+            self.outbox.send(peer, Message::BlockRequest(gap.block_id));
+            fetch.attempt_count += 1;
+            fetch.next_attempt_at = self.now + self.protocol.window_timeout / 4;
+        }
+        self.repair.fetch = Some(fetch);
+        Some(fetch.next_attempt_at)
+    }
+
+    /// Looks below the highest certificate, then below the newest orphan of the current window, whose certificate
+    /// may need our ACK. A lower certificate on another fork can never be confirmed, so it needs no repair.
+    fn find_gap(&self) -> Option<Gap> {
+        let certificate = &self.state.highest_certificate;
+        let window = self.state.get_window();
+        let certified = (certificate.get_block_id(), certificate.get_slot(), true);
+        let orphans =
+            self.orphans.iter().rev().map(|orphan| (orphan.block.id(), orphan.block.header().slot, false));
+        let orphans = orphans.filter(|(_, slot, _)| (window..=window + 1).contains(&get_window(*slot)));
+        std::iter::once(certified).chain(orphans).find_map(|(block_id, slot, is_certified)| {
+            let lowest = self.orphans.iter_chain(block_id).last().map(|orphan| orphan.block.header());
+            let (block_id, slot_bound) =
+                lowest.map_or((block_id, slot), |header| (header.parent_id, header.slot));
+            let is_missing = slot_bound > self.tree.get_base().slot && self.tree.get(block_id).is_none();
+            is_missing.then_some(Gap { block_id, slot_bound, is_certified })
+        })
+    }
+
+    pub(super) fn serve_block(&mut self, to: ValidatorId, block_id: BlockId) {
+        if let Some(proposal) = self.tree.get(block_id).and_then(|node| node.proposal.clone()) {
+            self.outbox.push(Output::SendProposal { to, proposal });
+        }
+    }
+
+    pub(super) fn serve_range(&mut self, to: ValidatorId, request: RangeRequest) {
+        let RangeRequest { tip_id, first_height, block_count } = request;
+        let tip = self.tree.get(tip_id).unwrap_or_else(|| self.get_anchor());
+        let first_stored_height = self.repair.first_stored_height.clamp(1, self.tree.get_base().height + 1);
+        let block_count =
+            if first_height < first_stored_height { 0 } else { block_count.min(MAX_RANGE_BLOCKS) };
+        let block_count = block_count.min((tip.height + 1).saturating_sub(first_height));
+        let end_height = first_height + block_count;
+        let first_in_memory = (self.tree.get_base().height + 1).clamp(first_height, end_height);
+        let in_memory = self.tree.iter_ancestors(tip).skip_while(|node| node.height >= end_height);
+        let in_memory = in_memory.take_while(|node| node.height >= first_in_memory);
+        let proposals: Vec<_> = in_memory.map(|node| node.get_proposal().clone()).collect();
+        let reply = RangeReply { first_height, block_count, first_stored_height, tip_height: tip.height };
+        self.outbox.send(to, Message::RangeReply(reply));
+        if first_height < first_in_memory {
+            self.outbox.push(Output::ServeStored { to, heights: first_height..first_in_memory });
+        }
+        for proposal in proposals.into_iter().rev() {
+            self.outbox.push(Output::SendProposal { to, proposal });
+        }
+    }
+}

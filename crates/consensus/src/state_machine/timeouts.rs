@@ -1,0 +1,222 @@
+//! The window timer, TIMEOUTs and timeout certificates (W1 to W3).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mesa_types::{BlockId, Slot, ValidatorId};
+
+use super::Core;
+use super::outbox::Held;
+use crate::faults::SafetyRule;
+use crate::message::Message;
+use crate::stake::Tally;
+use crate::statement::{BlockCertificate, Signed, Timeout, TimeoutCertificate};
+use crate::window::Window;
+
+/// Each TIMEOUT multiplies the timeout by 5/4, up to about 18 times its initial value (W3).
+const MAX_BACKOFF_STEPS: u32 = 13;
+/// Timeout certificates are kept for this many windows below the current one.
+const RETAINED_WINDOWS: u64 = 4;
+/// A leader that signed within this many windows is not silent, however long ago that was. A stall of the whole
+/// network therefore makes nobody silent.
+const SILENT_WINDOWS: u64 = 2;
+
+#[derive(Clone, Default)]
+pub(super) struct WindowTimer {
+    started_at: Duration,
+    /// Silence is measured from here for a peer that we have never heard.
+    listening_since: Duration,
+    /// TIMEOUTs signed since the last new confirmation.
+    backoff_steps: u32,
+    /// Our TIMEOUT for the current window, and when to resend it.
+    signed: Option<(Message, Duration)>,
+    /// For each window with a timeout certificate, the lowest parent slot that one of them permits (A3).
+    pub switch_slots: BTreeMap<Window, Slot>,
+}
+
+impl WindowTimer {
+    pub fn reset_backoff(&mut self) {
+        self.backoff_steps = 0;
+    }
+
+    /// Gives the window a full timeout after a period in which we could not sign.
+    pub fn restart(&mut self, now: Duration) {
+        self.started_at = now;
+        self.listening_since = now;
+    }
+}
+
+impl Core {
+    /// Reacts to a higher entry proof (W1).
+    pub(super) fn enter_window(&mut self) {
+        let lowest_window = self.state.get_window().saturating_sub(RETAINED_WINDOWS);
+        self.timer.started_at = self.now;
+        self.timer.signed = None;
+        self.timer.switch_slots.retain(|window, _| *window >= lowest_window);
+        self.timeouts.raise_floor(lowest_window);
+        if self.recovery.is_replayed && !self.catch_up.is_active() {
+            self.prune_forks();
+        }
+    }
+
+    /// Signs or resends TIMEOUT when it is due (W2).
+    pub(super) fn advance_timer(&mut self) -> Option<Duration> {
+        if !self.can_sign() {
+            return None;
+        }
+        let window = self.state.get_window();
+        let deadline =
+            self.timer.signed.as_ref().map_or_else(|| self.compute_expiry(window), |(_, time)| *time);
+        if deadline > self.now {
+            return Some(deadline);
+        }
+        let message = match self.timer.signed.take() {
+            Some((message, _)) => message,
+            None => self.sign_timeout(window),
+        };
+        let resend_at = self.now + self.protocol.window_timeout;
+        self.timer.signed = Some((message.clone(), resend_at));
+        // The TIMEOUT's own certificate is the entry proof otherwise.
+        if let Some(proof) = self.state.get_entry_timeout_certificate() {
+            self.outbox.defer_proof(Message::TimeoutCertificate(proof.clone()), self.now);
+        }
+        let sequence = self.outbox.request_persist();
+        self.send_after(sequence, Held::Message(message));
+        Some(resend_at)
+    }
+
+    fn sign_timeout(&mut self, window: Window) -> Message {
+        self.state.last_timeout_window = window;
+        self.timer.backoff_steps += 1;
+        self.counters.timeout_count += 1;
+        let certificate = if self.faults.enforces(SafetyRule::TimeoutReportsCertificate) {
+            self.state.highest_certificate.clone()
+        } else {
+            Arc::new(BlockCertificate::Genesis(BlockId(self.protocol.chain_id.0)))
+        };
+        Message::Timeout(self.sign(Timeout { window, high_slot: certificate.get_slot() }), certificate)
+    }
+
+    fn compute_expiry(&self, window: Window) -> Duration {
+        let steps = self.timer.backoff_steps.min(MAX_BACKOFF_STEPS);
+        let expiry = self.timer.started_at
+            + (0..steps).fold(self.protocol.window_timeout, |timeout, _| timeout * 5 / 4);
+        self.get_skip_time(self.predict_leader(window), window).map_or(expiry, |time| time.min(expiry))
+    }
+
+    /// Returns the time from which `leader` counts as silent, so that its `window` is abandoned without waiting.
+    ///
+    /// An early TIMEOUT never affects safety. After more consecutive TIMEOUTs than faulty leaders can explain,
+    /// every leader gets the full timeout again, which preserves the liveness argument.
+    pub(super) fn get_skip_time(&self, leader: ValidatorId, window: Window) -> Option<Duration> {
+        let max_skip_count = self.protocol.stakes.get_validator_count() / 3 + 3;
+        if !self.config.skips_silent_leaders || self.timer.backoff_steps as usize > max_skip_count {
+            return None;
+        }
+        if leader == self.config.validator {
+            return self.leader.has_forfeited(window).then_some(Duration::ZERO);
+        }
+        let (heard_at, heard_window) = self.peers.get_last_participation(leader).unwrap_or_default();
+        let is_behind = heard_window.saturating_add(SILENT_WINDOWS) < self.state.get_window();
+        is_behind.then(|| heard_at.max(self.timer.listening_since) + self.protocol.window_timeout)
+    }
+
+    pub(super) fn handle_timeout(
+        &mut self,
+        from: ValidatorId,
+        signed: Signed<Timeout>,
+        certificate: &Arc<BlockCertificate>,
+    ) {
+        let Timeout { window, high_slot } = signed.statement;
+        self.absorb_certificate(certificate);
+        let is_backed = high_slot <= self.state.highest_certificate.get_slot();
+        if is_backed
+            && !self.timer.switch_slots.contains_key(&window)
+            && self.timeouts.insert(from, signed).is_some()
+        {
+            self.form_timeout_certificate(window);
+        }
+    }
+
+    fn form_timeout_certificate(&mut self, window: Window) {
+        let protocol = self.protocol.clone();
+        let stakes = &protocol.stakes;
+        let stake_bound = self
+            .timeouts
+            .iter_claims(window)
+            .fold(0, |sum: u64, (_, claimed)| sum.saturating_add(claimed.get_stake()));
+        if !stakes.is_quorum(stake_bound) {
+            return;
+        }
+        let mut claimed = Tally::new(stakes);
+        claimed.insert_all(stakes, self.timeouts.iter_claims(window).flat_map(|(_, claimed)| claimed.iter()));
+        if !stakes.is_quorum(claimed.get_stake()) {
+            return;
+        }
+        let statements: Vec<Timeout> =
+            self.timeouts.iter_claims(window).map(|(statement, _)| *statement).collect();
+        let (mut signers, mut groups) = (Tally::new(stakes), Vec::new());
+        for statement in statements {
+            let Some(aggregate) = self.timeouts.aggregate(&statement, |stake| stake > 0) else { continue };
+            if aggregate.signers.iter().any(|signer| !signers.contains(signer)) {
+                signers.insert_all(stakes, aggregate.signers.iter());
+                groups.push((statement.high_slot, aggregate));
+            }
+        }
+        if stakes.is_quorum(signers.get_stake()) {
+            let certificate = self.state.highest_certificate.clone();
+            self.record_timeout_certificate(Arc::new(TimeoutCertificate {
+                window,
+                groups,
+                certificate: (*certificate).clone(),
+            }));
+        }
+    }
+
+    /// Verifies and applies a peer's timeout certificate, unless it tells us nothing new.
+    pub(super) fn absorb_timeout_certificate(&mut self, proof: &Arc<TimeoutCertificate>) {
+        let (window, high_slot) = (proof.window, proof.get_high_slot());
+        let is_known = self.timer.switch_slots.get(&window).is_some_and(|slot| *slot <= high_slot);
+        if is_known || window.saturating_add(RETAINED_WINDOWS) < self.state.get_window() {
+            return;
+        }
+        self.absorb_certificate(&Arc::new(proof.certificate.clone()));
+        let stakes = &self.protocol.stakes;
+        let mut signers = Tally::new(stakes);
+        signers.insert_all(stakes, proof.groups.iter().flat_map(|(_, aggregate)| aggregate.signers.iter()));
+        let is_valid = stakes.is_quorum(signers.get_stake())
+            && proof.groups.len() <= stakes.get_validator_count()
+            && high_slot <= self.state.highest_certificate.get_slot()
+            && proof
+                .groups
+                .iter()
+                .all(|(slot, group)| self.verify(&Timeout { window, high_slot: *slot }, group));
+        if !is_valid {
+            self.counters.invalid_signature_count += 1;
+            return;
+        }
+        // The sender's block certificate was not verified if we already had a higher one.
+        let certificate = (*self.state.highest_certificate).clone();
+        self.record_timeout_certificate(Arc::new(TimeoutCertificate {
+            window,
+            groups: proof.groups.clone(),
+            certificate,
+        }));
+    }
+
+    pub(super) fn record_timeout_certificate(&mut self, proof: Arc<TimeoutCertificate>) {
+        self.needs_advance = true;
+        let previous_window = self.state.get_window();
+        if self.timer.switch_slots.insert(proof.window, proof.get_high_slot()).is_none() {
+            self.rebroadcast_proof(Message::TimeoutCertificate(proof.clone()));
+        }
+        if self.state.highest_timeout_certificate.as_ref().is_none_or(|highest| highest.window < proof.window)
+        {
+            self.state.highest_timeout_certificate = Some(proof);
+        }
+        if self.state.get_window() > previous_window {
+            self.enter_window();
+        }
+    }
+}

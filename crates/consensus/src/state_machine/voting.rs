@@ -1,0 +1,138 @@
+//! When to sign an ACK (A1 to A3) or a VOTE (V1, V2).
+
+use std::collections::BTreeMap;
+
+use mesa_types::{BlockId, Slot, Vote};
+
+use super::Core;
+use super::outbox::Held;
+use crate::faults::SafetyRule;
+use crate::message::Message;
+use crate::safety_state::SafetyState;
+use crate::statement::Ack;
+use crate::tree::Node;
+use crate::window::{get_first_slot, get_next_slot, get_window, is_first_slot};
+
+#[derive(Clone)]
+pub(super) struct Voting {
+    /// The blocks that await our vote. The value is the persist sequence that covers the block's certificate and
+    /// tower. It is requested as soon as the block is known, so the fsync overlaps execution.
+    pub votable: BTreeMap<(Slot, BlockId), Option<u64>>,
+    pub last_voted_slot: Option<Slot>,
+    /// At least the height of every root that we voted for. `None` from a disk loss until the next vote.
+    pub voted_root_height: Option<u64>,
+}
+
+impl Voting {
+    pub fn new(state: &SafetyState) -> Self {
+        let has_never_voted = state.fence == 0 && !state.is_recovering;
+        let voted_root_height = state.tower.get_root_height().or(has_never_voted.then_some(0));
+        Self { votable: BTreeMap::new(), last_voted_slot: None, voted_root_height }
+    }
+}
+
+impl Core {
+    pub(super) fn sign_acks(&mut self) {
+        while self.can_sign() {
+            // An ACK below the window of the highest certificate cannot help any later block.
+            let mut lowest_slot = get_first_slot(get_window(self.state.highest_certificate.get_slot()));
+            if self.faults.enforces(SafetyRule::AckSlotIncreases) {
+                lowest_slot = lowest_slot.max(get_next_slot(self.state.last_acked.slot)); // A1
+            }
+            let Some(node) = self.tree.iter_from(lowest_slot).find(|node| self.can_ack(node)) else { return };
+            let ack = Ack { slot: node.slot, block_id: node.id };
+            self.state.last_acked = ack;
+            if let Some(node) = self.tree.get_mut(ack.block_id) {
+                node.is_acked = true;
+            }
+            if !self.faults.enforces(SafetyRule::VoteNeedsCertificate) {
+                self.mark_votable(ack.slot, ack.block_id);
+            }
+            let sequence = self.outbox.request_persist();
+            self.send_after(sequence, Held::Message(Message::Ack(self.sign(ack))));
+        }
+    }
+
+    fn can_ack(&self, node: &Node) -> bool {
+        let Some(parent) = self.tree.get(node.parent_id) else { return false };
+        if !self.faults.enforces(SafetyRule::AckSlotIncreases) && node.is_acked {
+            return false;
+        }
+        let is_confirmed_proven = node.confirmed_height == parent.confirmed_height
+            || (node.is_viable && node.confirmed_height <= self.tree.get_trunk_tip().height); // B2
+        let is_justified = if is_first_slot(node.slot) {
+            self.has_switch_proof(node, parent)
+        } else {
+            parent.id == self.state.last_acked.block_id
+                || !self.faults.enforces(SafetyRule::AckExtendsLastAck) // A2
+        };
+        is_confirmed_proven && is_justified && self.is_lockout_respected(node)
+    }
+
+    /// A3.
+    fn has_switch_proof(&self, node: &Node, parent: &Node) -> bool {
+        let is_removed = |rule| !self.faults.enforces(rule);
+        let is_gap_justified = match self.timer.switch_slots.get(&(get_window(node.slot) - 1)) {
+            Some(high_slot) => *high_slot <= parent.slot || is_removed(SafetyRule::ParentReachesHighSlot),
+            None => is_removed(SafetyRule::GapNeedsTimeoutCertificate),
+        };
+        (self.certificates.is_certified(parent) || is_removed(SafetyRule::ParentIsCertified))
+            && (get_next_slot(parent.slot) == node.slot || is_gap_justified)
+    }
+
+    fn is_lockout_respected(&self, node: &Node) -> bool {
+        self.state.tower.permits(&self.tree.get_lineage(node)) || !self.faults.enforces(SafetyRule::Lockout)
+    }
+
+    /// V1, for a certificate that we have just obtained.
+    pub(super) fn mark_votable(&mut self, slot: Slot, block_id: BlockId) {
+        if get_window(slot) > self.state.last_timeout_window
+            || !self.faults.enforces(SafetyRule::NoVoteAfterTimeout)
+        {
+            self.voting.votable.entry((slot, block_id)).or_default();
+        }
+    }
+
+    /// V2.
+    pub(super) fn sign_votes(&mut self) {
+        let lowest_slot =
+            self.certificates.get_lowest_relevant_slot().max(get_first_slot(self.state.fence + 1));
+        let tree = &self.tree;
+        self.voting.votable.retain(|(slot, id), _| {
+            *slot >= lowest_slot
+                && *slot > tree.get_base().slot
+                && tree.get(*id).is_none_or(|node| node.is_viable)
+        });
+        let candidates: Vec<_> =
+            self.voting.votable.iter().map(|(key, sequence)| (*key, *sequence)).collect();
+        for (key, sequence) in candidates {
+            let Some(node) = self.tree.get(key.1) else { continue };
+            let has_work = sequence.is_none() || node.result_hash.is_some();
+            if !has_work || !self.can_sign() || !self.is_lockout_respected(node) {
+                continue;
+            }
+            let sequence = sequence.unwrap_or_else(|| {
+                self.state.tower.adopt(&self.tree.get_lineage(node), self.protocol.tower_depth);
+                self.outbox.request_persist()
+            });
+            self.voting.votable.insert(key, Some(sequence));
+            let root_height = self.tree.get_root_height(node);
+            let Some(vote) = self.build_vote(node, root_height) else { continue };
+            self.voting.votable.remove(&key);
+            self.voting.last_voted_slot = self.voting.last_voted_slot.max(Some(vote.slot));
+            self.voting.voted_root_height = self.voting.voted_root_height.max(Some(root_height));
+            let vote = self.inject_dissent(vote);
+            self.send_after(sequence, Held::Message(Message::Vote(self.sign(vote))));
+        }
+    }
+
+    /// Returns `None` before execution, during a dispute (H2), or if the root's result is below the base. In the last
+    /// case a descendant is already confirmed.
+    fn build_vote(&self, node: &Node, root_height: u64) -> Option<Vote> {
+        let result_hash = node.result_hash?;
+        let (_, root_id) = self.tree.get_ancestor(node, root_height)?;
+        let root_result_hash = self.tree.get_result_hash(root_id, root_height)?;
+        let vote = Vote { slot: node.slot, block_id: node.id, result_hash, root_id, root_result_hash };
+        (!self.is_disputed_up_to(node, root_height)).then_some(vote)
+    }
+}

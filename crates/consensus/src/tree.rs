@@ -1,0 +1,376 @@
+//! The unfinalized blocks, and the confirmed chain below them.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use mesa_types::{Block, BlockId, Hash, Slot, ValidatorId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::config::{Protocol, Restore};
+use crate::lockout::Lineage;
+use crate::message::Proposal;
+use crate::schedule::Exclusions;
+use crate::window::{Window, get_first_slot, get_next_slot, get_window, is_first_slot, is_last_slot};
+
+/// A block further above its `confirmed` ancestor has no transactions (B3).
+const MAX_LOADED_DEPTH: u64 = 32;
+const RETAINED_ANCESTORS: u64 = 32;
+
+/// A block whose ancestors are all known.
+#[derive(Clone, Debug)]
+pub(crate) struct Node {
+    pub id: BlockId,
+    pub slot: Slot,
+    pub height: u64,
+    pub parent_id: BlockId,
+    pub confirmed_id: BlockId,
+    pub confirmed_height: u64,
+    pub leader: ValidatorId,
+    /// `None` for the base that the core started from.
+    pub proposal: Option<Proposal>,
+    pub received_at: Duration,
+    /// Our own result, once both executors have agreed.
+    pub result_hash: Option<Hash>,
+    /// Whether we may have promised to serve the block.
+    pub is_acked: bool,
+    /// Whether a tie-break has re-run the block (H2).
+    pub is_rechecked: bool,
+    /// False once the block conflicts with a confirmed block.
+    pub is_viable: bool,
+    /// The exclusions of this chain for the block's epoch and the next one.
+    exclusions: [Arc<Exclusions>; 2],
+}
+
+impl Node {
+    /// # Panics
+    /// For the base, which no caller executes, reports or serves.
+    pub fn get_proposal(&self) -> &Proposal {
+        self.proposal.as_ref().expect("every block above the base has a proposal")
+    }
+
+    pub fn clone_block(&self) -> Block {
+        self.get_proposal().block.clone()
+    }
+}
+
+/// The blocks that descend from the last finalized block (the base), including the base.
+#[derive(Clone)]
+pub(crate) struct BlockTree {
+    protocol: Arc<Protocol>,
+    nodes: FxHashMap<BlockId, Node>,
+    by_slot: BTreeSet<(Slot, BlockId)>,
+    /// The confirmed chain, from the oldest finalized block that the schedule or a tower reads.
+    trunk: VecDeque<(Slot, BlockId)>,
+    trunk_first_height: u64,
+    base_id: BlockId,
+    /// The results of the blocks just below the base, newest first. A late vote names one of them as its root.
+    recent_results: VecDeque<Option<Hash>>,
+}
+
+impl BlockTree {
+    /// `restore` has been validated.
+    pub fn new(protocol: Arc<Protocol>, restore: &Restore) -> Self {
+        let chain_id = protocol.chain_id;
+        let mut trunk: VecDeque<_> =
+            restore.headers.iter().rev().map(|header| (header.slot, header.compute_id(&chain_id))).collect();
+        if restore.headers.last().is_none_or(|oldest| oldest.height == 1) {
+            trunk.push_front((Slot::GENESIS, BlockId(chain_id.0)));
+        }
+        let header = restore.headers.first();
+        let (slot, height) = header.map_or((Slot::GENESIS, 0), |header| (header.slot, header.height));
+        let confirmed_id = header.map_or(restore.base_id, |header| header.confirmed_id);
+        let trunk_first_height = height + 1 - trunk.len() as u64;
+        let confirmed_index = trunk.iter().position(|(_, id)| *id == confirmed_id).unwrap_or(0);
+        let base = Node {
+            id: restore.base_id,
+            slot,
+            height,
+            parent_id: header.map_or(BlockId::ZERO, |header| header.parent_id),
+            confirmed_id,
+            confirmed_height: trunk_first_height + confirmed_index as u64,
+            leader: ValidatorId(0),
+            proposal: None,
+            received_at: Duration::ZERO,
+            result_hash: Some(restore.base_result_hash),
+            is_acked: true,
+            is_rechecked: false,
+            is_viable: true,
+            exclusions: Default::default(),
+        };
+        let (nodes, by_slot, recent_results) = Default::default();
+        let mut tree = Self {
+            protocol,
+            nodes,
+            by_slot,
+            trunk,
+            trunk_first_height,
+            base_id: restore.base_id,
+            recent_results,
+        };
+        let exclusions = tree.compute_exclusions(&base, slot);
+        let base = Node { exclusions, ..base };
+        let leader = tree.compute_base_leader(&base, restore);
+        tree.add_node(Node { leader, ..base });
+        tree
+    }
+
+    /// Applies S1 to the base's own window, whose remaining blocks have the same leader.
+    fn compute_base_leader(&self, base: &Node, restore: &Restore) -> ValidatorId {
+        let (schedule, window) = (&self.protocol.schedule, get_window(base.slot));
+        let parent = restore.headers.iter().find(|header| get_window(header.slot) < window);
+        // The headers cover every root that S1 accepts, so a root that they lack is too old.
+        let confirmed_index =
+            parent.and_then(|parent| self.trunk.iter().position(|(_, id)| *id == parent.confirmed_id));
+        let root_index =
+            confirmed_index.and_then(|index| (index + 1).checked_sub(self.protocol.tower_depth as usize));
+        let root_slot = root_index.map_or(Slot(0), |index| self.trunk[index].0);
+        if schedule.get_epoch(root_slot) + 1 >= schedule.get_epoch(base.slot) {
+            schedule.get_leader(window, &base.exclusions[0])
+        } else {
+            schedule.get_base_leader(window)
+        }
+    }
+
+    pub fn get(&self, id: BlockId) -> Option<&Node> {
+        self.nodes.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: BlockId) -> Option<&mut Node> {
+        self.nodes.get_mut(&id)
+    }
+
+    /// Returns the last finalized block.
+    pub fn get_base(&self) -> &Node {
+        &self.nodes[&self.base_id]
+    }
+
+    /// Returns the highest block in the tree that is known to be confirmed.
+    pub fn get_trunk_tip(&self) -> &Node {
+        &self.nodes[&self.trunk[self.trunk.len() - 1].1]
+    }
+
+    /// Returns the confirmed block at `height`, unless that is below the base.
+    pub fn get_trunk_node(&self, height: u64) -> Option<&Node> {
+        self.get(self.get_trunk_entry(height)?.1)
+    }
+
+    fn get_trunk_entry(&self, height: u64) -> Option<(Slot, BlockId)> {
+        self.trunk.get(usize::try_from(height.checked_sub(self.trunk_first_height)?).ok()?).copied()
+    }
+
+    /// Returns our result for the block `id` at `height`, which is in the tree or a recent ancestor of the base.
+    pub fn get_result_hash(&self, id: BlockId, height: u64) -> Option<Hash> {
+        match self.get_base().height.checked_sub(height + 1) {
+            Some(index) => *self.recent_results.get(index as usize)?,
+            None => self.get(id)?.result_hash,
+        }
+    }
+
+    pub fn is_on_trunk(&self, node: &Node) -> bool {
+        self.get_trunk_entry(node.height).is_some_and(|(_, id)| id == node.id)
+    }
+
+    /// Iterates over the blocks at or above `slot`, in slot order.
+    pub fn iter_from(&self, slot: Slot) -> impl DoubleEndedIterator<Item = &Node> {
+        self.by_slot.range((slot, BlockId::ZERO)..).map(|(_, id)| &self.nodes[id])
+    }
+
+    /// Iterates over `node` and its ancestors, down to the base.
+    pub fn iter_ancestors<'a>(&'a self, node: &'a Node) -> impl Iterator<Item = &'a Node> {
+        std::iter::successors(Some(node), |node| self.get(node.parent_id))
+    }
+
+    /// Iterates over the height, slot and id of `node` and its ancestors, including those below the base.
+    fn iter_entries<'a>(&'a self, node: &'a Node) -> impl Iterator<Item = (u64, Slot, BlockId)> {
+        let base_height = self.get(self.base_id).map_or(node.height, |base| base.height);
+        let finalized = (self.trunk_first_height..base_height).rev();
+        let finalized =
+            finalized.filter_map(|height| self.get_trunk_entry(height).map(|(slot, id)| (height, slot, id)));
+        self.iter_ancestors(node).map(|node| (node.height, node.slot, node.id)).chain(finalized)
+    }
+
+    /// Returns the slot and id of `node` or of its ancestor at `height`.
+    pub fn get_ancestor(&self, node: &Node, height: u64) -> Option<(Slot, BlockId)> {
+        let node = self.iter_ancestors(node).find(|node| node.height <= height || self.is_on_trunk(node))?;
+        match node.height.cmp(&height) {
+            std::cmp::Ordering::Less => None,
+            std::cmp::Ordering::Equal => Some((node.slot, node.id)),
+            std::cmp::Ordering::Greater => self.get_trunk_entry(height),
+        }
+    }
+
+    /// Whether `node` is `ancestor` or descends from it.
+    pub fn descends_from(&self, node: &Node, ancestor: &Node) -> bool {
+        self.get_ancestor(node, ancestor.height).is_some_and(|(_, id)| id == ancestor.id)
+    }
+
+    /// Returns the height of the block that a confirmation of `node` finalizes (L1).
+    pub fn get_root_height(&self, node: &Node) -> u64 {
+        (node.confirmed_height + 1).saturating_sub(self.protocol.tower_depth)
+    }
+
+    pub fn get_lineage<'a>(&'a self, node: &'a Node) -> impl Lineage + 'a {
+        NodeLineage { tree: self, node }
+    }
+
+    /// Returns the leader of `window` on the chain where its first block is a child of `parent` (S1).
+    pub fn get_leader(&self, window: Window, parent: &Node) -> ValidatorId {
+        let schedule = &self.protocol.schedule;
+        let epoch = schedule.get_epoch(get_first_slot(window));
+        let root_slot =
+            self.get_ancestor(parent, self.get_root_height(parent)).map_or(Slot(0), |(slot, _)| slot);
+        let epoch_offset = epoch.saturating_sub(schedule.get_epoch(parent.slot));
+        match parent.exclusions.get(epoch_offset as usize) {
+            Some(exclusions) if schedule.get_epoch(root_slot) + 1 >= epoch => {
+                schedule.get_leader(window, exclusions)
+            }
+            _ => schedule.get_base_leader(window),
+        }
+    }
+
+    /// Adds `proposal`, whose signature is valid and whose parent is in the tree, if it obeys B1 to B4.
+    /// Whether its `confirmed` ancestor really is confirmed is left to the ACK rule.
+    pub fn insert(&mut self, proposal: Proposal, received_at: Duration) -> Option<&mut Node> {
+        let header = *proposal.block.header();
+        let parent = self.get(header.parent_id)?;
+        let (follows_parent, leader) = if is_first_slot(header.slot) {
+            (header.slot > parent.slot, self.get_leader(get_window(header.slot), parent))
+        } else {
+            (header.slot == get_next_slot(parent.slot), parent.leader)
+        };
+        if !follows_parent || header.height != parent.height + 1 || proposal.leader != leader {
+            return None; // B1
+        }
+        let mut candidates =
+            self.iter_entries(parent).take_while(|(height, ..)| *height >= parent.confirmed_height);
+        let (confirmed_height, ..) = candidates.find(|(.., id)| *id == header.confirmed_id)?; // B2
+        drop(candidates);
+        if proposal.block.payload().len() > self.get_payload_limit(header.height, confirmed_height) {
+            return None;
+        }
+        let schedule = &self.protocol.schedule;
+        let exclusions = if schedule.get_epoch(header.slot) == schedule.get_epoch(parent.slot) {
+            parent.exclusions.clone()
+        } else {
+            self.compute_exclusions(parent, header.slot)
+        };
+        let node = Node {
+            id: proposal.block.id(),
+            slot: header.slot,
+            height: header.height,
+            parent_id: header.parent_id,
+            confirmed_id: header.confirmed_id,
+            confirmed_height,
+            leader,
+            proposal: Some(proposal),
+            received_at,
+            result_hash: None,
+            is_acked: false,
+            is_rechecked: false,
+            is_viable: parent.is_viable && parent.height >= self.get_trunk_tip().height,
+            exclusions,
+        };
+        Some(self.add_node(node))
+    }
+
+    /// Returns the payload limit of a block (B3, B4).
+    pub fn get_payload_limit(&self, height: u64, confirmed_height: u64) -> usize {
+        if height - confirmed_height > MAX_LOADED_DEPTH { 0 } else { self.protocol.max_block_bytes }
+    }
+
+    fn compute_exclusions(&self, ancestor: &Node, slot: Slot) -> [Arc<Exclusions>; 2] {
+        let Protocol { schedule, stakes, .. } = &*self.protocol;
+        let first_slot = schedule.get_first_relevant_slot(slot);
+        let slots =
+            self.iter_entries(ancestor).map(|(_, slot, _)| slot).take_while(|slot| *slot >= first_slot);
+        let complete: FxHashSet<Window> = slots.filter(|slot| is_last_slot(*slot)).map(get_window).collect();
+        let epoch = schedule.get_epoch(slot);
+        [epoch, epoch + 1].map(|epoch| {
+            Arc::new(schedule.compute_exclusions(stakes, epoch, |window| complete.contains(&window)))
+        })
+    }
+
+    fn add_node(&mut self, node: Node) -> &mut Node {
+        self.by_slot.insert((node.slot, node.id));
+        self.nodes.entry(node.id).or_insert(node)
+    }
+
+    fn remove_node(&mut self, id: BlockId) {
+        if let Some(node) = self.nodes.remove(&id) {
+            self.by_slot.remove(&(node.slot, id));
+        }
+    }
+
+    /// Extends the trunk to the viable block `id`, and marks the blocks that conflict with it.
+    pub fn confirm(&mut self, id: BlockId) {
+        let previous_tip_slot = self.get_trunk_tip().slot;
+        let new_nodes = self.iter_ancestors(&self.nodes[&id]).take_while(|node| !self.is_on_trunk(node));
+        let new_entries: Vec<_> = new_nodes.map(|node| (node.slot, node.id)).collect();
+        self.trunk.extend(new_entries.into_iter().rev());
+        let tip_height = self.get_trunk_tip().height;
+        let affected: Vec<_> = self.iter_from(previous_tip_slot).map(|node| node.id).collect();
+        for id in affected {
+            let node = &self.nodes[&id];
+            let is_viable = if node.height <= tip_height {
+                self.is_on_trunk(node)
+            } else {
+                self.nodes[&node.parent_id].is_viable
+            };
+            self.nodes.entry(id).and_modify(|node| node.is_viable = is_viable);
+        }
+    }
+
+    /// Makes the trunk block `id` the base, and drops everything that does not descend from it.
+    pub fn finalize(&mut self, id: BlockId) {
+        let base_height = self.nodes[&id].height;
+        for height in self.get_base().height..base_height {
+            self.recent_results.push_front(self.get_trunk_node(height).and_then(|node| node.result_hash));
+        }
+        self.recent_results.truncate(RETAINED_ANCESTORS as usize);
+        self.base_id = id;
+        let is_obsolete = |node: &&Node| {
+            node.height < base_height || (!node.is_viable && !self.descends_from(node, self.get_base()))
+        };
+        let obsolete: Vec<_> = self.nodes.values().filter(is_obsolete).map(|node| node.id).collect();
+        obsolete.into_iter().for_each(|id| self.remove_node(id));
+        let first_slot = self.protocol.schedule.get_first_relevant_slot(self.get_base().slot);
+        let root_height = self.get_root_height(self.get_base());
+        while self.trunk_first_height < root_height && self.trunk[0].0 < first_slot {
+            self.trunk.pop_front();
+            self.trunk_first_height += 1;
+        }
+    }
+
+    /// Drops the forks in which `is_expendable` holds for every block.
+    pub fn prune_forks(&mut self, is_expendable: impl Fn(&Node) -> bool) {
+        let (mut parents, mut expendable) = (FxHashSet::default(), Vec::new());
+        for node in self.iter_from(Slot(0)).rev().filter(|node| !self.is_on_trunk(node)) {
+            if !parents.contains(&node.id) && is_expendable(node) {
+                expendable.push(node.id);
+            } else {
+                parents.insert(node.parent_id);
+            }
+        }
+        expendable.into_iter().for_each(|id| self.remove_node(id));
+    }
+}
+
+struct NodeLineage<'a> {
+    tree: &'a BlockTree,
+    node: &'a Node,
+}
+
+impl Lineage for NodeLineage<'_> {
+    fn get_height(&self) -> u64 {
+        self.node.height
+    }
+
+    fn get_confirmed_height(&self) -> u64 {
+        self.node.confirmed_height
+    }
+
+    fn get_entry(&self, height: u64) -> Option<(Slot, BlockId)> {
+        self.tree.get_ancestor(self.node, height)
+    }
+}
