@@ -1,0 +1,236 @@
+//! One market's seats and orders, with the indexes that matching needs.
+//!
+//! Every operation, its hashing and its undo cost time proportional to the records that it changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mesa_types::state::{Market, MarketDelta, MarketTables, Order, Seat, TableDelta};
+use mesa_types::{Hash, MarketId, Side, Slot, WalletId};
+
+use crate::commitment::compute_market_leaf;
+use crate::merkle::HashedTree;
+use crate::undo::Journal;
+use crate::vacancy::VacancySet;
+
+/// The prior values of one market.
+#[derive(Default)]
+pub(crate) struct BookUndo {
+    market: Market,
+    seats: Journal<Seat>,
+    orders: Journal<Order>,
+}
+
+#[derive(Default)]
+pub(crate) struct Book {
+    pub(crate) id: MarketId,
+    tables: MarketTables,
+    seat_by_wallet: BTreeMap<WalletId, u32>,
+    /// For each seat, its orders' indexes by `client_order_id`.
+    orders_by_seat: Vec<BTreeMap<u64, u32>>,
+    /// For each side, its orders' indexes with the best first.
+    queues: [BTreeMap<u128, u32>; 2],
+    scheduled_cancels: BTreeSet<(Slot, u32)>,
+    vacancies: VacancySet,
+    seat_tree: HashedTree,
+    order_tree: HashedTree,
+    undo: BookUndo,
+}
+
+impl Book {
+    /// Indexes and hashes `tables`, whose orders refer to existing seats.
+    pub(crate) fn new(id: MarketId, tables: &MarketTables) -> Self {
+        let mut book = Self { id, ..Self::default() };
+        book.tables.market = tables.market;
+        for seat in &tables.seats {
+            let index = book.append_seat(seat.wallet);
+            book.replace_seat(index, *seat);
+        }
+        book.tables.orders.resize(tables.orders.len(), Order::default());
+        for (index, order) in (0..).zip(&tables.orders) {
+            book.replace_order(index, *order);
+        }
+        let list_all = |length: usize| (0..length as u32).collect::<Vec<_>>();
+        book.rehash(&list_all(tables.seats.len()), &list_all(tables.orders.len()));
+        book.take_undo();
+        book
+    }
+
+    pub(crate) fn as_tables(&self) -> &MarketTables {
+        &self.tables
+    }
+
+    pub(crate) fn count_orders(&self) -> usize {
+        self.queues[0].len() + self.queues[1].len()
+    }
+
+    pub(crate) fn find_seat(&self, wallet: WalletId) -> Option<u32> {
+        self.seat_by_wallet.get(&wallet).copied()
+    }
+
+    pub(crate) fn get_seat(&self, index: u32) -> &Seat {
+        &self.tables.seats[index as usize]
+    }
+
+    pub(crate) fn get_order(&self, index: u32) -> Order {
+        self.tables.orders[index as usize]
+    }
+
+    pub(crate) fn find_order(&self, seat_index: u32, client_order_id: u64) -> Option<u32> {
+        self.orders_by_seat[seat_index as usize].get(&client_order_id).copied()
+    }
+
+    /// Returns the indexes of a seat's orders by ascending `sequence`.
+    pub(crate) fn list_seat_orders(&self, seat_index: u32) -> Vec<u32> {
+        let mut indexes: Vec<u32> = self.orders_by_seat[seat_index as usize].values().copied().collect();
+        indexes.sort_unstable_by_key(|index| self.tables.orders[*index as usize].sequence);
+        indexes
+    }
+
+    /// Iterates over the orders of `side` by price-time priority.
+    pub(crate) fn iter_orders(&self, side: Side) -> impl Iterator<Item = (u32, Order)> {
+        self.queues[side as usize].values().map(|index| (*index, self.get_order(*index)))
+    }
+
+    /// Returns the first seat whose `cancel_at_slot` is from 1 to `slot`.
+    pub(crate) fn find_due_cancel(&self, slot: Slot) -> Option<u32> {
+        self.scheduled_cancels.first().filter(|(due_slot, _)| *due_slot <= slot).map(|(_, index)| *index)
+    }
+
+    pub(crate) fn append_seat(&mut self, wallet: WalletId) -> u32 {
+        let index = self.tables.seats.len() as u32;
+        self.tables.seats.push(Seat { wallet, ..Seat::default() });
+        self.orders_by_seat.push(BTreeMap::new());
+        self.seat_by_wallet.insert(wallet, index);
+        self.undo.seats.priors.push((index, Seat::default()));
+        index
+    }
+
+    pub(crate) fn update_seat(&mut self, index: u32, update: impl FnOnce(&mut Seat)) {
+        let mut seat = *self.get_seat(index);
+        if self.undo.seats.priors.last().is_none_or(|(last_index, _)| *last_index != index) {
+            self.undo.seats.priors.push((index, seat));
+        }
+        update(&mut seat);
+        self.replace_seat(index, seat);
+    }
+
+    /// Stores `order` at the lowest vacant index, with the next sequence number.
+    pub(crate) fn insert_order(&mut self, mut order: Order) {
+        order.sequence = self.tables.market.next_sequence;
+        self.tables.market.next_sequence += 1;
+        let index = self.vacancies.find_lowest().unwrap_or_else(|| {
+            self.tables.orders.push(Order::default());
+            self.tables.orders.len() as u32 - 1
+        });
+        self.undo.orders.priors.push((index, Order::default()));
+        self.replace_order(index, order);
+    }
+
+    /// Sets the remaining quantity of a resting order; 0 removes it.
+    pub(crate) fn set_order_quantity(&mut self, index: u32, quantity: u64) {
+        self.undo.orders.priors.push((index, self.get_order(index)));
+        match quantity {
+            0 => self.replace_order(index, Order::default()),
+            _ => self.tables.orders[index as usize].quantity = quantity,
+        }
+    }
+
+    fn replace_seat(&mut self, index: u32, seat: Seat) {
+        let prior = std::mem::replace(&mut self.tables.seats[index as usize], seat);
+        if prior.cancel_at_slot != seat.cancel_at_slot {
+            self.scheduled_cancels.remove(&(prior.cancel_at_slot, index));
+            if seat.cancel_at_slot != Slot(0) {
+                self.scheduled_cancels.insert((seat.cancel_at_slot, index));
+            }
+        }
+    }
+
+    fn replace_order(&mut self, index: u32, order: Order) {
+        let prior = std::mem::replace(&mut self.tables.orders[index as usize], order);
+        if prior.quantity != 0 {
+            self.queues[prior.get_side() as usize].remove(&compute_priority(&prior));
+            self.orders_by_seat[prior.seat as usize].remove(&prior.client_order_id);
+        }
+        if order.quantity != 0 {
+            self.queues[order.get_side() as usize].insert(compute_priority(&order), index);
+            self.orders_by_seat[order.seat as usize].insert(order.client_order_id, index);
+        }
+        self.vacancies.set_vacant(index, order.quantity == 0);
+    }
+
+    /// Returns the number of writes since the last commit.
+    pub(crate) fn count_writes(&self) -> usize {
+        self.undo.seats.priors.len() + self.undo.orders.priors.len()
+    }
+
+    /// Hashes the changes since the last commit, and returns them with their undo.
+    pub(crate) fn commit(&mut self) -> (MarketDelta, BookUndo) {
+        fn copy_records<R: Copy>(records: &[R], indexes: &[u32]) -> TableDelta<R> {
+            TableDelta(indexes.iter().map(|index| (*index, records[*index as usize])).collect())
+        }
+        let undo = self.take_undo();
+        let (changed_seats, changed_orders) = (undo.seats.list_changed(), undo.orders.list_changed());
+        self.rehash(&changed_seats, &changed_orders);
+        let delta = MarketDelta {
+            id: self.id,
+            market: self.tables.market,
+            seats: copy_records(&self.tables.seats, &changed_seats),
+            orders: copy_records(&self.tables.orders, &changed_orders),
+        };
+        (delta, undo)
+    }
+
+    /// Reverts the latest commit.
+    pub(crate) fn roll_back(&mut self, undo: &BookUndo) {
+        for (index, prior) in undo.orders.priors.iter().rev() {
+            self.replace_order(*index, *prior);
+        }
+        for index in undo.orders.length..self.tables.orders.len() as u32 {
+            self.vacancies.set_vacant(index, false);
+        }
+        let seat_count = undo.seats.length as usize;
+        for seat in &self.tables.seats[seat_count..] {
+            self.seat_by_wallet.remove(&seat.wallet);
+        }
+        for (index, prior) in undo.seats.priors.iter().rev() {
+            self.replace_seat(*index, *prior);
+        }
+        self.tables.market = undo.market;
+        self.tables.orders.truncate(undo.orders.length as usize);
+        self.tables.seats.truncate(seat_count);
+        self.orders_by_seat.truncate(seat_count);
+        self.rehash(&undo.seats.list_changed(), &undo.orders.list_changed());
+        self.take_undo();
+    }
+
+    /// Returns the market's leaf as of the last commit.
+    pub(crate) fn compute_leaf(&self) -> Hash {
+        compute_market_leaf(
+            &self.tables.market,
+            self.seat_tree.get_commitment(),
+            self.order_tree.get_commitment(),
+        )
+    }
+
+    fn take_undo(&mut self) -> BookUndo {
+        let MarketTables { market, seats, orders } = &self.tables;
+        let empty = BookUndo {
+            market: *market,
+            seats: Journal::new(seats.len()),
+            orders: Journal::new(orders.len()),
+        };
+        std::mem::replace(&mut self.undo, empty)
+    }
+
+    fn rehash(&mut self, changed_seats: &[u32], changed_orders: &[u32]) {
+        let MarketTables { seats, orders, .. } = &self.tables;
+        self.seat_tree.update(seats.len() as u32, changed_seats, |index| seats[index as usize]);
+        self.order_tree.update(orders.len() as u32, changed_orders, |index| orders[index as usize]);
+    }
+}
+
+/// Computes a key that sorts the orders of one side by best price, then by lowest `sequence`.
+fn compute_priority(order: &Order) -> u128 {
+    let price_rank = if order.get_side() == Side::Buy { !order.price } else { order.price };
+    u128::from(price_rank) << 64 | u128::from(order.sequence)
+}

@@ -1,0 +1,89 @@
+//! Hashes that are computed in one pass, without keeping a tree.
+
+use std::ops::Range;
+
+use bytemuck::Pod;
+use mesa_types::merkle::{ARITY, DEPTH};
+use mesa_types::state::{Market, StateCommitment, StateTables, TableCommitment};
+use mesa_types::{Hash, ReceiptList};
+use rayon::prelude::*;
+
+use crate::hashing::{BATCH_SIZE, NODE_BYTES, hash_batch, hash_records};
+
+/// The depth of the subtree that one pool task hashes.
+const TASK_DEPTH: usize = 5;
+const TASK_LEAF_COUNT: usize = ARITY.pow(TASK_DEPTH as u32);
+
+/// Computes `state_hash` on the global rayon pool, with little extra memory.
+pub fn compute_state_hash(tables: &StateTables) -> Hash {
+    let market_leaves: Vec<Hash> = (tables.markets.iter())
+        .map(|market| {
+            compute_market_leaf(&market.market, commit_hashed(&market.seats), commit_hashed(&market.orders))
+        })
+        .collect();
+    let commitment = StateCommitment {
+        global: tables.global,
+        wallets: commit_hashed(&tables.wallets),
+        accounts: commit_leaves(bytemuck::cast_slice(&tables.accounts)),
+        assets: commit_leaves(bytemuck::cast_slice(&tables.assets)),
+        holds: commit_leaves(bytemuck::cast_slice(&tables.holds)),
+        markets: commit_leaves(&market_leaves),
+    };
+    commitment.compute_hash()
+}
+
+/// Computes `receipts_hash`.
+pub fn compute_receipts_hash(receipts: &ReceiptList) -> Hash {
+    compute_root(receipts.len(), |range| {
+        let receipts = range.filter_map(|index| receipts.get(index));
+        receipts.map(|receipt| Hash(blake3::hash(receipt.as_bytes()).into())).collect()
+    })
+}
+
+pub(crate) fn compute_market_leaf(market: &Market, seats: TableCommitment, orders: TableCommitment) -> Hash {
+    Hash::digest(&[bytemuck::bytes_of(market), bytemuck::cast_slice(&[seats, orders])])
+}
+
+fn commit_leaves(leaves: &[Hash]) -> TableCommitment {
+    TableCommitment {
+        length: leaves.len() as u32,
+        root: compute_root(leaves.len(), |range| leaves[range].to_vec()),
+    }
+}
+
+fn commit_hashed<R: Pod + Sync>(records: &[R]) -> TableCommitment {
+    let root = compute_root(records.len(), |range| {
+        let mut leaves = vec![Hash::ZERO; range.len()];
+        for (batch, outputs) in records[range].chunks(BATCH_SIZE).zip(leaves.chunks_mut(BATCH_SIZE)) {
+            hash_records(batch.iter().copied(), outputs);
+        }
+        leaves
+    });
+    TableCommitment { length: records.len() as u32, root }
+}
+
+fn compute_root(leaf_count: usize, get_leaves: impl Fn(Range<usize>) -> Vec<Hash> + Sync) -> Hash {
+    if leaf_count <= TASK_LEAF_COUNT {
+        return reduce_levels(get_leaves(0..leaf_count), DEPTH);
+    }
+    let subtree_roots = (0..leaf_count)
+        .into_par_iter()
+        .step_by(TASK_LEAF_COUNT)
+        .map(|start| reduce_levels(get_leaves(start..leaf_count.min(start + TASK_LEAF_COUNT)), TASK_DEPTH));
+    reduce_levels(subtree_roots.collect(), DEPTH - TASK_DEPTH)
+}
+
+/// Computes the ancestor `level_count` levels above `nodes`.
+fn reduce_levels(mut nodes: Vec<Hash>, level_count: usize) -> Hash {
+    let mut parents = Vec::new();
+    for _ in 0..level_count {
+        nodes.resize(nodes.len().next_multiple_of(ARITY), Hash::ZERO);
+        let inputs: &[[u8; NODE_BYTES]] = bytemuck::cast_slice(&nodes);
+        parents.resize(inputs.len(), Hash::ZERO);
+        for (batch, outputs) in inputs.chunks(BATCH_SIZE).zip(parents.chunks_mut(BATCH_SIZE)) {
+            hash_batch(batch, outputs);
+        }
+        std::mem::swap(&mut nodes, &mut parents);
+    }
+    nodes.first().copied().unwrap_or_default()
+}

@@ -1,0 +1,113 @@
+//! Block entries after the checks that need no state.
+
+use mesa_types::instruction::Access;
+use mesa_types::transaction::SIGNATURE_COST;
+use mesa_types::{Code, PublicKey, Resource, Transaction, TransactionBody, TransactionId};
+
+/// A well-formed transaction whose signatures are valid for the keys beside them.
+#[derive(Clone, Debug)]
+pub struct VerifiedTransaction {
+    /// The signed fields.
+    pub body: TransactionBody,
+    pub(crate) sender_key: PublicKey,
+    pub(crate) cosigner_keys: Box<[PublicKey]>,
+    /// Whether the body declares everything that its instruction must declare.
+    pub(crate) is_declared: bool,
+}
+
+impl VerifiedTransaction {
+    /// Whether the transaction may append to the tables, and so must run alone.
+    pub fn writes_registry(&self) -> bool {
+        self.body.writes.contains(&Resource::REGISTRY)
+    }
+
+    /// Calls `visit` for each wallet, account, asset, market and hold table that execution can access.
+    /// A declared resource that the instruction does not use is left out. Resources may repeat.
+    pub fn visit_accesses(&self, mut visit: impl FnMut(Resource, Access)) {
+        visit(Resource::Wallet(self.body.envelope.wallet), Access::Write);
+        visit(Resource::Account(self.body.envelope.fee_account), Access::Write);
+        self.body.cosigners.iter().for_each(|wallet| visit(Resource::Wallet(*wallet), Access::Read));
+        if self.is_declared {
+            self.body.instruction.visit_required_resources(visit);
+        }
+    }
+}
+
+/// One entry of a block, ready to execute.
+#[derive(Clone, Debug)]
+pub struct Entry {
+    pub(crate) id: TransactionId,
+    pub(crate) static_cost: u64,
+    /// The error is the rejection code.
+    pub(crate) transaction: Result<VerifiedTransaction, Code>,
+}
+
+impl Entry {
+    /// Builds the entry for `byte_count` malformed bytes.
+    pub fn new_malformed(byte_count: usize) -> Self {
+        let static_cost = byte_count as u64 + SIGNATURE_COST;
+        Self { id: TransactionId::ZERO, static_cost, transaction: Err(Code::Malformed) }
+    }
+
+    /// Builds the entry for `transaction`. The caller verifies its signatures, and calls
+    /// [`Self::reject_signature`] if one is invalid.
+    pub fn new(id: TransactionId, transaction: Transaction<'_>) -> Self {
+        let static_cost = transaction.compute_static_cost();
+        let Transaction { body, authorizations, .. } = transaction;
+        let mut is_declared = true;
+        body.instruction
+            .visit_required_resources(|resource, access| is_declared &= body.declares(resource, access));
+        let transaction = VerifiedTransaction {
+            body,
+            sender_key: authorizations[0].public_key,
+            cosigner_keys: authorizations[1..].iter().map(|authorization| authorization.public_key).collect(),
+            is_declared,
+        };
+        Self { id, static_cost, transaction: Ok(transaction) }
+    }
+
+    /// Marks the entry as having an invalid signature.
+    pub fn reject_signature(&mut self) {
+        self.transaction = Err(Code::InvalidSignature);
+    }
+
+    /// Returns the transaction, unless the entry is rejected whatever the state.
+    pub fn as_transaction(&self) -> Option<&VerifiedTransaction> {
+        self.transaction.as_ref().ok()
+    }
+}
+
+/// The wallets, accounts and assets that a block's entries can write, each sorted and without repeats.
+#[derive(Clone, Debug, Default)]
+pub struct WriteSet {
+    pub(crate) wallets: Vec<u32>,
+    pub(crate) accounts: Vec<u32>,
+    pub(crate) assets: Vec<u32>,
+}
+
+impl WriteSet {
+    /// Collects the write set of `entries`.
+    pub fn new(entries: &[Entry]) -> Self {
+        Self::collect(entries, |access| access == Access::Write)
+    }
+
+    pub(crate) fn collect(entries: &[Entry], is_included: impl Fn(Access) -> bool) -> Self {
+        let mut wallets = Vec::with_capacity(entries.len());
+        let mut accounts = Vec::with_capacity(3 * entries.len());
+        let mut assets = Vec::new();
+        for transaction in entries.iter().filter_map(Entry::as_transaction) {
+            transaction.visit_accesses(|resource, access| match resource {
+                _ if !is_included(access) => {}
+                Resource::Wallet(id) => wallets.push(id.0),
+                Resource::Account(id) if accounts.last() != Some(&id.0) => accounts.push(id.0),
+                Resource::Asset(id) => assets.push(id.0),
+                _ => {}
+            });
+        }
+        for indexes in [&mut wallets, &mut accounts, &mut assets] {
+            indexes.sort_unstable();
+            indexes.dedup();
+        }
+        Self { wallets, accounts, assets }
+    }
+}

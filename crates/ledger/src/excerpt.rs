@@ -1,0 +1,53 @@
+//! Extracts the part of the state that one block depends on, so that the block can be replayed elsewhere.
+
+use mesa_types::state::{MarketDelta, TableDelta};
+use mesa_types::{Instruction, Resource, Slot, StateDelta};
+
+use crate::entry::{Entry, WriteSet};
+use crate::state::State;
+
+impl State {
+    /// Copies every record that executing `entries` in `slot` can read, and the last record of each table,
+    /// which fixes its length. Applied to empty tables, the result yields the same receipts as this state.
+    pub fn extract_inputs(&self, slot: Slot, entries: &[Entry]) -> StateDelta {
+        let WriteSet { mut wallets, mut accounts, .. } = WriteSet::collect(entries, |_| true);
+        let mut is_market_used = vec![false; self.books.len()];
+        for transaction in entries.iter().filter_map(Entry::as_transaction) {
+            if let Instruction::OpenAccount { wallet, .. } = transaction.body.instruction {
+                accounts.extend(self.iter_wallet_accounts(wallet).map(|(id, _)| id.0));
+            }
+            transaction.visit_accesses(|resource, _| {
+                if let Resource::Market(id) = resource
+                    && let Some(is_used) = is_market_used.get_mut(id.to_index())
+                {
+                    *is_used = true;
+                }
+            });
+        }
+        let holds = self.holds.lock();
+        accounts.extend(holds.iter_expired(slot).map(|(_, hold)| hold.from.0));
+        accounts.extend([self.global.treasury.0, self.accounts.len() - 1]);
+        wallets.extend(self.wallets.len().checked_sub(1));
+        for indexes in [&mut wallets, &mut accounts] {
+            indexes.sort_unstable();
+            indexes.dedup();
+        }
+        let markets = self.books.iter().zip(is_market_used).map(|(book, is_used)| {
+            let book = book.lock();
+            let tables = book.as_tables();
+            let mut delta = MarketDelta { id: book.id, market: tables.market, ..MarketDelta::default() };
+            if is_used || book.find_due_cancel(slot).is_some() {
+                delta.seats = TableDelta((0..).zip(tables.seats.iter().copied()).collect());
+                delta.orders = TableDelta((0..).zip(tables.orders.iter().copied()).collect());
+            }
+            delta
+        });
+        StateDelta {
+            wallets: self.wallets.copy_records(wallets),
+            accounts: self.accounts.copy_records(accounts),
+            assets: self.assets.copy_records(0..self.assets.len()),
+            holds: holds.as_table().copy_records(0..holds.as_table().len()),
+            markets: markets.collect(),
+        }
+    }
+}

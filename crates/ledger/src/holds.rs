@@ -1,0 +1,109 @@
+//! The hold table with its indexes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mesa_types::state::{Hold, TableCommitment, TableDelta};
+use mesa_types::{AccountId, Slot};
+
+use crate::merkle::MerkleTree;
+use crate::table::Table;
+use crate::undo::Journal;
+use crate::vacancy::VacancySet;
+
+type HoldKey = (AccountId, AccountId, u64);
+
+pub(crate) struct Holds {
+    table: Table<Hold>,
+    tree: MerkleTree,
+    by_key: BTreeMap<HoldKey, u32>,
+    by_expiry: BTreeSet<(Slot, u32)>,
+    vacancies: VacancySet,
+    journal: Journal<Hold>,
+}
+
+impl Holds {
+    pub(crate) fn new(records: &[Hold]) -> Self {
+        let table = Table::from_records(records);
+        let iter_live = || (0..).zip(records).filter(|(_, hold)| hold.amount != 0);
+        let mut vacancies = VacancySet::default();
+        (0..).zip(records).for_each(|(index, hold)| vacancies.set_vacant(index, hold.amount == 0));
+        Self {
+            tree: MerkleTree::build(table.as_buffer(), table.len()),
+            table,
+            by_key: iter_live().map(|(index, hold)| (get_key(hold), index)).collect(),
+            by_expiry: iter_live().map(|(index, hold)| (hold.expiry_slot, index)).collect(),
+            vacancies,
+            journal: Journal::new(records.len()),
+        }
+    }
+
+    pub(crate) fn as_table(&self) -> &Table<Hold> {
+        &self.table
+    }
+
+    pub(crate) fn get_commitment(&self) -> TableCommitment {
+        self.tree.get_commitment()
+    }
+
+    pub(crate) fn count_live(&self) -> usize {
+        self.by_expiry.len()
+    }
+
+    pub(crate) fn find(&self, key: HoldKey) -> Option<(u32, Hold)> {
+        self.by_key.get(&key).map(|index| (*index, self.table.read(*index)))
+    }
+
+    /// Iterates over the holds whose `expiry_slot` is at most `slot`, in closing order.
+    pub(crate) fn iter_expired(&self, slot: Slot) -> impl Iterator<Item = (u32, Hold)> {
+        self.by_expiry.range(..=(slot, u32::MAX)).map(|(_, index)| (*index, self.table.read(*index)))
+    }
+
+    pub(crate) fn insert(&mut self, hold: Hold) {
+        let index = self.vacancies.find_lowest().unwrap_or_else(|| self.table.push(&Hold::default()));
+        let prior = self.replace(index, hold);
+        self.journal.priors.push((index, prior));
+    }
+
+    pub(crate) fn remove(&mut self, index: u32) {
+        let prior = self.replace(index, Hold::default());
+        self.journal.priors.push((index, prior));
+    }
+
+    fn replace(&mut self, index: u32, hold: Hold) -> Hold {
+        let prior = self.table.read(index);
+        if prior.amount != 0 {
+            self.by_key.remove(&get_key(&prior));
+            self.by_expiry.remove(&(prior.expiry_slot, index));
+        }
+        if hold.amount != 0 {
+            self.by_key.insert(get_key(&hold), index);
+            self.by_expiry.insert((hold.expiry_slot, index));
+        }
+        self.vacancies.set_vacant(index, hold.amount == 0);
+        self.table.write(index, &hold);
+        prior
+    }
+
+    /// Hashes the changes since the last commit, and returns them with their undo.
+    pub(crate) fn commit(&mut self) -> (TableDelta<Hold>, Journal<Hold>) {
+        let journal = std::mem::replace(&mut self.journal, Journal::new(self.table.len() as usize));
+        let changed = journal.list_changed();
+        self.tree.update(self.table.as_buffer(), self.table.len(), &changed, |_| {});
+        (self.table.copy_records(changed), journal)
+    }
+
+    /// Reverts the latest commit.
+    pub(crate) fn roll_back(&mut self, journal: &Journal<Hold>) {
+        for (index, prior) in journal.priors.iter().rev() {
+            self.replace(*index, *prior);
+        }
+        (journal.length..self.table.len()).for_each(|index| self.vacancies.set_vacant(index, false));
+        self.table.truncate(journal.length);
+        self.journal.length = journal.length;
+        self.tree.update(self.table.as_buffer(), journal.length, &journal.list_changed(), |_| {});
+    }
+}
+
+fn get_key(hold: &Hold) -> HoldKey {
+    (hold.from, hold.to, hold.hold_id)
+}

@@ -1,0 +1,27 @@
+//! The primary executor's state and programs (`docs/specification.md`).
+//!
+//! A block passes through [`State`] in four steps: [`State::begin_block`], one `execute_*` call per
+//! [`Entry`], [`State::finish_block`] and [`State::commit_block`]. A committed block can be rolled back
+//! until its undo is discarded. This crate has no scheduler and verifies no signature; `mesa-executor` does.
+
+mod book;
+mod commitment;
+mod entry;
+mod excerpt;
+mod fault;
+mod hashing;
+mod holds;
+mod memory;
+mod merkle;
+mod programs;
+mod state;
+mod table;
+mod undo;
+mod vacancy;
+
+pub use commitment::{compute_receipts_hash, compute_state_hash};
+pub use entry::{Entry, VerifiedTransaction, WriteSet};
+#[cfg(feature = "fault-injection")]
+pub use fault::LedgerFault;
+pub use programs::ExecutionOutput;
+pub use state::{InvalidState, State};

@@ -1,0 +1,215 @@
+//! The checks and funding of market instructions.
+
+use mesa_types::state::{Account, Market};
+use mesa_types::transaction::EVENT_COST;
+use mesa_types::{AccountId, Code, Funding, MarketId, Quote, SelfTrade, Side, Slot, TimeInForce};
+use parking_lot::MutexGuard;
+
+use super::matching::{self, compute_payment, crosses, get_funds, get_opposite};
+use super::{Context, Failure, Outcome, require};
+use crate::book::Book;
+use crate::fault::LedgerFault;
+
+const MAX_MARKET_ORDERS: usize = 250_000;
+const MAX_SEAT_ORDERS: u32 = 20_000;
+
+/// Where a taker pays from and receives into.
+#[derive(Clone, Copy)]
+enum Source {
+    Seat(u32),
+    Accounts { paying: AccountId, receiving: AccountId },
+}
+
+/// Validates `quote` and returns its requirement.
+fn check_quote(market: &Market, quote: &Quote) -> Result<u64, Code> {
+    require(quote.quantity != 0, Code::InvalidAmount)?;
+    require(quote.price != 0 && quote.price.is_multiple_of(market.tick_size), Code::InvalidPrice)?;
+    quote.quantity.checked_mul(quote.price.max(market.lot_size)).ok_or(Code::Overflow)?;
+    Ok(compute_payment(market, quote.side, quote.price, quote.quantity))
+}
+
+impl<'a> Context<'a> {
+    fn lock_book(&self, market: MarketId) -> Result<MutexGuard<'a, Book>, Code> {
+        Ok(self.state.books.get(market.to_index()).ok_or(Code::UnknownMarket)?.lock())
+    }
+
+    fn find_seat(&self, book: &Book) -> Result<u32, Code> {
+        book.find_seat(self.get_sender()).ok_or(Code::NoSeat)
+    }
+
+    /// Returns the account of a deposit or withdrawal, and the side that pays with its asset.
+    fn check_seat_transfer(&self, book: &Book, id: AccountId, amount: u64) -> Result<(Account, Side), Code> {
+        require(amount != 0, Code::InvalidAmount)?;
+        let account = self.state.get_account(id)?;
+        require(account.wallet == self.get_sender(), Code::NotAuthorized)?;
+        let Market { base_asset, quote_asset, .. } = book.as_tables().market;
+        require(account.asset == base_asset || account.asset == quote_asset, Code::AssetMismatch)?;
+        Ok((account, if account.asset == base_asset { Side::Sell } else { Side::Buy }))
+    }
+
+    pub(super) fn deposit(&mut self, market: MarketId, id: AccountId, amount: u64) -> Result<(), Code> {
+        let mut book = self.lock_book(market)?;
+        let (account, side) = self.check_seat_transfer(&book, id, amount)?;
+        require(account.get_available() >= amount, Code::InsufficientFunds)?;
+        self.emit(self.state.debit(id, amount));
+        let seat_index = self.find_seat(&book).unwrap_or_else(|_| book.append_seat(account.wallet));
+        book.update_seat(seat_index, |seat| *get_funds(seat, side).0 += amount);
+        Ok(())
+    }
+
+    pub(super) fn withdraw(&mut self, market: MarketId, id: AccountId, amount: u64) -> Result<(), Code> {
+        let mut book = self.lock_book(market)?;
+        let (_, side) = self.check_seat_transfer(&book, id, amount)?;
+        let seat_index = self.find_seat(&book)?;
+        require(get_free(&book, seat_index, side) >= amount, Code::InsufficientFunds)?;
+        book.update_seat(seat_index, |seat| *get_funds(seat, side).0 -= amount);
+        self.emit(self.state.credit(id, amount));
+        Ok(())
+    }
+
+    /// Returns the source of an order's funds and the amount that it can pay.
+    fn check_funding(
+        &self,
+        book: &Book,
+        side: Side,
+        time_in_force: TimeInForce,
+        funding: Funding,
+    ) -> Result<(Source, u64), Code> {
+        let Funding::Accounts { base_account, quote_account } = funding else {
+            let seat_index = self.find_seat(book)?;
+            return Ok((Source::Seat(seat_index), get_free(book, seat_index, side)));
+        };
+        require(time_in_force == TimeInForce::Ioc, Code::InvalidParameter)?;
+        let (base, quote) = (self.state.get_account(base_account)?, self.state.get_account(quote_account)?);
+        require(base.wallet == self.get_sender() && quote.wallet == self.get_sender(), Code::NotAuthorized)?;
+        let market = &book.as_tables().market;
+        require(base.asset == market.base_asset && quote.asset == market.quote_asset, Code::AssetMismatch)?;
+        Ok(match side {
+            Side::Buy => {
+                (Source::Accounts { paying: quote_account, receiving: base_account }, quote.get_available())
+            }
+            Side::Sell => {
+                (Source::Accounts { paying: base_account, receiving: quote_account }, base.get_available())
+            }
+        })
+    }
+
+    pub(super) fn place_order(
+        &mut self,
+        market: MarketId,
+        quote: Quote,
+        time_in_force: TimeInForce,
+        self_trade: SelfTrade,
+        funding: Funding,
+    ) -> Result<(), Code> {
+        let book = &mut *self.lock_book(market)?;
+        let requirement = check_quote(&book.as_tables().market, &quote)?;
+        let (source, funds) = self.check_funding(book, quote.side, time_in_force, funding)?;
+        let can_rest = time_in_force != TimeInForce::Ioc;
+        if can_rest && let Source::Seat(seat_index) = source {
+            require(book.find_order(seat_index, quote.client_order_id).is_none(), Code::DuplicateOrderId)?;
+            let has_capacity = book.count_orders() < MAX_MARKET_ORDERS
+                && book.get_seat(seat_index).order_count < MAX_SEAT_ORDERS;
+            require(has_capacity, Code::LimitExceeded)?;
+        }
+        require(funds >= requirement, Code::InsufficientFunds)?;
+        if time_in_force == TimeInForce::PostOnly {
+            let best = book.iter_orders(get_opposite(quote.side)).next();
+            require(best.is_none_or(|(_, order)| !crosses(&quote, order.price)), Code::WouldCross)?;
+        }
+
+        let result =
+            matching::match_quote(book, self.get_sender(), &quote, self_trade, &mut self.output.events);
+        match source {
+            _ if result.paid == 0 => {}
+            Source::Seat(seat_index) => book.update_seat(seat_index, |seat| {
+                *get_funds(seat, quote.side).0 -= result.paid;
+                *get_funds(seat, get_opposite(quote.side)).0 += result.received;
+            }),
+            Source::Accounts { paying, receiving } => {
+                self.emit(self.state.debit(paying, result.paid));
+                self.emit(self.state.credit(receiving, result.received));
+            }
+        }
+        if can_rest
+            && result.remainder > 0
+            && let Source::Seat(seat_index) = source
+        {
+            self.rest_quote(book, seat_index, Quote { quantity: result.remainder, ..quote });
+        }
+        Ok(())
+    }
+
+    fn rest_quote(&mut self, book: &mut Book, seat_index: u32, mut quote: Quote) {
+        if quote.quantity > 1 && self.state.fault.try_fire(LedgerFault::WrongRemainder) {
+            quote.quantity -= 1;
+        }
+        self.emit(matching::rest(book, seat_index, &quote));
+    }
+
+    pub(super) fn cancel_order(&mut self, market: MarketId, client_order_id: u64) -> Result<(), Code> {
+        let mut book = self.lock_book(market)?;
+        let order_index = (book.find_seat(self.get_sender()))
+            .and_then(|seat_index| book.find_order(seat_index, client_order_id))
+            .ok_or(Code::UnknownOrder)?;
+        self.emit(matching::cancel(&mut book, order_index));
+        Ok(())
+    }
+
+    pub(super) fn replace_quotes(&mut self, market: MarketId, quotes: &[Quote]) -> Outcome {
+        let book = &mut *self.lock_book(market)?;
+        let seat_index = self.find_seat(book)?;
+        let seat = *book.get_seat(seat_index);
+        let other_order_count = book.count_orders() - seat.order_count as usize;
+        let mut funds_by_side = [seat.quote_free + seat.quote_locked, seat.base_free + seat.base_locked];
+        for (index, quote) in quotes.iter().enumerate() {
+            let mut reserve_funds = || {
+                let requirement = check_quote(&book.as_tables().market, quote)?;
+                let is_unique =
+                    quotes[..index].iter().all(|earlier| earlier.client_order_id != quote.client_order_id);
+                require(is_unique, Code::DuplicateOrderId)?;
+                require(other_order_count + index < MAX_MARKET_ORDERS, Code::LimitExceeded)?;
+                let funds = &mut funds_by_side[quote.side as usize];
+                *funds = funds.checked_sub(requirement).ok_or(Code::InsufficientFunds)?;
+                Ok(())
+            };
+            reserve_funds().map_err(|code| Failure { code, index: index as u16 })?;
+        }
+        if let Some(index) = find_crossing_quote(book, seat_index, quotes) {
+            self.output.cost += EVENT_COST * u64::from(seat.order_count);
+            return Err(Failure { code: Code::WouldCross, index: index as u16 });
+        }
+        matching::cancel_all(book, seat_index, &mut self.output.events);
+        quotes.iter().for_each(|quote| self.rest_quote(book, seat_index, *quote));
+        Ok(())
+    }
+
+    pub(super) fn schedule_cancel(&mut self, market: MarketId, cancel_at_slot: Slot) -> Result<(), Code> {
+        let mut book = self.lock_book(market)?;
+        let seat_index = self.find_seat(&book)?;
+        book.update_seat(seat_index, |seat| seat.cancel_at_slot = cancel_at_slot);
+        Ok(())
+    }
+}
+
+fn get_free(book: &Book, seat_index: u32, side: Side) -> u64 {
+    let seat = book.get_seat(seat_index);
+    if side == Side::Buy { seat.quote_free } else { seat.base_free }
+}
+
+/// Finds the first quote that crosses an earlier quote or an order of another seat.
+fn find_crossing_quote(book: &Book, seat_index: u32, quotes: &[Quote]) -> Option<usize> {
+    let [mut best_buy, mut best_sell] = [Side::Buy, Side::Sell].map(|side| {
+        book.iter_orders(side).find(|(_, order)| order.seat != seat_index).map(|(_, order)| order.price)
+    });
+    quotes.iter().position(|quote| {
+        let opposite_price = if quote.side == Side::Buy {
+            best_buy = best_buy.max(Some(quote.price));
+            best_sell
+        } else {
+            best_sell = Some(best_sell.map_or(quote.price, |price| price.min(quote.price)));
+            best_buy
+        };
+        opposite_price.is_some_and(|price| crosses(quote, price))
+    })
+}

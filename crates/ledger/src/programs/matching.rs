@@ -1,0 +1,127 @@
+//! Resting, cancelling and filling orders. Callers have validated the quotes.
+
+use mesa_types::receipt::OrderChange;
+use mesa_types::state::{Market, Order, Seat};
+use mesa_types::{Event, Quote, SelfTrade, Side, WalletId};
+
+use crate::book::Book;
+
+/// The maximum number of resting orders that one order fills or cancels.
+const MAX_MATCH_STEPS: usize = 4096;
+
+pub(super) fn get_opposite(side: Side) -> Side {
+    if side == Side::Buy { Side::Sell } else { Side::Buy }
+}
+
+/// Whether `quote` crosses an order of the other side at `resting_price`.
+pub(super) fn crosses(quote: &Quote, resting_price: u64) -> bool {
+    if quote.side == Side::Buy { quote.price >= resting_price } else { quote.price <= resting_price }
+}
+
+/// Computes what `side` pays for `quantity` lots: the quote amount for a buy, the base amount for a sell.
+pub(super) fn compute_payment(market: &Market, side: Side, price: u64, quantity: u64) -> u64 {
+    quantity * if side == Side::Buy { price } else { market.lot_size }
+}
+
+/// Returns the free and locked funds in the asset that `side` pays with.
+pub(super) fn get_funds(seat: &mut Seat, side: Side) -> (&mut u64, &mut u64) {
+    match side {
+        Side::Buy => (&mut seat.quote_free, &mut seat.quote_locked),
+        Side::Sell => (&mut seat.base_free, &mut seat.base_locked),
+    }
+}
+
+fn describe_order(book: &Book, order: &Order, quantity: u64) -> OrderChange {
+    let Order { wallet, client_order_id, price, .. } = *order;
+    OrderChange { market: book.id, wallet, client_order_id, side: order.get_side(), price, quantity }
+}
+
+pub(super) fn rest(book: &mut Book, seat_index: u32, quote: &Quote) -> Event {
+    let Quote { client_order_id, side, price, quantity } = *quote;
+    let requirement = compute_payment(&book.as_tables().market, side, price, quantity);
+    book.update_seat(seat_index, |seat| {
+        let (free, locked) = get_funds(seat, side);
+        *free -= requirement;
+        *locked += requirement;
+        seat.order_count += 1;
+    });
+    let wallet = book.get_seat(seat_index).wallet;
+    let order = Order {
+        price,
+        quantity,
+        client_order_id,
+        seat: seat_index,
+        wallet,
+        side: side as u8,
+        ..Order::default()
+    };
+    book.insert_order(order);
+    Event::OrderPlaced(describe_order(book, &order, quantity))
+}
+
+pub(super) fn cancel(book: &mut Book, order_index: u32) -> Event {
+    let order = book.get_order(order_index);
+    let amount = compute_payment(&book.as_tables().market, order.get_side(), order.price, order.quantity);
+    book.update_seat(order.seat, |seat| {
+        let (free, locked) = get_funds(seat, order.get_side());
+        *free += amount;
+        *locked -= amount;
+        seat.order_count -= 1;
+    });
+    book.set_order_quantity(order_index, 0);
+    Event::OrderCancelled(describe_order(book, &order, order.quantity))
+}
+
+pub(super) fn cancel_all(book: &mut Book, seat_index: u32, events: &mut Vec<Event>) {
+    events.extend(book.list_seat_orders(seat_index).into_iter().map(|index| cancel(book, index)));
+}
+
+/// The taker's side of a match.
+#[derive(Default)]
+pub(super) struct MatchResult {
+    pub(super) paid: u64,
+    pub(super) received: u64,
+    /// The quantity that was neither filled nor discarded.
+    pub(super) remainder: u64,
+}
+
+/// Fills `quote` against the book and settles with the makers. The caller settles with the taker.
+pub(super) fn match_quote(
+    book: &mut Book,
+    taker: WalletId,
+    quote: &Quote,
+    self_trade: SelfTrade,
+    events: &mut Vec<Event>,
+) -> MatchResult {
+    let (market, maker_side) = (book.as_tables().market, get_opposite(quote.side));
+    let mut result = MatchResult { remainder: quote.quantity, ..MatchResult::default() };
+    for step_count in 0.. {
+        let best = book.iter_orders(maker_side).next();
+        let Some((index, order)) =
+            best.filter(|(_, order)| result.remainder > 0 && crosses(quote, order.price))
+        else {
+            break;
+        };
+        if step_count == MAX_MATCH_STEPS || order.wallet == taker && self_trade == SelfTrade::CancelTaking {
+            result.remainder = 0;
+        } else if order.wallet == taker {
+            events.push(cancel(book, index));
+        } else {
+            let quantity = order.quantity.min(result.remainder);
+            let remaining = order.quantity - quantity;
+            let taker_payment = compute_payment(&market, quote.side, order.price, quantity);
+            let maker_payment = compute_payment(&market, maker_side, order.price, quantity);
+            book.update_seat(order.seat, |seat| {
+                *get_funds(seat, maker_side).1 -= maker_payment;
+                *get_funds(seat, quote.side).0 += taker_payment;
+                seat.order_count -= u32::from(remaining == 0);
+            });
+            book.set_order_quantity(index, remaining);
+            events.push(Event::Fill { maker: describe_order(book, &order, quantity), remaining });
+            result.paid += taker_payment;
+            result.received += maker_payment;
+            result.remainder -= quantity;
+        }
+    }
+    result
+}

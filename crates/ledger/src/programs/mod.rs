@@ -1,0 +1,287 @@
+//! Executes entries and the end of a block (specification, section 4).
+//!
+//! Every program finishes its checks before its first write, except `settle`, which reverts its own legs.
+
+mod markets;
+mod matching;
+mod payments;
+mod registry;
+
+use mesa_types::receipt::BalanceChange;
+use mesa_types::state::{Account, Wallet};
+use mesa_types::transaction::EVENT_COST;
+use mesa_types::{
+    AccountId, AssetId, BlockId, Code, Event, Instruction, PublicKey, ReceiptList, Resource, Slot,
+    TransactionId, WalletId,
+};
+
+use crate::entry::{Entry, VerifiedTransaction};
+use crate::fault::LedgerFault;
+use crate::state::State;
+
+const MAX_EXPIRED_HOLDS_PER_BLOCK: usize = 4096;
+const MAX_BLOCK_RECEIPT_EVENTS: usize = 50_000;
+/// The length of a transfer's receipt, rounded up.
+const TYPICAL_RECEIPT_BYTES: usize = 128;
+
+/// What one thread has produced while executing entries.
+#[derive(Default)]
+pub struct ExecutionOutput {
+    /// One receipt per executed entry, in execution order.
+    pub receipts: ReceiptList,
+    /// The sum of the fees taken.
+    pub fee_total: u64,
+    /// The sum of the entries' costs.
+    pub cost: u64,
+    /// The events of the current entry.
+    events: Vec<Event>,
+}
+
+impl ExecutionOutput {
+    /// Reserves memory for the receipts of `entry_count` entries.
+    pub fn with_capacity(entry_count: usize) -> Self {
+        let receipts = ReceiptList::with_capacity(entry_count + 1, (entry_count + 1) * TYPICAL_RECEIPT_BYTES);
+        Self { receipts, ..Self::default() }
+    }
+
+    /// Records an entry that follows the block's cost limit.
+    pub fn push_cost_exceeded(&mut self) {
+        self.receipts.push(TransactionId::ZERO, Code::BlockCostExceeded, 0, &[]);
+    }
+
+    fn push_receipt(&mut self, entry: &Entry, outcome: Outcome) {
+        let Failure { code, index } = outcome.err().unwrap_or(Code::Applied.into());
+        self.cost += entry.static_cost + EVENT_COST * self.events.len() as u64;
+        self.receipts.push(entry.id, code, index, &self.events);
+        self.events.clear();
+    }
+}
+
+/// The receipt fields of a rejected or failed entry.
+#[derive(Clone, Copy)]
+struct Failure {
+    code: Code,
+    index: u16,
+}
+
+impl From<Code> for Failure {
+    fn from(code: Code) -> Self {
+        Self { code, index: 0 }
+    }
+}
+
+type Outcome = Result<(), Failure>;
+
+fn require(condition: bool, code: Code) -> Result<(), Code> {
+    if condition { Ok(()) } else { Err(code) }
+}
+
+impl State {
+    /// Starts loading the records that `entry` accesses into the cache.
+    #[inline]
+    pub fn prefetch_entry(&self, entry: &Entry) {
+        if let Some(transaction) = entry.as_transaction() {
+            transaction.visit_accesses(|resource, _| match resource {
+                Resource::Wallet(id) => self.wallets.prefetch(id.0),
+                Resource::Account(id) => self.accounts.prefetch(id.0),
+                _ => {}
+            });
+        }
+    }
+
+    /// Executes any entry.
+    pub fn execute_exclusive(&mut self, slot: Slot, entry: &Entry, output: &mut ExecutionOutput) {
+        let outcome = self.run_entry(slot, entry, output).and_then(|registry_write| match registry_write {
+            Some(transaction) => Ok(registry::run(self, &transaction.body, &mut output.events)?),
+            None => Ok(()),
+        });
+        output.push_receipt(entry, outcome);
+    }
+
+    /// Executes an entry that does not write the registry. The caller orders entries whose accesses conflict.
+    pub fn execute_shared(&self, slot: Slot, entry: &Entry, output: &mut ExecutionOutput) {
+        let outcome = self.run_entry(slot, entry, output).map(|registry_write| {
+            assert!(registry_write.is_none(), "a registry write requires execute_exclusive");
+        });
+        output.push_receipt(entry, outcome);
+    }
+
+    /// Runs `entry`, except that a registry instruction is returned to the caller once its fee is paid.
+    fn run_entry<'a>(
+        &self,
+        slot: Slot,
+        entry: &'a Entry,
+        output: &mut ExecutionOutput,
+    ) -> Result<Option<&'a VerifiedTransaction>, Failure> {
+        let transaction = entry.transaction.as_ref().map_err(|code| *code)?;
+        let mut context = Context { state: self, slot, transaction, output };
+        let sender = context.check_rejection()?;
+        self.wallets.write(context.get_sender().0, &Wallet { nonce: sender.nonce + 1, ..sender });
+        context.take_fee()?;
+        require(transaction.is_declared, Code::UndeclaredResource)?;
+        match transaction.body.instruction {
+            Instruction::Noop => {}
+            Instruction::Transfer { leg, .. } => context.transfer(leg)?,
+            Instruction::Settle { ref legs, .. } => context.settle(legs)?,
+            Instruction::Mint { asset, account, amount } => context.mint(asset, account, amount)?,
+            Instruction::Burn { asset, account, amount } => context.burn(asset, account, amount)?,
+            Instruction::OpenWallet { .. }
+            | Instruction::OpenAccount { .. }
+            | Instruction::CreateAsset { .. }
+            | Instruction::CreateMarket { .. } => return Ok(Some(transaction)),
+            Instruction::Deposit { market, account, amount } => context.deposit(market, account, amount)?,
+            Instruction::Withdraw { market, account, amount } => context.withdraw(market, account, amount)?,
+            Instruction::PlaceOrder { market, quote, time_in_force, self_trade, funding } => {
+                context.place_order(market, quote, time_in_force, self_trade, funding)?;
+            }
+            Instruction::CancelOrder { market, client_order_id } => {
+                context.cancel_order(market, client_order_id)?
+            }
+            Instruction::ReplaceQuotes { market, ref quotes } => context.replace_quotes(market, quotes)?,
+            Instruction::ScheduleCancel { market, cancel_at_slot } => {
+                context.schedule_cancel(market, cancel_at_slot)?
+            }
+            Instruction::PlaceHold { leg, expiry_slot, .. } => context.place_hold(leg, expiry_slot)?,
+            Instruction::CaptureHold { from, to, hold_id, amount } => {
+                context.release_hold((from, to, hold_id), Some(amount))?;
+            }
+            Instruction::VoidHold { from, to, hold_id } => context.release_hold((from, to, hold_id), None)?,
+            Instruction::RotateKey { key } => context.rotate_key(key)?,
+            Instruction::SetTradeKey { key } => context.set_trade_key(key)?,
+        }
+        Ok(None)
+    }
+
+    /// Runs the end-of-block steps and appends the block receipt.
+    pub fn finish_block(&mut self, slot: Slot, block_id: BlockId, output: &mut ExecutionOutput) {
+        let expired: Vec<_> =
+            self.holds.get_mut().iter_expired(slot).take(MAX_EXPIRED_HOLDS_PER_BLOCK).collect();
+        let treasury = (output.fee_total > 0).then_some(self.global.treasury);
+        let written = expired.iter().map(|(_, hold)| hold.from).chain(treasury).map(|id| id.0).collect();
+        let checkpoint = self.checkpoint.as_mut().expect("finish_block follows begin_block");
+        checkpoint.accounts.extend(&self.accounts, written);
+
+        if let Some(treasury) = treasury {
+            output.events.push(self.credit(treasury, output.fee_total));
+        }
+        for (index, hold) in expired {
+            self.holds.get_mut().remove(index);
+            output.events.push(self.close_hold(&hold, mesa_types::receipt::HoldCloseReason::Expired));
+        }
+        for book in self.books.iter_mut().map(|book| book.get_mut()) {
+            while output.events.len() < MAX_BLOCK_RECEIPT_EVENTS
+                && let Some(seat_index) = book.find_due_cancel(slot)
+            {
+                book.update_seat(seat_index, |seat| seat.cancel_at_slot = Slot(0));
+                matching::cancel_all(book, seat_index, &mut output.events);
+            }
+        }
+        output.receipts.push(TransactionId(block_id.0), Code::Applied, 0, &output.events);
+        output.events.clear();
+    }
+
+    #[inline]
+    fn get_account(&self, id: AccountId) -> Result<Account, Code> {
+        self.accounts.get(id.0).ok_or(Code::UnknownAccount)
+    }
+
+    /// Reads an existing account in order to change it.
+    #[inline]
+    fn read_account(&self, id: AccountId) -> Account {
+        let account = self.accounts.read(id.0);
+        if self.fault.is_armed(LedgerFault::StaleRead)
+            && let Some(prior) = self.checkpoint.as_ref().and_then(|saved| saved.accounts.get_prior(id.0))
+            && prior.balance > account.balance
+            && self.fault.try_fire(LedgerFault::StaleRead)
+        {
+            return Account { balance: prior.balance, ..account };
+        }
+        account
+    }
+
+    #[inline]
+    fn lower_balance(&self, id: AccountId, amount: u64) -> BalanceChange {
+        let mut account = self.read_account(id);
+        account.balance -= amount;
+        self.accounts.write(id.0, &account);
+        BalanceChange { account: id, amount, balance: account.balance }
+    }
+
+    #[inline]
+    fn debit(&self, id: AccountId, amount: u64) -> Event {
+        let mut change = self.lower_balance(id, amount);
+        if self.fault.try_fire(LedgerFault::WrongReceipt) {
+            change.balance += amount;
+        }
+        Event::Debit(change)
+    }
+
+    #[inline]
+    fn credit(&self, id: AccountId, amount: u64) -> Event {
+        let mut account = self.read_account(id);
+        account.balance += amount;
+        if !self.fault.try_fire(LedgerFault::LostWrite) {
+            self.accounts.write(id.0, &account);
+        }
+        Event::Credit(BalanceChange { account: id, amount, balance: account.balance })
+    }
+}
+
+/// One transaction in execution.
+struct Context<'a> {
+    state: &'a State,
+    slot: Slot,
+    transaction: &'a VerifiedTransaction,
+    output: &'a mut ExecutionOutput,
+}
+
+impl Context<'_> {
+    fn get_sender(&self) -> WalletId {
+        self.transaction.body.envelope.wallet
+    }
+
+    fn require_signer(&self, wallet: WalletId) -> Result<(), Code> {
+        require(
+            wallet == self.get_sender() || self.transaction.body.cosigners.contains(&wallet),
+            Code::NotAuthorized,
+        )
+    }
+
+    #[inline]
+    fn emit(&mut self, event: Event) {
+        self.output.events.push(event);
+    }
+
+    /// Applies rejection rules 4 to 8 and returns the sender's wallet.
+    fn check_rejection(&self) -> Result<Wallet, Code> {
+        let VerifiedTransaction { body, sender_key, cosigner_keys, .. } = self.transaction;
+        let (envelope, wallets, min_fee) = (&body.envelope, &self.state.wallets, self.state.global.min_fee);
+        require(self.slot <= envelope.expiry_slot, Code::Expired)?;
+        require(envelope.fee >= min_fee, Code::FeeTooLow)?;
+        require(body.iter_signers().all(|wallet| wallet.0 < wallets.len()), Code::UnknownSigner)?;
+        let sender = wallets.read(envelope.wallet.0);
+        let is_sender_authorized = *sender_key == sender.key
+            || *sender_key == sender.trade_key
+                && sender.trade_key != PublicKey::ZERO
+                && envelope.fee == min_fee
+                && body.instruction.permits_trade_key();
+        let are_cosigners_authorized =
+            body.cosigners.iter().zip(cosigner_keys).all(|(wallet, key)| wallets.read(wallet.0).key == *key);
+        require(is_sender_authorized && are_cosigners_authorized, Code::UnauthorizedKey)?;
+        require(envelope.nonce == sender.nonce && envelope.nonce != u64::MAX, Code::WrongNonce)?;
+        Ok(sender)
+    }
+
+    fn take_fee(&mut self) -> Result<(), Code> {
+        let envelope = &self.transaction.body.envelope;
+        let account = (self.state.accounts.get(envelope.fee_account.0))
+            .filter(|account| account.wallet == envelope.wallet && account.asset == AssetId::FEE)
+            .ok_or(Code::InvalidFeeAccount)?;
+        let amount = envelope.fee.min(account.get_available());
+        if amount != 0 {
+            self.emit(Event::Fee(self.state.lower_balance(envelope.fee_account, amount)));
+            self.output.fee_total += amount;
+        }
+        require(amount == envelope.fee, Code::InsufficientFeeFunds)
+    }
+}

@@ -1,0 +1,100 @@
+//! Instructions that append to the tables or change keys.
+
+use mesa_crypto::is_weak_key;
+use mesa_types::state::{Account, Asset, Market, MarketTables, Wallet};
+use mesa_types::{
+    AccountId, AssetId, Code, Event, Instruction, MarketId, PublicKey, TransactionBody, WalletId,
+};
+use parking_lot::Mutex;
+
+use super::{Context, require};
+use crate::book::Book;
+use crate::state::State;
+
+const MAX_TABLE_RECORDS: u32 = 1 << 31;
+const MAX_ASSETS: u32 = 1024;
+const MAX_MARKETS: usize = 1024;
+const MAX_DECIMALS: u8 = 18;
+
+/// Runs one of the four instructions that write the registry.
+pub(super) fn run(state: &mut State, body: &TransactionBody, events: &mut Vec<Event>) -> Result<(), Code> {
+    let is_operator_signer = body.iter_signers().any(|wallet| wallet == state.global.operator);
+    match body.instruction {
+        Instruction::OpenWallet { key } => {
+            require(!is_weak_key(&key), Code::InvalidKey)?;
+            require(state.wallets.len().max(state.accounts.len()) < MAX_TABLE_RECORDS, Code::LimitExceeded)?;
+            let record = Wallet { key, last_account: AccountId::NONE, ..Wallet::default() };
+            let wallet = WalletId(state.wallets.push(&record));
+            events.push(Event::WalletOpened { wallet });
+            events.push(append_account(state, wallet, AssetId::FEE));
+        }
+        Instruction::OpenAccount { wallet, asset } => {
+            require(wallet.0 < state.wallets.len(), Code::UnknownWallet)?;
+            require(asset.0 < state.assets.len(), Code::UnknownAsset)?;
+            let is_new = state.iter_wallet_accounts(wallet).all(|(_, account)| account.asset != asset);
+            require(is_new, Code::AccountExists)?;
+            require(state.accounts.len() < MAX_TABLE_RECORDS, Code::LimitExceeded)?;
+            events.push(append_account(state, wallet, asset));
+        }
+        Instruction::CreateAsset { issuer, decimals, symbol } => {
+            require(is_operator_signer, Code::NotAuthorized)?;
+            require(issuer.0 < state.wallets.len(), Code::UnknownWallet)?;
+            require(decimals <= MAX_DECIMALS && is_valid_symbol(&symbol), Code::InvalidParameter)?;
+            require(state.assets.len() < MAX_ASSETS, Code::LimitExceeded)?;
+            let asset = AssetId(state.assets.push(&Asset { issuer, decimals, symbol, ..Asset::default() }));
+            events.push(Event::AssetCreated { asset });
+        }
+        Instruction::CreateMarket { base_asset, quote_asset, tick_size, lot_size } => {
+            require(is_operator_signer, Code::NotAuthorized)?;
+            require(base_asset.max(quote_asset).0 < state.assets.len(), Code::UnknownAsset)?;
+            require(base_asset != quote_asset && tick_size != 0 && lot_size != 0, Code::InvalidParameter)?;
+            require(state.books.len() < MAX_MARKETS, Code::LimitExceeded)?;
+            let id = MarketId(state.books.len() as u32);
+            let market = Market { base_asset, quote_asset, tick_size, lot_size, next_sequence: 0 };
+            state.books.push(Mutex::new(Book::new(id, &MarketTables { market, ..MarketTables::default() })));
+            events.push(Event::MarketCreated { market: id });
+        }
+        _ => unreachable!("run_entry returns only registry instructions"),
+    }
+    Ok(())
+}
+
+impl State {
+    /// Iterates over a wallet's accounts, the newest first.
+    pub(crate) fn iter_wallet_accounts(
+        &self,
+        wallet: WalletId,
+    ) -> impl Iterator<Item = (AccountId, Account)> {
+        let get_account = |id: AccountId| Some((id, self.accounts.get(id.0)?));
+        let newest = self.wallets.get(wallet.0).and_then(|record| get_account(record.last_account));
+        std::iter::successors(newest, move |(_, account)| get_account(account.previous_account))
+    }
+}
+
+fn append_account(state: &mut State, wallet: WalletId, asset: AssetId) -> Event {
+    let record = state.wallets.read(wallet.0);
+    let account = AccountId(state.accounts.push(&Account::new(wallet, asset, 0, record.last_account)));
+    state.wallets.write(wallet.0, &Wallet { last_account: account, ..record });
+    Event::AccountOpened { account, wallet, asset }
+}
+
+fn is_valid_symbol(symbol: &[u8; 16]) -> bool {
+    let length = symbol.iter().take_while(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit()).count();
+    length > 0 && symbol[length..].iter().all(|byte| *byte == 0)
+}
+
+impl Context<'_> {
+    pub(super) fn rotate_key(&mut self, key: PublicKey) -> Result<(), Code> {
+        require(!is_weak_key(&key), Code::InvalidKey)?;
+        let (wallets, sender) = (&self.state.wallets, self.get_sender().0);
+        wallets.write(sender, &Wallet { key, trade_key: PublicKey::ZERO, ..wallets.read(sender) });
+        Ok(())
+    }
+
+    pub(super) fn set_trade_key(&mut self, trade_key: PublicKey) -> Result<(), Code> {
+        require(trade_key == PublicKey::ZERO || !is_weak_key(&trade_key), Code::InvalidKey)?;
+        let (wallets, sender) = (&self.state.wallets, self.get_sender().0);
+        wallets.write(sender, &Wallet { trade_key, ..wallets.read(sender) });
+        Ok(())
+    }
+}

@@ -1,0 +1,244 @@
+//! The tables and their trees, and the life cycle of a block: begin, commit, roll back.
+
+use std::collections::VecDeque;
+
+use mesa_types::state::{
+    Account, AccountProof, Asset, Global, Hold, MarketDelta, StateCommitment, StateTables, TableDelta, Wallet,
+};
+use mesa_types::{AccountId, BlockResult, Hash, MarketId, StateDelta};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+use crate::book::{Book, BookUndo};
+use crate::entry::WriteSet;
+use crate::fault::{FaultTrigger, LedgerFault};
+use crate::holds::Holds;
+use crate::merkle::{HashedTree, MerkleTree};
+use crate::table::Table;
+use crate::undo::{Checkpoint, Journal, list_indexes};
+
+/// A commit of fewer records runs on the calling thread, because waking the pool would cost more.
+const PARALLEL_COMMIT_RECORD_COUNT: usize = 512;
+
+/// A record refers to one that does not exist.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{field} is {actual}, expected an index below {length}")]
+pub struct InvalidState {
+    field: &'static str,
+    actual: u32,
+    length: usize,
+}
+
+/// The prior values of the records that a block's entries can write.
+pub(crate) struct BlockCheckpoint {
+    wallets: Checkpoint<Wallet>,
+    pub(crate) accounts: Checkpoint<Account>,
+    assets: Checkpoint<Asset>,
+    market_count: usize,
+}
+
+struct BlockUndo {
+    checkpoint: BlockCheckpoint,
+    holds: Journal<Hold>,
+    books: Vec<(MarketId, BookUndo)>,
+}
+
+/// The state after the latest block, with the undo of every block that is not finalized.
+pub struct State {
+    pub(crate) global: Global,
+    pub(crate) wallets: Table<Wallet>,
+    pub(crate) accounts: Table<Account>,
+    pub(crate) assets: Table<Asset>,
+    // The scheduler keeps these mutexes uncontended.
+    pub(crate) holds: Mutex<Holds>,
+    pub(crate) books: Vec<Mutex<Book>>,
+    wallet_tree: HashedTree,
+    account_tree: MerkleTree,
+    asset_tree: MerkleTree,
+    market_tree: HashedTree,
+    /// Present between `begin_block` and `commit_block`.
+    pub(crate) checkpoint: Option<BlockCheckpoint>,
+    undo_log: VecDeque<BlockUndo>,
+    pub(crate) fault: FaultTrigger,
+}
+
+impl State {
+    /// Copies, indexes and hashes `tables` on the global rayon pool.
+    pub fn new(tables: &StateTables) -> Result<Self, InvalidState> {
+        validate_references(tables)?;
+        let (wallets, accounts) =
+            rayon::join(|| Table::from_records(&tables.wallets), || Table::from_records(&tables.accounts));
+        let assets = Table::from_records(&tables.assets);
+        let mut wallet_tree = HashedTree::default();
+        let (account_tree, ()) = rayon::join(
+            || MerkleTree::build(accounts.as_buffer(), accounts.len()),
+            || {
+                wallet_tree
+                    .update(wallets.len(), &Vec::from_iter(0..wallets.len()), |index| wallets.read(index))
+            },
+        );
+        let books = (tables.markets.par_iter().enumerate())
+            .map(|(index, market)| Mutex::new(Book::new(MarketId(index as u32), market)));
+        let mut state = Self {
+            global: tables.global,
+            asset_tree: MerkleTree::build(assets.as_buffer(), assets.len()),
+            wallets,
+            accounts,
+            assets,
+            holds: Mutex::new(Holds::new(&tables.holds)),
+            books: books.collect(),
+            wallet_tree,
+            account_tree,
+            market_tree: HashedTree::default(),
+            checkpoint: None,
+            undo_log: VecDeque::new(),
+            fault: FaultTrigger::default(),
+        };
+        state.rehash_markets(&Vec::from_iter(0..state.books.len() as u32));
+        Ok(state)
+    }
+
+    /// Returns the global record.
+    pub fn get_global(&self) -> &Global {
+        &self.global
+    }
+
+    /// Computes `state_hash` as of the last commit.
+    pub fn compute_hash(&self) -> Hash {
+        self.get_commitment().compute_hash()
+    }
+
+    fn get_commitment(&self) -> StateCommitment {
+        StateCommitment {
+            global: self.global,
+            wallets: self.wallet_tree.get_commitment(),
+            accounts: self.account_tree.get_commitment(),
+            assets: self.asset_tree.get_commitment(),
+            holds: self.holds.lock().get_commitment(),
+            markets: self.market_tree.get_commitment(),
+        }
+    }
+
+    /// Proves an account against `result`, the latest block's. Returns `None` if it does not exist.
+    pub fn prove_account(&self, account_id: AccountId, result: BlockResult) -> Option<AccountProof> {
+        let account = self.accounts.get(account_id.0)?;
+        let path = self.account_tree.get_path(self.accounts.as_buffer(), account_id.0);
+        Some(AccountProof { account_id, account, path, commitment: self.get_commitment(), result })
+    }
+
+    /// Arms `fault` for one occurrence, or disarms with `None`.
+    #[cfg(feature = "fault-injection")]
+    pub fn set_fault(&mut self, fault: Option<LedgerFault>) {
+        self.fault = FaultTrigger::new(fault);
+    }
+
+    /// Starts a block by saving the records in `write_set`, which also loads them into the cache.
+    pub fn begin_block(&mut self, write_set: &WriteSet) {
+        assert!(self.checkpoint.is_none(), "begin_block was called before the previous commit_block");
+        self.checkpoint = Some(BlockCheckpoint {
+            wallets: Checkpoint::new(&self.wallets, &write_set.wallets),
+            accounts: Checkpoint::new(&self.accounts, &write_set.accounts),
+            assets: Checkpoint::new(&self.assets, &write_set.assets),
+            market_count: self.books.len(),
+        });
+    }
+
+    /// Hashes the block's changes, keeps their undo, and returns them.
+    pub fn commit_block(&mut self) -> StateDelta {
+        let mut checkpoint = self.checkpoint.take().expect("commit_block follows begin_block");
+        let mut changed_books: Vec<&mut Book> = (self.books.iter_mut().map(Mutex::get_mut))
+            .filter(|book| book.count_writes() > 0 || book.id.to_index() >= checkpoint.market_count)
+            .collect();
+        let book_write_count: usize = changed_books.iter().map(|book| book.count_writes()).sum();
+        let is_parallel = rayon::current_num_threads() > 1
+            && checkpoint.accounts.count_records() + book_write_count >= PARALLEL_COMMIT_RECORD_COUNT;
+
+        let commit_wallets = || {
+            let delta = checkpoint.wallets.compute_delta(&self.wallets);
+            self.wallet_tree
+                .update(self.wallets.len(), &list_indexes(&delta), |index| self.wallets.read(index));
+            delta
+        };
+        let commit_accounts = || {
+            let delta = checkpoint.accounts.compute_delta(&self.accounts);
+            let mut changed = list_indexes(&delta);
+            if let Some(&last_index) =
+                changed.last().filter(|_| self.fault.try_fire(LedgerFault::WrongMerkleNode))
+            {
+                changed.retain(|index| index / 4 != last_index / 4);
+            }
+            self.account_tree.update(self.accounts.as_buffer(), self.accounts.len(), &changed, |_| {});
+            delta
+        };
+        let mut commit_books = || -> (Vec<MarketDelta>, Vec<BookUndo>) {
+            match is_parallel {
+                true => changed_books.par_iter_mut().map(|book| book.commit()).unzip(),
+                false => changed_books.iter_mut().map(|book| book.commit()).unzip(),
+            }
+        };
+        let (accounts, (wallets, (markets, book_undos))) = match is_parallel {
+            true => rayon::join(commit_accounts, || rayon::join(commit_wallets, commit_books)),
+            false => ({ commit_accounts }(), ({ commit_wallets }(), commit_books())),
+        };
+
+        let assets: TableDelta<Asset> = checkpoint.assets.compute_delta(&self.assets);
+        self.asset_tree.update(self.assets.as_buffer(), self.assets.len(), &list_indexes(&assets), |_| {});
+        let (holds, hold_undo) = self.holds.get_mut().commit();
+        self.rehash_markets(&Vec::from_iter(markets.iter().map(|market| market.id.0)));
+        let books = markets.iter().map(|market| market.id).zip(book_undos).collect();
+        self.undo_log.push_back(BlockUndo { checkpoint, holds: hold_undo, books });
+        StateDelta { wallets, accounts, assets, holds, markets }
+    }
+
+    /// Reverts the latest committed block.
+    ///
+    /// # Panics
+    /// If its undo was discarded.
+    pub fn roll_back_block(&mut self) {
+        let undo = self.undo_log.pop_back().expect("a finalized block is never rolled back");
+        let BlockCheckpoint { wallets, accounts, assets, market_count } = undo.checkpoint;
+        let changed = wallets.restore(&mut self.wallets);
+        self.wallet_tree.update(self.wallets.len(), &changed, |index| self.wallets.read(index));
+        let changed = accounts.restore(&mut self.accounts);
+        self.account_tree.update(self.accounts.as_buffer(), self.accounts.len(), &changed, |_| {});
+        let changed = assets.restore(&mut self.assets);
+        self.asset_tree.update(self.assets.as_buffer(), self.assets.len(), &changed, |_| {});
+        self.holds.get_mut().roll_back(&undo.holds);
+        for (id, book_undo) in &undo.books {
+            self.books[id.to_index()].get_mut().roll_back(book_undo);
+        }
+        self.books.truncate(market_count);
+        self.rehash_markets(&Vec::from_iter(undo.books.iter().map(|(id, _)| id.0)));
+    }
+
+    /// Discards the undo of the oldest block that has one, which can then not be rolled back.
+    pub fn discard_oldest_undo(&mut self) {
+        self.undo_log.pop_front();
+    }
+
+    fn rehash_markets(&mut self, changed: &[u32]) {
+        self.market_tree.update_leaves(self.books.len() as u32, changed, |batch, leaves| {
+            for (index, leaf) in batch.iter().zip(leaves) {
+                *leaf = self.books.get(*index as usize).map_or(Hash::ZERO, |book| book.lock().compute_leaf());
+            }
+        });
+    }
+}
+
+/// Checks the indexes that execution uses without an existence check.
+fn validate_references(tables: &StateTables) -> Result<(), InvalidState> {
+    let check_index = |field, actual: u32, length: usize| {
+        if (actual as usize) < length { Ok(()) } else { Err(InvalidState { field, actual, length }) }
+    };
+    check_index("treasury", tables.global.treasury.0, tables.accounts.len())?;
+    for hold in tables.holds.iter().filter(|hold| hold.amount != 0) {
+        check_index("a hold's source account", hold.from.0, tables.accounts.len())?;
+        check_index("a hold's destination account", hold.to.0, tables.accounts.len())?;
+    }
+    for market in &tables.markets {
+        for order in market.orders.iter().filter(|order| order.quantity != 0) {
+            check_index("an order's seat", order.seat, market.seats.len())?;
+        }
+    }
+    Ok(())
+}

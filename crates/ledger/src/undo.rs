@@ -1,0 +1,99 @@
+//! The prior values from which a block is rolled back.
+
+use bytemuck::Pod;
+use mesa_types::state::TableDelta;
+
+use crate::table::Table;
+
+const PREFETCH_DISTANCE: usize = 24;
+
+/// Records copied before a block runs, sorted by index.
+///
+/// Copying ahead, rather than logging each write, keeps the undo correct even if the scheduler runs
+/// transactions in the wrong order. The tie-break depends on that.
+pub(crate) struct Checkpoint<R> {
+    length: u32,
+    priors: TableDelta<R>,
+}
+
+impl<R: Pod + PartialEq + Sync> Checkpoint<R> {
+    pub(crate) fn new(table: &Table<R>, indexes: &[u32]) -> Self {
+        let mut priors = Vec::with_capacity(indexes.len() + 1);
+        for (position, &index) in indexes.iter().enumerate() {
+            if let Some(upcoming) = indexes.get(position + PREFETCH_DISTANCE) {
+                table.prefetch(*upcoming);
+            }
+            priors.extend(table.get(index).map(|record| (index, record)));
+        }
+        Self { length: table.len(), priors: TableDelta(priors) }
+    }
+
+    /// Adds the records at `indexes` that the checkpoint does not cover yet.
+    pub(crate) fn extend(&mut self, table: &Table<R>, mut indexes: Vec<u32>) {
+        indexes.retain(|index| *index < self.length && self.priors.get(*index).is_none());
+        indexes.sort_unstable();
+        indexes.dedup();
+        if !indexes.is_empty() {
+            self.priors.0.extend(table.copy_records(indexes).0);
+            self.priors.0.sort_by_key(|(index, _)| *index);
+        }
+    }
+
+    pub(crate) fn count_records(&self) -> usize {
+        self.priors.0.len()
+    }
+
+    pub(crate) fn get_prior(&self, index: u32) -> Option<&R> {
+        self.priors.get(index)
+    }
+
+    /// Returns the changed and appended records, and forgets the unchanged ones.
+    pub(crate) fn compute_delta(&mut self, table: &Table<R>) -> TableDelta<R> {
+        let mut changes = Vec::with_capacity(self.priors.0.len());
+        self.priors.0.retain(|(index, prior)| {
+            let record = table.read(*index);
+            if record != *prior {
+                changes.push((*index, record));
+            }
+            record != *prior
+        });
+        changes.extend(table.copy_records(self.length..table.len()).0);
+        TableDelta(changes)
+    }
+
+    /// Restores `table` and returns the sorted indexes that changed.
+    pub(crate) fn restore(self, table: &mut Table<R>) -> Vec<u32> {
+        self.priors.0.iter().for_each(|(index, prior)| table.write(*index, prior));
+        let mut changed = list_indexes(&self.priors);
+        changed.extend(self.length..table.len());
+        table.truncate(self.length);
+        changed
+    }
+}
+
+pub(crate) fn list_indexes<R>(delta: &TableDelta<R>) -> Vec<u32> {
+    delta.0.iter().map(|(index, _)| *index).collect()
+}
+
+/// Prior values in write order, for tables whose written indexes are not known before execution.
+/// Each journal is behind its table's mutex, so the order is the actual one.
+#[derive(Default)]
+pub(crate) struct Journal<R> {
+    /// The table's length before the first write.
+    pub(crate) length: u32,
+    pub(crate) priors: Vec<(u32, R)>,
+}
+
+impl<R> Journal<R> {
+    pub(crate) fn new(length: usize) -> Self {
+        Self { length: length as u32, priors: Vec::new() }
+    }
+
+    /// Returns the written indexes, sorted and without repeats.
+    pub(crate) fn list_changed(&self) -> Vec<u32> {
+        let mut indexes: Vec<u32> = self.priors.iter().map(|(index, _)| *index).collect();
+        indexes.sort_unstable();
+        indexes.dedup();
+        indexes
+    }
+}
