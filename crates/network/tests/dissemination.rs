@@ -1,0 +1,173 @@
+//! The encoder and the collectors of a whole network, without I/O.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mesa_crypto::{Committee, SigningKey, ValidatorKeys};
+use mesa_network::DisseminationOptions;
+use mesa_network::dissemination::{ProposalEncoder, ShardCollector, ShardError};
+use mesa_types::{Genesis, Hash, SignatureScheme, Slot, ValidatorId};
+use proptest::prelude::*;
+
+const LEADER: ValidatorId = ValidatorId(2);
+const MAX_PLAUSIBLE_SLOT: Slot = Slot(1_000);
+
+struct Network {
+    committee: Arc<Committee>,
+    encoder: ProposalEncoder,
+    collectors: Vec<ShardCollector>,
+    /// The proposals that each validator received.
+    proposals: Vec<Vec<Bytes>>,
+}
+
+fn build_options(expansion_percent: usize) -> DisseminationOptions {
+    DisseminationOptions {
+        expansion_percent,
+        direct_max_bytes: 0,
+        direct_max_validators: 0,
+        ..Default::default()
+    }
+}
+
+fn build_proposal(length: usize, tag: u8) -> Bytes {
+    (0..length).map(|offset| (offset % 251) as u8 ^ tag).collect()
+}
+
+impl Network {
+    fn new(validator_count: u8, options: DisseminationOptions) -> Self {
+        let scheme = SignatureScheme::Ed25519;
+        let build_info = |seed| ValidatorKeys::from_seed([seed; 32]).to_validator_info(1, scheme);
+        let genesis = Genesis {
+            version: 1,
+            name: "test".into(),
+            state_hash: Hash::ZERO,
+            scheme,
+            slot_duration_ms: 20,
+            window_timeout_ms: 200,
+            epoch_length_windows: 100,
+            max_block_bytes: 1 << 20,
+            validators: (0..validator_count).map(build_info).collect(),
+        };
+        let committee = Arc::new(Committee::new(&genesis).unwrap());
+        let key = SigningKey::from_seed([LEADER.0 as u8; 32]);
+        let build_collector = |id| {
+            ShardCollector::new(committee.clone(), ValidatorId(id), |_, slot| slot <= MAX_PLAUSIBLE_SLOT)
+        };
+        Self {
+            encoder: ProposalEncoder::new(committee.clone(), LEADER, key, options),
+            collectors: (0..validator_count.into()).map(build_collector).collect(),
+            proposals: vec![Vec::new(); validator_count.into()],
+            committee,
+        }
+    }
+
+    fn encode_frames(&self, slot: u64, proposal: &[u8]) -> Vec<(ValidatorId, Bytes)> {
+        let mut frames = Vec::new();
+        let send = |peer, frame| frames.push((peer, frame));
+        self.encoder.encode_proposal(Slot(slot), proposal, Some(ValidatorId(0)), send).unwrap();
+        frames
+    }
+
+    /// Delivers every frame twice, and returns the number of frames that were sent.
+    fn disseminate(&mut self, slot: u64, proposal: &[u8], down_validators: &[u16]) -> usize {
+        let frames = self.encode_frames(slot, proposal).into_iter();
+        let mut queue: VecDeque<_> = frames.map(|(peer, frame)| (LEADER, peer, frame)).collect();
+        let mut frame_count = 0;
+        while let Some((sender, receiver, frame)) = queue.pop_front() {
+            frame_count += 1;
+            for _ in (0..2).filter(|_| !down_validators.contains(&receiver.0)) {
+                let Ok(reception) = self.collectors[receiver.to_index()].receive_frame(sender, &frame) else {
+                    continue;
+                };
+                if let Some(leader) = reception.relay_except {
+                    let peers = (0..self.collectors.len() as u16).map(ValidatorId);
+                    let peers = peers.filter(|peer| ![leader, receiver].contains(peer));
+                    queue.extend(peers.map(|peer| (receiver, peer, frame.clone())));
+                }
+                let decoded = reception.decode_job.map(|job| job.decode_proposal().unwrap());
+                for proposal in reception.proposal.into_iter().chain(decoded) {
+                    assert_eq!((proposal.leader, proposal.slot), (LEADER, Slot(slot)));
+                    self.proposals[receiver.to_index()].push(proposal.bytes);
+                }
+            }
+        }
+        frame_count
+    }
+
+    fn assert_received(&self, expected: &[Bytes], down_validators: &[u16]) {
+        for id in
+            (0..self.proposals.len() as u16).filter(|id| *id != LEADER.0 && !down_validators.contains(id))
+        {
+            assert!(self.proposals[usize::from(id)] == expected, "validator {id}");
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn proposal_arrives_once_with_a_third_down(
+        validator_count in prop_oneof![3..12u8, Just(40)],
+        expansion_percent in 0..600usize,
+        length in prop_oneof![0..100usize, 0..300_000usize],
+        shuffled_ids in Just((0..40u16).collect::<Vec<_>>()).prop_shuffle(),
+    ) {
+        let candidates = shuffled_ids.into_iter().filter(|id| *id != LEADER.0 && *id < validator_count.into());
+        let down_validators: Vec<_> = candidates.take(usize::from(validator_count - 1) / 3).collect();
+        let mut network = Network::new(validator_count, build_options(expansion_percent));
+        let proposal = build_proposal(length, 0);
+        network.disseminate(5, &proposal, &down_validators);
+        network.assert_received(&[proposal], &down_validators);
+    }
+}
+
+#[test]
+fn small_proposals_and_small_networks_use_one_frame_per_peer() {
+    for (validator_count, length, expected_frame_count) in
+        [(40, 0, 39), (40, 32_768, 39), (4, 1 << 20, 3), (40, 32_769, 39 * 39 + 1)]
+    {
+        let (mut network, proposal) =
+            (Network::new(validator_count, Default::default()), build_proposal(length, 0));
+        assert_eq!(network.disseminate(5, &proposal, &[]), expected_frame_count);
+        network.assert_received(&[proposal], &[]);
+    }
+}
+
+#[test]
+fn equivocation_delivers_two_versions_and_state_is_bounded() {
+    let mut network = Network::new(10, build_options(200));
+    let versions: Vec<_> = (0..5).map(|tag| build_proposal(1_000, tag)).collect();
+    for version in &versions {
+        network.disseminate(5, version, &[]);
+    }
+    network.disseminate(MAX_PLAUSIBLE_SLOT.0 + 1, &versions[0], &[]);
+    network.assert_received(&versions[..2], &[]);
+
+    // The second pass replays slots whose state has been evicted.
+    for slot in (6..60).chain(5..60) {
+        network.disseminate(slot, &versions[0], &[]);
+    }
+    assert_eq!((network.proposals[0].len(), network.collectors[0].count_versions()), (2 + 54, 12));
+}
+
+#[test]
+fn changed_or_truncated_shard_is_neither_relayed_nor_stored() {
+    let network = Network::new(10, build_options(200));
+    let (relay, frame) = network.encode_frames(5, &build_proposal(100, 0)).remove(0);
+    let build_collector = || ShardCollector::new(network.committee.clone(), relay, |_, _| true);
+    for offset in 0..frame.len() {
+        let mut changed = frame.to_vec();
+        changed[offset] ^= 0x10;
+        let mut collector = build_collector();
+        assert!(collector.receive_frame(LEADER, &changed.into()).is_err(), "offset {offset}");
+        assert!(collector.receive_frame(LEADER, &frame.slice(..offset)).is_err(), "length {offset}");
+        assert_eq!(collector.receive_frame(LEADER, &frame).unwrap().relay_except, Some(LEADER));
+    }
+    let actual = ValidatorId(7);
+    assert_eq!(
+        build_collector().receive_frame(actual, &frame).unwrap_err(),
+        ShardError::WrongSender { actual }
+    );
+}
