@@ -25,8 +25,8 @@ pub enum StorageError {
     RecordTooLong { limit: usize, actual: usize },
     #[error("block at height {height} has parent {actual}, expected {expected}")]
     OutOfOrder { height: u64, expected: BlockId, actual: BlockId },
-    #[error("block {block_id} is not confirmed")]
-    NotConfirmed { block_id: BlockId },
+    #[error("block at height {height} is {actual}, but the stored chain has {expected}")]
+    Conflict { height: u64, expected: BlockId, actual: BlockId },
     #[error("history is unavailable for heights {first_height} to {last_height} on this validator")]
     HistoryUnavailable { first_height: u64, last_height: u64 },
     #[error("the store is closed")]

@@ -1,18 +1,30 @@
 //! A validator's durable data and the read view of its chain. `docs/storage.md` describes the formats.
-#![allow(dead_code)]
+//!
+//! - [`DataDirectory`] locks a directory and lists its snapshots.
+//! - [`BlockLog`] is the only data that a signed message waits for.
+//! - [`ChainStore`] serves reads of the state and the history, and writes snapshots. Everything that it stores can
+//!   be rebuilt from a snapshot and the log.
 
-mod api;
+mod background;
+mod chain;
 mod config;
 mod directory;
 mod error;
 mod files;
+mod history;
+mod log;
 mod records;
 mod snapshot;
+mod state;
+mod store;
+mod workers;
 
-pub use api::*;
 pub use config::{SnapshotVerifier, StorageEvent, StoreConfig, StoreHooks};
 pub use directory::{DataDirectory, StoredSnapshot};
 pub use error::{Result, StorageError};
+pub use log::{BlockLog, LogReader, LogRecord, RecoveredLog, StoredSafetyState};
 pub use records::*;
 pub use snapshot::file::{Snapshot, SnapshotHeader};
 pub use snapshot::sidecar::{BlockSummary, SnapshotSidecar};
+pub use state::view::StateView;
+pub use store::ChainStore;

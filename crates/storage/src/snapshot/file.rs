@@ -166,9 +166,7 @@ impl SnapshotReader {
             let reason = format!("the file has {} bytes, expected at least {}", self.length, self.offset);
             return Err(StorageError::corrupt(&file.path, reason));
         }
-        // The spare capacity lets a large table grow without an immediate reallocation.
-        let mut records: Vec<R> = bytemuck::zeroed_vec(record_count + record_count / 8);
-        records.truncate(record_count);
+        let mut records: Vec<R> = bytemuck::zeroed_vec(record_count);
         let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut records);
         if byte_count <= MIN_PART_BYTES {
             file.read_into(bytes, start)?;

@@ -1,4 +1,6 @@
-//! Snapshot files, their sidecars and the thread that writes them.
+//! Snapshot files, their sidecars, and copy-on-write snapshots of the finalized state.
 
+pub(crate) mod capture;
 pub(crate) mod file;
+pub(crate) mod schedule;
 pub(crate) mod sidecar;

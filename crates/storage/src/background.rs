@@ -1,0 +1,114 @@
+//! Support for background threads: cancellation, low priority, and writes that do not delay the log's fdatasync.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::error::{Result, StorageError};
+use crate::files::NamedFile;
+
+/// The most background data that one thread has in flight, and so the most that an fdatasync of the log queues behind.
+pub(crate) const WRITE_PIECE_BYTES: usize = 512 << 10;
+
+/// Tells background threads to stop, and why.
+#[derive(Default)]
+pub(crate) struct StopSignal {
+    reason: Mutex<Option<StorageError>>,
+    condition: Condvar,
+}
+
+impl StopSignal {
+    /// Raises the signal and returns whether this call was the first.
+    pub fn raise(&self, reason: StorageError) -> bool {
+        let mut current = self.reason.lock();
+        let is_first = current.is_none();
+        current.get_or_insert(reason);
+        self.condition.notify_all();
+        is_first
+    }
+
+    /// Fails if the signal is raised.
+    pub fn check(&self) -> Result<()> {
+        self.reason.lock().clone().map_or(Ok(()), Err)
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> Result<()> {
+        self.condition.wait_while_until(&mut self.reason.lock(), |reason| reason.is_none(), deadline);
+        self.check()
+    }
+}
+
+/// Writes a new file sequentially, one piece at a time and at a limited rate.
+pub(crate) struct PacedWriter<'a> {
+    file: &'a NamedFile,
+    stop: &'a StopSignal,
+    piece_interval: Duration,
+    next_piece_time: Instant,
+    buffer: Vec<u8>,
+    offset: u64,
+}
+
+impl<'a> PacedWriter<'a> {
+    pub fn new(file: &'a NamedFile, bytes_per_second: u64, stop: &'a StopSignal) -> Self {
+        let piece_interval =
+            Duration::from_secs_f64(WRITE_PIECE_BYTES as f64 / bytes_per_second.max(1) as f64);
+        Self { file, stop, piece_interval, next_piece_time: Instant::now(), buffer: Vec::new(), offset: 0 }
+    }
+
+    pub fn append(&mut self, mut bytes: &[u8]) -> Result<()> {
+        while !bytes.is_empty() {
+            let (head, tail) = bytes.split_at(bytes.len().min(WRITE_PIECE_BYTES - self.buffer.len()));
+            self.buffer.extend_from_slice(head);
+            bytes = tail;
+            if self.buffer.len() == WRITE_PIECE_BYTES {
+                self.flush()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the buffered bytes. The file still needs an fdatasync.
+    pub fn flush(&mut self) -> Result<()> {
+        self.stop.sleep_until(self.next_piece_time)?;
+        self.next_piece_time = Instant::now() + self.piece_interval;
+        self.file.write_at(&self.buffer, self.offset)?;
+        write_back(self.file, self.offset, self.buffer.len())?;
+        self.offset += self.buffer.len() as u64;
+        self.buffer.clear();
+        Ok(())
+    }
+}
+
+/// Sends a range of dirty pages to the device and waits for them, so that the kernel never writes a large backlog.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "the standard library has no sync_file_range")]
+pub(crate) fn write_back(file: &NamedFile, offset: u64, length: usize) -> Result<()> {
+    use std::os::fd::AsRawFd;
+
+    use crate::error::IoContext;
+
+    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
+    if unsafe { libc::sync_file_range(file.file.as_raw_fd(), offset as i64, length as i64, flags) } == 0 {
+        return Ok(());
+    }
+    match std::io::Error::last_os_error() {
+        error if error.kind() == std::io::ErrorKind::Unsupported => file.sync_data(),
+        error => Err(error).add_context("write back", &file.path),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn write_back(file: &NamedFile, _offset: u64, _length: usize) -> Result<()> {
+    file.sync_data()
+}
+
+/// Lowers the scheduling priority of the calling thread and of the threads that it starts.
+#[allow(unsafe_code, reason = "the standard library has no setpriority")]
+pub(crate) fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: the call takes no pointers. On Linux, id 0 is the calling thread. A failure only keeps the priority.
+    unsafe {
+        libc::setpriority(libc::PRIO_PROCESS, 0, 10);
+    }
+}

@@ -1,0 +1,232 @@
+//! The finalized blocks with their receipts and indexes, as volumes of consecutive heights.
+//!
+//! Heights between two volumes are a gap, which a state sync leaves and a backfill closes.
+
+pub(crate) mod block_file;
+pub(crate) mod keys;
+pub(crate) mod memory;
+pub(crate) mod query;
+mod run;
+mod volume;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crossbeam_channel::Sender;
+use parking_lot::RwLock;
+
+use self::block_file::{BlockParts, Row};
+use self::keys::compute_index_entries;
+use self::volume::Volume;
+use crate::background::StopSignal;
+use crate::error::{IoContext, Result, StorageError};
+use crate::{DataDirectory, LogReader, StoreConfig, files};
+
+/// A volume ends at this receipt count, which bounds both its ordinals and the size of a merge.
+const MAX_VOLUME_RECEIPTS: u32 = 1 << 28;
+/// With pruning, the retained heights span this many volumes.
+const RETAINED_VOLUME_COUNT: u64 = 4;
+
+/// Returns the first of `heights` for which the monotonic `predicate` holds, or the end of the range.
+pub(crate) fn find_first_height(
+    mut heights: Range<u64>,
+    mut predicate: impl FnMut(u64) -> Result<bool>,
+) -> Result<u64> {
+    while !heights.is_empty() {
+        let middle = heights.start.midpoint(heights.end);
+        heights = if predicate(middle)? { heights.start..middle } else { middle + 1..heights.end };
+    }
+    Ok(heights.end)
+}
+
+pub(crate) struct History {
+    directory: DataDirectory,
+    log: LogReader,
+    config: StoreConfig,
+    /// Ordered by height.
+    volumes: RwLock<Vec<Arc<Volume>>>,
+    /// Wakes the thread that calls [`Self::maintain`].
+    maintenance_sender: Sender<()>,
+}
+
+impl History {
+    pub fn open(
+        directory: &DataDirectory,
+        log: LogReader,
+        config: &StoreConfig,
+        maintenance_sender: Sender<()>,
+    ) -> Result<Self> {
+        let history_path = directory.get_history_path();
+        let mut volumes = Vec::new();
+        for name in files::list_names(&history_path)?.iter().filter(|name| name.parse::<u64>().is_ok()) {
+            let path = history_path.join(name);
+            match Volume::open(directory, &log, &path) {
+                Ok(volume) if !volume.get_heights().is_empty() => volumes.push(Arc::new(volume)),
+                Err(error) if !error.is_damage() => return Err(error),
+                Err(error @ StorageError::Corrupt { .. }) => {
+                    tracing::warn!(%error, "renaming a damaged history volume; its heights will be backfilled");
+                    files::rename_durably(
+                        &path,
+                        &path.with_extension(format!("damaged-{:08x}", rand::random::<u32>())),
+                    )?;
+                }
+                // The volume is empty, or its creation or removal was interrupted.
+                _ => std::fs::remove_dir_all(&path).add_context("remove", &path)?,
+            }
+        }
+        let (directory, config) = (directory.clone(), config.clone());
+        Ok(Self { directory, log, config, volumes: RwLock::new(volumes), maintenance_sender })
+    }
+
+    fn find_volume(&self, height: u64) -> Option<Arc<Volume>> {
+        let volumes = self.volumes.read();
+        let index = volumes.partition_point(|volume| volume.files.first_height <= height).checked_sub(1)?;
+        volumes[index].get_heights().contains(&height).then(|| volumes[index].clone())
+    }
+
+    /// Returns the ranges of heights from 1 to `last_height` that no volume has, ascending.
+    pub fn list_gaps(&self, last_height: u64) -> Vec<Range<u64>> {
+        let (mut gaps, mut start) = (Vec::new(), 1);
+        for heights in self.volumes.read().iter().map(|volume| volume.get_heights()) {
+            gaps.push(start..heights.start.min(last_height + 1));
+            start = heights.end;
+        }
+        gaps.push(start..last_height + 1);
+        gaps.retain(|gap| !gap.is_empty());
+        gaps
+    }
+
+    /// Calls `read` with the volume and the row of the finalized `height`.
+    fn read_with_row<T>(&self, height: u64, read: impl FnOnce(&Volume, &Row) -> Result<T>) -> Result<T> {
+        let volume = self.find_volume(height).ok_or_else(|| {
+            let next_height = self
+                .volumes
+                .read()
+                .iter()
+                .map(|volume| volume.files.first_height)
+                .find(|first| *first > height);
+            let first_height = self.list_gaps(height).last().map_or(height, |gap| gap.start);
+            StorageError::HistoryUnavailable {
+                first_height,
+                last_height: next_height.map_or(height, |next| next - 1),
+            }
+        })?;
+        volume.read_with_row(height, |row| read(&volume, row))
+    }
+
+    /// Stores a finalized block. A block that is already stored is only compared, or rewritten if it is damaged.
+    /// Each height must have a single writer at a time.
+    pub fn store_block(
+        &self,
+        parts: BlockParts<'_>,
+        index_entries: Option<&[u64]>,
+        stop: &StopSignal,
+    ) -> Result<()> {
+        let (height, actual) = (parts.block.header().height, parts.block.id());
+        if let Some(volume) = self.find_volume(height) {
+            let stored_id = volume.read_with_row(height, |row| Ok(row.block_id));
+            if let Some(expected) = stored_id.ok().filter(|expected| *expected != actual) {
+                return Err(StorageError::Conflict { height, expected, actual });
+            }
+            let is_damaged = volume.damaged_heights.lock().contains(&height);
+            return match is_damaged.then(|| volume.repair(parts)) {
+                // The preceding row is damaged too, and is now listed for repair.
+                Some(Err(error)) if error.is_damage() => Ok(()),
+                result => result.unwrap_or(Ok(())).inspect(|()| self.request_maintenance()),
+            };
+        }
+        let volume = self.prepare_volume(height, stop)?;
+        let entry_limit = self.config.index_memory_entries;
+        let memory_entry_count = match index_entries {
+            Some(entries) => volume.append(parts, entries, entry_limit)?,
+            None => volume.append(parts, &compute_index_entries(parts.block, parts.receipts), entry_limit)?,
+        };
+        let has_closed_gap = self.find_volume(height + 1).is_some();
+        if memory_entry_count >= entry_limit || has_closed_gap {
+            volume.checkpoint(!has_closed_gap, stop)?;
+            self.request_maintenance();
+        }
+        Ok(())
+    }
+
+    /// Returns the volume whose next height is `height`, creating one if there is none or it is full.
+    fn prepare_volume(&self, height: u64, stop: &StopSignal) -> Result<Arc<Volume>> {
+        if let Some(volume) = self.find_volume(height - 1) {
+            let max_block_count =
+                self.config.history_retention_blocks.map_or(u64::MAX, |count| count / RETAINED_VOLUME_COUNT);
+            if volume.get_receipt_count() < MAX_VOLUME_RECEIPTS
+                && height - volume.files.first_height < max_block_count
+            {
+                return Ok(volume);
+            }
+            volume.checkpoint(false, stop)?;
+            self.request_maintenance();
+        }
+        let volume = Arc::new(Volume::create(&self.directory, &self.log, height)?);
+        let mut volumes = self.volumes.write();
+        let index = volumes.partition_point(|volume| volume.files.first_height < height);
+        volumes.insert(index, volume.clone());
+        Ok(volume)
+    }
+
+    /// Makes every stored block durable.
+    pub fn checkpoint(&self, stop: &StopSignal) -> Result<()> {
+        let volumes = self.volumes.read().clone();
+        volumes.iter().try_for_each(|volume| volume.checkpoint(false, stop))
+    }
+
+    /// Returns the lowest height at which a read found damage.
+    pub fn find_damaged_height(&self) -> Option<u64> {
+        self.volumes.read().iter().find_map(|volume| volume.damaged_heights.lock().first().copied())
+    }
+
+    pub fn request_maintenance(&self) {
+        // A full channel means that a request is already pending.
+        let _ = self.maintenance_sender.try_send(());
+    }
+
+    /// Returns the lowest height that the retention setting keeps.
+    pub fn get_first_retained_height(&self, finalized_height: u64) -> u64 {
+        self.config
+            .history_retention_blocks
+            .map_or(0, |block_count| finalized_height.saturating_sub(block_count))
+            + 1
+    }
+
+    /// Prunes, and then rebuilds or merges at most one run per volume. Returns whether more work may remain.
+    pub fn maintain(&self, finalized_height: u64, stop: &StopSignal) -> Result<bool> {
+        if self.config.history_retention_blocks.is_some() {
+            self.prune(self.get_first_retained_height(finalized_height))?;
+        }
+        let volumes = self.volumes.read().clone();
+        let mut has_worked = false;
+        for volume in volumes {
+            match volume.maintain_runs(self.config.index_memory_entries, stop) {
+                Err(error) if error.is_damage() => {
+                    tracing::warn!(%error, "an index rebuild needs a block repair")
+                }
+                result => has_worked |= result?,
+            }
+        }
+        Ok(has_worked)
+    }
+
+    fn prune(&self, first_retained_height: u64) -> Result<()> {
+        let mut volumes = self.volumes.write();
+        let expired_count =
+            volumes.partition_point(|volume| volume.get_heights().end < first_retained_height);
+        let expired_count = expired_count.min(volumes.len().saturating_sub(1));
+        let expired: Vec<_> = volumes.drain(..expired_count).collect();
+        let first_stored_height = volumes.first().map_or(1, |volume| volume.files.first_height);
+        drop(volumes);
+        for volume in expired {
+            // The checkpoint leaves a concurrent one nothing to write.
+            volume.checkpoint(false, &StopSignal::default())?;
+            volume.remove_manifest()?;
+            std::fs::remove_dir_all(&volume.path).add_context("remove", &volume.path)?;
+        }
+        // A restart from the older snapshot needs the log above it.
+        let oldest_snapshot_height = self.directory.list_snapshot_heights()?.pop().unwrap_or(0);
+        self.log.prune(oldest_snapshot_height.min(first_stored_height.min(first_retained_height) - 1))
+    }
+}

@@ -1,0 +1,338 @@
+//! Reads that span the recent blocks in memory and the history on disk.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mesa_types::{AccountId, Confirmation, Slot, TransactionId, WalletId};
+
+use super::find_first_height;
+use super::keys::{IndexScan, Query};
+use super::volume::Volume;
+use crate::chain::{Chain, ChainEntry};
+use crate::error::{Result, StorageError};
+use crate::{
+    BlockSummary, ChainPosition, ChainStore, ConfirmationProof, Page, PageRequest, ReadLevel,
+    ReceiptLocation, StoredBlock, TransactionRecord,
+};
+
+/// The longest chain of results in a [`ConfirmationProof`].
+const MAX_PROOF_RESULTS: u64 = 65_536;
+/// A time lookup takes the median of the timestamps within this many blocks, so a leader's wrong clock is ignored.
+const TIME_MEDIAN_RADIUS: u64 = 32;
+
+/// Where the receipts of a range of heights are.
+enum Source<'a> {
+    Recent(&'a ChainEntry),
+    Stored(Arc<Volume>),
+    Missing,
+}
+
+impl Source<'_> {
+    fn count_receipts_before(&self, location: ReceiptLocation) -> Result<u32> {
+        match self {
+            Self::Recent(entry) => Ok(match location.height.cmp(&entry.get_position().height) {
+                std::cmp::Ordering::Less => 0,
+                std::cmp::Ordering::Equal => location.index,
+                std::cmp::Ordering::Greater => u32::MAX,
+            }),
+            Self::Stored(volume) => volume.count_receipts_before(location),
+            Self::Missing => Ok(0),
+        }
+    }
+
+    /// Appends matches of `query` from `scan` to `records` until that has `scan.limit` of them.
+    fn collect_records(
+        &self,
+        query: Query<'_>,
+        mut scan: IndexScan,
+        records: &mut Vec<TransactionRecord>,
+    ) -> Result<()> {
+        let limit = scan.limit;
+        while records.len() < limit {
+            scan.limit = limit - records.len();
+            let ordinals = match self {
+                Self::Recent(entry) => entry.get_index().find_ordinals(&scan),
+                Self::Stored(volume) => volume.find_ordinals(&scan)?,
+                Self::Missing => Vec::new(),
+            };
+            for &ordinal in &ordinals {
+                let record = match self {
+                    Self::Recent(entry) => copy_record(entry, ordinal),
+                    Self::Stored(volume) => Some(volume.read_record(ordinal)?),
+                    Self::Missing => None,
+                };
+                records.extend(record.filter(|record| query.matches(record)));
+                if scan.is_descending { scan.end = ordinal } else { scan.start = ordinal + 1 }
+            }
+            if ordinals.len() < scan.limit {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn copy_record(entry: &ChainEntry, index: u32) -> Option<TransactionRecord> {
+    let executed = &entry.executed;
+    Some(TransactionRecord {
+        block: entry.get_position(),
+        index,
+        receipt: executed.receipts.get(index as usize)?.as_bytes().to_vec(),
+        entry: Bytes::copy_from_slice(executed.block.iter_entries().nth(index as usize).unwrap_or_default()),
+    })
+}
+
+/// These methods may read the disk. They cover heights from 1 to the confirmed one. `Ok(None)` is a definite
+/// absence; if the answer depends on heights that this validator lacks, the error is
+/// [`StorageError::HistoryUnavailable`].
+impl ChainStore {
+    /// Reads a block with its receipts.
+    pub fn read_block(&self, height: u64) -> Result<Option<StoredBlock>> {
+        let copy_block = |entry: &ChainEntry| StoredBlock {
+            block: entry.executed.block.clone(),
+            result: entry.executed.result,
+            receipts: entry.executed.receipts.clone(),
+            confirmation: entry.confirmation.get().cloned(),
+        };
+        self.read_height(height, |entry| Ok(copy_block(entry)), |volume, row| volume.files.read_block(row))
+    }
+
+    /// Reads a block's header and result.
+    pub fn read_summary(&self, height: u64) -> Result<Option<BlockSummary>> {
+        Ok(self.read_metadata(height)?.map(|(summary, _)| summary))
+    }
+
+    /// Reads one receipt with its entry.
+    pub fn read_record(&self, location: ReceiptLocation) -> Result<Option<TransactionRecord>> {
+        let ReceiptLocation { height, index } = location;
+        let record = self.read_height(
+            height,
+            |entry| Ok(copy_record(entry, index)),
+            |volume, row| {
+                (index < row.receipt_count).then(|| volume.files.read_record(height, row, index)).transpose()
+            },
+        );
+        Ok(record?.flatten())
+    }
+
+    /// Reads the logged proposal of a block. A block that was backfilled or repaired has none.
+    pub fn read_proposal(&self, height: u64) -> Result<Option<Bytes>> {
+        let log = &self.shared.history.log;
+        let proposal = self.read_height(
+            height,
+            |entry| log.read_proposal(&entry.executed.block.id()),
+            |_, row| row.get_proposal().map(|location| log.read_at(&location)).transpose(),
+        );
+        Ok(proposal?.flatten())
+    }
+
+    /// Reads the nearest confirmation at or above `height`, with the results that link it to that block.
+    pub fn read_confirmation_proof(&self, height: u64) -> Result<Option<ConfirmationProof>> {
+        let mut results = Vec::new();
+        for height in height..height.saturating_add(MAX_PROOF_RESULTS) {
+            let Some((summary, confirmation)) = self.read_metadata(height)? else { break };
+            results.push(summary.result);
+            if let Some(confirmation) = confirmation {
+                return Ok(Some(ConfirmationProof { results, confirmation }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Finds the applied or failed transaction with `id`.
+    pub fn find_transaction(&self, id: &TransactionId) -> Result<Option<TransactionRecord>> {
+        self.find_unique(Query::Id(id))
+    }
+
+    /// Finds the transaction that consumed `nonce` of `wallet`.
+    pub fn find_by_nonce(&self, wallet: WalletId, nonce: u64) -> Result<Option<TransactionRecord>> {
+        self.find_unique(Query::Nonce(wallet, nonce))
+    }
+
+    /// Lists the applied and failed transactions with the non-empty payment `reference`.
+    pub fn list_by_reference(&self, reference: &[u8], request: &PageRequest) -> Result<Page> {
+        self.read_page(Query::Reference(reference), request)
+    }
+
+    /// Lists the receipts, block receipts included, with a fee, debit or credit event of `account`.
+    pub fn list_by_account(&self, account: AccountId, request: &PageRequest) -> Result<Page> {
+        self.read_page(Query::Account(account), request)
+    }
+
+    /// Finds the lowest height whose time is at least `timestamp_ms`. A block's time is the median of its own
+    /// timestamp and its neighbors', which equals its own wherever timestamps ascend.
+    pub fn find_height_by_time(&self, timestamp_ms: u64) -> Result<Option<u64>> {
+        self.search_heights(|height, available| {
+            let radius = TIME_MEDIAN_RADIUS.min(height - available.start).min(available.end - 1 - height);
+            let mut later_count = 0;
+            for height in height - radius..=height + radius {
+                let position = self.read_position(height)?;
+                later_count +=
+                    u64::from(position.is_some_and(|position| position.timestamp_ms >= timestamp_ms));
+            }
+            Ok(later_count > radius)
+        })
+    }
+
+    /// Finds the lowest height whose slot is at least `slot`.
+    pub fn find_height_by_slot(&self, slot: Slot) -> Result<Option<u64>> {
+        self.search_heights(|height, _| {
+            Ok(self.read_position(height)?.is_some_and(|position| position.slot >= slot))
+        })
+    }
+
+    /// Finds the lowest height for which the monotonic `predicate` holds. Its second argument is the gap-free
+    /// range around the height.
+    fn search_heights(&self, predicate: impl Fn(u64, &Range<u64>) -> Result<bool>) -> Result<Option<u64>> {
+        let chain = self.shared.load_chain();
+        let end_height = chain.get_position(ReadLevel::Confirmed).height + 1;
+        let gaps = self.shared.history.list_gaps(chain.anchor.height);
+        let mut preceding_gap = 1..1;
+        for gap in gaps.into_iter().chain(std::iter::once(end_height..end_height)) {
+            let available = preceding_gap.end..gap.start;
+            let height = find_first_height(available.clone(), |height| predicate(height, &available))?;
+            if height == available.start && !preceding_gap.is_empty() {
+                return Err(describe_gap(&preceding_gap));
+            }
+            if height < available.end {
+                return Ok(Some(height));
+            }
+            preceding_gap = gap;
+        }
+        Ok(None)
+    }
+
+    fn read_height<T>(
+        &self,
+        height: u64,
+        read_recent: impl FnOnce(&ChainEntry) -> Result<T>,
+        read_stored: impl FnOnce(&Volume, &super::Row) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let chain = self.shared.load_chain();
+        if (1..=chain.anchor.height).contains(&height) {
+            return self.shared.history.read_with_row(height, read_stored).map(Some);
+        }
+        chain.get_entry(height).map(|entry| read_recent(entry)).transpose()
+    }
+
+    fn read_position(&self, height: u64) -> Result<Option<ChainPosition>> {
+        self.read_height(height, |entry| Ok(entry.get_position()), |_, row| Ok(row.get_position(height)))
+    }
+
+    fn read_metadata(&self, height: u64) -> Result<Option<(BlockSummary, Option<Confirmation>)>> {
+        self.read_height(
+            height,
+            |entry| Ok((entry.get_summary(), entry.confirmation.get().cloned())),
+            |volume, row| {
+                volume.files.read_metadata(row).map(|metadata| (metadata.summary, metadata.confirmation))
+            },
+        )
+    }
+
+    /// Partitions the heights from 1 to the confirmed one, ascending.
+    fn list_sources<'a>(&self, chain: &'a Chain) -> Vec<(Range<u64>, Source<'a>)> {
+        let confirmed_height = chain.get_position(ReadLevel::Confirmed).height;
+        let stored_height = self.shared.get_history_height().clamp(chain.anchor.height, confirmed_height);
+        let (mut sources, mut start) = (Vec::new(), 1);
+        for volume in self.shared.history.volumes.read().iter() {
+            let heights = volume.get_heights();
+            let heights = heights.start.min(stored_height + 1)..heights.end.min(stored_height + 1);
+            sources.push((start..heights.start, Source::Missing));
+            start = heights.end;
+            sources.push((heights, Source::Stored(volume.clone())));
+        }
+        sources.push((start..stored_height + 1, Source::Missing));
+        let recent = (stored_height + 1..).zip(chain.get_entries(stored_height, confirmed_height));
+        sources.extend(recent.map(|(height, entry)| (height..height + 1, Source::Recent(entry))));
+        sources.retain(|(heights, _)| !heights.is_empty());
+        sources
+    }
+
+    /// Searches one source, whose `heights` overlap `bounds`.
+    fn search_source(
+        &self,
+        (heights, source): &(Range<u64>, Source<'_>),
+        query: Query<'_>,
+        bounds: &Range<ReceiptLocation>,
+        (is_descending, limit): (bool, usize),
+        records: &mut Vec<TransactionRecord>,
+    ) -> Result<()> {
+        if matches!(source, Source::Missing) {
+            return Err(describe_gap(heights));
+        }
+        let start = source.count_receipts_before(bounds.start)?;
+        let end = source
+            .count_receipts_before(bounds.end.min(ReceiptLocation { height: heights.end, index: 0 }))?;
+        let scan = IndexScan { key: query.compute_key(), start, end, is_descending, limit };
+        source
+            .collect_records(query, scan, records)
+            .inspect_err(|_| self.shared.history.request_maintenance())
+    }
+
+    fn find_unique(&self, query: Query<'_>) -> Result<Option<TransactionRecord>> {
+        let chain = self.shared.load_chain();
+        let bounds = ReceiptLocation { height: 0, index: 0 }..ReceiptLocation { height: u64::MAX, index: 0 };
+        let (mut records, mut outcome) = (Vec::new(), Ok(None));
+        for source in self.list_sources(&chain).iter().rev() {
+            let result = self.search_source(source, query, &bounds, (true, 1), &mut records);
+            if !records.is_empty() {
+                return Ok(records.pop());
+            }
+            outcome = outcome.and(result.map(|()| None));
+        }
+        outcome
+    }
+
+    fn read_page(&self, query: Query<'_>, request: &PageRequest) -> Result<Page> {
+        let chain = self.shared.load_chain();
+        let position = chain.get_position(request.level);
+        let mut bounds = ReceiptLocation { height: *request.heights.start(), index: 0 }..ReceiptLocation {
+            height: position.height.min(*request.heights.end()) + 1,
+            index: 0,
+        };
+        let mut sources = self.list_sources(&chain);
+        match request.cursor {
+            Some(cursor) if request.is_descending => bounds.end = bounds.end.min(cursor),
+            Some(cursor) => {
+                bounds.start =
+                    bounds.start.max(ReceiptLocation { index: cursor.index.saturating_add(1), ..cursor })
+            }
+            None => {}
+        }
+        sources.retain(|(heights, _)| {
+            !bounds.is_empty()
+                && bounds.start.height < heights.end
+                && ReceiptLocation { height: heights.start, index: 0 } < bounds.end
+        });
+        if request.is_descending {
+            sources.reverse();
+        }
+        let limit = request.limit.max(1);
+        let (mut records, mut is_cut_by_gap) = (Vec::new(), false);
+        for source in &sources {
+            // The extra record shows whether another page exists.
+            match self.search_source(
+                source,
+                query,
+                &bounds,
+                (request.is_descending, limit.saturating_add(1)),
+                &mut records,
+            ) {
+                Err(StorageError::HistoryUnavailable { .. }) if !records.is_empty() => is_cut_by_gap = true,
+                result => result?,
+            }
+            if is_cut_by_gap || records.len() > limit {
+                break;
+            }
+        }
+        let has_next_page = is_cut_by_gap || records.len() > limit;
+        records.truncate(limit);
+        let next_cursor = records.last().filter(|_| has_next_page).map(TransactionRecord::get_location);
+        Ok(Page { position, records, next_cursor })
+    }
+}
+
+fn describe_gap(heights: &Range<u64>) -> StorageError {
+    StorageError::HistoryUnavailable { first_height: heights.start, last_height: heights.end - 1 }
+}

@@ -1,0 +1,315 @@
+//! A volume: the blocks and the index of consecutive heights, in one directory.
+//!
+//! The manifest names everything that is durable. Opening a volume discards the rest, which replay delivers again.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mesa_types::ChainId;
+use parking_lot::{Mutex, RwLock};
+
+use super::block_file::{BlockFiles, BlockParts, Row};
+use super::keys::{IndexScan, compute_index_entries};
+use super::memory::MemoryIndex;
+use super::run::{Run, RunInfo};
+use crate::background::{StopSignal, WRITE_PIECE_BYTES, write_back};
+use crate::error::{Result, StorageError};
+use crate::files::{self, Metadata, TEMPORARY_SUFFIX};
+use crate::{DataDirectory, LogReader, ReceiptLocation, TransactionRecord};
+
+const MANIFEST_FILE: &str = "manifest";
+const MERGE_RUN_COUNT: usize = 8;
+const MERGE_BYTES_PER_SECOND: u64 = 64 << 20;
+const FLUSH_BYTES_PER_SECOND: u64 = 256 << 20;
+const MAX_DAMAGED_HEIGHT_COUNT: usize = 4096;
+
+/// The version of the manifest is also the version of the volume's other files.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Manifest {
+    chain_id: ChainId,
+    heights: Range<u64>,
+    receipt_count: u32,
+    data_length: u64,
+    /// Consecutive runs that together cover `heights`, except for heights without index entries.
+    runs: Vec<RunInfo>,
+}
+
+impl Metadata for Manifest {
+    const MAGIC: &'static [u8; 8] = b"MESAHIST";
+}
+
+struct WriterState {
+    /// The manifest that is on the disk.
+    manifest: Manifest,
+    data_length: u64,
+    written_back_length: u64,
+}
+
+/// What readers see, including blocks that are not durable yet.
+struct VisibleState {
+    end_height: u64,
+    receipt_count: u32,
+    runs: Vec<Arc<Run>>,
+    memory: MemoryIndex,
+}
+
+pub(super) struct Volume {
+    pub path: PathBuf,
+    pub files: BlockFiles,
+    /// The heights at which a read found damage.
+    pub damaged_heights: Mutex<BTreeSet<u64>>,
+    writer: Mutex<WriterState>,
+    visible: RwLock<VisibleState>,
+}
+
+impl Volume {
+    pub fn create(directory: &DataDirectory, log: &LogReader, first_height: u64) -> Result<Self> {
+        let path = directory.get_history_path().join(format!("{first_height:016}"));
+        files::create_directory(&path)?;
+        let (chain_id, heights) = (directory.get_chain_id(), first_height..first_height);
+        Manifest { chain_id, heights, receipt_count: 0, data_length: 0, runs: Vec::new() }
+            .write_file(&path.join(MANIFEST_FILE))?;
+        Self::open(directory, log, &path)
+    }
+
+    pub fn open(directory: &DataDirectory, log: &LogReader, path: &Path) -> Result<Self> {
+        let manifest = Manifest::read_file(&path.join(MANIFEST_FILE))?;
+        directory.check_chain_id(path, manifest.chain_id)?;
+        for name in files::list_names(path)? {
+            let file_path = path.join(&name);
+            let is_unlisted_run =
+                name.ends_with(".run") && !manifest.runs.iter().any(|run| run.get_path(path) == file_path);
+            if is_unlisted_run || name.ends_with(TEMPORARY_SUFFIX) {
+                files::remove_file(&file_path)?;
+            }
+        }
+        let Manifest { chain_id, heights, receipt_count, data_length, runs } = manifest.clone();
+        let runs = runs.into_iter().map(|info| Run::open(path, info).map(Arc::new)).collect::<Result<_>>()?;
+        Ok(Self {
+            path: path.to_owned(),
+            visible: RwLock::new(VisibleState {
+                end_height: heights.end,
+                receipt_count,
+                runs,
+                memory: MemoryIndex::default(),
+            }),
+            files: BlockFiles::open(path, chain_id, log.clone(), heights, data_length)?,
+            damaged_heights: Mutex::default(),
+            writer: Mutex::new(WriterState { manifest, data_length, written_back_length: data_length }),
+        })
+    }
+
+    /// Removes the manifest, so that a partly deleted volume is never opened.
+    pub fn remove_manifest(&self) -> Result<()> {
+        files::remove_file(&self.path.join(MANIFEST_FILE))
+    }
+
+    pub fn get_heights(&self) -> Range<u64> {
+        self.files.first_height..self.visible.read().end_height
+    }
+
+    pub fn get_receipt_count(&self) -> u32 {
+        self.visible.read().receipt_count
+    }
+
+    /// Appends the next block. Returns the number of index entries that are now in memory.
+    pub fn append(
+        &self,
+        parts: BlockParts<'_>,
+        index_entries: &[u64],
+        memory_entry_limit: usize,
+    ) -> Result<usize> {
+        let mut writer = self.writer.lock();
+        let (height, first_ordinal) = (parts.block.header().height, self.get_receipt_count());
+        assert_eq!(height, self.get_heights().end, "a volume's heights are consecutive");
+        let row = self.files.write_data(parts, first_ordinal, &mut writer.data_length, true)?;
+        self.files.write_row(height, &row)?;
+        while writer.data_length - writer.written_back_length >= 2 * WRITE_PIECE_BYTES as u64 {
+            write_back(&self.files.data, writer.written_back_length, WRITE_PIECE_BYTES)?;
+            writer.written_back_length += WRITE_PIECE_BYTES as u64;
+        }
+        let mut visible = self.visible.write();
+        visible.memory.insert(index_entries, first_ordinal, memory_entry_limit);
+        visible.receipt_count += row.receipt_count;
+        visible.end_height += 1;
+        Ok(visible.memory.get_entries().len())
+    }
+
+    /// Makes every appended block durable. Unless `expects_more_blocks`, it frees the in-memory index.
+    pub fn checkpoint(&self, expects_more_blocks: bool, stop: &StopSignal) -> Result<()> {
+        let mut writer = self.writer.lock();
+        let heights = writer.manifest.heights.end..self.get_heights().end;
+        let entries = self.visible.read().memory.get_entries().to_vec();
+        let run = self.write_run(heights.clone(), entries, stop)?;
+        if !heights.is_empty() {
+            self.files.sync_data()?;
+            let mut manifest = writer.manifest.clone();
+            (manifest.heights.end, manifest.receipt_count) = (heights.end, self.get_receipt_count());
+            manifest.data_length = writer.data_length;
+            manifest.runs.extend(run.iter().map(|run| run.info.clone()));
+            self.commit_manifest(&mut writer, manifest)?;
+        }
+        let mut visible = self.visible.write();
+        visible.runs.extend(run);
+        match expects_more_blocks {
+            true => visible.memory.clear(),
+            false => visible.memory = MemoryIndex::default(),
+        }
+        Ok(())
+    }
+
+    fn commit_manifest(&self, writer: &mut WriterState, manifest: Manifest) -> Result<()> {
+        manifest.write_file(&self.path.join(MANIFEST_FILE))?;
+        writer.manifest = manifest;
+        Ok(())
+    }
+
+    fn write_run(
+        &self,
+        heights: Range<u64>,
+        mut entries: Vec<u64>,
+        stop: &StopSignal,
+    ) -> Result<Option<Arc<Run>>> {
+        if entries.is_empty() {
+            return Ok(None);
+        }
+        entries.sort_unstable();
+        let mut entries = entries.into_iter();
+        Ok(Some(Arc::new(Run::write(&self.path, heights, FLUSH_BYTES_PER_SECOND, stop, || {
+            Ok(entries.next())
+        })?)))
+    }
+
+    /// Rebuilds a damaged run or merges adjacent runs of similar size. Returns whether it did either.
+    /// Only one thread may call it.
+    pub fn maintain_runs(&self, memory_entry_limit: usize, stop: &StopSignal) -> Result<bool> {
+        let runs = self.visible.read().runs.clone();
+        if let Some(index) = runs.iter().position(|run| run.is_damaged.load(Ordering::Relaxed)) {
+            let rebuilt = self.rebuild_runs(runs[index].info.heights.clone(), memory_entry_limit, stop)?;
+            return self.replace_runs(index..index + 1, rebuilt).map(|()| true);
+        }
+        // No run may hold over a quarter of the result, so an entry is rewritten at most once per fourfold growth.
+        let candidates = runs.windows(MERGE_RUN_COUNT).enumerate().filter_map(|(index, window)| {
+            let total: u64 = window.iter().map(|run| run.info.entry_count).sum();
+            window.iter().all(|run| run.info.entry_count <= total / 4).then_some((total, index))
+        });
+        let Some((_, index)) = candidates.min() else { return Ok(false) };
+        let range = index..index + MERGE_RUN_COUNT;
+        match Run::merge(&self.path, &runs[range.clone()], MERGE_BYTES_PER_SECOND, stop) {
+            Ok(merged) => self.replace_runs(range, vec![Arc::new(merged)]).map(|()| true),
+            Err(_) if runs.iter().any(|run| run.is_damaged.load(Ordering::Relaxed)) => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn rebuild_runs(
+        &self,
+        heights: Range<u64>,
+        memory_entry_limit: usize,
+        stop: &StopSignal,
+    ) -> Result<Vec<Arc<Run>>> {
+        let (mut runs, mut entries, mut start) = (Vec::new(), Vec::new(), heights.start);
+        for height in heights.clone() {
+            stop.check()?;
+            let (row, stored) = self.read_with_row(height, |row| Ok((*row, self.files.read_block(row)?)))?;
+            let block_entries = compute_index_entries(&stored.block, &stored.receipts);
+            entries.extend(block_entries.iter().map(|entry| entry + u64::from(row.first_ordinal)));
+            if entries.len() >= memory_entry_limit || height + 1 == heights.end {
+                runs.extend(self.write_run(start..height + 1, std::mem::take(&mut entries), stop)?);
+                start = height + 1;
+            }
+        }
+        Ok(runs)
+    }
+
+    fn replace_runs(&self, range: Range<usize>, runs: Vec<Arc<Run>>) -> Result<()> {
+        let mut writer = self.writer.lock();
+        let mut manifest = writer.manifest.clone();
+        let removed: Vec<_> =
+            manifest.runs.splice(range.clone(), runs.iter().map(|run| run.info.clone())).collect();
+        self.commit_manifest(&mut writer, manifest)?;
+        let open_runs: Vec<_> = self.visible.write().runs.splice(range, runs.iter().cloned()).collect();
+        drop((writer, open_runs));
+        for info in removed.iter().filter(|info| !runs.iter().any(|run| run.info.heights == info.heights)) {
+            files::remove_file(&info.get_path(&self.path))?;
+        }
+        Ok(())
+    }
+
+    /// Replaces a damaged block with a verified copy. The row of the preceding height must be readable.
+    pub fn repair(&self, parts: BlockParts<'_>) -> Result<()> {
+        let height = parts.block.header().height;
+        let first_ordinal = match height == self.files.first_height {
+            true => 0,
+            false => self.read_with_row(height - 1, |row| Ok(row.first_ordinal + row.receipt_count))?,
+        };
+        let mut writer = self.writer.lock();
+        let row = self.files.write_data(parts, first_ordinal, &mut writer.data_length, false)?;
+        self.files.sync_data()?;
+        let manifest = Manifest { data_length: writer.data_length, ..writer.manifest.clone() };
+        self.commit_manifest(&mut writer, manifest)?;
+        self.files.write_row(height, &row)?;
+        self.files.sync_data()?;
+        self.damaged_heights.lock().remove(&height);
+        Ok(())
+    }
+
+    /// Calls `read` with the row of `height`, and notes the height for repair if either finds damage.
+    pub fn read_with_row<T>(&self, height: u64, read: impl FnOnce(&Row) -> Result<T>) -> Result<T> {
+        let result = self.files.read_row(height).and_then(|row| read(&row));
+        if result.as_ref().is_err_and(StorageError::is_damage) {
+            let mut damaged_heights = self.damaged_heights.lock();
+            damaged_heights.insert(height);
+            if damaged_heights.len() > MAX_DAMAGED_HEIGHT_COUNT {
+                damaged_heights.pop_last();
+            }
+        }
+        result
+    }
+
+    /// Returns the number of this volume's receipts that precede `location`.
+    pub fn count_receipts_before(&self, location: ReceiptLocation) -> Result<u32> {
+        let visible = self.visible.read();
+        if location.height >= visible.end_height {
+            return Ok(visible.receipt_count);
+        }
+        drop(visible);
+        if location <= (ReceiptLocation { height: self.files.first_height, index: 0 }) {
+            return Ok(0);
+        }
+        self.read_with_row(location.height, |row| {
+            Ok(row.first_ordinal + location.index.min(row.receipt_count))
+        })
+    }
+
+    pub fn find_ordinals(&self, scan: &IndexScan) -> Result<Vec<u32>> {
+        let visible = self.visible.read();
+        let (mut runs, in_memory) = (visible.runs.clone(), visible.memory.find_ordinals(scan));
+        drop(visible);
+        let (mut ordinals, trailing) =
+            if scan.is_descending { (in_memory, Vec::new()) } else { (Vec::new(), in_memory) };
+        if scan.is_descending {
+            runs.reverse();
+        }
+        for run in runs {
+            if ordinals.len() < scan.limit {
+                ordinals
+                    .extend(run.find_ordinals(&IndexScan { limit: scan.limit - ordinals.len(), ..*scan })?);
+            }
+        }
+        ordinals.extend(trailing);
+        ordinals.truncate(scan.limit);
+        Ok(ordinals)
+    }
+
+    pub fn read_record(&self, ordinal: u32) -> Result<TransactionRecord> {
+        let height = super::find_first_height(self.get_heights(), |height| {
+            self.read_with_row(height, |row| Ok(row.first_ordinal + row.receipt_count > ordinal))
+        })?;
+        self.read_with_row(height, |row| self.files.read_record(height, row, ordinal - row.first_ordinal))
+    }
+}

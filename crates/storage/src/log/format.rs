@@ -1,0 +1,182 @@
+//! The encoding of log segments: a header sector, then batches of records that each start on a sector.
+
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use mesa_types::{BlockId, ChainId, Confirmation};
+
+use super::{LogRecord, StoredSafetyState};
+use crate::error::Result;
+use crate::files::{self, Metadata};
+
+/// The unit that a device writes either completely or not at all.
+pub(super) const SECTOR_BYTES: usize = 512;
+/// `length:u32 || checksum:u32`, which starts both a batch and a record.
+pub(super) const FRAME_BYTES: usize = 8;
+/// The offset of a proposal's bytes in its record: the frame, the tag, the height and the block id.
+pub(super) const PROPOSAL_PREFIX_BYTES: usize = FRAME_BYTES + 1 + 8 + 32;
+const SEGMENT_HEADER_BYTES: usize = 80;
+
+/// The name of a segment file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SegmentName {
+    pub sequence: u64,
+    /// No record in an earlier segment is above this height, so a listing shows where a scan must start.
+    pub prior_height: u64,
+}
+
+impl SegmentName {
+    pub fn get_path(&self, directory: &Path) -> PathBuf {
+        directory.join(format!("{:012}-{:016}.segment", self.sequence, self.prior_height))
+    }
+
+    /// Returns the segments in `directory`, oldest first.
+    pub fn list(directory: &Path) -> Result<Vec<Self>> {
+        let parse_name = |name: &String| {
+            let (sequence, prior_height) = name.strip_suffix(".segment")?.split_once('-')?;
+            Some(Self { sequence: sequence.parse().ok()?, prior_height: prior_height.parse().ok()? })
+        };
+        Ok(files::list_names(directory)?.iter().filter_map(parse_name).collect())
+    }
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct SegmentHeader {
+    pub chain_id: ChainId,
+    pub sequence: u64,
+    /// Random. It seeds the batch checksums, so that no payload can contain a valid batch frame.
+    pub salt: u64,
+    /// The end of the last batch in the preceding segment.
+    pub previous_length: u64,
+    /// Damage in segments below this sequence has already been reported.
+    pub first_intact_sequence: u64,
+}
+
+impl Metadata for SegmentHeader {
+    const MAGIC: &'static [u8; 8] = b"MESABLOG";
+}
+
+impl SegmentHeader {
+    pub fn decode(segment: &[u8], path: &Path) -> Result<Self> {
+        Self::decode_framed(&segment[..segment.len().min(SEGMENT_HEADER_BYTES)], path)
+    }
+
+    fn compute_batch_checksum(&self, offset: usize, length: usize) -> u32 {
+        crc32c::crc32c(bytemuck::bytes_of(&[self.salt, offset as u64, length as u64]))
+    }
+
+    /// Returns the length of the records of the batch at `offset`, if a valid batch frame is there.
+    pub fn decode_batch_length(&self, segment: &[u8], offset: usize) -> Option<usize> {
+        let (length, checksum) = decode_frame(segment.get(offset..)?)?;
+        (length > 0 && checksum == self.compute_batch_checksum(offset, length)).then_some(length)
+    }
+}
+
+/// The end of the last batch whose fdatasync has returned. The file is itself never synced, so it can only lag.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) struct Watermark {
+    pub sequence: u64,
+    pub length: u64,
+}
+
+impl Metadata for Watermark {
+    const MAGIC: &'static [u8; 8] = b"MESAMARK";
+}
+
+/// The start of a record's body. Opaque bytes follow it, up to the end of the record.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum RecordPrefix {
+    Proposal { height: u64, block_id: BlockId },
+    SafetyState,
+    Confirmation { height: u64, confirmation: Box<Confirmation> },
+    GenesisState,
+    LostState { reason: String },
+}
+
+pub(super) enum DecodedRecord {
+    Chain(Box<LogRecord>),
+    Safety(StoredSafetyState),
+}
+
+fn decode_frame(bytes: &[u8]) -> Option<(usize, u32)> {
+    let [length, checksum]: [u32; 2] = bytemuck::pod_read_unaligned(bytes.get(..FRAME_BYTES)?);
+    Some((length as usize, checksum))
+}
+
+/// Decodes the record at the start of `bytes`. Returns it with its length, or `None` if it is invalid.
+pub(super) fn decode_record(bytes: &Bytes) -> Option<(DecodedRecord, usize)> {
+    let (length, checksum) = decode_frame(bytes)?;
+    let mut body = bytes[FRAME_BYTES..].get(..length).filter(|body| crc32c::crc32c(body) == checksum)?;
+    let record = match RecordPrefix::deserialize(&mut body).ok()? {
+        RecordPrefix::Proposal { height, block_id } => DecodedRecord::Chain(Box::new(LogRecord::Proposal {
+            block_id,
+            height,
+            bytes: bytes.slice_ref(body),
+        })),
+        RecordPrefix::Confirmation { height, confirmation } => {
+            DecodedRecord::Chain(Box::new(LogRecord::Confirmation { height, confirmation: *confirmation }))
+        }
+        RecordPrefix::SafetyState => {
+            DecodedRecord::Safety(StoredSafetyState::Intact(Bytes::copy_from_slice(body)))
+        }
+        RecordPrefix::GenesisState => DecodedRecord::Safety(StoredSafetyState::Genesis),
+        RecordPrefix::LostState { reason } => DecodedRecord::Safety(StoredSafetyState::Lost { reason }),
+    };
+    Some((record, FRAME_BYTES + length))
+}
+
+/// Encodes one batch into a reusable buffer.
+pub(super) struct BatchEncoder<'a>(&'a mut Vec<u8>);
+
+impl<'a> BatchEncoder<'a> {
+    pub fn new(buffer: &'a mut Vec<u8>) -> Self {
+        buffer.clear();
+        buffer.resize(FRAME_BYTES, 0);
+        Self(buffer)
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn push_record(&mut self, record: &LogRecord) {
+        match record {
+            LogRecord::Proposal { block_id, height, bytes } => {
+                self.push_parts(RecordPrefix::Proposal { height: *height, block_id: *block_id }, bytes)
+            }
+            LogRecord::SafetyState(bytes) => self.push_parts(RecordPrefix::SafetyState, bytes),
+            LogRecord::Confirmation { height, confirmation } => {
+                let confirmation = Box::new(confirmation.clone());
+                self.push_parts(RecordPrefix::Confirmation { height: *height, confirmation }, &[])
+            }
+        }
+    }
+
+    pub fn push_safety_state(&mut self, state: &StoredSafetyState) {
+        match state {
+            StoredSafetyState::Genesis => self.push_parts(RecordPrefix::GenesisState, &[]),
+            StoredSafetyState::Intact(bytes) => self.push_parts(RecordPrefix::SafetyState, bytes),
+            StoredSafetyState::Lost { reason } => {
+                self.push_parts(RecordPrefix::LostState { reason: reason.clone() }, &[])
+            }
+        }
+    }
+
+    fn push_parts(&mut self, prefix: RecordPrefix, bytes: &[u8]) {
+        let start = self.0.len();
+        self.0.resize(start + FRAME_BYTES, 0);
+        prefix.serialize(self.0).expect("writing to a Vec cannot fail");
+        self.0.extend_from_slice(bytes);
+        let (frame, body) = self.0[start..].split_at_mut(FRAME_BYTES);
+        frame.copy_from_slice(bytemuck::bytes_of(&[body.len() as u32, crc32c::crc32c(body)]));
+    }
+
+    /// Frames the batch for `offset` of the segment and pads it to whole sectors.
+    pub fn finish(self, header: &SegmentHeader, offset: u64) {
+        let length = self.0.len() - FRAME_BYTES;
+        let frame = [length as u32, header.compute_batch_checksum(offset as usize, length)];
+        self.0[..FRAME_BYTES].copy_from_slice(bytemuck::bytes_of(&frame));
+        self.0.resize(self.0.len().next_multiple_of(SECTOR_BYTES), 0);
+    }
+}

@@ -1,0 +1,265 @@
+//! The block log: proposals, the signer's safety state and confirmations in one append-only sequence.
+
+mod format;
+mod reader;
+mod scan;
+#[cfg(test)]
+mod tests;
+
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use mesa_types::{BlockId, Confirmation};
+
+use self::format::{BatchEncoder, SECTOR_BYTES, SegmentHeader, SegmentName, Watermark};
+pub use self::reader::LogReader;
+pub(crate) use self::reader::RecordLocation;
+use self::scan::LogScan;
+use crate::DataDirectory;
+use crate::error::{Result, StorageError};
+use crate::files::{Metadata, NamedFile};
+
+const WATERMARK_FILE: &str = "watermark";
+const SEGMENT_BYTES: u64 = 128 << 20;
+const MAX_RECORD_BYTES: usize = 64 << 20;
+/// A longer call to `append` is split into several batches.
+const MAX_BATCH_BYTES: usize = 64 << 20;
+/// A batch that extends the file writes this many zeros after itself. The small batches that follow then overwrite
+/// allocated blocks, which halves the latency of their fdatasync (`journal/block-log.md`).
+const ZERO_EXTENSION_BYTES: usize = 32 << 10;
+
+/// One item of the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the variants' comments describe the fields")]
+pub enum LogRecord {
+    /// An encoded proposal. If `bytes` ends with the block's payload, history refers to it instead of copying it.
+    Proposal { block_id: BlockId, height: u64, bytes: Bytes },
+    /// The encoded state of the signer. The latest one wins.
+    SafetyState(Bytes),
+    /// A confirmation of the block at `height`.
+    Confirmation { height: u64, confirmation: Confirmation },
+}
+
+impl LogRecord {
+    fn get_height(&self) -> u64 {
+        match self {
+            Self::Proposal { height, .. } | Self::Confirmation { height, .. } => *height,
+            Self::SafetyState(_) => 0,
+        }
+    }
+}
+
+/// What the log knows about the signer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoredSafetyState {
+    /// The log was initialized for genesis, and no state was appended since.
+    Genesis,
+    /// The latest state that was appended.
+    Intact(Bytes),
+    /// The disk was empty or corrupt (rule R3). Every open returns this until a new state is appended.
+    Lost {
+        /// What was missing or damaged.
+        reason: String,
+    },
+}
+
+/// What [`BlockLog::open`] read.
+#[derive(Debug)]
+pub struct RecoveredLog {
+    /// The signer's state.
+    pub safety_state: StoredSafetyState,
+    /// The readable proposals and confirmations above the requested height, in append order.
+    pub records: Vec<LogRecord>,
+}
+
+/// The segment that receives batches.
+struct ActiveSegment {
+    name: SegmentName,
+    header: SegmentHeader,
+    file: NamedFile,
+    /// The end of the last batch.
+    length: u64,
+    /// The end of the zeros that follow it.
+    file_length: u64,
+}
+
+impl ActiveSegment {
+    /// Creates a segment that starts with `safety_state`, so that the last segment always has the latest one.
+    fn create(
+        log_path: &Path,
+        header: SegmentHeader,
+        prior_height: u64,
+        safety_state: &StoredSafetyState,
+    ) -> Result<Self> {
+        let name = SegmentName { sequence: header.sequence, prior_height };
+        let mut batch = Vec::new();
+        let mut encoder = BatchEncoder::new(&mut batch);
+        encoder.push_safety_state(safety_state);
+        encoder.finish(&header, SECTOR_BYTES as u64);
+        let mut bytes = header.encode_framed();
+        bytes.resize(SECTOR_BYTES, 0);
+        bytes.extend(batch);
+        let path = name.get_path(log_path);
+        let file = NamedFile::create_temporary(&path)?;
+        file.write_at(&bytes, 0)?;
+        let length = bytes.len() as u64;
+        Ok(Self { name, header, file: file.publish(&path)?, length, file_length: length })
+    }
+
+    /// Creates a segment that vouches for none of the earlier ones.
+    fn create_first(
+        directory: &DataDirectory,
+        sequence: u64,
+        prior_height: u64,
+        safety_state: &StoredSafetyState,
+    ) -> Result<Self> {
+        let header = SegmentHeader {
+            chain_id: directory.get_chain_id(),
+            sequence,
+            salt: rand::random(),
+            previous_length: 0,
+            first_intact_sequence: sequence,
+        };
+        Self::create(&directory.get_log_path(), header, prior_height, safety_state)
+    }
+
+    /// Removes a torn tail. A batch that a killed process wrote without syncing becomes durable here.
+    fn resume(log_path: &Path, name: SegmentName, header: SegmentHeader, length: u64) -> Result<Self> {
+        let file = NamedFile::open_writable(&name.get_path(log_path))?;
+        file.set_length(length)?;
+        file.sync_data()?;
+        crate::files::sync_parent(&file.path)?;
+        Ok(Self { name, header, file, length, file_length: length })
+    }
+}
+
+/// The writer of the log.
+pub struct BlockLog {
+    path: PathBuf,
+    segment: ActiveSegment,
+    segment_bytes: u64,
+    watermark_file: NamedFile,
+    safety_state: StoredSafetyState,
+    max_height: u64,
+    reader: LogReader,
+    buffer: Vec<u8>,
+    failure: Option<StorageError>,
+}
+
+impl BlockLog {
+    /// Creates the log of a validator that has never signed anything on this chain.
+    pub fn initialize(directory: &DataDirectory) -> Result<()> {
+        let path = directory.get_log_path();
+        if !SegmentName::list(&path)?.is_empty() || path.join(WATERMARK_FILE).exists() {
+            return Err(StorageError::AlreadyInitialized { path: directory.get_path().to_owned() });
+        }
+        ActiveSegment::create_first(directory, 0, 0, &StoredSafetyState::Genesis).map(drop)
+    }
+
+    /// Opens the log and reads the records above `above_height`. A torn tail is removed. An absent or damaged log
+    /// continues in a new segment that records [`StoredSafetyState::Lost`].
+    pub fn open(directory: &DataDirectory, above_height: u64) -> Result<(Self, RecoveredLog)> {
+        let path = directory.get_log_path();
+        let scan = LogScan::read(directory, above_height)?;
+        let (segment, safety_state) = match (scan.find_new_damage(), scan.tail, &scan.safety_state) {
+            (None, Some((name, header, length)), Some(safety_state)) => {
+                (ActiveSegment::resume(&path, name, header, length)?, safety_state.clone())
+            }
+            (damage, ..) => {
+                let reason = damage.unwrap_or("the data directory has no block log").to_owned();
+                let state = StoredSafetyState::Lost { reason };
+                (ActiveSegment::create_first(directory, scan.next_sequence, scan.max_height, &state)?, state)
+            }
+        };
+        let log = Self {
+            watermark_file: NamedFile::open_writable(&path.join(WATERMARK_FILE))?,
+            path,
+            segment,
+            segment_bytes: SEGMENT_BYTES,
+            safety_state: safety_state.clone(),
+            max_height: scan.max_height,
+            reader: LogReader::new(directory),
+            buffer: Vec::new(),
+            failure: None,
+        };
+        log.watermark_file.set_length(Watermark::default().encode_framed().len() as u64)?;
+        log.write_watermark()?;
+        let mut records = Vec::with_capacity(scan.records.len());
+        for (record, location) in scan.records {
+            log.reader.add_record(&record, location);
+            records.push(record);
+        }
+        Ok((log, RecoveredLog { safety_state, records }))
+    }
+
+    /// Returns a handle for reads from other threads.
+    pub fn get_reader(&self) -> LogReader {
+        self.reader.clone()
+    }
+
+    /// Makes `records` durable with one write and one fdatasync. After a crash, a prefix of them survives.
+    ///
+    /// Any error is permanent: after a failed fdatasync the kernel may have dropped the dirty pages, so a retry
+    /// could succeed without saving them.
+    pub fn append(&mut self, mut records: &[LogRecord]) -> Result<()> {
+        while self.failure.is_none() && !records.is_empty() {
+            match self.append_batch(records) {
+                Ok(record_count) => records = &records[record_count..],
+                Err(error) => self.failure = Some(error),
+            }
+        }
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Appends as many of `records` as fit in one batch, and returns their number.
+    fn append_batch(&mut self, records: &[LogRecord]) -> Result<usize> {
+        if self.segment.length >= self.segment_bytes {
+            let header = SegmentHeader {
+                sequence: self.segment.header.sequence + 1,
+                salt: rand::random(),
+                previous_length: self.segment.length,
+                ..self.segment.header
+            };
+            self.segment = ActiveSegment::create(&self.path, header, self.max_height, &self.safety_state)?;
+        }
+        let segment = &mut self.segment;
+        let mut encoder = BatchEncoder::new(&mut self.buffer);
+        let mut locations = Vec::with_capacity(records.len());
+        for record in records {
+            let start = encoder.get_length();
+            if start >= MAX_BATCH_BYTES {
+                break;
+            }
+            encoder.push_record(record);
+            let length = encoder.get_length() - start;
+            if length > MAX_RECORD_BYTES {
+                return Err(StorageError::RecordTooLong { limit: MAX_RECORD_BYTES, actual: length });
+            }
+            let offset = segment.length + start as u64;
+            locations.push(RecordLocation { segment: segment.name, offset, length: length as u32 });
+        }
+        encoder.finish(&segment.header, segment.length);
+        let batch_end = segment.length + self.buffer.len() as u64;
+        if batch_end > segment.file_length {
+            self.buffer.resize(self.buffer.len() + ZERO_EXTENSION_BYTES, 0);
+            segment.file_length = batch_end + ZERO_EXTENSION_BYTES as u64;
+        }
+        segment.file.write_at(&self.buffer, segment.length)?;
+        segment.file.sync_data()?;
+        segment.length = batch_end;
+        self.write_watermark()?;
+        for (record, location) in records.iter().zip(&locations) {
+            self.max_height = self.max_height.max(record.get_height());
+            self.reader.add_record(record, *location);
+            if let LogRecord::SafetyState(bytes) = record {
+                self.safety_state = StoredSafetyState::Intact(bytes.clone());
+            }
+        }
+        Ok(locations.len())
+    }
+
+    fn write_watermark(&self) -> Result<()> {
+        let watermark = Watermark { sequence: self.segment.name.sequence, length: self.segment.length };
+        self.watermark_file.write_at(&watermark.encode_framed(), 0)
+    }
+}

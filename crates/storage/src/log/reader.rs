@@ -1,0 +1,113 @@
+//! Concurrent reads of the proposals in the log.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use mesa_types::BlockId;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::LogRecord;
+use super::format::{DecodedRecord, PROPOSAL_PREFIX_BYTES, SegmentName, decode_record};
+use crate::DataDirectory;
+use crate::error::{Result, StorageError};
+use crate::files::{self, NamedFile};
+
+/// The position of a record in the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RecordLocation {
+    pub(super) segment: SegmentName,
+    pub(super) offset: u64,
+    pub(super) length: u32,
+}
+
+impl RecordLocation {
+    /// Returns the segment offset of the last `byte_count` bytes of this proposal, if it has that many.
+    pub fn get_suffix_offset(&self, byte_count: usize) -> Option<u64> {
+        let start = (self.length as usize).checked_sub(byte_count)?;
+        (start >= PROPOSAL_PREFIX_BYTES).then_some(self.offset + start as u64)
+    }
+}
+
+#[derive(Default)]
+struct ProposalIndex {
+    locations: FxHashMap<BlockId, RecordLocation>,
+    heights: BTreeSet<(u64, BlockId)>,
+}
+
+/// Reads durable proposals. It knows the recent ones, forks included; [`crate::ChainStore::read_proposal`] reads
+/// older finalized ones.
+#[derive(Clone)]
+pub struct LogReader {
+    directory: DataDirectory,
+    index: Arc<Mutex<ProposalIndex>>,
+}
+
+impl LogReader {
+    pub(super) fn new(directory: &DataDirectory) -> Self {
+        Self { directory: directory.clone(), index: Arc::default() }
+    }
+
+    /// Reads the proposal of `block_id`.
+    pub fn read_proposal(&self, block_id: &BlockId) -> Result<Option<Bytes>> {
+        self.get_location(block_id).map(|location| self.read_at(&location)).transpose()
+    }
+
+    /// Returns the blocks at `height`.
+    pub fn list_block_ids(&self, height: u64) -> Vec<BlockId> {
+        let range = (height, BlockId::ZERO)..=(height, BlockId([u8::MAX; 32]));
+        self.index.lock().heights.range(range).map(|(_, block_id)| *block_id).collect()
+    }
+
+    pub(super) fn add_record(&self, record: &LogRecord, location: RecordLocation) {
+        if let LogRecord::Proposal { block_id, height, .. } = record {
+            let mut index = self.index.lock();
+            index.locations.insert(*block_id, location);
+            index.heights.insert((*height, *block_id));
+        }
+    }
+
+    pub(crate) fn get_location(&self, block_id: &BlockId) -> Option<RecordLocation> {
+        self.index.lock().locations.get(block_id).copied()
+    }
+
+    pub(crate) fn open_segment(&self, location: &RecordLocation) -> Result<NamedFile> {
+        NamedFile::open(&location.segment.get_path(&self.directory.get_log_path()))
+    }
+
+    pub(crate) fn read_at(&self, location: &RecordLocation) -> Result<Bytes> {
+        let segment = self.open_segment(location)?;
+        if let Some((DecodedRecord::Chain(record), _)) =
+            decode_record(&segment.read_at(location.offset, location.length as usize)?.into())
+            && let LogRecord::Proposal { bytes, .. } = *record
+        {
+            return Ok(bytes);
+        }
+        Err(StorageError::corrupt(
+            &segment.path,
+            format!("the record at offset {} is invalid", location.offset),
+        ))
+    }
+
+    /// Removes the proposals below `height` from the in-memory index.
+    pub(crate) fn evict_below(&self, height: u64) {
+        let mut index = self.index.lock();
+        while let Some(&(_, block_id)) = index.heights.first().filter(|first| first.0 < height) {
+            index.heights.pop_first();
+            index.locations.remove(&block_id);
+        }
+    }
+
+    /// Removes the segments that have no record above `height`.
+    pub(crate) fn prune(&self, height: u64) -> Result<()> {
+        self.evict_below(height + 1);
+        let log_path = self.directory.get_log_path();
+        for pair in SegmentName::list(&log_path)?.windows(2).take_while(|pair| pair[1].prior_height <= height)
+        {
+            files::remove_file(&pair[0].get_path(&log_path))?;
+        }
+        Ok(())
+    }
+}

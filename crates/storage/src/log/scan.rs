@@ -1,0 +1,170 @@
+//! Reads the log at startup and distinguishes a torn tail from damage to synced data.
+//!
+//! An interrupted write leaves each sector of the last batch either complete or absent (zero, or beyond the end
+//! of the file). An invalid batch is therefore a torn tail only if it has an absent sector and nothing shows that
+//! its fdatasync returned: no later batch, no later segment and no watermark beyond it.
+
+use std::path::Path;
+
+use bytes::Bytes;
+
+use super::format::{
+    DecodedRecord, FRAME_BYTES, SECTOR_BYTES, SegmentHeader, SegmentName, Watermark, decode_record,
+};
+use super::{LogRecord, RecordLocation, StoredSafetyState, WATERMARK_FILE};
+use crate::DataDirectory;
+use crate::error::{IoContext, Result};
+use crate::files::Metadata;
+
+/// The content of the segments that can hold records above a height.
+#[derive(Default)]
+pub(super) struct LogScan {
+    /// The readable proposals and confirmations above the height.
+    pub records: Vec<(LogRecord, RecordLocation)>,
+    pub safety_state: Option<StoredSafetyState>,
+    /// The last readable segment, and the end of its last valid batch.
+    pub tail: Option<(SegmentName, SegmentHeader, u64)>,
+    /// The highest height of any record.
+    pub max_height: u64,
+    /// A sequence that no segment has had.
+    pub next_sequence: u64,
+    /// Each defect, with the sequence of the segment that has it.
+    defects: Vec<(u64, String)>,
+}
+
+impl LogScan {
+    pub fn read(directory: &DataDirectory, above_height: u64) -> Result<Self> {
+        let log_path = directory.get_log_path();
+        let names = SegmentName::list(&log_path)?;
+        let watermark = match Watermark::read_file(&log_path.join(WATERMARK_FILE)) {
+            Err(error) if error.is_damage() => None,
+            result => Some(result?),
+        };
+        let mut scan = Self::default();
+        let first_index = names.iter().rposition(|name| name.prior_height <= above_height).unwrap_or(0);
+        let mut expected_sequence = match names.get(first_index) {
+            Some(name) if name.prior_height <= above_height => name.sequence,
+            _ => 0,
+        };
+        for name in &names[first_index..] {
+            if name.sequence != expected_sequence {
+                let sequence = name.sequence.saturating_sub(1);
+                scan.defects.push((sequence, format!("log segment {sequence} is missing")));
+            }
+            expected_sequence = name.sequence + 1;
+            scan.read_segment(directory, *name, above_height)?;
+        }
+        scan.next_sequence = expected_sequence.max(watermark.map_or(0, |watermark| watermark.sequence + 1));
+        let end = scan.tail.map(|(name, _, length)| Watermark { sequence: name.sequence, length });
+        if let Some(Watermark { sequence, length }) = watermark.filter(|_| watermark > end) {
+            scan.defects
+                .push((sequence, format!("log segment {sequence} ends before synced offset {length}")));
+        }
+        Ok(scan)
+    }
+
+    /// Describes the first damage that no earlier open has reported.
+    pub fn find_new_damage(&self) -> Option<&str> {
+        let first_intact_sequence = self.tail.map_or(0, |(_, header, _)| header.first_intact_sequence);
+        self.defects
+            .iter()
+            .find(|(sequence, _)| *sequence >= first_intact_sequence)
+            .map(|(_, text)| text.as_str())
+    }
+
+    fn read_segment(
+        &mut self,
+        directory: &DataDirectory,
+        name: SegmentName,
+        above_height: u64,
+    ) -> Result<()> {
+        let path = name.get_path(&directory.get_log_path());
+        let segment = Bytes::from(std::fs::read(&path).add_context("read", &path)?);
+        self.max_height = self.max_height.max(name.prior_height);
+        let header = match SegmentHeader::decode(&segment, &path) {
+            Err(error) if error.is_damage() => {
+                self.defects.push((name.sequence, error.to_string()));
+                return Ok(());
+            }
+            result => result?,
+        };
+        directory.check_chain_id(&path, header.chain_id)?;
+        if header.sequence != name.sequence {
+            self.report_defect(name, &path, format!("its header has sequence {}", header.sequence));
+        }
+        if let Some((previous, _, length)) =
+            self.tail.filter(|(_, _, length)| *length != header.previous_length)
+        {
+            let (sequence, expected) = (previous.sequence, header.previous_length);
+            self.defects
+                .push((sequence, format!("log segment {sequence} ends at {length}, expected {expected}")));
+        }
+        let (mut offset, mut valid_length) = (SECTOR_BYTES, SECTOR_BYTES);
+        while offset < segment.len() {
+            let Some(length) = header.decode_batch_length(&segment, offset) else {
+                offset += SECTOR_BYTES;
+                continue;
+            };
+            if offset != valid_length {
+                self.report_defect(name, &path, format!("the batch at offset {valid_length} is invalid"));
+            }
+            let records = decode_batch(&segment, name, offset + FRAME_BYTES, length);
+            offset += (FRAME_BYTES + length).next_multiple_of(SECTOR_BYTES);
+            if let Some(records) = records {
+                valid_length = offset;
+                records
+                    .into_iter()
+                    .for_each(|(record, location)| self.add_record(record, location, above_height));
+            }
+        }
+        // The first batch is synced before the segment gets its name.
+        if valid_length == SECTOR_BYTES || !is_unwritten_or_torn(&header, &segment, valid_length) {
+            self.report_defect(name, &path, format!("the batch at offset {valid_length} is invalid"));
+        }
+        self.tail = Some((name, header, valid_length as u64));
+        Ok(())
+    }
+
+    fn report_defect(&mut self, name: SegmentName, path: &Path, reason: String) {
+        self.defects.push((name.sequence, format!("{} is corrupt: {reason}", path.display())));
+    }
+
+    fn add_record(&mut self, record: DecodedRecord, location: RecordLocation, above_height: u64) {
+        match record {
+            DecodedRecord::Safety(state) => self.safety_state = Some(state),
+            DecodedRecord::Chain(record) => {
+                self.max_height = self.max_height.max(record.get_height());
+                if record.get_height() > above_height {
+                    self.records.push((*record, location));
+                }
+            }
+        }
+    }
+}
+
+/// Decodes the `length` bytes of records at `offset`. A batch is atomic: one invalid record invalidates it.
+fn decode_batch(
+    segment: &Bytes,
+    name: SegmentName,
+    mut offset: usize,
+    length: usize,
+) -> Option<Vec<(DecodedRecord, RecordLocation)>> {
+    let end = Some(offset + length).filter(|end| *end <= segment.len())?;
+    let mut records = Vec::new();
+    while offset < end {
+        let (record, length) = decode_record(&segment.slice(offset..end))?;
+        records
+            .push((record, RecordLocation { segment: name, offset: offset as u64, length: length as u32 }));
+        offset += length;
+    }
+    Some(records)
+}
+
+/// Whether an absent sector explains that there is no valid batch at `offset`.
+fn is_unwritten_or_torn(header: &SegmentHeader, segment: &[u8], offset: usize) -> bool {
+    let length = header.decode_batch_length(segment, offset).unwrap_or(0);
+    match segment.get(offset..offset + (FRAME_BYTES + length).next_multiple_of(SECTOR_BYTES)) {
+        Some(batch) => batch.chunks(SECTOR_BYTES).any(|sector| sector == [0; SECTOR_BYTES]),
+        None => true,
+    }
+}

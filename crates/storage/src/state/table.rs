@@ -1,0 +1,91 @@
+//! A table that can be copied as of an earlier block while it keeps changing.
+
+use bytemuck::Pod;
+use mesa_types::state::TableDelta;
+use parking_lot::Mutex;
+
+/// The number of records that one call to [`Table::copy_next_chunk`] returns.
+const CHUNK_RECORDS: usize = 4096;
+
+/// A copy in progress: the original values of changed records in the chunks that are not copied yet.
+struct Capture<R> {
+    length: usize,
+    next_chunk: usize,
+    originals: Vec<Vec<(u32, R)>>,
+    /// One bit per record, set once its original is saved.
+    saved_bitmap: Vec<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Table<R> {
+    pub records: Vec<R>,
+    capture: Mutex<Option<Capture<R>>>,
+}
+
+impl<R: Pod> Table<R> {
+    pub fn new(records: Vec<R>) -> Self {
+        Self { records, capture: Mutex::new(None) }
+    }
+
+    pub fn apply_delta(&mut self, delta: &TableDelta<R>) {
+        if let Some(capture) = self.capture.get_mut() {
+            let uncopied = capture.next_chunk * CHUNK_RECORDS..capture.length;
+            for index in delta.0.iter().map(|entry| entry.0 as usize).filter(|index| uncopied.contains(index))
+            {
+                let (word, bit) = (&mut capture.saved_bitmap[index / 64], 1 << (index % 64));
+                if *word & bit == 0 {
+                    *word |= bit;
+                    capture.originals[index / CHUNK_RECORDS].push((index as u32, self.records[index]));
+                }
+            }
+        }
+        delta.apply_to(&mut self.records);
+    }
+
+    /// Fixes the content that `copy_next_chunk` returns, and returns its record count.
+    pub fn start_capture(&mut self) -> u32 {
+        let length = self.records.len();
+        *self.capture.get_mut() = Some(Capture {
+            length,
+            next_chunk: 0,
+            originals: vec![Vec::new(); length.div_ceil(CHUNK_RECORDS)],
+            saved_bitmap: vec![0; length.div_ceil(64)],
+        });
+        length as u32
+    }
+
+    /// Returns the next records as they were at `start_capture`, or `None` after the last.
+    pub fn copy_next_chunk(&self) -> Option<Vec<R>> {
+        let mut guard = self.capture.lock();
+        guard.take_if(|capture| capture.next_chunk == capture.originals.len());
+        let capture = guard.as_mut()?;
+        let start = capture.next_chunk * CHUNK_RECORDS;
+        let mut chunk = self.records[start..capture.length.min(start + CHUNK_RECORDS)].to_vec();
+        for (index, record) in std::mem::take(&mut capture.originals[capture.next_chunk]) {
+            chunk[index as usize - start] = record;
+        }
+        capture.next_chunk += 1;
+        Some(chunk)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn capture_ignores_later_updates_and_appends() {
+        let original: Vec<u64> = (0..3 * CHUNK_RECORDS as u64 + 5).collect();
+        let mut table = Table::new(original.clone());
+        assert_eq!(table.start_capture() as usize, original.len());
+        let mut copied = Vec::new();
+        for value in 1_000_000.. {
+            let indexes = (0..table.records.len() as u32).step_by(7).chain([table.records.len() as u32]);
+            table.apply_delta(&TableDelta(indexes.map(|index| (index, value)).collect()));
+            let Some(chunk) = table.copy_next_chunk() else { break };
+            copied.extend(chunk);
+        }
+        assert_eq!(copied, original);
+        assert_eq!((table.records[7], table.records.len()), (1_000_004, original.len() + 5));
+    }
+}

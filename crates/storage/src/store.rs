@@ -1,0 +1,263 @@
+//! The read view of the confirmed chain, and the calls that advance it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use crossbeam_channel::{Sender, bounded};
+use mesa_types::{BlockId, Confirmation, ExecutedBlock, PublicKey, WalletId};
+use parking_lot::{Mutex, RwLock};
+
+use crate::background::StopSignal;
+use crate::chain::{Chain, ChainEntry};
+use crate::error::{IoContext, Result, StorageError};
+use crate::history::History;
+use crate::history::block_file::BlockParts;
+use crate::snapshot::schedule::SnapshotSchedule;
+use crate::state::BaseState;
+use crate::workers::{Shared, Task, wait_for_queue};
+use crate::{
+    ChainPosition, DataDirectory, LogReader, ReadLevel, Snapshot, SnapshotSidecar, StateView, StoreConfig,
+    StoreHooks, StoredBlock,
+};
+
+/// `finalize` blocks while a background thread is this many blocks behind.
+const QUEUE_BLOCKS: usize = 256;
+/// The number of wallets that a search by key scans under one read lock.
+const WALLET_SCAN_RECORDS: usize = 32_768;
+
+struct Queues {
+    state: Sender<Task>,
+    history: Sender<Task>,
+}
+
+/// The confirmed and finalized state, the recent blocks and the history. One thread writes; any number read.
+pub struct ChainStore {
+    pub(crate) shared: Arc<Shared>,
+    /// `None` once the store is closed.
+    queues: Mutex<Option<Queues>>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+    backfill_lock: Mutex<()>,
+}
+
+impl ChainStore {
+    /// Starts at the verified `snapshot`, which counts as finalized. `sidecar` is `None` for genesis.
+    pub fn open(
+        directory: &DataDirectory,
+        log: LogReader,
+        snapshot: Snapshot,
+        sidecar: Option<&SnapshotSidecar>,
+        config: StoreConfig,
+        hooks: StoreHooks,
+    ) -> Result<Arc<Self>> {
+        let Snapshot { header, tables } = snapshot;
+        directory.check_chain_id(&directory.get_snapshot_path(header.height), header.chain_id)?;
+        let timestamp_ms =
+            sidecar.and_then(|sidecar| sidecar.ancestors.last()).map_or(0, |last| last.header.timestamp_ms);
+        let anchor = ChainPosition {
+            slot: header.slot,
+            height: header.height,
+            block_id: header.block_id,
+            timestamp_ms,
+        };
+        let (maintenance_sender, maintenance_requests) = bounded(1);
+        let (state, state_queue) = bounded(QUEUE_BLOCKS);
+        let (history, history_queue) = bounded(QUEUE_BLOCKS);
+        let (capture_sender, captures) = bounded(1);
+        let shared = Shared {
+            directory: directory.clone(),
+            history: History::open(directory, log.clone(), &config, maintenance_sender)?,
+            log,
+            hooks,
+            stop: StopSignal::default(),
+            base: RwLock::new(BaseState::new(header.height, tables)),
+            chain: Mutex::new(Arc::new(Chain {
+                anchor,
+                entries: Vec::new(),
+                finalized_height: header.height,
+            })),
+            state_height: header.height.into(),
+            history_height: header.height.into(),
+            is_snapshot_running: false.into(),
+        };
+        let store = Self {
+            shared: Arc::new(shared),
+            queues: Mutex::new(Some(Queues { state, history: history.clone() })),
+            threads: Mutex::default(),
+            backfill_lock: Mutex::default(),
+        };
+        let schedule = SnapshotSchedule::new(&config, sidecar);
+        let write_rate = config.snapshot_bytes_per_second;
+        store.spawn_thread("storage-state", move |shared| {
+            shared.run_state_thread(state_queue, schedule, capture_sender);
+            Ok(())
+        })?;
+        store.spawn_thread("storage-copy", move |shared| {
+            shared.run_snapshot_thread(captures, history, write_rate)
+        })?;
+        store.spawn_thread("storage-history", move |shared| {
+            shared.run_history_thread(history_queue);
+            Ok(())
+        })?;
+        store.spawn_thread("storage-merge", move |shared| {
+            shared.run_maintenance_thread(maintenance_requests)
+        })?;
+        Ok(Arc::new(store))
+    }
+
+    fn spawn_thread(
+        &self,
+        name: &str,
+        run: impl FnOnce(&Shared) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let shared = self.shared.clone();
+        let thread = std::thread::Builder::new()
+            .name(name.to_owned())
+            .spawn(move || run(&shared).unwrap_or_else(|error| shared.fail(error)));
+        self.threads.lock().push(thread.add_context("start a thread for", self.shared.directory.get_path())?);
+        Ok(())
+    }
+
+    /// Appends the child of the confirmed block. A block at or below the confirmed height is ignored.
+    pub fn confirm(&self, block: Arc<ExecutedBlock>) -> Result<()> {
+        self.shared.stop.check()?;
+        let (height, parent_id) = (block.block.header().height, block.block.header().parent_id);
+        let mut chain = self.shared.chain.lock();
+        let tip = chain.get_position(ReadLevel::Confirmed);
+        if height <= tip.height {
+            return match chain.get_entry(height).map(|entry| entry.executed.block.id()) {
+                Some(expected) if expected != block.block.id() => {
+                    Err(StorageError::Conflict { height, expected, actual: block.block.id() })
+                }
+                _ => Ok(()),
+            };
+        }
+        if (height, parent_id) != (tip.height + 1, tip.block_id) {
+            return Err(StorageError::OutOfOrder { height, expected: tip.block_id, actual: parent_id });
+        }
+        Arc::make_mut(&mut chain).entries.push(Arc::new(ChainEntry::new(block)));
+        Ok(())
+    }
+
+    /// Keeps a verified confirmation for proofs and snapshots. Call it after `confirm` of the block that it names
+    /// and before `finalize` of its root.
+    pub fn record_confirmation(&self, confirmation: &Confirmation) {
+        let (chain, vote) = (self.shared.load_chain(), &confirmation.vote);
+        let find_entry = |block_id, result_hash| {
+            chain.find_entry(block_id).filter(|entry| entry.executed.result.compute_hash() == result_hash)
+        };
+        if let Some(entry) = find_entry(&vote.block_id, vote.result_hash) {
+            entry.confirmation.get_or_init(|| confirmation.clone());
+        }
+        if let Some(entry) = find_entry(&vote.root_id, vote.root_result_hash) {
+            entry.finality.get_or_init(|| confirmation.clone());
+        }
+    }
+
+    /// Finalizes a confirmed block and its ancestors. A block that is not above the finalized one is ignored.
+    /// The call blocks while the background queues are full.
+    pub fn finalize(&self, block_id: &BlockId) -> Result<()> {
+        self.shared.stop.check()?;
+        let queues = self.queues.lock();
+        let queues = queues.as_ref().ok_or(StorageError::Closed)?;
+        let entries = {
+            let mut chain = self.shared.chain.lock();
+            let height = chain.find_entry(block_id).map_or(0, |entry| entry.get_position().height);
+            if height <= chain.finalized_height {
+                return Ok(());
+            }
+            let previous_height = std::mem::replace(&mut Arc::make_mut(&mut chain).finalized_height, height);
+            chain.get_entries(previous_height, height).to_vec()
+        };
+        for entry in entries {
+            // History comes first: a snapshot of this block waits for what is in the history queue.
+            for queue in [&queues.history, &queues.state] {
+                queue.send(Task::Block(entry.clone())).map_err(|_| StorageError::Closed)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until the finalized blocks are applied to the base state and are durable in the history.
+    pub fn flush(&self) -> Result<()> {
+        if let Some(queues) = self.queues.lock().as_ref() {
+            wait_for_queue(&queues.state);
+            wait_for_queue(&queues.history);
+        }
+        self.shared.stop.check()?;
+        self.shared.history.checkpoint(&self.shared.stop).inspect_err(|error| self.shared.fail(error.clone()))
+    }
+
+    /// Stops and joins the background threads. Unfinished work is discarded, as in a crash.
+    pub fn close(&self) {
+        self.shared.stop.raise(StorageError::Closed);
+        self.queues.lock().take();
+        self.shared.history.request_maintenance();
+        for thread in self.threads.lock().drain(..) {
+            let _ = thread.join();
+        }
+    }
+
+    /// Returns the highest block at `level`.
+    pub fn get_position(&self, level: ReadLevel) -> ChainPosition {
+        self.shared.chain.lock().get_position(level)
+    }
+
+    /// Returns the state after the highest block at `level`.
+    pub fn read_state(&self, level: ReadLevel) -> StateView<'_> {
+        let base = self.shared.base.read();
+        StateView::new(base, self.shared.load_chain(), level)
+    }
+
+    /// Returns at most `limit` wallets whose key is `key`, by ascending id. It scans the wallet table in parts,
+    /// each at the block that is then the highest at `level`.
+    pub fn find_wallets_by_key(&self, level: ReadLevel, key: &PublicKey, limit: usize) -> Vec<WalletId> {
+        let wallet_count = self.read_state(level).get_wallet_count();
+        (0..wallet_count)
+            .step_by(WALLET_SCAN_RECORDS)
+            .flat_map(|start| self.read_state(level).scan_wallets(key, start..start + WALLET_SCAN_RECORDS))
+            .take(limit)
+            .collect()
+    }
+
+    /// Returns a block that is still in memory: one that is not finalized, or one of the last 32 that are.
+    pub fn get_recent_block(&self, height: u64) -> Option<Arc<ExecutedBlock>> {
+        Some(self.shared.chain.lock().get_entry(height)?.executed.clone())
+    }
+
+    /// Returns the ranges of finalized heights that the history lacks, pruned ones included, ascending.
+    pub fn list_history_gaps(&self) -> Vec<Range<u64>> {
+        self.shared.history.list_gaps(self.shared.get_history_height())
+    }
+
+    /// Returns the next heights to fetch from a peer for [`Self::backfill_block`]: a damaged block, or else the
+    /// lowest gap that the retention setting keeps.
+    pub fn find_backfill_heights(&self) -> Option<Range<u64>> {
+        let history = &self.shared.history;
+        let first_height = history.get_first_retained_height(self.shared.get_history_height());
+        let mut gaps = self.list_history_gaps().into_iter().map(|gap| gap.start.max(first_height)..gap.end);
+        let damaged = history.find_damaged_height().map(|height| height..height + 1);
+        damaged.or_else(|| gaps.find(|gap| !gap.is_empty()))
+    }
+
+    /// Stores a finalized block that the history lacks or has damaged. The caller has verified it.
+    pub fn backfill_block(&self, stored: &StoredBlock) -> Result<()> {
+        let _guard = self.backfill_lock.lock();
+        self.shared.stop.check()?;
+        let StoredBlock { block, result, receipts, confirmation } = stored;
+        if !(1..=self.shared.get_history_height()).contains(&block.header().height) {
+            return Ok(());
+        }
+        let parts = BlockParts { block, result, receipts, confirmation: confirmation.as_ref() };
+        self.shared
+            .history
+            .store_block(parts, None, &self.shared.stop)
+            .inspect_err(|error| self.shared.fail(error.clone()))
+    }
+}
+
+impl Drop for ChainStore {
+    fn drop(&mut self) {
+        self.close();
+    }
+}

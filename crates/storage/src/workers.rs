@@ -1,0 +1,206 @@
+//! The state that a [`crate::ChainStore`] shares with its background threads, and the threads' loops.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use crossbeam_channel::{Receiver, Sender};
+use parking_lot::{Mutex, RwLock};
+
+use crate::background::{PacedWriter, StopSignal, lower_thread_priority};
+use crate::chain::{Chain, ChainEntry};
+use crate::error::{IoContext, Result, StorageError};
+use crate::files::{self, NamedFile};
+use crate::history::History;
+use crate::history::block_file::BlockParts;
+use crate::snapshot::capture::SnapshotCapture;
+use crate::snapshot::schedule::SnapshotSchedule;
+use crate::state::BaseState;
+use crate::{DataDirectory, LogReader, SnapshotHeader, StorageEvent, StoreHooks};
+
+/// The number of finalized blocks that stay in memory for subscribers.
+const RECENT_FINALIZED_BLOCKS: u64 = 32;
+/// The number of finalized heights whose proposals the log can still find by id.
+const INDEXED_FINALIZED_PROPOSALS: u64 = 16_384;
+
+/// An item in the queue of a thread that consumes finalized blocks.
+pub(crate) enum Task {
+    Block(Arc<ChainEntry>),
+    /// The thread drops the sender once it has processed the earlier items.
+    Barrier(Sender<()>),
+}
+
+/// Waits until the consumer of `queue` has processed the items that are in it, or has stopped.
+pub(crate) fn wait_for_queue(queue: &Sender<Task>) {
+    let (sender, receiver) = crossbeam_channel::bounded(0);
+    if queue.send(Task::Barrier(sender)).is_ok() {
+        let _ = receiver.recv();
+    }
+}
+
+pub(crate) struct Shared {
+    pub directory: DataDirectory,
+    pub log: LogReader,
+    pub hooks: StoreHooks,
+    pub stop: StopSignal,
+    pub base: RwLock<BaseState>,
+    pub chain: Mutex<Arc<Chain>>,
+    pub history: History,
+    /// The height of the base state.
+    pub state_height: AtomicU64,
+    /// The last height that the history thread has stored.
+    pub history_height: AtomicU64,
+    pub is_snapshot_running: AtomicBool,
+}
+
+impl Shared {
+    pub fn load_chain(&self) -> Arc<Chain> {
+        self.chain.lock().clone()
+    }
+
+    pub fn get_history_height(&self) -> u64 {
+        self.history_height.load(Ordering::Acquire)
+    }
+
+    /// Stops the store, and reports `error` unless it was already stopped.
+    pub fn fail(&self, error: StorageError) {
+        if self.stop.raise(error.clone()) {
+            tracing::error!(%error, "storage failed");
+            (self.hooks.handle_event)(StorageEvent::Failed(error));
+        }
+    }
+
+    /// Calls `process_block` for each block in `queue`. After a failure it only drains the queue, so that no
+    /// sender stays blocked.
+    fn consume_queue(&self, queue: Receiver<Task>, mut process_block: impl FnMut(&ChainEntry) -> Result<()>) {
+        for task in queue {
+            match task {
+                Task::Block(entry) => match self.stop.check().and_then(|()| process_block(&entry)) {
+                    Ok(()) => self.release_blocks(),
+                    Err(error) => self.fail(error),
+                },
+                Task::Barrier(sender) => drop(sender),
+            }
+        }
+    }
+
+    /// Frees the old blocks that both the base state and the history have.
+    fn release_blocks(&self) {
+        let processed_height = self.state_height.load(Ordering::Acquire).min(self.get_history_height());
+        let mut chain = self.chain.lock();
+        let height = processed_height.min(chain.finalized_height.saturating_sub(RECENT_FINALIZED_BLOCKS));
+        let removed =
+            (height > chain.anchor.height).then(|| Arc::make_mut(&mut chain).remove_through(height));
+        drop(chain);
+        drop(removed);
+    }
+
+    pub fn run_state_thread(
+        &self,
+        queue: Receiver<Task>,
+        mut schedule: SnapshotSchedule,
+        captures: Sender<SnapshotCapture>,
+    ) {
+        self.consume_queue(queue, |entry| {
+            let summary = entry.get_summary();
+            self.base.write().apply_delta(&entry.executed.delta);
+            self.state_height.store(summary.header.height, Ordering::Release);
+            schedule.add_block(summary, entry.executed.block.entry_count());
+            if let Some(finality) = entry.finality.get()
+                && schedule.is_due()
+                && !self.is_snapshot_running.swap(true, Ordering::AcqRel)
+            {
+                let chain_id = self.directory.get_chain_id();
+                let header = SnapshotHeader::new(
+                    chain_id,
+                    summary.header.slot,
+                    summary.header.height,
+                    &summary.result,
+                );
+                let sidecar = schedule.start_snapshot(finality.clone());
+                let capture = SnapshotCapture::start(&mut self.base.write(), header, sidecar);
+                captures.send(capture).map_err(|_| StorageError::Closed)?;
+            }
+            Ok(())
+        });
+    }
+
+    pub fn run_history_thread(&self, queue: Receiver<Task>) {
+        self.consume_queue(queue, |entry| {
+            let executed = &*entry.executed;
+            let parts = BlockParts {
+                block: &executed.block,
+                result: &executed.result,
+                receipts: &executed.receipts,
+                confirmation: entry.confirmation.get(),
+            };
+            self.history.store_block(
+                parts,
+                entry.index.get().map(|index| index.get_entries()),
+                &self.stop,
+            )?;
+            let height = executed.block.header().height;
+            self.history_height.store(height, Ordering::Release);
+            self.log.evict_below(height.saturating_sub(INDEXED_FINALIZED_PROPOSALS));
+            Ok(())
+        });
+    }
+
+    pub fn run_maintenance_thread(&self, requests: Receiver<()>) -> Result<()> {
+        lower_thread_priority();
+        for () in requests {
+            self.stop.check()?;
+            while self.history.maintain(self.get_history_height(), &self.stop)? {}
+        }
+        Ok(())
+    }
+
+    pub fn run_snapshot_thread(
+        &self,
+        captures: Receiver<SnapshotCapture>,
+        history_queue: Sender<Task>,
+        bytes_per_second: u64,
+    ) -> Result<()> {
+        for capture in captures {
+            let file = NamedFile::create_temporary(&self.directory.get_snapshot_path(capture.header.height))?;
+            let result = self.write_snapshot(capture, &file, &history_queue, bytes_per_second);
+            files::remove_file(&file.path)?;
+            let event = result?;
+            self.is_snapshot_running.store(false, Ordering::Release);
+            (self.hooks.handle_event)(event);
+        }
+        Ok(())
+    }
+
+    fn write_snapshot(
+        &self,
+        capture: SnapshotCapture,
+        file: &NamedFile,
+        history_queue: &Sender<Task>,
+        bytes_per_second: u64,
+    ) -> Result<StorageEvent> {
+        // The copy keeps normal priority, because a preempted holder of the state's lock would delay reads.
+        capture.write(&self.base, &mut PacedWriter::new(file, bytes_per_second, &self.stop))?;
+        file.sync_data()?;
+        let verify_snapshot = || {
+            lower_thread_priority();
+            (self.hooks.verify_snapshot)(&file.path)
+        };
+        let verdict = std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new()
+                .name("storage-verify".into())
+                .spawn_scoped(scope, verify_snapshot);
+            thread.map(|thread| thread.join().unwrap_or_else(|_| Err("the verifier panicked".into())))
+        });
+        let height = capture.header.height;
+        if let Err(reason) = verdict.add_context("start a thread to verify", &file.path)? {
+            return Ok(StorageEvent::SnapshotRejected { height, reason });
+        }
+        // A restart replays only the blocks above the snapshot, so history must be durable up to it.
+        wait_for_queue(history_queue);
+        self.stop.check()?;
+        self.history.checkpoint(&self.stop)?;
+        self.directory.publish_snapshot(&file.path, capture.sidecar)?;
+        self.history.request_maintenance();
+        Ok(StorageEvent::SnapshotPublished { height, duration: capture.start_time.elapsed() })
+    }
+}
