@@ -1,1 +1,251 @@
+//! Crash and damage tests. They are unit tests because they need small segments and the batch boundaries.
 
+use std::collections::BTreeMap;
+use std::fs;
+
+use mesa_types::ChainId;
+use tempfile::TempDir;
+
+use super::*;
+
+const CHAIN_ID: ChainId = ChainId([7; 32]);
+
+fn build_proposal(height: u64, length: usize) -> LogRecord {
+    let bytes = (0..length).map(|index| (index as u64 * 31 + height) as u8 | 1).collect();
+    LogRecord::Proposal { block_id: BlockId([height as u8; 32]), height, bytes }
+}
+
+fn build_state(height: u64) -> Bytes {
+    format!("state {height}").into()
+}
+
+type Files = BTreeMap<String, Vec<u8>>;
+
+struct Fixture {
+    directory: DataDirectory,
+    _temporary: TempDir,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        // A memory file system, where there is one, keeps thousands of fsyncs fast.
+        let temporary = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
+        Self { directory: DataDirectory::open(temporary.path(), CHAIN_ID).unwrap(), _temporary: temporary }
+    }
+
+    /// Appends one batch per height to segments of `segment_bytes`. Returns the files after each batch, with the
+    /// batch's byte range in the last segment.
+    fn write_batches(&self, batch_count: u64, segment_bytes: u64) -> Vec<(Files, std::ops::Range<usize>)> {
+        BlockLog::initialize(&self.directory).unwrap();
+        let (mut log, _) = self.open(0);
+        log.segment_bytes = segment_bytes;
+        let append_batch = |height| {
+            log.append(&[build_proposal(height, 1200), LogRecord::SafetyState(build_state(height))]).unwrap();
+            let end = log.segment.length as usize;
+            (self.read_files(), end - 3 * SECTOR_BYTES..end)
+        };
+        (1..=batch_count).map(append_batch).collect()
+    }
+
+    fn open(&self, above_height: u64) -> (BlockLog, RecoveredLog) {
+        BlockLog::open(&self.directory, above_height).unwrap()
+    }
+
+    fn read_files(&self) -> Files {
+        let path = self.directory.get_log_path();
+        let names = crate::files::list_names(&path).unwrap();
+        names.into_iter().map(|name| (name.clone(), fs::read(path.join(name)).unwrap())).collect()
+    }
+
+    fn recover_from(&self, files: &Files) -> RecoveredLog {
+        let path = self.directory.get_log_path();
+        fs::remove_dir_all(&path).unwrap();
+        fs::create_dir(&path).unwrap();
+        files.iter().for_each(|(name, bytes)| fs::write(path.join(name), bytes).unwrap());
+        self.open(0).1
+    }
+}
+
+fn get_last_segment(files: &mut Files) -> &mut Vec<u8> {
+    files.iter_mut().rfind(|(name, _)| name.ends_with(".segment")).unwrap().1
+}
+
+#[track_caller]
+fn assert_intact_through(recovered: &RecoveredLog, height: u64) {
+    assert_eq!(recovered.safety_state, StoredSafetyState::Intact(build_state(height)));
+    assert_eq!(
+        recovered.records,
+        (1..=height).map(|height| build_proposal(height, 1200)).collect::<Vec<_>>()
+    );
+}
+
+fn is_lost(recovered: &RecoveredLog) -> bool {
+    matches!(recovered.safety_state, StoredSafetyState::Lost { .. })
+}
+
+#[test]
+fn only_initialize_yields_a_genesis_disk() {
+    let empty = Fixture::new();
+    assert!(is_lost(&empty.open(0).1));
+    assert!(is_lost(&empty.open(0).1), "the loss is reported until a state is appended");
+    assert!(matches!(BlockLog::initialize(&empty.directory), Err(StorageError::AlreadyInitialized { .. })));
+    empty.open(0).0.append(&[LogRecord::SafetyState(build_state(1))]).unwrap();
+    assert_eq!(empty.open(0).1.safety_state, StoredSafetyState::Intact(build_state(1)));
+
+    let genesis = Fixture::new();
+    BlockLog::initialize(&genesis.directory).unwrap();
+    assert_eq!(genesis.open(0).1.safety_state, StoredSafetyState::Genesis);
+}
+
+#[test]
+fn every_torn_form_of_every_batch_is_intact_and_accepts_appends() {
+    let fixture = Fixture::new();
+    let steps = fixture.write_batches(6, 4000);
+    for (height, pair) in (1..).zip(steps.windows(2)) {
+        let (mut files, range) = pair[1].clone();
+        files.insert(WATERMARK_FILE.into(), pair[0].0[WATERMARK_FILE].clone());
+        assert_intact_through(&fixture.recover_from(&files), height + 1);
+        let mut torn_forms = Vec::new();
+        // The batch has 1,273 bytes before its padding.
+        for length in range.start..range.start + 1273 {
+            torn_forms.push(get_last_segment(&mut files)[..length].to_vec());
+        }
+        for absent_sectors in 1..8 {
+            let mut segment = get_last_segment(&mut files).clone();
+            for (index, sector) in segment[range.clone()].chunks_mut(SECTOR_BYTES).enumerate() {
+                if absent_sectors & (1 << index) != 0 {
+                    sector.fill(0);
+                }
+            }
+            torn_forms.push(segment);
+        }
+        for segment in torn_forms {
+            *get_last_segment(&mut files) = segment;
+            assert_intact_through(&fixture.recover_from(&files), height);
+        }
+        let next = [build_proposal(height + 1, 1200), LogRecord::SafetyState(build_state(height + 1))];
+        fixture.open(0).0.append(&next).unwrap();
+        assert_intact_through(&fixture.open(0).1, height + 1);
+    }
+}
+
+#[test]
+fn a_changed_byte_is_reported_or_harmless_even_without_the_watermark() {
+    let fixture = Fixture::new();
+    let (mut files, range) = fixture.write_batches(4, 4000).pop().unwrap();
+    files.remove(WATERMARK_FILE);
+    files.values_mut().for_each(|segment| segment.truncate(range.end + 16));
+    let mut lost_count = 0;
+    for (name, segment) in &files {
+        for (offset, byte) in segment.iter().enumerate() {
+            let mut damaged = files.clone();
+            damaged.get_mut(name).unwrap()[offset] ^= 0x10;
+            let recovered = fixture.recover_from(&damaged);
+            if is_lost(&recovered) {
+                lost_count += 1;
+            } else {
+                assert_eq!(*byte, 0, "only padding may change unnoticed, at {name}:{offset}");
+                assert_intact_through(&recovered, 4);
+            }
+        }
+    }
+    assert!(lost_count > 4 * 1200);
+}
+
+#[test]
+fn truncated_zeroed_or_deleted_synced_data_is_reported() {
+    let fixture = Fixture::new();
+    let (files, range) = fixture.write_batches(6, 4000).pop().unwrap();
+    for name in files.keys().filter(|name| name.ends_with(".segment")) {
+        let mut damaged = files.clone();
+        damaged.remove(name);
+        assert!(is_lost(&fixture.recover_from(&damaged)), "{name} is deleted");
+        for offset in (0..range.end).step_by(SECTOR_BYTES) {
+            damaged.insert(name.clone(), files[name][..offset].to_vec());
+            assert!(is_lost(&fixture.recover_from(&damaged)), "{name} is cut at {offset}");
+            damaged.insert(name.clone(), files[name].clone());
+            damaged.get_mut(name).unwrap()[offset..offset + SECTOR_BYTES].fill(0);
+            assert!(is_lost(&fixture.recover_from(&damaged)), "{name} has a zero sector at {offset}");
+        }
+    }
+}
+
+#[test]
+fn damage_keeps_the_other_batches_and_is_reported_until_a_new_state_is_appended() {
+    let fixture = Fixture::new();
+    let steps = fixture.write_batches(3, SEGMENT_BYTES);
+    let mut files = steps[2].0.clone();
+    get_last_segment(&mut files)[steps[1].1.start] ^= 1;
+    let recovered = fixture.recover_from(&files);
+    assert!(is_lost(&recovered));
+    assert_eq!(recovered.records, [build_proposal(1, 1200), build_proposal(3, 1200)]);
+
+    let (mut log, recovered) = fixture.open(0);
+    assert!(is_lost(&recovered));
+    log.append(&[build_proposal(2, 1200), LogRecord::SafetyState(build_state(9))]).unwrap();
+    let (_, recovered) = fixture.open(0);
+    assert_eq!(recovered.safety_state, StoredSafetyState::Intact(build_state(9)));
+    assert_eq!(recovered.records.iter().map(LogRecord::get_height).collect::<Vec<_>>(), [1, 3, 2]);
+}
+
+#[test]
+fn open_does_not_read_segments_below_the_height() {
+    let fixture = Fixture::new();
+    let (files, _) = fixture.write_batches(8, 4000).pop().unwrap();
+    for name in files.keys().take(2) {
+        fs::write(fixture.directory.get_log_path().join(name), "overwritten").unwrap();
+    }
+    let (log, recovered) = fixture.open(5);
+    assert_eq!(recovered.safety_state, StoredSafetyState::Intact(build_state(8)));
+    assert_eq!(recovered.records.iter().map(LogRecord::get_height).collect::<Vec<_>>(), [6, 7, 8]);
+    log.get_reader().prune(5).unwrap();
+    assert_eq!(SegmentName::list(&log.path).unwrap().len(), 2);
+    assert_eq!(fixture.open(5).1.records, recovered.records);
+}
+
+#[test]
+fn reader_finds_forks_and_detects_later_damage() {
+    let fixture = Fixture::new();
+    let (mut log, _) = fixture.open(0);
+    let reader = log.get_reader();
+    let ids = [BlockId([1; 32]), BlockId([2; 32])];
+    log.append(&ids.map(|block_id| LogRecord::Proposal {
+        block_id,
+        height: 5,
+        bytes: block_id.0.to_vec().into(),
+    }))
+    .unwrap();
+    assert_eq!((reader.list_block_ids(5), reader.list_block_ids(4)), (ids.to_vec(), vec![]));
+    assert_eq!(reader.read_proposal(&ids[1]), Ok(Some(vec![2; 32].into())));
+    assert_eq!(reader.read_proposal(&BlockId::ZERO), Ok(None));
+    log.segment
+        .file
+        .write_at(&[0], reader.get_location(&ids[1]).unwrap().get_suffix_offset(1).unwrap())
+        .unwrap();
+    assert!(matches!(reader.read_proposal(&ids[1]), Err(StorageError::Corrupt { .. })));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_full_disk_is_a_permanent_error() {
+    let fixture = Fixture::new();
+    fixture.write_batches(1, SEGMENT_BYTES);
+    let (mut log, _) = fixture.open(0);
+    let full_device = fs::OpenOptions::new().write(true).open("/dev/full").unwrap();
+    let segment_file = std::mem::replace(&mut log.segment.file.file, full_device);
+    let error = log.append(&[build_proposal(2, 10)]).unwrap_err();
+    assert!(matches!(error, StorageError::Io { kind: std::io::ErrorKind::StorageFull, .. }), "{error}");
+    log.segment.file.file = segment_file;
+    assert_eq!(log.append(&[build_proposal(2, 10)]), Err(error));
+    assert_intact_through(&fixture.open(0).1, 1);
+}
+
+#[test]
+fn a_directory_has_one_process_and_one_chain() {
+    let Fixture { directory, _temporary: temporary } = Fixture::new();
+    BlockLog::initialize(&directory).unwrap();
+    assert!(matches!(DataDirectory::open(temporary.path(), CHAIN_ID), Err(StorageError::Locked { .. })));
+    drop(directory);
+    let other = DataDirectory::open(temporary.path(), ChainId::ZERO).unwrap();
+    assert!(matches!(BlockLog::open(&other, 0), Err(StorageError::WrongChain { actual: CHAIN_ID, .. })));
+}

@@ -1,0 +1,271 @@
+//! A seeded chain of executed blocks with its expected states, and a store in a temporary directory.
+//!
+//! Storage does not execute or verify, so the receipts and deltas are random and the signatures are zero.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytemuck::Pod;
+use crossbeam_channel::Receiver;
+use mesa_storage::*;
+use mesa_types::confirmation::SignatureData;
+use mesa_types::receipt::BalanceChange;
+use mesa_types::state::*;
+use mesa_types::transaction::Authorization;
+use mesa_types::*;
+
+pub const CHAIN_ID: ChainId = ChainId([9; 32]);
+pub const ACCOUNT_COUNT: u32 = 20;
+/// The number of blocks between a confirmed block and its root.
+pub const ROOT_DEPTH: u64 = 5;
+
+/// A generator whose output never changes, because the committed fixtures depend on it.
+struct Random(u64);
+
+impl Random {
+    fn draw_below(&mut self, bound: u32) -> u32 {
+        self.0 = self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (self.0 >> 33) as u32 % bound
+    }
+
+    /// Changes a few of `length` records and appends at most one.
+    fn draw_delta<R: Pod>(
+        &mut self,
+        length: usize,
+        mut build_record: impl FnMut(&mut Self, u32) -> R,
+    ) -> TableDelta<R> {
+        let mut records = BTreeMap::new();
+        for _ in 0..self.draw_below(5) {
+            let index = self.draw_below(length as u32 + 2).min(length as u32);
+            records.insert(index, build_record(self, index));
+        }
+        TableDelta(records.into_iter().collect())
+    }
+}
+
+pub struct ChainModel {
+    /// `blocks[height - 1]`.
+    blocks: Vec<Arc<ExecutedBlock>>,
+    /// `states[height]`.
+    pub states: Vec<StateTables>,
+}
+
+impl ChainModel {
+    pub fn new(block_count: u64, max_entry_count: u32) -> Self {
+        let mut model = Self { blocks: Vec::new(), states: vec![StateTables::default()] };
+        let (mut random, mut nonce) = (Random(1), 0);
+        for height in 1..=block_count {
+            let (mut payload, mut receipts) = (PayloadBuilder::default(), ReceiptList::default());
+            for _ in 0..random.draw_below(max_entry_count + 1) {
+                nonce += 1;
+                let (from, to) =
+                    (AccountId(random.draw_below(3)), AccountId(random.draw_below(ACCOUNT_COUNT)));
+                let (id, entry) = build_transfer(from, to, nonce);
+                payload.push(&entry);
+                let change = |account| BalanceChange { account, amount: 1, balance: nonce };
+                let events =
+                    [Event::Fee(change(from)), Event::Debit(change(from)), Event::Credit(change(to))];
+                match random.draw_below(10) {
+                    0 => receipts.push(id, Code::WrongNonce, 0, &[]),
+                    1 => receipts.push(id, Code::InsufficientFunds, 0, &events[..1]),
+                    _ => receipts.push(id, Code::Applied, 0, &events),
+                }
+            }
+            let (parent, payload) = (model.get_result(height - 1), payload.finish());
+            let header = BlockHeader {
+                version: 1,
+                slot: Slot(3 + 2 * height),
+                height,
+                parent_id: parent.block_id,
+                confirmed_id: model.get_result(height.saturating_sub(2)).block_id,
+                // The leader of height 50 has a wrong clock.
+                timestamp_ms: if height == 50 { u64::MAX } else { 1000 + 20 * height },
+                payload_hash: Hash::digest(&[&payload]),
+            };
+            let block = Block::new(&CHAIN_ID, header, payload).unwrap();
+            let treasury = BalanceChange { account: AccountId(5), amount: 1, balance: height };
+            receipts.push(TransactionId(block.id().0), Code::Applied, 0, &[Event::Credit(treasury)]);
+            let mut state = model.states[height as usize - 1].clone();
+            let delta = draw_state_delta(&mut random, &state, height);
+            state.apply_delta(&delta);
+            let result =
+                BlockResult { parent_result_hash: parent.compute_hash(), block_id: block.id(), ..parent };
+            model.blocks.push(Arc::new(ExecutedBlock { block, result, receipts, delta: Arc::new(delta) }));
+            model.states.push(state);
+        }
+        model
+    }
+
+    pub fn get_block(&self, height: u64) -> &Arc<ExecutedBlock> {
+        &self.blocks[height as usize - 1]
+    }
+
+    fn get_result(&self, height: u64) -> BlockResult {
+        let (zero, block_id) = (Hash::ZERO, BlockId(CHAIN_ID.0));
+        let genesis =
+            BlockResult { parent_result_hash: zero, block_id, state_hash: zero, receipts_hash: zero };
+        if height == 0 { genesis } else { self.get_block(height).result }
+    }
+
+    /// Every third block lacks a confirmation of its own.
+    pub fn build_confirmation(&self, height: u64) -> Option<Confirmation> {
+        let (result, root) = (self.get_result(height), self.get_result(height.saturating_sub(ROOT_DEPTH)));
+        let vote = Vote {
+            slot: Slot(3 + 2 * height),
+            block_id: result.block_id,
+            result_hash: result.compute_hash(),
+            root_id: root.block_id,
+            root_result_hash: root.compute_hash(),
+        };
+        let signature = QuorumSignature { signers: SignerSet::new(1), data: SignatureData::Ed25519(vec![]) };
+        (!height.is_multiple_of(3)).then_some(Confirmation { vote, signature })
+    }
+
+    pub fn build_stored_block(&self, height: u64) -> StoredBlock {
+        let ExecutedBlock { block, result, receipts, .. } = (**self.get_block(height)).clone();
+        StoredBlock { block, result, receipts, confirmation: self.build_confirmation(height) }
+    }
+
+    pub fn build_proposal(&self, height: u64) -> bytes::Bytes {
+        [b"prefix".as_slice(), self.get_block(height).block.payload()].concat().into()
+    }
+
+    pub fn build_snapshot(&self, height: u64) -> Snapshot {
+        let header = SnapshotHeader::new(CHAIN_ID, Slot(3 + 2 * height), height, &self.get_result(height));
+        Snapshot { header, tables: self.states[height as usize].clone() }
+    }
+}
+
+fn build_transfer(from: AccountId, to: AccountId, nonce: u64) -> (TransactionId, Vec<u8>) {
+    let envelope =
+        Envelope { wallet: WalletId(from.0), nonce, expiry_slot: Slot(0), fee: 1, fee_account: from };
+    let reference = Reference::try_from_iter(format!("invoice {}", nonce % 7).bytes()).unwrap();
+    let instruction = Instruction::Transfer { leg: Leg { from, to, amount: 1 }, reference };
+    TransactionBody::new(envelope, ShortList::default(), instruction).encode_signed(&CHAIN_ID, |_, _| {
+        Authorization { public_key: PublicKey([1; 32]), signature: Signature::ZERO }
+    })
+}
+
+fn draw_state_delta(random: &mut Random, state: &StateTables, height: u64) -> StateDelta {
+    let accounts = random.draw_delta(state.accounts.len(), |_, index| {
+        Account::new(WalletId(0), AssetId(index), height, AccountId(index.wrapping_sub(1)))
+    });
+    let last_account = AccountId((state.accounts.len() as u32).wrapping_sub(1));
+    let wallets = random.draw_delta(state.wallets.len(), |random, _| Wallet {
+        key: PublicKey([random.draw_below(3) as u8; 32]),
+        nonce: height,
+        last_account,
+        ..Wallet::default()
+    });
+    let assets = random.draw_delta(state.assets.len(), |_, _| Asset { supply: height, ..Asset::default() });
+    let holds = random.draw_delta(state.holds.len(), |random, index| match random.draw_below(3) {
+        0 => Hold::default(),
+        to => {
+            let from = AccountId(random.draw_below(3));
+            Hold { from, to: AccountId(to), hold_id: index.into(), amount: height, expiry_slot: Slot(0) }
+        }
+    });
+    let id = random.draw_below(3).min(state.markets.len() as u32);
+    let tables = state.markets.get(id as usize).cloned().unwrap_or_default();
+    let seats = random.draw_delta(tables.seats.len(), |_, index| Seat {
+        wallet: WalletId(index),
+        order_count: 1,
+        base_free: height,
+        ..Seat::default()
+    });
+    let orders = random.draw_delta(tables.orders.len(), |random, index| Order {
+        price: 1 + u64::from(random.draw_below(6)),
+        quantity: random.draw_below(4).into(),
+        sequence: height * 1000 + u64::from(index),
+        wallet: WalletId(random.draw_below(2)),
+        side: random.draw_below(2) as u8,
+        ..Order::default()
+    });
+    let market = Market { next_sequence: height, ..Market::default() };
+    StateDelta {
+        wallets,
+        accounts,
+        assets,
+        holds,
+        markets: vec![MarketDelta { id: MarketId(id), market, seats, orders }],
+    }
+}
+
+/// Settings that never start a snapshot and that flush the index often.
+pub fn build_config() -> StoreConfig {
+    StoreConfig {
+        snapshot_interval_blocks: u64::MAX,
+        snapshot_min_interval: Duration::ZERO,
+        index_memory_entries: 300,
+        ..StoreConfig::default()
+    }
+}
+
+/// A log and a store, driven as a validator drives them.
+pub struct Node {
+    pub store: Arc<ChainStore>,
+    pub log: BlockLog,
+    pub directory: DataDirectory,
+    pub events: Receiver<StorageEvent>,
+}
+
+impl Node {
+    /// Starts from the newest published snapshot, or from genesis.
+    pub fn start(path: &Path, model: &ChainModel, config: StoreConfig) -> Self {
+        Self::start_with(path, model, config, None, Box::new(|_| Ok(())))
+    }
+
+    /// Starts at `synced_height` if it is given, as after a state sync.
+    pub fn start_with(
+        path: &Path,
+        model: &ChainModel,
+        config: StoreConfig,
+        synced_height: Option<u64>,
+        verify_snapshot: SnapshotVerifier,
+    ) -> Self {
+        let directory = DataDirectory::open(path, CHAIN_ID).unwrap();
+        let stored = directory.list_snapshots().unwrap().into_iter().next();
+        let snapshot = match &stored {
+            Some(stored) => Snapshot::read(&stored.path).unwrap(),
+            None => model.build_snapshot(synced_height.unwrap_or(0)),
+        };
+        let (log, _) = BlockLog::open(&directory, snapshot.header.height).unwrap();
+        let (sender, events) = crossbeam_channel::unbounded();
+        let hooks =
+            StoreHooks { verify_snapshot, handle_event: Box::new(move |event| _ = sender.send(event)) };
+        let sidecar = stored.as_ref().map(|stored| &stored.sidecar);
+        let store = ChainStore::open(&directory, log.get_reader(), snapshot, sidecar, config, hooks).unwrap();
+        Self { store, log, directory, events }
+    }
+
+    /// Confirms the blocks up to `last_height`. The proposal of every seventh block is not logged.
+    pub fn advance_to(&mut self, model: &ChainModel, last_height: u64) {
+        for height in self.store.get_position(ReadLevel::Confirmed).height + 1..=last_height {
+            let executed = model.get_block(height);
+            if !height.is_multiple_of(7) {
+                let (block_id, bytes) = (executed.block.id(), model.build_proposal(height));
+                self.log.append(&[LogRecord::Proposal { block_id, height, bytes }]).unwrap();
+            }
+            self.store.confirm(executed.clone()).unwrap();
+            if let Some(confirmation) = model.build_confirmation(height) {
+                self.store.record_confirmation(&confirmation);
+                self.store.finalize(&confirmation.vote.root_id).unwrap();
+            }
+        }
+    }
+
+    pub fn receive_event(&self) -> StorageEvent {
+        self.events.recv_timeout(Duration::from_secs(60)).expect("the store reports an event")
+    }
+}
+
+/// Polls `condition`, which a background thread makes true.
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = std::time::Instant::now() + Duration::from_secs(60);
+    while !condition() {
+        assert!(std::time::Instant::now() < deadline, "the condition did not hold within the timeout");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}

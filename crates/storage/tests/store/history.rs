@@ -1,0 +1,248 @@
+//! Historical reads across memory, sorted runs, restarts, gaps, damage and pruning.
+
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use mesa_storage::*;
+use mesa_types::*;
+
+use crate::chain_model::*;
+
+fn build_request(heights: RangeInclusive<u64>, is_descending: bool, limit: usize) -> PageRequest {
+    PageRequest { level: ReadLevel::Confirmed, heights, cursor: None, is_descending, limit }
+}
+
+fn collect_pages(
+    mut request: PageRequest,
+    read_page: impl Fn(&PageRequest) -> Result<Page>,
+) -> Vec<ReceiptLocation> {
+    let mut locations = Vec::new();
+    loop {
+        let page = read_page(&request).unwrap();
+        assert!(page.records.len() == request.limit || page.next_cursor.is_none());
+        locations.extend(page.records.iter().map(TransactionRecord::get_location));
+        request.cursor = page.next_cursor;
+        if request.cursor.is_none() {
+            return locations;
+        }
+    }
+}
+
+/// Checks every kind of read over `heights`, which must end at the confirmed height.
+pub fn assert_history_matches(store: &ChainStore, model: &ChainModel, heights: RangeInclusive<u64>) {
+    let (mut account_locations, mut reference_locations) = (Vec::new(), Vec::new());
+    for height in heights.clone() {
+        let expected = model.build_stored_block(height);
+        assert_eq!(store.read_block(height).unwrap().as_ref(), Some(&expected));
+        let proof = store.read_confirmation_proof(height).unwrap();
+        let confirmed_height =
+            Some(height + u64::from(height % 3 == 0)).filter(|height| heights.contains(height));
+        let expected_proof = confirmed_height.map(|last| ConfirmationProof {
+            results: (height..=last).map(|height| model.get_block(height).result).collect(),
+            confirmation: model.build_confirmation(last).unwrap(),
+        });
+        assert_eq!(proof, expected_proof);
+        let mut entries = expected.block.iter_entries();
+        for (index, receipt) in (0..).zip(expected.receipts.iter()) {
+            let (location, entry) = (ReceiptLocation { height, index }, entries.next().unwrap_or_default());
+            let record = store.read_record(location).unwrap().unwrap();
+            assert_eq!((record.get_receipt(), &*record.entry), (receipt, entry));
+            let accounts = receipt.iter_events().filter_map(|event| match event {
+                Event::Fee(change) | Event::Debit(change) | Event::Credit(change) => Some(change.account.0),
+                _ => None,
+            });
+            account_locations.extend(accounts.map(|account| (account, location)));
+            account_locations.dedup();
+            let Ok(Transaction { body, .. }) = Transaction::decode(entry) else { continue };
+            let found = [
+                store.find_transaction(&receipt.id()),
+                store.find_by_nonce(body.envelope.wallet, body.envelope.nonce),
+            ];
+            if !receipt.code().is_rejection() {
+                assert_eq!(found, [Ok(Some(record.clone())), Ok(Some(record))]);
+                reference_locations
+                    .extend((body.instruction.get_reference() == b"invoice 3").then_some(location));
+            } else if *heights.start() == 1 {
+                assert_eq!(found, [Ok(None), Ok(None)]);
+            }
+        }
+    }
+    assert_eq!(store.read_block(heights.end() + 1), Ok(None));
+    let middle = heights.start() + 2..=heights.end() - 3;
+    for (heights, is_descending, limit) in
+        [(&heights, true, 7), (&heights, false, 50), (&middle, true, 50), (&middle, false, 7)]
+    {
+        let select = |mut locations: Vec<ReceiptLocation>| {
+            locations.retain(|location| heights.contains(&location.height));
+            if is_descending {
+                locations.reverse();
+            }
+            locations
+        };
+        let request = build_request(heights.clone(), is_descending, limit);
+        for account in [1, 5] {
+            let expected =
+                account_locations.iter().filter(|entry| entry.0 == account).map(|entry| entry.1).collect();
+            assert_eq!(
+                collect_pages(request.clone(), |request| store.list_by_account(AccountId(account), request)),
+                select(expected)
+            );
+        }
+        assert_eq!(
+            collect_pages(request, |request| store.list_by_reference(b"invoice 3", request)),
+            select(reference_locations.clone())
+        );
+    }
+}
+
+/// Returns the files of the first volume whose names end with `suffix`.
+fn list_volume_files(path: &Path, suffix: &str) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(path.join("history/0000000000000001")).unwrap();
+    entries
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| path.to_str().unwrap().ends_with(suffix))
+        .collect()
+}
+
+fn invert_bytes(path: &Path, offsets: impl IntoIterator<Item = usize>) {
+    let mut bytes = std::fs::read(path).unwrap();
+    offsets.into_iter().for_each(|offset| bytes[offset] ^= 0xFF);
+    std::fs::write(path, bytes).unwrap();
+}
+
+fn run_backfill(store: &ChainStore, model: &ChainModel) {
+    while let Some(heights) = store.find_backfill_heights() {
+        store.backfill_block(&model.build_stored_block(heights.start)).unwrap();
+    }
+}
+
+#[test]
+fn reads_match_the_model_while_runs_are_flushed_and_merged() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(200, 70));
+    let mut node = Node::start(path.path(), &model, build_config());
+    for height in [8, 60, 200] {
+        node.advance_to(&model, height);
+        assert_history_matches(&node.store, &model, 1..=height);
+    }
+    node.store.flush().unwrap();
+    wait_until(|| list_volume_files(path.path(), ".run").len() < 24);
+    assert_history_matches(&node.store, &model, 1..=200);
+    assert_eq!(node.store.read_proposal(20), Ok(Some(model.build_proposal(20))));
+    assert_eq!(node.store.read_proposal(21), Ok(None));
+    let request = PageRequest { level: ReadLevel::Finalized, ..build_request(0..=u64::MAX, true, 1) };
+    assert_eq!(node.store.list_by_account(AccountId(5), &request).unwrap().records[0].block.height, 195);
+
+    let data = std::fs::read(&list_volume_files(path.path(), "data")[0]).unwrap();
+    let has_payload = |height| {
+        let payload = model.get_block(height).block.payload();
+        data.windows(payload.len()).any(|window| window == payload)
+    };
+    assert_eq!(
+        (has_payload(20), has_payload(21)),
+        (false, true),
+        "only a payload that the log lacks is copied"
+    );
+}
+
+#[test]
+fn time_and_slot_lookups_ignore_a_wrong_clock() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(100, 0));
+    let mut node = Node::start(path.path(), &model, build_config());
+    node.advance_to(&model, 100);
+    node.store.flush().unwrap();
+    for height in 1..=100 {
+        let found = node.store.find_height_by_time(1000 + 20 * height - 5).unwrap().unwrap();
+        assert!(found == height || found + 1 == height && height > 50, "height {found}, expected {height}");
+        assert_eq!(node.store.find_height_by_slot(Slot(2 + 2 * height)), Ok(Some(height)));
+    }
+    assert_eq!(node.store.find_height_by_time(3001), Ok(None));
+}
+
+#[test]
+fn replay_after_each_crash_restores_the_same_history() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(160, 12));
+    for height in (10..=160).step_by(15) {
+        let mut node =
+            Node::start(path.path(), &model, StoreConfig { snapshot_interval_blocks: 25, ..build_config() });
+        let request = build_request(0..=u64::MAX, true, 1);
+        let newest = node.store.list_by_account(AccountId(5), &request).unwrap();
+        assert_eq!(newest.records.first().map_or(0, |record| record.block.height), newest.position.height);
+        node.advance_to(&model, height);
+        assert_history_matches(&node.store, &model, 1..=height);
+    }
+}
+
+#[test]
+fn a_gap_is_an_error_until_it_is_backfilled() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(120, 12));
+    let mut node = Node::start(path.path(), &model, build_config());
+    node.advance_to(&model, 25);
+    node.store.flush().unwrap();
+    drop(node);
+    let mut node = Node::start_with(path.path(), &model, build_config(), Some(60), Box::new(|_| Ok(())));
+    node.advance_to(&model, 120);
+    assert_history_matches(&node.store, &model, 61..=120);
+    let unavailable = StorageError::HistoryUnavailable { first_height: 21, last_height: 60 };
+    assert_eq!(node.store.read_block(30), Err(unavailable.clone()));
+    assert_eq!(node.store.find_transaction(&TransactionId::ZERO), Err(unavailable.clone()));
+    assert_eq!(node.store.find_height_by_slot(Slot(70)), Err(unavailable.clone()));
+    assert_eq!(node.store.find_height_by_slot(Slot(23)), Ok(Some(10)));
+    let mut request = build_request(0..=u64::MAX, true, 10_000);
+    request.cursor = node.store.list_by_account(AccountId(5), &request).unwrap().next_cursor;
+    assert_eq!(request.cursor.unwrap().height, 61);
+    assert_eq!(node.store.list_by_account(AccountId(5), &request), Err(unavailable));
+
+    assert_eq!(node.store.find_backfill_heights(), Some(21..61));
+    run_backfill(&node.store, &model);
+    assert_history_matches(&node.store, &model, 1..=120);
+}
+
+#[test]
+fn damage_to_any_file_is_an_error_until_it_is_repaired() {
+    let model = ChainModel::new(100, 12);
+    for (suffix, offsets) in
+        [("data", vec![30, 9000]), ("rows", vec![500, 600]), (".run", vec![8]), ("manifest", vec![20])]
+    {
+        let path = tempfile::tempdir().unwrap();
+        let config = StoreConfig { snapshot_interval_blocks: 80, ..build_config() };
+        let mut node = Node::start(path.path(), &model, config.clone());
+        node.advance_to(&model, 90);
+        assert!(matches!(node.receive_event(), StorageEvent::SnapshotPublished { height: 80, .. }));
+        drop(node);
+        list_volume_files(path.path(), suffix).iter().for_each(|path| invert_bytes(path, offsets.clone()));
+
+        let mut node = Node::start(path.path(), &model, config);
+        node.advance_to(&model, 100);
+        let count_errors = || {
+            let blocks = (1..=100).map(|height| {
+                node.store
+                    .read_block(height)
+                    .map(|block| assert_eq!(block, Some(model.build_stored_block(height))))
+            });
+            let lookup =
+                node.store.find_transaction(&TransactionId::ZERO).map(|record| assert_eq!(record, None));
+            blocks.chain([lookup]).filter(Result::is_err).count()
+        };
+        assert!(count_errors() > 0, "the damage to {suffix} is detected");
+        wait_until(|| {
+            run_backfill(&node.store, &model);
+            count_errors() == 0
+        });
+        assert_history_matches(&node.store, &model, 1..=100);
+    }
+}
+
+#[test]
+fn pruning_keeps_the_retained_heights_and_does_not_backfill() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(200, 5));
+    let mut node = Node::start(
+        path.path(),
+        &model,
+        StoreConfig { history_retention_blocks: Some(60), ..build_config() },
+    );
+    node.advance_to(&model, 200);
+    node.store.flush().unwrap();
+    wait_until(|| matches!(node.store.read_block(100), Err(StorageError::HistoryUnavailable { .. })));
+    assert_history_matches(&node.store, &model, 136..=200);
+    assert_eq!(node.store.find_backfill_heights(), None);
+}

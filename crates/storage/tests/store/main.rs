@@ -1,0 +1,6 @@
+//! Tests of the public API against a model of the chain.
+
+mod chain_model;
+mod history;
+mod snapshots;
+mod state;

@@ -1,0 +1,93 @@
+//! Snapshot files, copy-on-write snapshots and their publication.
+
+use mesa_storage::*;
+use mesa_types::state::Account;
+
+use crate::chain_model::*;
+
+#[test]
+fn a_file_round_trips_and_every_other_length_is_an_error() {
+    let (directory, snapshot) = (tempfile::tempdir().unwrap(), ChainModel::new(12, 0).build_snapshot(12));
+    let path = directory.path().join("state.snapshot");
+    snapshot.write(&path).unwrap();
+    assert_eq!(Snapshot::read(&path), Ok(snapshot));
+    let mut bytes = std::fs::read(&path).unwrap();
+    let length = bytes.len();
+    bytes.push(0);
+    for length in (0..length).chain([length + 1]) {
+        std::fs::write(&path, &bytes[..length]).unwrap();
+        assert!(matches!(Snapshot::read(&path), Err(StorageError::Corrupt { .. })), "length {length}");
+    }
+    bytes[8] = 2;
+    std::fs::write(&path, &bytes).unwrap();
+    assert!(matches!(Snapshot::read(&path), Err(StorageError::Version { expected: 1, actual: 2, .. })));
+}
+
+#[test]
+fn a_table_that_is_read_in_parallel_round_trips() {
+    let (directory, mut snapshot) = (tempfile::tempdir().unwrap(), ChainModel::new(0, 0).build_snapshot(0));
+    snapshot.tables.accounts =
+        (0..1_100_000).map(|balance| Account { balance, ..Account::default() }).collect();
+    let path = directory.path().join("state.snapshot");
+    snapshot.write(&path).unwrap();
+    assert!(Snapshot::read(&path) == Ok(snapshot));
+}
+
+#[test]
+fn the_last_two_snapshots_are_kept_with_valid_sidecars() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(200, 3));
+    let config = StoreConfig {
+        snapshot_interval_blocks: 60,
+        snapshot_stagger: 0.5,
+        ancestor_slot_span: 20,
+        ..build_config()
+    };
+    let mut node = Node::start(path.path(), &model, config);
+    for expected in [30, 90, 150] {
+        node.advance_to(&model, expected + 45);
+        assert!(
+            matches!(node.receive_event(), StorageEvent::SnapshotPublished { height, .. } if height == expected)
+        );
+    }
+    let stored = node.directory.list_snapshots().unwrap();
+    assert_eq!(std::fs::read_dir(path.path().join("snapshots")).unwrap().count(), 4);
+    for (stored, height) in stored.iter().zip([150, 90]) {
+        assert_eq!(Snapshot::read(&stored.path), Ok(model.build_snapshot(height)));
+        // The block's `confirmed_id` is 2 blocks below it, the tower has 32, and 20 slots hold 10.
+        assert_eq!(stored.sidecar.ancestors[0].header.height, height - 2 - 32 - 10);
+    }
+
+    let mut forged = stored[0].sidecar.clone();
+    forged.ancestors[3].header.timestamp_ms += 1;
+    assert!(forged.validate(&stored[0].header).is_err());
+    assert!(stored[1].sidecar.validate(&stored[0].header).is_err());
+    std::fs::write(stored[0].path.with_extension("sidecar"), "damaged").unwrap();
+    assert_eq!(node.directory.list_snapshots().unwrap(), stored[1..]);
+}
+
+#[test]
+fn a_rejected_snapshot_is_reported_and_not_published() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(20, 3));
+    let config = StoreConfig { snapshot_interval_blocks: 12, ..build_config() };
+    let verifier = Box::new(|path: &std::path::Path| {
+        Err(format!("height {}", Snapshot::read(path).unwrap().header.height))
+    });
+    let mut node = Node::start_with(path.path(), &model, config, None, verifier);
+    node.advance_to(&model, 20);
+    assert_eq!(
+        node.receive_event(),
+        StorageEvent::SnapshotRejected { height: 12, reason: "height 12".into() }
+    );
+    assert_eq!(std::fs::read_dir(path.path().join("snapshots")).unwrap().count(), 0);
+}
+
+#[test]
+fn a_background_write_failure_stops_the_store() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(20, 3));
+    let mut node =
+        Node::start(path.path(), &model, StoreConfig { snapshot_interval_blocks: 12, ..build_config() });
+    std::fs::remove_dir(path.path().join("snapshots")).unwrap();
+    node.advance_to(&model, 17);
+    let StorageEvent::Failed(error) = node.receive_event() else { panic!("expected a failure") };
+    assert_eq!(node.store.confirm(model.get_block(18).clone()), Err(error));
+}
