@@ -29,6 +29,12 @@ mod state;
 mod table;
 mod transaction;
 
+#[cfg(test)]
+extern crate self as mesa_auditor;
+#[cfg(test)]
+#[path = "../tests/support/mod.rs"]
+mod test_support;
+
 pub use auditor::{Auditor, BlockResult, ExecuteError, Head, UnknownBlock};
 pub use block::{BlockChecker, BlockError, BlockHeader, CheckedBlock};
 #[cfg(feature = "fault-injection")]

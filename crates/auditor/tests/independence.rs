@@ -1,0 +1,26 @@
+//! The auditor guards against bugs in the other crates, so it must not contain their code.
+
+use std::process::Command;
+
+#[test]
+fn auditor_depends_on_no_workspace_crate() {
+    let output = Command::new(env!("CARGO"))
+        .args(["metadata", "--no-deps", "--offline", "--format-version=1"])
+        .current_dir(env!("CARGO_MANIFEST_DIR"))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let metadata: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let packages = metadata["packages"].as_array().unwrap();
+    let auditor = packages.iter().find(|package| package["name"] == env!("CARGO_PKG_NAME")).unwrap();
+    for dependency in auditor["dependencies"].as_array().unwrap() {
+        let name = dependency["name"].as_str().unwrap();
+        let is_from_registry =
+            dependency["source"].as_str().is_some_and(|source| source.starts_with("registry+"));
+        assert!(is_from_registry, "{name} is not a registry crate");
+        assert!(
+            !["ed25519-simd", "ed25519-zebra"].contains(&name),
+            "{name} is the primary executor's verifier"
+        );
+    }
+}

@@ -1,0 +1,12 @@
+//! The specification's rules, one group per module. Codes are the numbers in its sections 4 and 5.
+
+#[path = "../support/mod.rs"]
+mod support;
+
+mod admission;
+mod confirmations;
+mod history;
+mod markets;
+mod payments;
+mod signatures;
+mod snapshots;

@@ -1,0 +1,59 @@
+//! Signature verdicts, alone and inside batches.
+
+use hex::FromHex;
+use mesa_auditor::{SignedDigest, verify_signatures};
+
+use crate::support::instructions::*;
+use crate::support::*;
+
+#[test]
+fn invalid_signatures_reject_only_their_own_entries() {
+    let mut chain = Chain::new();
+    let is_corrupted = |index: usize| index == 7 || index == 1499 || (900..1000).contains(&index);
+    let mut draft = chain.draft_transaction(1, encode_noop());
+    let mut entries = Vec::new();
+    for index in 0..1500 {
+        draft.signers.resize(1 + index % 3, (2, 2));
+        let mut entry = chain.sign_draft(&draft);
+        if is_corrupted(index) {
+            let offset = entry.len() - 1 - index % (96 * draft.signers.len());
+            entry[offset] ^= 1;
+        } else {
+            draft.nonce += 1;
+        }
+        entries.push(entry);
+    }
+    for (index, receipt) in chain.run_entries(&entries).iter().enumerate() {
+        assert_eq!(receipt.code, if is_corrupted(index) { 3 } else { 0 }, "entry {index}");
+    }
+}
+
+/// The ZIP-215 edge cases that the primary verifier is tested with. Only this data is shared.
+const EDGE_CASES: &str = include_str!("../../../crypto/tests/data/ed25519-edge-cases.txt");
+
+fn parse_edge_case(line: &str) -> (SignedDigest, bool) {
+    let [_, verdict, key, signature, message] = line.split(' ').collect::<Vec<_>>()[..] else {
+        panic!("{line}")
+    };
+    let digest = FromHex::from_hex(message.strip_prefix("046d65736100").unwrap()).unwrap();
+    let (key, signature) = (FromHex::from_hex(key).unwrap(), FromHex::from_hex(signature).unwrap());
+    (SignedDigest::new(&key, &signature, 0, &digest), verdict == "valid")
+}
+
+#[test]
+fn zip215_edge_cases_get_the_same_verdict_alone_and_in_batches() {
+    let lines: Vec<&str> = EDGE_CASES.lines().filter(|line| !line.starts_with('#')).collect();
+    let valid_lines: Vec<&str> = lines.iter().copied().filter(|line| parse_edge_case(line).1).collect();
+    assert!(valid_lines.len() > 200 && lines.len() - valid_lines.len() > 50);
+    let assert_verdicts = |lines: &[&str]| {
+        let (items, expected): (Vec<_>, Vec<_>) = lines.iter().copied().map(parse_edge_case).unzip();
+        assert_eq!(verify_signatures(&items), expected, "batch starting with {}", lines[0]);
+    };
+    assert_verdicts(&lines);
+    assert_verdicts(&valid_lines);
+    // Two consecutive cases may have errors that cancel in an unweighted batch.
+    for cases in lines.chunks(1).chain(lines.windows(2)) {
+        assert_verdicts(cases);
+        assert_verdicts(&[cases, &valid_lines[..9]].concat());
+    }
+}

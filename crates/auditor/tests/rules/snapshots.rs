@@ -1,0 +1,76 @@
+//! The loader and the streaming scan accept and refuse the same snapshots.
+
+use mesa_auditor::{Auditor, SnapshotError, Table, verify_snapshot};
+
+use crate::support::instructions::*;
+use crate::support::*;
+
+fn build_busy_chain() -> Chain {
+    let mut chain = Chain::new();
+    let quotes = encode_replace_quotes(&[(1, BUY, 5, 1), (2, SELL, 10, 1)]);
+    for instruction in [encode_deposit(4, 99), encode_deposit(5, 99), quotes, encode_place_hold(4, 7, 9, 999)]
+    {
+        chain.apply_instruction(1, instruction);
+    }
+    chain
+}
+
+fn find_errors(snapshot: &[u8]) -> [Option<SnapshotError>; 2] {
+    [verify_snapshot(snapshot).err(), Auditor::load_snapshot(snapshot).err()]
+}
+
+#[test]
+fn tables_of_many_chunks_hash_as_defined() {
+    let snapshot = build_snapshot(&vec![derive_key(0); 100_001], 3, 1);
+    assert_eq!(
+        verify_snapshot(&snapshot[..]).unwrap(),
+        Auditor::load_snapshot(&snapshot[..]).unwrap().get_head()
+    );
+}
+
+#[test]
+fn truncated_extended_and_corrupted_snapshots_are_refused() {
+    let snapshot = build_busy_chain().write_snapshot();
+    let is_refused = |bytes: &[u8]| find_errors(bytes).iter().all(Option::is_some);
+    assert!(is_refused(&[&snapshot[..], &[0]].concat()));
+    for offset in 0..snapshot.len() {
+        assert!(is_refused(&snapshot[..offset]), "length {offset}");
+        let mut corrupted = snapshot.clone();
+        corrupted[offset] ^= 0x41;
+        // The header's other fields are checked by the caller, against a confirmation.
+        let is_covered = offset < 12 || (124..156).contains(&offset) || offset >= 188;
+        assert_eq!(is_refused(&corrupted), is_covered, "offset {offset}");
+    }
+}
+
+#[test]
+fn correctly_hashed_states_that_break_a_rule_are_refused() {
+    let chain = build_busy_chain();
+    // The table, index, field offset and new value of a byte, and the expected message.
+    let cases = [
+        (Table::Accounts, 7, 8, 0, "invariant 1"),
+        (Table::Seats(0), 0, 8, 0, "invariant 1"),
+        (Table::Accounts, 4, 16, 8, "invariant 2"),
+        (Table::Holds, 0, 16, 8, "invariant 2"),
+        (Table::Seats(0), 0, 4, 1, "invariant 3"),
+        (Table::Orders(0), 0, 8, 2, "invariant 3"),
+        (Table::Orders(0), 1, 0, 5, "invariant 4"),
+        (Table::Accounts, 4, 24, 4, "previous_account"),
+        (Table::Accounts, 4, 4, 2, "two accounts"),
+        (Table::Wallets, 2, 72, 0, "last_account"),
+        (Table::Orders(0), 1, 24, 1, "two orders"),
+        (Table::Orders(0), 1, 40, 2, "is invalid"),
+        (Table::Holds, 0, 4, 99, "is invalid"),
+    ];
+    for (table, index, field_offset, value, message) in cases {
+        let (mut snapshot, record) =
+            (chain.write_snapshot(), chain.auditor.get_record(table, index).unwrap());
+        let record_offset = snapshot.windows(record.len()).position(|window| window == record).unwrap();
+        snapshot[record_offset + field_offset] = value;
+        seal_snapshot(&mut snapshot);
+        for error in find_errors(&snapshot) {
+            let error = error.expect(message).to_string();
+            assert!(error.contains(message), "{error}, expected {message}");
+        }
+    }
+}

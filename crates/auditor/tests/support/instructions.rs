@@ -1,0 +1,110 @@
+//! Encoded instructions. The market instructions address market 0.
+
+use super::encode;
+
+pub const BUY: u8 = 0;
+pub const SELL: u8 = 1;
+pub const GTC: u8 = 0;
+pub const IOC: u8 = 1;
+pub const POST_ONLY: u8 = 2;
+
+/// `client_order_id`, `side`, `price` and `quantity`.
+pub type Quote = (u64, u8, u64, u64);
+
+fn encode_quote(&(client_order_id, side, price, quantity): &Quote) -> Vec<u8> {
+    encode![client_order_id, side, price, quantity]
+}
+
+pub fn encode_noop() -> Vec<u8> {
+    vec![0]
+}
+
+pub fn encode_transfer(from: u32, to: u32, amount: u64) -> Vec<u8> {
+    encode![1u8, from, to, amount, 0u8]
+}
+
+pub fn encode_settle(legs: &[(u32, u32, u64)]) -> Vec<u8> {
+    let leg_bytes = legs.iter().flat_map(|&(from, to, amount)| encode![from, to, amount]);
+    [2, legs.len() as u8].into_iter().chain(leg_bytes).chain([0]).collect()
+}
+
+pub fn encode_mint(asset: u32, account: u32, amount: u64) -> Vec<u8> {
+    encode![3u8, asset, account, amount]
+}
+
+pub fn encode_burn(asset: u32, account: u32, amount: u64) -> Vec<u8> {
+    encode![4u8, asset, account, amount]
+}
+
+pub fn encode_open_wallet(key: [u8; 32]) -> Vec<u8> {
+    encode![5u8, key]
+}
+
+pub fn encode_open_account(wallet: u32, asset: u32) -> Vec<u8> {
+    encode![6u8, wallet, asset]
+}
+
+pub fn encode_create_asset(issuer: u32, decimals: u8, symbol: &str) -> Vec<u8> {
+    let mut padded = [0u8; 16];
+    padded[..symbol.len()].copy_from_slice(symbol.as_bytes());
+    encode![7u8, issuer, decimals, padded]
+}
+
+pub fn encode_create_market(base_asset: u32, quote_asset: u32, tick_size: u64, lot_size: u64) -> Vec<u8> {
+    encode![8u8, base_asset, quote_asset, tick_size, lot_size]
+}
+
+pub fn encode_deposit(account: u32, amount: u64) -> Vec<u8> {
+    encode![9u8, 0u32, account, amount]
+}
+
+pub fn encode_withdraw(account: u32, amount: u64) -> Vec<u8> {
+    encode![10u8, 0u32, account, amount]
+}
+
+/// `accounts` are the base and the quote account, or `None` for the seat.
+pub fn encode_full_order(
+    quote: Quote,
+    time_in_force: u8,
+    self_trade: u8,
+    accounts: Option<[u32; 2]>,
+) -> Vec<u8> {
+    let funding = accounts.map_or(vec![0], |accounts| encode![1u8, accounts]);
+    [encode![11u8, 0u32], encode_quote(&quote), vec![time_in_force, self_trade], funding].concat()
+}
+
+pub fn encode_order(quote: Quote, time_in_force: u8) -> Vec<u8> {
+    encode_full_order(quote, time_in_force, 0, None)
+}
+
+pub fn encode_cancel_order(client_order_id: u64) -> Vec<u8> {
+    encode![12u8, 0u32, client_order_id]
+}
+
+pub fn encode_replace_quotes(quotes: &[Quote]) -> Vec<u8> {
+    [encode![13u8, 0u32, quotes.len() as u8], quotes.iter().flat_map(encode_quote).collect()].concat()
+}
+
+pub fn encode_schedule_cancel(cancel_at_slot: u64) -> Vec<u8> {
+    encode![14u8, 0u32, cancel_at_slot]
+}
+
+pub fn encode_place_hold(from: u32, to: u32, amount: u64, expiry_slot: u64) -> Vec<u8> {
+    encode![15u8, from, to, amount, expiry_slot, 0u8]
+}
+
+pub fn encode_capture_hold(from: u32, to: u32, hold_id: u64, amount: u64) -> Vec<u8> {
+    encode![16u8, from, to, hold_id, amount]
+}
+
+pub fn encode_void_hold(from: u32, to: u32, hold_id: u64) -> Vec<u8> {
+    encode![17u8, from, to, hold_id]
+}
+
+pub fn encode_rotate_key(key: [u8; 32]) -> Vec<u8> {
+    encode![18u8, key]
+}
+
+pub fn encode_set_trade_key(key: [u8; 32]) -> Vec<u8> {
+    encode![19u8, key]
+}
