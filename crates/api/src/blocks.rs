@@ -1,7 +1,7 @@
 //! Blocks, decoded and raw.
 #![allow(missing_docs, reason = "the specification defines each field under the same name")]
 
-use mesa_types::{Block, BlockHeader, BlockId, BlockResult, Confirmation, Hash, Slot};
+use mesa_types::{BlockHeader, BlockId, BlockResult, Confirmation, Hash, Slot};
 
 use crate::encoding::{Base64, Canonical};
 
@@ -14,7 +14,6 @@ define_objects! {
         pub height: u64,
         pub parent_id: BlockId,
         pub timestamp_ms: u64,
-        pub entry_count: u32,
         pub state_hash: Hash,
         pub receipts_hash: Hash,
         pub result_hash: Hash,
@@ -39,15 +38,14 @@ define_objects! {
 }
 
 impl BlockSummary {
-    pub fn new(block: &Block, result: &BlockResult) -> Self {
-        let BlockHeader { slot, height, parent_id, timestamp_ms, .. } = *block.header();
+    pub fn new(header: &BlockHeader, result: &BlockResult) -> Self {
+        let BlockHeader { slot, height, parent_id, timestamp_ms, .. } = *header;
         Self {
-            id: block.id(),
+            id: result.block_id,
             slot,
             height,
             parent_id,
             timestamp_ms,
-            entry_count: block.entry_count() as u32,
             state_hash: result.state_hash,
             receipts_hash: result.receipts_hash,
             result_hash: result.compute_hash(),

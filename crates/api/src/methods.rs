@@ -1,6 +1,6 @@
 //! One parameter type per method, with the method's name and output type.
 
-use mesa_types::{AccountId, MarketId, PublicKey, TransactionId, WalletId};
+use mesa_types::{AccountId, MarketId, Slot, TransactionId, WalletId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -98,6 +98,9 @@ define_methods! {
 }
 
 define_read_methods! {
+    /// Returns the latest slot.
+    "getSlot": GetSlot {} -> Slot;
+
     /// Returns one account.
     "getBalance": GetBalance {
         /// The account.
@@ -116,11 +119,11 @@ define_read_methods! {
         pub wallet: WalletId,
     } -> WalletInfo;
 
-    /// Returns the wallets whose key or trade key is `key`, oldest first.
-    "findWallets": FindWallets {
-        /// An Ed25519 public key.
-        pub key: PublicKey,
-    } -> Vec<WalletId>;
+    /// Returns the next nonce of several wallets from one state, with null for each that does not exist.
+    "getNonces": GetNonces {
+        /// The wallets.
+        pub wallets: Vec<WalletId>,
+    } -> Vec<Option<u64>>;
 
     /// Returns every asset.
     "getAssets": GetAssets {} -> Vec<AssetInfo>;
@@ -164,10 +167,17 @@ define_read_methods! {
         pub transactions: Vec<TransactionKey>,
     } -> Vec<TransactionStatus>;
 
-    /// Returns the receipts that concern an account, newest first.
+    /// Returns the receipts that change an account's balance, newest first.
     "getHistory": GetHistory {
         /// The account.
         pub account: AccountId,
+        /// The lowest height to include.
+        pub min_height: Option<u64>,
+        /// The highest height to include.
+        pub max_height: Option<u64>,
+        /// Returns the oldest receipt first.
+        #[serde(default)]
+        pub oldest_first: bool,
         /// The `nextCursor` of the previous page.
         pub cursor: Option<String>,
         /// The page size. The default is 100 and the maximum 1,000.
@@ -184,11 +194,17 @@ define_read_methods! {
         pub limit: Option<u32>,
     } -> Page<TransactionRecord>;
 
-    /// Returns a block's header and result.
+    /// Returns a block's header and result. The genesis block, at height 0, has neither.
     "getBlock": GetBlock {
         /// The block's height. The default is the latest.
         pub height: Option<u64>,
     } -> BlockSummary;
+
+    /// Returns the height of the first block at or after a time, or null if there is none yet.
+    "findHeight": FindHeight {
+        /// Unix time.
+        pub timestamp_ms: u64,
+    } -> Option<u64>;
 
     /// Returns consecutive encoded blocks. The list ends at the latest block, at `limit` or after 4 MiB.
     "getRawBlocks": GetRawBlocks {

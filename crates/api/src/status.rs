@@ -102,8 +102,6 @@ define_objects! {
         pub confirmed_height: u64,
         pub finalized_slot: Slot,
         pub finalized_height: u64,
-        /// The height of the oldest stored block.
-        pub first_height: u64,
         pub node: NodeStatus,
     }
 

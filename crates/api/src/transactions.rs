@@ -57,7 +57,7 @@ define_unions! {
         Executed(Box<TransactionRecord>),
         /// Another transaction consumed the nonce.
         Superseded,
-        /// The expiry slot has passed and the nonce is unconsumed.
+        /// The expiry slot has passed.
         Expired,
         /// The validator does not hold the transaction. It can still apply through another validator.
         Unknown,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use mesa_api::methods::{GetBlock, GetGenesis};
+use mesa_api::methods::{GetGenesis, GetSlot};
 use mesa_api::{GenesisInfo, Method, ReadMethod, ReadOptions, Response};
 use mesa_crypto::Committee;
 use mesa_types::{ChainId, Slot};
@@ -154,7 +154,7 @@ impl Client {
         let (read_time, slot) = match *cache {
             Some(entry) if entry.0.elapsed() < SLOT_CACHE_LIFETIME => entry,
             _ => {
-                let slot = self.read(&GetBlock { height: None }, ReadOptions::CONFIRMED).await?.context.slot;
+                let slot = self.read(&GetSlot {}, ReadOptions::CONFIRMED).await?.context.slot;
                 *cache.insert((Instant::now(), slot))
             }
         };

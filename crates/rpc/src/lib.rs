@@ -1,5 +1,28 @@
 //! The JSON-RPC server of a validator (`docs/api.md`).
+//!
+//! Reads come from the [`ChainStore`](mesa_storage::ChainStore), and everything else from the [`Node`]. The server
+//! keeps no record of a transaction beyond who waits for it: every outcome is read off the confirmed chain.
 
+mod admission;
+mod backend;
+mod barrier;
+mod config;
+mod dispatch;
+mod history;
+mod listener;
 mod node;
+mod outbox;
+mod outcomes;
+mod proofs;
+mod server;
+mod session;
+mod state;
+mod stream;
+mod submission;
+mod subscription;
+mod topics;
+mod tracker;
 
+pub use config::RpcConfig;
 pub use node::{Admission, Node, PendingTransaction, Refusal, Unavailable};
+pub use server::RpcServer;

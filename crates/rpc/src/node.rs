@@ -12,8 +12,8 @@ pub trait Node: Send + Sync + 'static {
     /// each, in order. Resubmitting a pending transaction is accepted. Runs on the server's submission threads.
     fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>>;
 
-    /// Returns the pending transaction of `wallet` that has `nonce`.
-    fn get_pending(&self, wallet: WalletId, nonce: u64) -> Option<PendingTransaction>;
+    /// Looks up a transaction in the mempool.
+    fn find_pending(&self, id: &TransactionId) -> Option<PendingTransaction>;
 
     /// Resolves once the chain store reflects every slot that was finalized anywhere before this call.
     /// The server shares one call among all the reads that arrived before it.
@@ -42,8 +42,6 @@ pub struct Admission {
 /// A transaction in the mempool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PendingTransaction {
-    /// The transaction id.
-    pub id: TransactionId,
     /// The lowest earlier nonce for which the mempool holds no transaction.
     pub missing_nonce: Option<u64>,
 }

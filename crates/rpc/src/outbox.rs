@@ -1,0 +1,151 @@
+//! The messages that wait for one WebSocket, and the memory of all unsent responses.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use mesa_api::ServerMessage;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::Notify;
+
+/// Producers that can wait do so above this backlog.
+const PAUSE_BYTES: usize = 256 << 10;
+/// Above this backlog, a connection is a slow consumer.
+const MAX_BACKLOG_BYTES: usize = 128 << 20;
+/// The same, while the response budget is exhausted.
+const MAX_BACKLOG_BYTES_UNDER_PRESSURE: usize = 1 << 20;
+
+/// Counts the bytes of unsent responses over all connections.
+#[derive(Clone)]
+pub(crate) struct ResponseBudget {
+    used_bytes: Arc<AtomicUsize>,
+    capacity_bytes: usize,
+}
+
+struct ChargedBuffer {
+    buffer: Vec<u8>,
+    used_bytes: Arc<AtomicUsize>,
+}
+
+impl AsRef<[u8]> for ChargedBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.buffer
+    }
+}
+
+impl Drop for ChargedBuffer {
+    fn drop(&mut self) {
+        self.used_bytes.fetch_sub(self.buffer.capacity(), Ordering::Relaxed);
+    }
+}
+
+impl ResponseBudget {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self { used_bytes: Arc::default(), capacity_bytes }
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.used_bytes.load(Ordering::Relaxed) >= self.capacity_bytes
+    }
+
+    /// Counts `buffer` until the result is dropped.
+    pub fn charge_buffer(&self, buffer: Vec<u8>) -> Bytes {
+        self.used_bytes.fetch_add(buffer.capacity(), Ordering::Relaxed);
+        Bytes::from_owner(ChargedBuffer { buffer, used_bytes: self.used_bytes.clone() })
+    }
+
+    pub fn encode_json(&self, value: &impl Serialize) -> Bytes {
+        self.charge_buffer(serde_json::to_vec(value).expect("API types are valid JSON"))
+    }
+
+    pub fn encode_notification(&self, message: &ServerMessage) -> Bytes {
+        #[derive(Serialize)]
+        struct Envelope<'a> {
+            jsonrpc: &'static str,
+            #[serde(flatten)]
+            message: &'a ServerMessage,
+        }
+        self.encode_json(&Envelope { jsonrpc: "2.0", message })
+    }
+}
+
+#[derive(Default)]
+struct Backlog {
+    messages: std::collections::VecDeque<Bytes>,
+    byte_count: usize,
+    has_overflowed: bool,
+}
+
+/// A bounded queue of messages to one client. Pushing never blocks.
+pub(crate) struct Outbox {
+    budget: ResponseBudget,
+    backlog: Mutex<Backlog>,
+    has_messages: Notify,
+    has_capacity: Notify,
+}
+
+impl Outbox {
+    pub fn new(budget: ResponseBudget) -> Self {
+        Self { budget, backlog: Mutex::default(), has_messages: Notify::new(), has_capacity: Notify::new() }
+    }
+
+    pub fn push_message(&self, message: Bytes) {
+        let limit =
+            if self.budget.is_exhausted() { MAX_BACKLOG_BYTES_UNDER_PRESSURE } else { MAX_BACKLOG_BYTES };
+        let mut backlog = self.backlog.lock();
+        if backlog.has_overflowed || backlog.byte_count > limit {
+            *backlog = Backlog { has_overflowed: true, ..Backlog::default() };
+        } else {
+            backlog.byte_count += message.len();
+            backlog.messages.push_back(message);
+        }
+        drop(backlog);
+        self.has_messages.notify_one();
+    }
+
+    pub fn push_notification(&self, message: &ServerMessage) {
+        self.push_message(self.budget.encode_notification(message));
+    }
+
+    /// Drops the backlog and every later message.
+    pub fn discard_messages(&self) {
+        *self.backlog.lock() = Backlog { has_overflowed: true, ..Backlog::default() };
+    }
+
+    /// Waits until the client has taken most of the backlog.
+    pub async fn wait_for_capacity(&self) {
+        loop {
+            let notified = self.has_capacity.notified();
+            if self.backlog.lock().byte_count < PAUSE_BYTES {
+                return;
+            }
+            notified.await;
+        }
+    }
+
+    /// Waits for messages and returns one write's worth, or `None` if the backlog overflowed.
+    pub async fn take_messages(&self) -> Option<Vec<Bytes>> {
+        loop {
+            {
+                let mut backlog = self.backlog.lock();
+                if backlog.has_overflowed {
+                    return None;
+                }
+                let (mut messages, mut byte_count) = (Vec::new(), 0);
+                while byte_count < PAUSE_BYTES
+                    && let Some(message) = backlog.messages.pop_front()
+                {
+                    byte_count += message.len();
+                    messages.push(message);
+                }
+                if !messages.is_empty() {
+                    backlog.byte_count -= byte_count;
+                    self.has_capacity.notify_waiters();
+                    return Some(messages);
+                }
+            }
+            self.has_messages.notified().await;
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Derives a transaction's status from the chain and from the node's answer to its submission.
+
+use std::sync::Weak;
+
+use bytes::Bytes;
+use mesa_api::encoding::Base64;
+use mesa_api::{Commitment, SubmitResult, TransactionKey, TransactionRecord, TransactionStatus};
+use mesa_storage::ReadLevel;
+use mesa_types::{BlockHeader, Envelope, ReceiptView, Slot, Transaction, TransactionId};
+
+use crate::admission::AdmissionResult;
+use crate::backend::{Backend, RpcResult, convert_storage_error, to_level};
+use crate::tracker::OutcomeSink;
+use crate::{Refusal, Unavailable};
+
+/// The block of a [`TransactionRecord`].
+#[derive(Clone, Copy)]
+pub(crate) struct RecordPosition {
+    slot: Slot,
+    height: u64,
+    timestamp_ms: u64,
+    commitment: Commitment,
+}
+
+impl RecordPosition {
+    pub fn new(
+        &BlockHeader { slot, height, timestamp_ms, .. }: &BlockHeader,
+        commitment: Commitment,
+    ) -> Self {
+        Self { slot, height, timestamp_ms, commitment }
+    }
+
+    pub fn build_record(self, entry_index: u32, entry: &[u8], receipt: ReceiptView<'_>) -> TransactionRecord {
+        let Self { slot, height, timestamp_ms, commitment } = self;
+        let body = Transaction::decode(entry).ok().map(|transaction| transaction.body);
+        let reference = body.as_ref().map(|body| body.instruction.get_reference()).unwrap_or_default();
+        TransactionRecord {
+            slot,
+            height,
+            timestamp_ms,
+            entry_index,
+            commitment,
+            wallet: body.as_ref().map(|body| body.envelope.wallet),
+            nonce: body.as_ref().map(|body| body.envelope.nonce),
+            reference: String::from_utf8_lossy(reference).into_owned(),
+            transaction: Base64(Bytes::copy_from_slice(entry)),
+            receipt: receipt.into(),
+        }
+    }
+}
+
+/// A submitted transaction whose status is known without waiting for a block.
+pub(crate) type SettledSubmission = (u64, SubmitResult);
+
+fn build_key(id: TransactionId, envelope: Envelope) -> TransactionKey {
+    TransactionKey { id, wallet: envelope.wallet, nonce: envelope.nonce, expiry_slot: envelope.expiry_slot }
+}
+
+impl Backend {
+    pub fn convert_record(&self, record: &mesa_storage::TransactionRecord) -> TransactionRecord {
+        let mesa_storage::ChainPosition { slot, height, timestamp_ms, .. } = record.block;
+        let is_finalized = height <= self.store.get_position(ReadLevel::Finalized).height;
+        let commitment = if is_finalized { Commitment::Finalized } else { Commitment::Confirmed };
+        RecordPosition { slot, height, timestamp_ms, commitment }.build_record(
+            record.index,
+            &record.entry,
+            record.get_receipt(),
+        )
+    }
+
+    /// Returns the status of `key` if the chain at `commitment` has ended it. This may read the disk.
+    pub fn find_final_status(
+        &self,
+        key: &TransactionKey,
+        commitment: Commitment,
+    ) -> RpcResult<Option<TransactionStatus>> {
+        let view = self.store.read_state(to_level(commitment));
+        let (slot, next_nonce) =
+            (view.get_position().slot, view.get_wallet(key.wallet).map(|wallet| wallet.nonce));
+        drop(view);
+        if next_nonce <= Some(key.nonce) {
+            return Ok((key.expiry_slot <= slot).then_some(TransactionStatus::Expired));
+        }
+        Ok(Some(match self.store.find_by_nonce(key.wallet, key.nonce).map_err(convert_storage_error)? {
+            Some(record) if record.get_receipt().id() == key.id => {
+                TransactionStatus::Executed(self.convert_record(&record).into())
+            }
+            _ => TransactionStatus::Superseded,
+        }))
+    }
+
+    /// Returns the status of a transaction that has not ended at the requested commitment.
+    pub fn find_open_status(&self, id: &TransactionId) -> Option<TransactionStatus> {
+        self.node
+            .find_pending(id)
+            .map(|pending| TransactionStatus::Pending { missing_nonce: pending.missing_nonce })
+    }
+
+    /// Combines the node's `results` with the confirmed chain, numbering the transactions from `first_sequence`.
+    /// Returns those that have ended or are refused. With a `sink`, the others are reported to it later; without
+    /// one they are returned as pending.
+    pub fn settle_submissions(
+        &self,
+        first_sequence: u64,
+        transactions: &[Bytes],
+        results: Vec<AdmissionResult>,
+        sink: Option<&Weak<dyn OutcomeSink>>,
+    ) -> Vec<SettledSubmission> {
+        let (mut settled, mut accepted) = (Vec::new(), Vec::with_capacity(results.len()));
+        for (offset, (bytes, result)) in (0..).zip(transactions.iter().zip(results)) {
+            let sequence = first_sequence.wrapping_add(offset);
+            let refusal = match result {
+                Ok(admission) => {
+                    accepted.push((sequence, build_key(admission.id, admission.envelope)));
+                    continue;
+                }
+                Err(refusal) => refusal,
+            };
+            let key = Transaction::decode(bytes)
+                .ok()
+                .map(|decoded| build_key(decoded.compute_id(&self.chain_id), decoded.body.envelope));
+            let status = match (key, &refusal) {
+                (None, _)
+                | (
+                    _,
+                    Refusal::Malformed { .. }
+                    | Refusal::InvalidSignature
+                    | Refusal::Unavailable(Unavailable::Overloaded { .. }),
+                ) => None,
+                // The node may judge by blocks that are not confirmed yet, and one of them may hold this transaction.
+                (Some(key), Refusal::NonceConsumed { .. } | Refusal::Expired { .. }) if sink.is_some() => {
+                    accepted.push((sequence, key));
+                    continue;
+                }
+                // A retry gets its original receipt even if the key has since been rotated or the node has halted.
+                (Some(key), _) => self.find_confirmed_status(&key),
+            };
+            let status = status.unwrap_or_else(|| TransactionStatus::Refused { error: refusal.into() });
+            settled.push((sequence, SubmitResult { id: key.map(|key| key.id), status }));
+        }
+        let unwatched = match sink {
+            Some(sink) => self.tracker.watch_transactions(&self.store, accepted, sink),
+            None => accepted,
+        };
+        settled.extend(unwatched.into_iter().map(|(sequence, key)| {
+            let status = self.find_confirmed_status(&key).or_else(|| self.find_open_status(&key.id));
+            let status = status.unwrap_or(TransactionStatus::Pending { missing_nonce: None });
+            (sequence, SubmitResult { id: Some(key.id), status })
+        }));
+        settled
+    }
+
+    /// Reports a failure to read the history as a refusal, which tells the client to ask another validator.
+    fn find_confirmed_status(&self, key: &TransactionKey) -> Option<TransactionStatus> {
+        self.find_final_status(key, Commitment::Confirmed)
+            .unwrap_or_else(|error| Some(TransactionStatus::Refused { error }))
+    }
+}

@@ -1,0 +1,114 @@
+//! The methods `getAccountProof` and `getReceiptProof`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mesa_api::encoding::Base64;
+use mesa_api::methods::{GetAccountProof, GetReceiptProof};
+use mesa_api::{
+    AccountProofInfo, Commitment, Context, ErrorCode, ReceiptProofInfo, Response, ResultProof, RpcError,
+};
+use mesa_types::merkle::MerklePath;
+use mesa_types::state::AccountProof;
+use mesa_types::{BlockResult, Hash};
+
+use crate::backend::{Backend, RpcResult, build_not_found_error, convert_storage_error};
+use crate::history::HistoryRead;
+
+/// A proven block that is not among this many newly confirmed blocks counts as abandoned.
+const ABANDONMENT_BLOCK_COUNT: u64 = 16;
+
+/// Links the block at `height`, which has reached `commitment`, to a confirmation that shows this.
+fn prove_result(backend: &Backend, height: u64, commitment: Commitment) -> RpcResult<ResultProof> {
+    let build_error = || {
+        RpcError::new(ErrorCode::HistoryUnavailable, format!("no stored confirmation covers height {height}"))
+    };
+    let header =
+        backend.store.read_summary(height).map_err(convert_storage_error)?.ok_or_else(build_error)?.header;
+    let mut results: Vec<BlockResult> = Vec::new();
+    loop {
+        let next_height = height + results.len() as u64;
+        let proof = backend.store.read_confirmation_proof(next_height).map_err(convert_storage_error)?;
+        let mesa_storage::ConfirmationProof { results: descendants, confirmation } =
+            proof.ok_or_else(build_error)?;
+        results.extend(descendants);
+        if commitment == Commitment::Finalized {
+            let Some(root_index) =
+                results.iter().position(|result| result.block_id == confirmation.vote.root_id)
+            else {
+                continue;
+            };
+            results.truncate(root_index + 1);
+        }
+        return Ok(ResultProof { header, results, confirmation });
+    }
+}
+
+impl HistoryRead for GetReceiptProof {
+    fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<ReceiptProofInfo> {
+        let build_error =
+            || build_not_found_error(&format!("a {} receipt of transaction", context.commitment), self.id);
+        let record = backend.store.find_transaction(&self.id).map_err(convert_storage_error)?;
+        let record = record.filter(|record| record.block.height <= context.height).ok_or_else(build_error)?;
+        let block = backend
+            .store
+            .read_block(record.block.height)
+            .map_err(convert_storage_error)?
+            .ok_or_else(build_error)?;
+        let leaves = block.receipts.iter().map(|receipt| Hash::digest(&[receipt.as_bytes()])).collect();
+        Ok(ReceiptProofInfo {
+            entry_index: record.index,
+            receipt: Base64(Bytes::copy_from_slice(record.get_receipt().as_bytes())),
+            path: MerklePath::from_leaves(leaves, record.index),
+            block: prove_result(backend, record.block.height, context.commitment)?,
+        })
+    }
+}
+
+/// Proves the account at the executed tip, and repeats until that block is confirmed. Returns the block's height.
+async fn wait_for_confirmed_proof(
+    backend: &Backend,
+    method: &GetAccountProof,
+) -> RpcResult<(u64, AccountProof)> {
+    loop {
+        let first_height = backend.get_context(Commitment::Confirmed).height;
+        let proof = backend.node.prove_account(method.account).await?;
+        let proof = proof.ok_or_else(|| build_not_found_error("account", method.account))?;
+        for height in
+            first_height..=backend.get_context(Commitment::Confirmed).height + ABANDONMENT_BLOCK_COUNT
+        {
+            backend.wait_for_tip(Commitment::Confirmed, |tip| tip.height >= height).await;
+            if backend.store.get_recent_block(height).is_some_and(|block| block.result == proof.result) {
+                return Ok((height, proof));
+            }
+        }
+    }
+}
+
+pub(crate) async fn prove_account(
+    backend: &Arc<Backend>,
+    method: GetAccountProof,
+    commitment: Commitment,
+) -> RpcResult<Response<AccountProofInfo>> {
+    let wait = async {
+        let (height, proof) = wait_for_confirmed_proof(backend, &method).await?;
+        backend.wait_for_tip(commitment, |tip| tip.height >= height).await;
+        RpcResult::Ok((height, proof))
+    };
+    let timeout = backend.config.read_timeout;
+    let (height, proof) = tokio::time::timeout(timeout, wait).await.map_err(|_| {
+        RpcError::new(ErrorCode::Timeout, format!("the proven block was not {commitment} within {timeout:?}"))
+    })??;
+    let block = backend.run_blocking(move |backend| prove_result(backend, height, commitment)).await?;
+    let state = &proof.commitment;
+    let tables = [state.wallets, state.accounts, state.assets, state.holds, state.markets];
+    let context = Context { slot: block.header.slot, height, commitment };
+    let value = AccountProofInfo {
+        account: proof.account_id,
+        record: Base64(Bytes::copy_from_slice(bytemuck::bytes_of(&proof.account))),
+        state: Base64([bytemuck::bytes_of(&state.global), bytemuck::cast_slice(&tables)].concat().into()),
+        path: proof.path,
+        block,
+    };
+    Ok(Response { context, value })
+}

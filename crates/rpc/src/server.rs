@@ -1,0 +1,64 @@
+//! The handle through which a validator runs the server and reports new blocks.
+
+use std::sync::Arc;
+
+use mesa_api::Watermark;
+use mesa_storage::{ChainStore, ReadLevel};
+use mesa_types::{ExecutedBlock, Genesis};
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, watch};
+
+use crate::admission::AdmissionQueue;
+use crate::backend::Backend;
+use crate::barrier::ReadBarrier;
+use crate::outbox::ResponseBudget;
+use crate::topics::BlockCache;
+use crate::tracker::Tracker;
+use crate::{Node, RpcConfig};
+
+/// A JSON-RPC server. Clones share it.
+#[derive(Clone)]
+pub struct RpcServer(Arc<Backend>);
+
+impl RpcServer {
+    /// Starts the submission threads. Everything else runs on the runtime that polls [`Self::serve`].
+    pub fn new(config: RpcConfig, genesis: Genesis, store: Arc<ChainStore>, node: Arc<dyn Node>) -> Self {
+        Self(Arc::new(Backend {
+            chain_id: genesis.compute_chain_id(),
+            tracker: Tracker::new(config.max_awaited_transactions),
+            admission_queue: AdmissionQueue::start(&node, &config),
+            barrier: ReadBarrier::new(node.clone(), config.read_timeout),
+            block_cache: BlockCache::new(),
+            confirmed_tip: watch::Sender::new(store.get_position(ReadLevel::Confirmed)),
+            finalized_tip: watch::Sender::new(store.get_position(ReadLevel::Finalized)),
+            request_bytes: Semaphore::new(config.request_memory_bytes),
+            response_budget: ResponseBudget::new(config.response_memory_bytes),
+            history_reads: Semaphore::new(config.history_read_threads).into(),
+            subscriptions: Semaphore::new(config.max_subscriptions).into(),
+            config,
+            genesis,
+            store,
+            node,
+        }))
+    }
+
+    /// Serves the API on `/`, and `extra_routes` on other paths, until the future is dropped.
+    pub async fn serve(self, listener: TcpListener, extra_routes: axum::Router) {
+        crate::listener::accept_connections(self.0, listener, extra_routes).await;
+    }
+
+    /// Reports outcomes to the clients that await them. Call it for every confirmed block in order, after the
+    /// store has the block and its confirmation. It does not wait for any client.
+    pub fn notify_confirmed(&self, block: Arc<ExecutedBlock>) {
+        self.0.tracker.handle_confirmed(&block);
+        self.0.confirmed_tip.send_replace(self.0.store.get_position(ReadLevel::Confirmed));
+    }
+
+    /// Reports the store's finalized block. Call it after the store has finalized one.
+    pub fn notify_finalized(&self) {
+        let tip = self.0.store.get_position(ReadLevel::Finalized);
+        if self.0.finalized_tip.send_replace(tip) != tip {
+            self.0.tracker.handle_finalized(Watermark { slot: tip.slot, height: tip.height });
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! One WebSocket: reads requests, writes the outbox, and owns the connection's stream and subscriptions.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use axum::extract::ws::{Message as Frame, Utf8Bytes, WebSocket};
+use bytes::Bytes;
+use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::{SinkExt, StreamExt};
+use mesa_api::limits::{MAX_CONNECTION_SUBSCRIPTIONS, MAX_REQUEST_BYTES};
+use mesa_api::methods::{StreamTransactions, Subscribe, Unsubscribe};
+use mesa_api::{Commitment, ErrorCode, Method, Response, RpcError, ServerMessage, Termination};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::timeout;
+
+use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult, check_limit};
+use crate::dispatch::{Call, Message, Responder, handle_message};
+use crate::outbox::Outbox;
+use crate::stream::TransactionStream;
+use crate::subscription::Subscription;
+
+/// The session stops reading while this many bytes of its requests are in progress.
+const CONNECTION_REQUEST_BYTES: usize = 8 << 20;
+
+struct Session {
+    backend: Arc<Backend>,
+    outbox: Arc<Outbox>,
+    request_bytes: Arc<Semaphore>,
+    /// Dropping the session aborts these.
+    tasks: JoinSet<()>,
+    subscriptions: HashMap<u64, AbortHandle>,
+    stream: Option<Arc<TransactionStream>>,
+}
+
+pub(crate) async fn run_session(backend: Arc<Backend>, socket: WebSocket) {
+    let (mut writer, reader) = socket.split();
+    let outbox = Arc::new(Outbox::new(backend.response_budget.clone()));
+    let session = Session {
+        backend: backend.clone(),
+        outbox: outbox.clone(),
+        request_bytes: Arc::new(Semaphore::new(CONNECTION_REQUEST_BYTES)),
+        tasks: JoinSet::new(),
+        subscriptions: HashMap::new(),
+        stream: None,
+    };
+    let error = tokio::select! {
+        error = session.read_requests(reader) => error,
+        error = write_outbox(&backend, &outbox, &mut writer) => error,
+    };
+    outbox.discard_messages();
+    let close = async {
+        if let Some(error) = error {
+            let termination = ServerMessage::Termination(Termination { subscription: None, error });
+            writer.feed(to_frame(backend.response_budget.encode_notification(&termination))).await?;
+        }
+        writer.close().await
+    };
+    // The client may be gone or may never read again.
+    timeout(backend.config.write_timeout, close).await.ok();
+}
+
+fn to_frame(json: Bytes) -> Frame {
+    Frame::Text(Utf8Bytes::try_from(json).expect("JSON is UTF-8"))
+}
+
+/// Returns when the socket fails, or with the error for a slow consumer.
+async fn write_outbox(
+    backend: &Backend,
+    outbox: &Outbox,
+    writer: &mut SplitSink<WebSocket, Frame>,
+) -> Option<RpcError> {
+    let write_timeout = backend.config.write_timeout;
+    let cause = loop {
+        let Some(messages) = outbox.take_messages().await else {
+            break "its backlog exceeded the limit".to_owned();
+        };
+        let mut frames = futures_util::stream::iter(messages.into_iter().map(|json| Ok(to_frame(json))));
+        match timeout(write_timeout, writer.send_all(&mut frames)).await {
+            Ok(result) => result.ok()?,
+            Err(_) => break format!("a write took over {write_timeout:?}"),
+        }
+    };
+    Some(RpcError::new(ErrorCode::SlowConsumer, format!("the client reads too slowly: {cause}")))
+}
+
+impl Session {
+    /// Returns when the client closes the socket, or with the error for an unreadable frame.
+    async fn read_requests(mut self, mut reader: SplitStream<WebSocket>) -> Option<RpcError> {
+        loop {
+            self.outbox.wait_for_capacity().await;
+            match reader.next().await? {
+                Ok(Frame::Text(text)) => self.handle_text(text.into()).await,
+                Ok(Frame::Binary(bytes)) => self.handle_text(bytes).await,
+                Ok(Frame::Close(_)) => return None,
+                Ok(Frame::Ping(_) | Frame::Pong(_)) => {}
+                Err(error) => {
+                    let message =
+                        format!("{error}; expected WebSocket messages of at most {MAX_REQUEST_BYTES} bytes");
+                    return Some(RpcError::new(ErrorCode::InvalidRequest, message));
+                }
+            }
+            while self.tasks.try_join_next().is_some() {}
+        }
+    }
+
+    async fn handle_text(&mut self, text: Bytes) {
+        let message = match Message::parse(&text) {
+            Ok(message) => message,
+            Err(error) => {
+                return self.outbox.push_message(Responder::UNKNOWN.encode_error(&self.backend, error));
+            }
+        };
+        let permit = self.request_bytes.clone().acquire_many_owned(message.estimate_cost(text.len())).await;
+        let permit = permit.expect("the semaphore is never closed");
+        if let Message::Single(call) = &message {
+            let result = match &*call.method {
+                StreamTransactions::NAME => self.stream_transactions(call, permit),
+                Subscribe::NAME => self.start_subscription(call).await,
+                Unsubscribe::NAME => self.end_subscription(call).await,
+                _ => return self.spawn_call(&text, permit),
+            };
+            // An invalid notification gets an error too, or its sender would wait for outcomes forever.
+            if let Err(error) = result {
+                self.outbox.push_message(call.get_responder().encode_error(&self.backend, error));
+            }
+        } else {
+            self.spawn_call(&text, permit);
+        }
+    }
+
+    fn spawn_call(&mut self, text: &[u8], permit: OwnedSemaphorePermit) {
+        // A copy, because `text` would keep the socket's whole read buffer allocated.
+        let (backend, outbox, text) = (self.backend.clone(), self.outbox.clone(), text.to_vec());
+        self.tasks.spawn(async move {
+            if let Some(response) = handle_message(&backend, &text).await {
+                outbox.push_message(response);
+            }
+            drop(permit);
+        });
+    }
+
+    fn send_response<T: serde::Serialize>(
+        &self,
+        call: &Call<'_>,
+        build_response: impl FnOnce() -> Response<T>,
+    ) {
+        if call.id.is_some() {
+            self.outbox.push_message(call.get_responder().encode_result(&self.backend, Ok(build_response())));
+        }
+    }
+
+    fn stream_transactions(&mut self, call: &Call<'_>, permit: OwnedSemaphorePermit) -> RpcResult<()> {
+        let stream =
+            self.stream.get_or_insert_with(|| TransactionStream::start(&self.backend, self.outbox.clone()));
+        stream.submit_batch(&self.backend, call.parse_params()?, permit)?;
+        self.send_response(call, || Response {
+            context: self.backend.get_context(Commitment::Confirmed),
+            value: (),
+        });
+        Ok(())
+    }
+
+    async fn start_subscription(&mut self, call: &Call<'_>) -> RpcResult<()> {
+        let request: Subscribe = call.parse_params()?;
+        let id = request.subscription;
+        self.subscriptions.retain(|_, task| !task.is_finished());
+        if self.subscriptions.contains_key(&id) {
+            return Err(RpcError::from_values(
+                ErrorCode::InvalidParams,
+                "subscription",
+                id,
+                "",
+                "an unused number",
+            ));
+        }
+        check_limit("the subscription count", self.subscriptions.len() + 1, MAX_CONNECTION_SUBSCRIPTIONS)?;
+        let permit = self.backend.subscriptions.clone().try_acquire_owned();
+        let permit =
+            permit.map_err(|_| RpcError::from_full_queue("the subscription table", RETRY_AFTER_MS))?;
+        let subscription = Subscription::prepare(&self.backend, request).await?;
+        self.send_response(call, || subscription.build_response());
+        let notifications = subscription.send_notifications(self.backend.clone(), self.outbox.clone());
+        let task = self.tasks.spawn(async move {
+            notifications.await;
+            drop(permit);
+        });
+        self.subscriptions.insert(id, task);
+        Ok(())
+    }
+
+    async fn end_subscription(&mut self, call: &Call<'_>) -> RpcResult<()> {
+        let Unsubscribe { subscription } = call.parse_params()?;
+        let task = self.subscriptions.remove(&subscription).filter(|task| !task.is_finished());
+        if let Some(task) = &task {
+            task.abort();
+            // No notification may follow the response.
+            while !task.is_finished() && self.tasks.join_next().await.is_some() {}
+        }
+        self.send_response(call, || Response {
+            context: self.backend.get_context(Commitment::Confirmed),
+            value: task.is_some(),
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,177 @@
+//! The methods that read the state or the validator's status.
+
+use mesa_api::limits::MAX_PAGE_ITEMS;
+use mesa_api::methods::{
+    GetAssets, GetBalance, GetBalances, GetBook, GetHolds, GetMarkets, GetNonces, GetOrders, GetSlot,
+    GetWallet,
+};
+use mesa_api::{
+    AccountInfo, AssetInfo, Book, Commitment, ErrorCode, GenesisInfo, HoldInfo, MarketInfo, OrderInfo, Page,
+    PriceLevel, ReadMethod, Response, RpcError, SeatInfo, Status, WalletInfo,
+};
+use mesa_storage::{ReadLevel, StateView};
+use mesa_types::{AssetId, MarketId, PublicKey};
+
+use crate::backend::{Backend, RpcResult, build_not_found_error, check_limit, to_context, to_level};
+
+const DEFAULT_PAGE_ITEMS: usize = 100;
+
+/// A read that needs only one view of the state.
+pub(crate) trait StateRead: ReadMethod {
+    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output>;
+}
+
+pub(crate) fn read_state<M: StateRead>(
+    backend: &Backend,
+    method: M,
+    commitment: Commitment,
+) -> RpcResult<Response<M::Output>> {
+    let view = backend.store.read_state(to_level(commitment));
+    Ok(Response { context: to_context(view.get_position(), commitment), value: method.read_view(&view)? })
+}
+
+/// Applies the default and the maximum to the page size called `name`.
+pub(crate) fn resolve_page_size(name: &str, size: Option<u32>) -> RpcResult<usize> {
+    let size = size.map_or(DEFAULT_PAGE_ITEMS, |size| size as usize);
+    if size == 0 {
+        return Err(RpcError::from_values(ErrorCode::InvalidParams, name, size, "at least", 1));
+    }
+    check_limit(name, size, MAX_PAGE_ITEMS).map(|()| size)
+}
+
+/// Parses a cursor of two integers.
+pub(crate) fn parse_cursor(cursor: Option<&str>) -> RpcResult<Option<(u64, u32)>> {
+    let parse = |text: &str| {
+        let (first, second) = text.split_once(':')?;
+        Some((first.parse().ok()?, second.parse().ok()?))
+    };
+    let build_error =
+        || RpcError::new(ErrorCode::InvalidParams, "cursor is invalid, expected the nextCursor of a page");
+    cursor.map(|text| parse(text).ok_or_else(build_error)).transpose()
+}
+
+pub(crate) fn format_cursor((first, second): (u64, u32)) -> String {
+    format!("{first}:{second}")
+}
+
+pub(crate) fn read_book(view: &StateView<'_>, market: MarketId, depth: usize) -> RpcResult<Book> {
+    let book = view.get_order_book(market, depth).ok_or_else(|| build_not_found_error("market", market))?;
+    let convert_levels = |levels: Vec<mesa_storage::PriceLevel>| {
+        levels.into_iter().map(|level| PriceLevel { price: level.price, quantity: level.quantity }).collect()
+    };
+    Ok(Book { bids: convert_levels(book.bids), asks: convert_levels(book.asks) })
+}
+
+pub(crate) fn get_status(backend: &Backend) -> Response<Status> {
+    let (finalized, context) =
+        (backend.get_context(Commitment::Finalized), backend.get_context(Commitment::Confirmed));
+    let value = Status {
+        chain_id: backend.chain_id,
+        confirmed_slot: context.slot,
+        confirmed_height: context.height,
+        finalized_slot: finalized.slot,
+        finalized_height: finalized.height,
+        node: backend.node.get_status(),
+    };
+    Response { context, value }
+}
+
+pub(crate) fn get_genesis(backend: &Backend) -> Response<GenesisInfo> {
+    let view = backend.store.read_state(ReadLevel::Finalized);
+    let global = view.get_global();
+    let value = GenesisInfo {
+        chain_id: backend.chain_id,
+        genesis: backend.genesis.clone(),
+        operator: global.operator,
+        treasury: global.treasury,
+        min_fee: global.min_fee,
+    };
+    Response { context: to_context(view.get_position(), Commitment::Finalized), value }
+}
+
+impl StateRead for GetSlot {
+    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
+        Ok(view.get_position().slot)
+    }
+}
+
+impl StateRead for GetBalance {
+    fn read_view(&self, view: &StateView<'_>) -> RpcResult<AccountInfo> {
+        let record =
+            view.get_account(self.account).ok_or_else(|| build_not_found_error("account", self.account))?;
+        Ok(AccountInfo::new(self.account, &record))
+    }
+}
+
+impl StateRead for GetBalances {
+    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
+        check_limit("the account count", self.accounts.len(), MAX_PAGE_ITEMS)?;
+        Ok(self.accounts.iter().map(|&id| Some(AccountInfo::new(id, &view.get_account(id)?))).collect())
+    }
+}
+
+impl StateRead for GetNonces {
+    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
+        check_limit("the wallet count", self.wallets.len(), MAX_PAGE_ITEMS)?;
+        Ok(view.get_nonces(&self.wallets))
+    }
+}
+
+impl StateRead for GetWallet {
+    fn read_view(&self, view: &StateView<'_>) -> RpcResult<WalletInfo> {
+        let id = self.wallet;
+        let record = view.get_wallet(id).ok_or_else(|| build_not_found_error("wallet", id))?;
+        let mut accounts: Vec<_> =
+            view.list_accounts(id).iter().map(|(id, record)| AccountInfo::new(*id, record)).collect();
+        accounts.sort_by_key(|account| account.asset);
+        let trade_key = (record.trade_key != PublicKey::ZERO).then_some(record.trade_key);
+        Ok(WalletInfo { id, key: record.key, trade_key, nonce: record.nonce, accounts })
+    }
+}
+
+impl StateRead for GetAssets {
+    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
+        Ok((0..).zip(&view.list_assets()).map(|(id, record)| AssetInfo::new(AssetId(id), record)).collect())
+    }
+}
+
+impl StateRead for GetMarkets {
+    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
+        Ok((0..)
+            .zip(&view.list_markets())
+            .map(|(id, record)| MarketInfo::new(MarketId(id), record))
+            .collect())
+    }
+}
+
+impl StateRead for GetBook {
+    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Book> {
+        read_book(view, self.market, resolve_page_size("depth", self.depth)?)
+    }
+}
+
+impl StateRead for GetOrders {
+    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
+        view.get_market(self.market).ok_or_else(|| build_not_found_error("market", self.market))?;
+        Ok(view.get_seat(self.market, self.wallet).map(|seat| {
+            let mut orders: Vec<_> =
+                view.list_orders(self.market, self.wallet).iter().map(OrderInfo::from).collect();
+            orders.sort_by_key(|order| order.sequence);
+            SeatInfo::new(&seat, orders)
+        }))
+    }
+}
+
+impl StateRead for GetHolds {
+    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
+        let cursor = parse_cursor(self.cursor.as_deref())?;
+        view.get_account(self.account).ok_or_else(|| build_not_found_error("account", self.account))?;
+        let get_key = |hold: &mesa_types::state::Hold| (hold.hold_id, hold.from.0);
+        let mut holds = view.list_holds(self.account, usize::MAX);
+        holds.retain(|hold| Some(get_key(hold)) > cursor);
+        holds.sort_unstable_by_key(get_key);
+        let next_cursor =
+            (holds.len() > MAX_PAGE_ITEMS).then(|| format_cursor(get_key(&holds[MAX_PAGE_ITEMS - 1])));
+        Ok(Page { items: holds.iter().take(MAX_PAGE_ITEMS).map(HoldInfo::from).collect(), next_cursor })
+    }
+}

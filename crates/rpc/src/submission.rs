@@ -1,0 +1,145 @@
+//! The methods `submit` and `submitAndWait`.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use mesa_api::encoding::Base64;
+use mesa_api::limits::{DEFAULT_WAIT_MS, MAX_BATCH_TRANSACTIONS, MAX_WAIT_MS};
+use mesa_api::methods::{Submit, SubmitAndWait};
+use mesa_api::{Commitment, Response, SubmitResult, TransactionStatus};
+use mesa_types::{ExecutedBlock, Transaction};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, timeout_at};
+
+use crate::admission::OVERLOADED;
+use crate::backend::{Backend, RpcResult, check_limit};
+use crate::outcomes::{RecordPosition, SettledSubmission};
+use crate::tracker::{Ending, OutcomeSink};
+
+pub(crate) fn unwrap_transactions(transactions: Vec<Base64>) -> RpcResult<Vec<Bytes>> {
+    check_limit("the transaction count", transactions.len(), MAX_BATCH_TRANSACTIONS)?;
+    Ok(transactions.into_iter().map(|encoded| encoded.0).collect())
+}
+
+/// Passes `transactions` to the node and returns those that are settled at once.
+async fn admit_transactions(
+    backend: &Arc<Backend>,
+    transactions: Vec<Bytes>,
+    sink: Option<Weak<dyn OutcomeSink>>,
+) -> RpcResult<Vec<SettledSubmission>> {
+    let (sender, receiver) = oneshot::channel();
+    if sink.is_none() || backend.tracker.has_capacity() {
+        let job_backend = backend.clone();
+        // A job that does not fit the queue drops `sender`.
+        backend.admission_queue.push_job(transactions, move |transactions, results| {
+            sender.send(job_backend.settle_submissions(0, transactions, results, sink.as_ref())).ok();
+        });
+    } else {
+        drop(sender);
+    }
+    receiver.await.map_err(|_| OVERLOADED.into())
+}
+
+pub(crate) async fn submit_transactions(
+    backend: &Arc<Backend>,
+    params: Submit,
+) -> RpcResult<Response<Vec<SubmitResult>>> {
+    let mut settled = admit_transactions(backend, unwrap_transactions(params.transactions)?, None).await?;
+    settled.sort_by_key(|(sequence, _)| *sequence);
+    let value = settled.into_iter().map(|(_, result)| result).collect();
+    Ok(Response { context: backend.get_context(Commitment::Confirmed), value })
+}
+
+/// Collects the statuses of one `submitAndWait` call.
+struct Waiter {
+    /// Each status with the height that must reach the commitment before it is reported.
+    statuses: Mutex<Vec<Option<(u64, TransactionStatus)>>>,
+    has_changed: Notify,
+}
+
+impl OutcomeSink for Waiter {
+    fn handle_endings(&self, block: &ExecutedBlock, endings: &[(u64, Ending<'_>)]) {
+        let header = block.block.header();
+        let mut statuses = self.statuses.lock();
+        for &(sequence, ending) in endings {
+            let status = match ending {
+                Ending::Executed { entry_index, entry } => {
+                    let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
+                    let position = RecordPosition::new(header, Commitment::Confirmed);
+                    TransactionStatus::Executed(position.build_record(entry_index, entry, receipt).into())
+                }
+                Ending::Superseded => TransactionStatus::Superseded,
+                Ending::Expired => TransactionStatus::Expired,
+            };
+            statuses[sequence as usize] = Some((header.height, status));
+        }
+        self.has_changed.notify_one();
+    }
+}
+
+impl Waiter {
+    /// Waits for every status and returns the highest of their heights.
+    async fn wait_for_statuses(&self) -> u64 {
+        loop {
+            let max_height = self
+                .statuses
+                .lock()
+                .iter()
+                .try_fold(0, |height, status| Some(status.as_ref()?.0.max(height)));
+            if let Some(height) = max_height {
+                return height;
+            }
+            self.has_changed.notified().await;
+        }
+    }
+}
+
+pub(crate) async fn submit_and_wait(
+    backend: &Arc<Backend>,
+    params: SubmitAndWait,
+) -> RpcResult<Response<Vec<SubmitResult>>> {
+    let (commitment, timeout_ms) = (params.commitment, params.timeout_ms.unwrap_or(DEFAULT_WAIT_MS));
+    check_limit("timeoutMs", timeout_ms as usize, MAX_WAIT_MS as usize)?;
+    let deadline = Instant::now() + Duration::from_millis(timeout_ms);
+    let transactions = unwrap_transactions(params.transactions)?;
+    let compute_id = |bytes: &Bytes| Some(Transaction::decode(bytes).ok()?.compute_id(&backend.chain_id));
+    let ids: Vec<_> = transactions.iter().map(compute_id).collect();
+    let waiter = Arc::new(Waiter { statuses: vec![None; ids.len()].into(), has_changed: Notify::new() });
+
+    let settled = admit_transactions(backend, transactions, Some(Arc::downgrade(&waiter) as _)).await?;
+    let confirmed_height = backend.get_context(Commitment::Confirmed).height;
+    for (sequence, SubmitResult { status, .. }) in settled {
+        let height = match &status {
+            TransactionStatus::Executed(record) => record.height,
+            TransactionStatus::Refused { .. } => 0,
+            _ => confirmed_height,
+        };
+        waiter.statuses.lock()[sequence as usize] = Some((height, status));
+    }
+    let wait = async {
+        let height = waiter.wait_for_statuses().await;
+        // The store is ahead of the notifications, so a confirmed status needs no further wait.
+        if commitment == Commitment::Finalized {
+            backend.wait_for_tip(commitment, |tip| tip.height >= height).await;
+        }
+    };
+    // After a timeout, the unresolved transactions are reported as pending.
+    timeout_at(deadline, wait).await.ok();
+
+    let statuses: Vec<_> = waiter.statuses.lock().iter_mut().map(Option::take).collect();
+    let context = backend.get_context(commitment);
+    let value = ids.into_iter().zip(statuses).map(|(id, status)| {
+        let mut status = match status {
+            Some((height, status)) if height <= context.height => status,
+            Some(_) => TransactionStatus::Pending { missing_nonce: None },
+            None => id.and_then(|id| backend.find_open_status(&id)).unwrap_or(TransactionStatus::Unknown),
+        };
+        if let TransactionStatus::Executed(record) = &mut status {
+            record.commitment = record.commitment.max(commitment);
+        }
+        SubmitResult { id, status }
+    });
+    Ok(Response { context, value: value.collect() })
+}

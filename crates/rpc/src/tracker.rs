@@ -1,0 +1,190 @@
+//! Matches confirmed blocks against the transactions that clients wait for.
+//!
+//! The validator updates the store before it calls [`Tracker::handle_confirmed`], and
+//! [`Tracker::watch_transactions`] reads the store while it holds the tracker's lock. A block is therefore either
+//! visible to that read or matched afterwards, and no outcome is lost.
+
+use std::sync::Weak;
+use std::time::{Duration, Instant};
+
+use mesa_api::{TransactionKey, Watermark};
+use mesa_storage::{ChainStore, ReadLevel};
+use mesa_types::{Envelope, ExecutedBlock, Slot, TransactionId, WalletId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+/// The shortest time between two scans of a full table for watchers whose client has gone.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How a confirmed block ended a transaction.
+#[derive(Clone, Copy)]
+pub(crate) enum Ending<'a> {
+    Executed { entry_index: u32, entry: &'a [u8] },
+    Superseded,
+    Expired,
+}
+
+/// Receives the outcomes of watched transactions. The methods must not block.
+pub(crate) trait OutcomeSink: Send + Sync {
+    /// `endings` pairs each transaction's sequence number with how `block` ended it.
+    fn handle_endings(&self, block: &ExecutedBlock, endings: &[(u64, Ending<'_>)]);
+}
+
+/// Receives the finalized height.
+pub(crate) trait FinalitySink: Send + Sync {
+    fn handle_watermark(&self, watermark: Watermark);
+}
+
+struct Watcher {
+    id: TransactionId,
+    expiry_slot: Slot,
+    sequence: u64,
+    sink: Weak<dyn OutcomeSink>,
+}
+
+/// The endings of one block, grouped by the address of their sink.
+#[derive(Default)]
+struct Deliveries<'a>(FxHashMap<usize, Delivery<'a>>);
+type Delivery<'a> = (Weak<dyn OutcomeSink>, Vec<(u64, Ending<'a>)>);
+
+impl<'a> Deliveries<'a> {
+    fn push_ending(&mut self, watcher: &Watcher, ending: Ending<'a>) {
+        let delivery =
+            self.0.entry(watcher.sink.as_ptr().addr()).or_insert_with(|| (watcher.sink.clone(), Vec::new()));
+        delivery.1.push((watcher.sequence, ending));
+    }
+}
+
+struct Table {
+    watchers: FxHashMap<(WalletId, u64), SmallVec<[Watcher; 1]>>,
+    watcher_count: usize,
+    /// No watcher expires before this slot.
+    min_expiry_slot: Slot,
+    sweep_time: Instant,
+}
+
+impl Table {
+    /// Removes the watchers whose sink is gone, and those that expire by `slot`.
+    fn sweep_watchers(&mut self, slot: Slot, deliveries: &mut Deliveries<'_>) {
+        (self.watcher_count, self.min_expiry_slot, self.sweep_time) = (0, Slot(u64::MAX), Instant::now());
+        self.watchers.retain(|_, watchers| {
+            watchers.retain(|watcher| {
+                if watcher.expiry_slot <= slot {
+                    deliveries.push_ending(watcher, Ending::Expired);
+                }
+                watcher.expiry_slot > slot && watcher.sink.strong_count() > 0
+            });
+            self.watcher_count += watchers.len();
+            self.min_expiry_slot =
+                watchers.iter().map(|watcher| watcher.expiry_slot).fold(self.min_expiry_slot, Slot::min);
+            !watchers.is_empty()
+        });
+        self.watchers.shrink_to(4 * self.watchers.len() + 4096);
+    }
+}
+
+pub(crate) struct Tracker {
+    capacity: usize,
+    table: Mutex<Table>,
+    finality_sinks: Mutex<Vec<Weak<dyn FinalitySink>>>,
+}
+
+impl Tracker {
+    pub fn new(capacity: usize) -> Self {
+        let (watchers, min_expiry_slot) = (FxHashMap::default(), Slot(u64::MAX));
+        let table = Table { watchers, watcher_count: 0, min_expiry_slot, sweep_time: Instant::now() };
+        Self { capacity, table: table.into(), finality_sinks: Mutex::default() }
+    }
+
+    /// Whether new submissions may be watched. The submission queue bounds how far the table overshoots.
+    pub fn has_capacity(&self) -> bool {
+        let mut table = self.table.lock();
+        if table.watcher_count >= self.capacity && table.sweep_time.elapsed() >= SWEEP_INTERVAL {
+            table.sweep_watchers(Slot(0), &mut Deliveries::default());
+        }
+        table.watcher_count < self.capacity
+    }
+
+    /// Reports each of `transactions` to `sink` under its sequence number. Returns, unwatched, those that the
+    /// confirmed chain has already ended.
+    pub fn watch_transactions(
+        &self,
+        store: &ChainStore,
+        mut transactions: Vec<(u64, TransactionKey)>,
+        sink: &Weak<dyn OutcomeSink>,
+    ) -> Vec<(u64, TransactionKey)> {
+        let wallets: Vec<_> = transactions.iter().map(|(_, key)| key.wallet).collect();
+        let mut table = self.table.lock();
+        let view = store.read_state(ReadLevel::Confirmed);
+        let (confirmed_slot, mut next_nonces) =
+            (view.get_position().slot, view.get_nonces(&wallets).into_iter());
+        drop(view);
+        transactions.retain(|&(sequence, TransactionKey { id, wallet, nonce, expiry_slot })| {
+            let has_ended = next_nonces.next().flatten() > Some(nonce) || expiry_slot <= confirmed_slot;
+            if !has_ended {
+                let watcher = Watcher { id, expiry_slot, sequence, sink: sink.clone() };
+                table.watchers.entry((wallet, nonce)).or_default().push(watcher);
+                table.watcher_count += 1;
+                table.min_expiry_slot = table.min_expiry_slot.min(expiry_slot);
+            }
+            has_ended
+        });
+        transactions
+    }
+
+    pub fn handle_confirmed(&self, block: &ExecutedBlock) {
+        let mut deliveries = Deliveries::default();
+        let mut table = self.table.lock();
+        for (entry_index, entry) in (0..).zip(block.block.iter_entries()) {
+            if table.watcher_count == 0 {
+                break;
+            }
+            let Some(envelope) = Envelope::peek(entry) else { continue };
+            let key = (envelope.wallet, envelope.nonce);
+            if !table.watchers.contains_key(&key) {
+                continue;
+            }
+            let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
+            if !receipt.code().is_rejection() {
+                for watcher in &table.watchers.remove(&key).unwrap_or_default() {
+                    let is_executed = watcher.id == receipt.id();
+                    deliveries.push_ending(
+                        watcher,
+                        if is_executed {
+                            Ending::Executed { entry_index, entry }
+                        } else {
+                            Ending::Superseded
+                        },
+                    );
+                    table.watcher_count -= 1;
+                }
+            }
+        }
+        let slot = block.block.header().slot;
+        if table.min_expiry_slot <= slot {
+            table.sweep_watchers(slot, &mut deliveries);
+        }
+        drop(table);
+        for (sink, endings) in deliveries.0.into_values() {
+            if let Some(sink) = sink.upgrade() {
+                sink.handle_endings(block, &endings);
+            }
+        }
+    }
+
+    /// Sends `sink` each later watermark until it is dropped.
+    pub fn watch_finality(&self, sink: Weak<dyn FinalitySink>) {
+        let mut sinks = self.finality_sinks.lock();
+        sinks.retain(|sink| sink.strong_count() > 0);
+        sinks.push(sink);
+    }
+
+    pub fn handle_finalized(&self, watermark: Watermark) {
+        self.finality_sinks
+            .lock()
+            .iter()
+            .filter_map(Weak::upgrade)
+            .for_each(|sink| sink.handle_watermark(watermark));
+    }
+}
