@@ -21,6 +21,8 @@ const TRANSACTIONS_PER_TURN: usize = 64;
 const SUSPICION_SLOTS: u64 = 100_000;
 /// Packing pauses while the unconfirmed chain holds this many full blocks, which bounds latency under overload.
 const MAX_UNCONFIRMED_FULL_BLOCKS: usize = 5;
+/// Origins target a window this far ahead only if every leader before it is silent.
+const MAX_WINDOW_LEAD: u64 = 64;
 /// The maximum number of own unconfirmed blocks whose origins are remembered.
 const MAX_PACKED_BLOCKS: usize = 64;
 
@@ -90,7 +92,7 @@ impl LeaderPool {
     /// Drops the batches of windows below `window`, and those that claim to be far above it.
     pub fn retain_from(&mut self, window: u64) {
         self.origins.retain(|_, queue| {
-            queue.batches.retain(|(batch_window, _)| (window..window + 8).contains(batch_window));
+            queue.batches.retain(|(batch_window, _)| (window..window + MAX_WINDOW_LEAD).contains(batch_window));
             queue.byte_count = queue.batches.iter().map(|(_, frames)| frames.len()).sum();
             !queue.batches.is_empty()
         });
