@@ -84,6 +84,10 @@ pub struct Config {
     pub nonce_seed: u64,
     /// The peers that are asked for missing blocks. With an overlay, list the direct neighbors.
     pub repair_peers: Vec<ValidatorId>,
+    /// With an overlay, the neighbors: only they see our signatures, so only they can reveal a stale disk. A start
+    /// with an intact disk then needs replies from more than 2/3 of their stake, and asks everyone only if those
+    /// do not come. `None` asks everyone. R3 always needs a real quorum.
+    pub restart_peers: Option<Vec<ValidatorId>>,
     /// Whether to sign TIMEOUT at once in the window of a leader that has been silent for a window timeout.
     /// It needs a full mesh, where silence is observable.
     pub skips_silent_leaders: bool,
@@ -103,6 +107,7 @@ impl Config {
             nonce_seed,
             repair_peers: protocol.stakes.iter_validators().filter(|peer| *peer != validator).collect(),
             skips_silent_leaders: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
+            restart_peers: None,
             snapshot_lag_blocks: 15_000,
             read_round_interval: protocol.slot_duration / 5,
             read_timeout: protocol.window_timeout * 5,

@@ -16,6 +16,9 @@ use crate::stake::Tally;
 use crate::statement::{Signed, Statement};
 use crate::window::{Window, get_last_slot, get_window};
 
+/// The number of requests to `Config::restart_peers`, about 20 window timeouts, before all validators are asked.
+const MAX_NEIGHBOR_REQUESTS: u32 = 11;
+
 #[derive(Clone)]
 pub(super) struct Recovery {
     pub phase: RecoveryPhase,
@@ -115,7 +118,10 @@ impl Core {
         let stakes = &self.protocol.stakes;
         let peer_stake = self.recovery.replied.get_stake();
         let stake_with_self = peer_stake + stakes.get_stake(self.config.validator);
-        let has_all_replies = stake_with_self == stakes.get_total_stake();
+        let (neighbor_stake, replied_neighbor_stake) = self.sum_neighbor_stakes();
+        let has_neighbor_quorum = replied_neighbor_stake * 3 > neighbor_stake * 2;
+        let has_all_replies = stake_with_self == stakes.get_total_stake()
+            || (has_neighbor_quorum && replied_neighbor_stake == neighbor_stake);
         if self.recovery.phase == RecoveryPhase::CollectingReplies {
             if !self.faults.enforces(SafetyRule::RecoverAfterDiskLoss) {
                 self.state.is_recovering = false;
@@ -132,7 +138,7 @@ impl Core {
         }
         let mut grace_deadline = None;
         match self.recovery.phase {
-            RecoveryPhase::Starting if stakes.is_quorum(stake_with_self) => {
+            RecoveryPhase::Starting if stakes.is_quorum(stake_with_self) || has_neighbor_quorum => {
                 let deadline =
                     *self.recovery.grace_deadline.get_or_insert(self.now + self.protocol.window_timeout / 2);
                 if !has_all_replies && deadline > self.now {
@@ -147,6 +153,19 @@ impl Core {
         let request_deadline =
             (self.recovery.is_collecting() && !has_all_replies).then(|| self.request_replies());
         grace_deadline.into_iter().chain(request_deadline).min()
+    }
+
+    /// Returns the peers whose replies suffice in place of a quorum's.
+    fn get_restart_peers(&self) -> Option<&[ValidatorId]> {
+        self.config.restart_peers.as_deref().filter(|_| self.recovery.phase == RecoveryPhase::Starting)
+    }
+
+    /// Returns the stake of all restart peers, and of those that have replied.
+    fn sum_neighbor_stakes(&self) -> (u64, u64) {
+        let neighbors =
+            self.get_restart_peers().unwrap_or_default().iter().copied().filter(|peer| self.is_peer(*peer));
+        let replied = neighbors.clone().filter(|peer| self.recovery.replied.contains(*peer));
+        (self.protocol.stakes.sum_stake(neighbors), self.protocol.stakes.sum_stake(replied))
     }
 
     /// Ends R3 once the highest certificate is above `fence`, and so above every vote that the lost disk held.
@@ -176,10 +195,14 @@ impl Core {
             if self.recovery.request_count == 0 && self.state.is_recovering {
                 self.outbox.request_persist(); // R3's marker.
             }
-            if self.recovery.replied.get_stake() == 0 {
+            let neighbors =
+                self.get_restart_peers().filter(|_| self.recovery.request_count < MAX_NEIGHBOR_REQUESTS);
+            if neighbors.is_none() && self.recovery.replied.get_stake() == 0 {
                 self.outbox.broadcast(Some(request));
             } else {
-                for peer in self.protocol.stakes.iter_validators() {
+                for peer in
+                    neighbors.map_or_else(|| self.protocol.stakes.iter_validators().collect(), <[_]>::to_vec)
+                {
                     if self.is_peer(peer) && !self.recovery.replied.contains(peer) {
                         self.outbox.send(peer, request.clone());
                     }
