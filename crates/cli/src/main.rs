@@ -1,6 +1,7 @@
 //! The `mesa` binary: parses the command line and runs one subcommand.
 
 mod commands;
+mod network_arguments;
 mod output;
 
 use std::process::ExitCode;
@@ -23,15 +24,33 @@ struct CommandLine {
 #[derive(clap::Subcommand)]
 enum Command {
     // Operators
+    /// Starts a temporary cluster, settles payments and a trade, and prints their latencies.
+    Demo(commands::demo::Arguments),
+    /// Runs a directory's validators, creating a local network with demo wallets if it is new.
+    Cluster(commands::cluster::Arguments),
+    /// Writes a network's genesis and its validators' configurations.
+    Genesis(commands::genesis::Arguments),
     // Wallets
     // Measurement
+    /// Sends a workload open loop, measures its latency and checks the history.
+    Bench(commands::bench::Arguments),
+    /// Combines the reports of several load machines.
+    BenchMerge(commands::bench_merge::Arguments),
+    /// Checks the histories of earlier benchmark runs against the chain.
+    BenchCheck(commands::bench_check::Arguments),
 }
 
 fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
     match command {
         // Operators
+        Command::Demo(arguments) => commands::demo::run(arguments, output),
+        Command::Cluster(arguments) => commands::cluster::run(arguments, output),
+        Command::Genesis(arguments) => commands::genesis::run(arguments, output),
         // Wallets
         // Measurement
+        Command::Bench(arguments) => commands::bench::run(arguments, output),
+        Command::BenchMerge(arguments) => commands::bench_merge::run(arguments, output),
+        Command::BenchCheck(arguments) => commands::bench_check::run(arguments, output),
     }
 }
 

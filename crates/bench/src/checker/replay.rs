@@ -1,0 +1,219 @@
+//! Replays served blocks with the auditor and compares every served value with its own. It performs no I/O,
+//! and takes no expected value from a validator.
+
+use mesa_auditor::{Auditor, BlockChecker, CheckedBlock, Table};
+use mesa_client::api::{Commitment, RawBlock};
+use mesa_types::block::Entries;
+use mesa_types::{AccountId, Envelope, Event, Hash, ReceiptList, Slot};
+
+use super::{CheckReport, ViolationKind, Violations};
+use crate::history::HistoryRecord;
+
+/// The start of a transaction id. 112 bits identify it among honestly generated transactions.
+type IdPrefix = [u8; 14];
+
+struct ReplayedBlock {
+    slot: Slot,
+    result_hash: Hash,
+    entries: Box<[(IdPrefix, u16)]>,
+}
+
+/// A served block after the stateless checks, which may run on any thread.
+pub(super) struct PreparedBlock {
+    raw: RawBlock,
+    checked: Result<CheckedBlock, String>,
+    receipts: Option<ReceiptList>,
+}
+
+impl PreparedBlock {
+    pub fn new(checker: BlockChecker, raw: RawBlock) -> Self {
+        let checked =
+            checker.check_block(&raw.header.encode(), &raw.payload.0).map_err(|error| error.to_string());
+        Self { receipts: ReceiptList::decode(raw.receipts.0.to_vec()).ok(), checked, raw }
+    }
+}
+
+pub(super) struct Replay {
+    auditor: Auditor,
+    /// Indexed by height.
+    blocks: Vec<ReplayedBlock>,
+    /// Each wallet's next nonce according to the served receipts, which is independent of the auditor's rules.
+    served_nonces: Vec<u64>,
+    /// The height of the last block that changed each account, or 0.
+    change_heights: Vec<u64>,
+    /// Whether a block could not be replayed, which leaves nothing to compare later blocks with.
+    pub is_broken: bool,
+    pub report: CheckReport,
+    pub violations: Violations,
+}
+
+fn get_id_prefix(id: &[u8; 32]) -> IdPrefix {
+    *id.first_chunk().expect("the prefix is shorter than the id")
+}
+
+fn get_or_append(table: &mut Vec<u64>, index: usize) -> &mut u64 {
+    table.resize(table.len().max(index + 1), 0);
+    &mut table[index]
+}
+
+impl Replay {
+    /// Starts from an auditor that holds the genesis state.
+    pub fn new(auditor: Auditor) -> Self {
+        let result_hash = Hash(auditor.get_head().compute_result_hash());
+        Self {
+            blocks: vec![ReplayedBlock { slot: Slot::GENESIS, result_hash, entries: Box::default() }],
+            served_nonces: (0..).map_while(|wallet| auditor.get_nonce(wallet)).collect(),
+            change_heights: vec![0; auditor.get_table_length(Table::Accounts) as usize],
+            auditor,
+            is_broken: false,
+            report: CheckReport::default(),
+            violations: Violations::default(),
+        }
+    }
+
+    pub fn get_checker(&self) -> BlockChecker {
+        self.auditor.get_checker()
+    }
+
+    pub fn get_height(&self) -> u64 {
+        self.blocks.len() as u64 - 1
+    }
+
+    pub fn get_slot(&self) -> Slot {
+        Slot(self.auditor.get_head().slot)
+    }
+
+    /// Executes the next block, which the validator served at `commitment`.
+    pub fn apply_block(&mut self, block: PreparedBlock, commitment: Commitment) {
+        let (height, slot) = (self.get_height() + 1, block.raw.header.slot);
+        let execution = block.checked.and_then(|checked| {
+            let result = self.auditor.execute(&checked).map_err(|error| error.to_string())?;
+            self.auditor.finalize(&result.block_id).map_err(|error| error.to_string())?;
+            Ok((
+                Hash(result.result_hash),
+                ReceiptList::decode(result.receipt_bytes).map_err(|error| error.to_string())?,
+            ))
+        });
+        let (expected, receipts) = match execution {
+            Ok(result) => result,
+            Err(cause) => {
+                self.is_broken = true;
+                return self
+                    .violations
+                    .add(ViolationKind::InvalidBlock, || format!("height {height}: {cause}"));
+            }
+        };
+        let actual = block.raw.result.compute_hash();
+        if actual != expected {
+            let kind = match commitment {
+                Commitment::Finalized => ViolationKind::WrongFinalizedResult,
+                Commitment::Confirmed => ViolationKind::WrongConfirmedResult,
+            };
+            self.violations
+                .add(kind, || format!("slot {slot} has result_hash {actual}, expected {expected}"));
+        }
+        let served_receipts = block.receipts.unwrap_or_default();
+        if served_receipts.as_bytes() != receipts.as_bytes() {
+            let index =
+                receipts.iter().zip(served_receipts.iter()).take_while(|(own, served)| own == served).count();
+            self.violations.add(ViolationKind::WrongReceipt, || {
+                format!("slot {slot}: served receipt {index} differs from the replay")
+            });
+        }
+        self.check_nonces(slot, &block.raw.payload.0, &served_receipts);
+        for event in receipts.iter().flat_map(|receipt| receipt.iter_events()) {
+            if let Event::Fee(change) | Event::Debit(change) | Event::Credit(change) = event {
+                *get_or_append(&mut self.change_heights, change.account.to_index()) = height;
+            }
+        }
+        let entry_receipts = receipts.iter().take(receipts.len() - 1);
+        let entries: Box<[_]> =
+            entry_receipts.map(|receipt| (get_id_prefix(&receipt.id().0), receipt.code() as u16)).collect();
+        self.report.blocks += 1;
+        self.report.entries += entries.len() as u64;
+        self.blocks.push(ReplayedBlock { slot, result_hash: expected, entries });
+    }
+
+    fn check_nonces(&mut self, slot: Slot, payload: &[u8], served_receipts: &ReceiptList) {
+        let wallet_count = self.auditor.get_table_length(Table::Wallets) as usize;
+        self.served_nonces.resize(wallet_count, 0);
+        let executed = Entries::new(payload)
+            .zip(served_receipts.iter())
+            .filter(|(_, receipt)| !receipt.code().is_rejection());
+        for Envelope { wallet, nonce, .. } in executed.filter_map(|(entry, _)| Envelope::peek(entry)) {
+            // Executing for a wallet that does not exist is already reported as a wrong receipt.
+            let Some(next_nonce) = self.served_nonces.get_mut(wallet.to_index()) else { continue };
+            let expected = *next_nonce;
+            *next_nonce = expected.max(nonce.saturating_add(1));
+            if nonce != expected {
+                let kind = if nonce < expected {
+                    ViolationKind::DuplicateExecution
+                } else {
+                    ViolationKind::NonceOrder
+                };
+                self.violations.add(kind, || {
+                    format!("slot {slot}: wallet {wallet} executed nonce {nonce}, expected {expected}")
+                });
+            }
+        }
+    }
+
+    /// Checks that the chain holds the transaction where and as the client was told.
+    pub fn check_record(&mut self, record: &HistoryRecord) {
+        let Some(outcome) = record.outcome.filter(|_| !self.is_broken) else { return };
+        let (id, slot, index) = (record.id, outcome.slot, outcome.entry_index);
+        self.report.outcomes += 1;
+        let height = self.blocks.binary_search_by_key(&slot, |block| block.slot).ok();
+        match height.and_then(|height| self.blocks[height].entries.get(index as usize)) {
+            Some(&(prefix, expected)) if prefix == get_id_prefix(&id.0) => {
+                if outcome.code != expected {
+                    let describe = || format!("transaction {id} was reported with code {}, expected {expected}", outcome.code);
+                    self.violations.add(ViolationKind::WrongReceipt, describe);
+                }
+            }
+            _ => self.violations.add(ViolationKind::MissingTransaction, || {
+                format!("transaction {id} was confirmed as entry {index} of slot {slot}, where the chain does not have it")
+            }),
+        }
+    }
+
+    /// Lists the accounts whose balance any replayed block changed.
+    pub fn list_touched_accounts(&self) -> Vec<AccountId> {
+        (0..)
+            .zip(&self.change_heights)
+            .filter(|(_, height)| **height > 0)
+            .map(|(id, _)| AccountId(id))
+            .collect()
+    }
+
+    /// Compares a balance that was read at `height`, which must be replayed. An account that changed after
+    /// `height` is not compared, because only its latest balance is known.
+    pub fn check_balance(&mut self, account: AccountId, height: u64, actual: Option<u64>) {
+        if self.is_broken || self.change_heights[account.to_index()] > height {
+            return;
+        }
+        self.report.balances += 1;
+        let expected = self.auditor.get_balance(account.0);
+        if actual != expected {
+            let describe = || {
+                format!("account {account} has balance {actual:?} at height {height}, expected {expected:?}")
+            };
+            self.violations.add(ViolationKind::WrongBalance, describe);
+        }
+    }
+
+    /// Compares one validator's `result_hash` at a replayed height. It covers every earlier block too.
+    pub fn check_agreement(&mut self, address: &str, height: u64, actual: Hash) {
+        let expected = self.blocks[height as usize].result_hash;
+        self.report.validators += 1;
+        if actual != expected {
+            let describe = || {
+                format!("{address} finalized result_hash {actual} at height {height}, expected {expected}")
+            };
+            self.violations.add(ViolationKind::Disagreement, describe);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

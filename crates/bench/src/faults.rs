@@ -1,0 +1,250 @@
+//! Injects faults into a local cluster in the middle of a run.
+
+use std::ops::Range;
+use std::str::FromStr;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use mesa_client::api::{AuditorState, Readiness};
+use mesa_testnet::LocalCluster;
+use mesa_types::Slot;
+use mesa_validator::admin::AdminRequest;
+
+use crate::load::{LoadContext, LoadRecord};
+use crate::measurements::{find_longest_gap, list_confirmation_times};
+use crate::report::FaultReport;
+
+/// An in-process fault starts this many slots ahead, so that every validator has the request before then.
+const INJECTION_LEAD_SLOTS: u64 = 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum FaultKind {
+    Kill,
+    Restart,
+    Wipe,
+    Pause(Duration),
+    /// A kind that the validator interprets.
+    InProcess(String),
+}
+
+/// One `--fault` argument: `KIND[:VALUE][@COUNT]`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fault {
+    specification: String,
+    kind: FaultKind,
+    /// The number of affected validators, or `None` for all. They are the ones with the highest indexes.
+    validator_count: Option<usize>,
+}
+
+impl FromStr for Fault {
+    type Err = String;
+
+    fn from_str(specification: &str) -> Result<Self, String> {
+        let parse_number = |text: &str| {
+            (text.parse::<usize>().ok().filter(|number| *number > 0)).ok_or_else(|| {
+                format!("fault {specification:?} has the value {text:?}, expected a positive integer")
+            })
+        };
+        let (text, validator_count) = match specification.split_once('@') {
+            Some((text, count)) => (text, Some(parse_number(count)?)),
+            None => (specification, None),
+        };
+        let (name, value) = text.split_once(':').unwrap_or((text, ""));
+        let (kind, validator_count) = match name {
+            "kill" => (FaultKind::Kill, Some(parse_number(value)?)),
+            "restart" => (FaultKind::Restart, Some(parse_number(value)?)),
+            "wipe" => (FaultKind::Wipe, Some(parse_number(value)?)),
+            "equivocate" | "wrong-hash" | "false-veto" => {
+                (FaultKind::InProcess(name.to_owned()), Some(parse_number(value)?))
+            }
+            "power-loss" => (FaultKind::Restart, validator_count),
+            "pause" => {
+                (FaultKind::Pause(Duration::from_millis(parse_number(value)? as u64)), validator_count)
+            }
+            _ => (FaultKind::InProcess(text.to_owned()), validator_count),
+        };
+        Ok(Self { specification: specification.to_owned(), kind, validator_count })
+    }
+}
+
+/// The faults of one run. All start together.
+#[derive(Clone, Debug, Default)]
+pub struct FaultPlan {
+    /// The faults, in the order of injection.
+    pub faults: Vec<Fault>,
+    /// When they start. The default is the middle of the schedule.
+    pub start_offset: Option<Duration>,
+    /// In-process faults repeat after this many transactions.
+    pub repeat_interval_transactions: Option<u64>,
+}
+
+impl FaultPlan {
+    /// Checks the faults' validator counts against the cluster's.
+    pub fn validate(&self, cluster_size: usize) -> anyhow::Result<()> {
+        for Fault { specification, validator_count, .. } in &self.faults {
+            let count = validator_count.unwrap_or(cluster_size);
+            ensure!(
+                count <= cluster_size,
+                "fault {specification} affects {count} validators, expected at most {cluster_size}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Injects the faults and re-enables parallel mode after each veto until `is_finished` is set. Then it
+    /// restarts the killed validators, so that the history check includes them.
+    pub(crate) fn inject(
+        &self,
+        cluster: &mut LocalCluster,
+        context: &LoadContext,
+        is_finished: &AtomicBool,
+    ) -> anyhow::Result<Vec<FaultReport>> {
+        if self.faults.is_empty() {
+            return Ok(Vec::new());
+        }
+        let offset = self.start_offset.unwrap_or(Duration::from_micros(context.duration_us / 2));
+        ensure!(
+            offset.as_micros() < context.duration_us.into(),
+            "the faults start after {offset:?}, expected a time within the run"
+        );
+        std::thread::sleep((context.start_time + offset).saturating_duration_since(Instant::now()));
+        let slot = Slot(cluster.fetch_status(0)?.node.current_slot.0 + INJECTION_LEAD_SLOTS);
+        let get_time_ms = || context.start_time.elapsed().as_micros() as f64 / 1e3;
+        let mut reports = Vec::new();
+        for fault in &self.faults {
+            let injected_at_ms = get_time_ms();
+            let effect = (self.inject_fault(cluster, fault, slot))
+                .with_context(|| format!("cannot inject {}", fault.specification))?;
+            eprintln!("{:.3} s: {effect}", injected_at_ms / 1e3);
+            reports.push(FaultReport {
+                fault: fault.specification.clone(),
+                effect,
+                injected_at_ms,
+                resume_ms: None,
+                ready_ms: None,
+            });
+        }
+        let mut deadline = None;
+        loop {
+            if deadline.is_none() && is_finished.load(Ordering::Relaxed) {
+                cluster.start_stopped()?;
+                deadline = Some(Instant::now() + RECOVERY_TIMEOUT);
+            }
+            let readiness = poll_validators(cluster);
+            for (fault, report) in self.faults.iter().zip(&mut reports) {
+                let is_ready = fault
+                    .list_indexes(readiness.len())
+                    .all(|index| readiness[index] == Some(Readiness::Ready));
+                if is_ready && matches!(fault.kind, FaultKind::Restart | FaultKind::Wipe) {
+                    report.ready_ms.get_or_insert(get_time_ms() - report.injected_at_ms);
+                }
+            }
+            let is_settled = readiness
+                .iter()
+                .all(|readiness| matches!(readiness, Some(Readiness::Ready | Readiness::Halted)));
+            if deadline.is_some_and(|deadline| is_settled || Instant::now() > deadline) {
+                return Ok(reports);
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Returns a description of what happened.
+    fn inject_fault(&self, cluster: &mut LocalCluster, fault: &Fault, slot: Slot) -> anyhow::Result<String> {
+        let indexes = fault.list_indexes(cluster.validator_count());
+        let validators = format!("{} of {} validators", indexes.len(), cluster.validator_count());
+        Ok(match &fault.kind {
+            FaultKind::Kill => {
+                cluster.kill_together(indexes)?;
+                format!("killed {validators} for the rest of the load")
+            }
+            FaultKind::Restart => {
+                cluster.kill_together(indexes.clone())?;
+                indexes.clone().try_for_each(|index| cluster.restart(index))?;
+                format!(
+                    "killed {validators} at once and restarted them; the page cache survives, so fsync is not tested"
+                )
+            }
+            FaultKind::Wipe => {
+                cluster.kill_together(indexes.clone())?;
+                indexes
+                    .clone()
+                    .try_for_each(|index| cluster.wipe(index).and_then(|()| cluster.restart(index)))?;
+                format!("restarted {validators} with an empty data directory")
+            }
+            FaultKind::Pause(duration) => {
+                indexes.clone().try_for_each(|index| cluster.pause(index))?;
+                std::thread::sleep(*duration);
+                indexes.clone().try_for_each(|index| cluster.resume(index))?;
+                format!("stopped {validators} for {duration:?}")
+            }
+            FaultKind::InProcess(kind) => {
+                let repeat_interval_transactions = self.repeat_interval_transactions;
+                let request =
+                    AdminRequest::InjectFault { kind: kind.clone(), slot, repeat_interval_transactions };
+                indexes.clone().try_for_each(|index| cluster.send_admin_request(index, &request))?;
+                format!("injected {kind} into {validators} at slot {slot}")
+            }
+        })
+    }
+}
+
+impl Fault {
+    fn list_indexes(&self, cluster_size: usize) -> Range<usize> {
+        cluster_size - self.validator_count.unwrap_or(cluster_size)..cluster_size
+    }
+}
+
+/// Re-enables parallel mode where a tie-break disabled it, and returns each answering validator's readiness.
+fn poll_validators(cluster: &LocalCluster) -> Vec<Option<Readiness>> {
+    let poll_validator = |index| {
+        let status = cluster.fetch_status(index).ok()?.node;
+        if status.auditor == AuditorState::Serial
+            && let Err(error) = cluster.send_admin_request(index, &AdminRequest::EnableParallel)
+        {
+            eprintln!("warning: cannot re-enable parallel mode on validator {index}: {error:#}");
+        }
+        Some(status.readiness)
+    };
+    (0..cluster.validator_count()).map(poll_validator).collect()
+}
+
+/// Sets each `resume_ms` to the longest interval without a confirmation after the injection, unless the
+/// confirmations ended before the schedule did.
+pub(crate) fn add_resume_times(reports: &mut [FaultReport], record: &LoadRecord, duration_us: u64) {
+    let times_us = list_confirmation_times(record);
+    let has_resumed = times_us.last().is_some_and(|time_us| *time_us >= duration_us);
+    for report in reports {
+        let gap_us = find_longest_gap(&times_us, (report.injected_at_ms * 1e3) as u64);
+        report.resume_ms = has_resumed.then_some(gap_us as f64 / 1e3);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn specifications_select_the_kind_and_the_validators() {
+        let in_process = |kind: &str| FaultKind::InProcess(kind.to_owned());
+        for (specification, kind, indexes) in [
+            ("kill:1", FaultKind::Kill, 6..7),
+            ("power-loss", FaultKind::Restart, 0..7),
+            ("wrong-hash:2", in_process("wrong-hash"), 5..7),
+            ("stall:100", in_process("stall:100"), 0..7),
+            ("stale-read@1", in_process("stale-read"), 6..7),
+        ] {
+            let fault: Fault = specification.parse().unwrap();
+            assert_eq!((fault.list_indexes(7), fault.kind), (indexes, kind));
+        }
+        assert!("kill".parse::<Fault>().unwrap_err().contains("expected a positive integer"));
+        assert!(
+            FaultPlan { faults: vec!["kill:5".parse().unwrap()], ..FaultPlan::default() }
+                .validate(4)
+                .is_err()
+        );
+    }
+}

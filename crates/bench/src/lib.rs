@@ -1,0 +1,29 @@
+//! The open-loop load generator and the history checker (`docs/benchmarking.md`).
+//!
+//! [`run_benchmark`] signs a workload, sends it on schedule, builds a [`Report`] and has the checker compare
+//! everything that the clients saw with the auditor's serial replay of the chain.
+
+mod checker;
+mod endpoints;
+#[cfg(feature = "fault-injection")]
+pub mod faults;
+mod histogram;
+mod history;
+mod load;
+mod measurements;
+mod operation;
+mod report;
+mod routing;
+mod run;
+mod schedule;
+mod trace;
+mod workload;
+
+pub use checker::{CheckReport, Violation, ViolationKind, check_history_files};
+pub use load::LoadSettings;
+pub use operation::Operation;
+pub use report::{Report, merge_reports};
+pub use routing::Shard;
+pub use run::{Benchmark, CheckMode, Target, run_benchmark};
+pub use trace::{read_trace, write_json_lines};
+pub use workload::{Workload, WorkloadName};

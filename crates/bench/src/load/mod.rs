@@ -1,0 +1,133 @@
+//! The timed phase: sender threads, readers and the status monitor.
+//!
+//! Each sender thread owns the wallets of some validators, so the per-transaction path has no lock. One
+//! ticker thread wakes the senders and readers, because the runtime's timers round up to whole milliseconds.
+
+mod dispatcher;
+mod monitor;
+mod progress;
+mod reads;
+mod record;
+mod retry_queue;
+mod sender;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use mesa_testnet::StateLayout;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+pub(crate) use self::dispatcher::Timeouts;
+pub(crate) use self::monitor::{ValidatorRecord, ValidatorUsage};
+use self::progress::ProgressClock;
+pub(crate) use self::reads::ReadRecord;
+pub(crate) use self::record::SenderRecord;
+use crate::schedule::Schedule;
+
+const MIN_DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Four times the depth of finalization.
+const DEFAULT_TIMEOUT_SLOTS: u64 = 128;
+
+/// How the load is sent.
+#[derive(Clone, Copy, Debug)]
+pub struct LoadSettings {
+    /// A transaction that takes longer is a miss. The default is 10 s or 128 slots, whichever is longer.
+    pub timeout: Option<Duration>,
+    /// A validator that confirms nothing for this long, while others do, loses its wallets.
+    pub failover_timeout: Duration,
+    /// The transactions that fall due within this interval share one message per validator.
+    pub send_interval: Duration,
+    /// The number of sender threads. At most one per validator is used.
+    pub sender_thread_count: usize,
+    /// Finalized balance reads per second on each validator.
+    pub read_rate: u64,
+}
+
+impl LoadSettings {
+    pub(crate) fn get_timeouts(&self, slot_duration_ms: u64) -> Timeouts {
+        let default =
+            Duration::from_millis(slot_duration_ms * DEFAULT_TIMEOUT_SLOTS).max(MIN_DEFAULT_TIMEOUT);
+        Timeouts {
+            transaction_us: self.timeout.unwrap_or(default).as_micros() as u64,
+            failover_us: self.failover_timeout.as_micros() as u64,
+        }
+    }
+}
+
+/// What the tasks of the timed phase share.
+pub(crate) struct LoadContext {
+    pub settings: LoadSettings,
+    pub timeouts: Timeouts,
+    pub addresses: Vec<String>,
+    pub layout: StateLayout,
+    pub start_time: Instant,
+    pub duration_us: u64,
+    pub progress: Arc<ProgressClock>,
+    /// The highest slot that any validator has reported as finalized.
+    pub finalized_slot: AtomicU64,
+}
+
+impl LoadContext {
+    /// Returns the time since the start, or 0 before it.
+    fn get_time_us(&self) -> u64 {
+        self.start_time.elapsed().as_micros() as u64
+    }
+}
+
+/// Everything that the timed phase observed.
+pub(crate) struct LoadRecord {
+    pub senders: Vec<SenderRecord>,
+    pub reads: Vec<ReadRecord>,
+    pub validators: Vec<ValidatorRecord>,
+}
+
+/// Sends each of `schedules` from its own thread. Schedule `i` holds the wallets whose home endpoint is `i`
+/// modulo the number of schedules.
+pub(crate) fn run_load(
+    runtime: &Handle,
+    context: Arc<LoadContext>,
+    schedules: Vec<Schedule>,
+) -> anyhow::Result<LoadRecord> {
+    let (ticker, ticks) = watch::channel(());
+    let (stop_monitors, stop_signal) = watch::channel(());
+    let endpoints = 0..context.addresses.len();
+    let monitors: Vec<_> = (endpoints.clone())
+        .map(|endpoint| {
+            runtime.spawn(monitor::monitor_validator(context.clone(), endpoint, stop_signal.clone()))
+        })
+        .collect();
+    let readers: Vec<_> = (endpoints.filter(|_| context.settings.read_rate > 0))
+        .map(|endpoint| runtime.spawn(reads::run_reader(context.clone(), endpoint, ticks.clone())))
+        .collect();
+    let thread_count = schedules.len();
+    let spawn_sender = |(thread_index, schedule)| {
+        let (context, ticks) = (context.clone(), ticks.clone());
+        std::thread::Builder::new().name(format!("sender-{thread_index}")).spawn(move || {
+            sender::run_sender(
+                context,
+                Arc::new(schedule),
+                |endpoint| endpoint % thread_count == thread_index,
+                ticks,
+            )
+        })
+    };
+    let senders = schedules.into_iter().enumerate().map(spawn_sender).collect::<Result<Vec<_>, _>>()?;
+    drop(ticks);
+    // The senders and readers drop their receivers when they finish.
+    let mut tick_time = context.start_time;
+    while !ticker.is_closed() {
+        std::thread::sleep(tick_time.saturating_duration_since(Instant::now()));
+        ticker.send_replace(());
+        tick_time = (tick_time + context.settings.send_interval).max(Instant::now());
+    }
+    drop(stop_monitors);
+    let senders = senders.into_iter().map(|thread| thread.join().expect("a sender thread does not panic"));
+    Ok(LoadRecord {
+        senders: senders.collect::<Result<_, _>>()?,
+        reads: runtime.block_on(join_all(readers)).into_iter().collect::<Result<_, _>>()?,
+        validators: runtime.block_on(join_all(monitors)).into_iter().collect::<Result<_, _>>()?,
+    })
+}

@@ -1,0 +1,156 @@
+//! One sender thread: connects a [`Dispatcher`] to the validators' submission streams.
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use mesa_client::api::ErrorCode;
+use mesa_client::{StreamEvent, open_stream};
+use tokio::sync::{Notify, watch};
+use tokio::task::LocalSet;
+
+use super::dispatcher::Dispatcher;
+use super::{LoadContext, SenderRecord};
+use crate::history::Outcome;
+use crate::schedule::Schedule;
+
+const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+
+struct Sender {
+    context: Arc<LoadContext>,
+    schedule: Arc<Schedule>,
+    dispatcher: RefCell<Dispatcher>,
+    /// Per endpoint, signals that its outbox is not empty.
+    outbox_signals: Vec<Notify>,
+}
+
+/// Sends `schedule` and returns once it has finished. Endpoints for which `is_home` is false are connected
+/// only after a failover.
+pub(super) fn run_sender(
+    context: Arc<LoadContext>,
+    schedule: Arc<Schedule>,
+    is_home: impl Fn(usize) -> bool,
+    mut ticks: watch::Receiver<()>,
+) -> std::io::Result<SenderRecord> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let endpoint_count = context.addresses.len();
+    let dispatcher =
+        Dispatcher::new(schedule.clone(), endpoint_count, context.timeouts, context.progress.clone());
+    let outbox_signals = (0..endpoint_count).map(|_| Notify::new()).collect();
+    let sender = Rc::new(Sender { context, schedule, dispatcher: dispatcher.into(), outbox_signals });
+    let tasks = LocalSet::new();
+    for endpoint in 0..endpoint_count {
+        if is_home(endpoint) {
+            sender.outbox_signals[endpoint].notify_one();
+        }
+        tasks.spawn_local(sender.clone().maintain_connection(endpoint));
+    }
+    runtime
+        .block_on(tasks.run_until(async { while ticks.changed().await.is_ok() && sender.handle_tick() {} }));
+    drop(tasks);
+    Ok(Rc::into_inner(sender).expect("the tasks are dropped").dispatcher.into_inner().into_record())
+}
+
+impl Sender {
+    /// Returns whether more ticks are needed.
+    fn handle_tick(&self) -> bool {
+        let (mut dispatcher, now_us) = (self.dispatcher.borrow_mut(), self.context.get_time_us());
+        dispatcher.handle_tick(now_us);
+        for (endpoint, signal) in self.outbox_signals.iter().enumerate() {
+            if dispatcher.has_outbox(endpoint) {
+                signal.notify_one();
+            }
+        }
+        !dispatcher.is_finished(now_us)
+    }
+
+    async fn maintain_connection(self: Rc<Self>, endpoint: usize) {
+        let mut last_message = String::new();
+        loop {
+            self.outbox_signals[endpoint].notified().await;
+            let Err(error) = self.run_connection(endpoint).await;
+            let now_us = self.context.get_time_us();
+            self.dispatcher.borrow_mut().handle_failure(endpoint, now_us);
+            if std::mem::replace(&mut last_message, error.to_string()) != last_message {
+                eprintln!("{:.3} s: {last_message}", now_us as f64 / 1e6);
+            }
+            tokio::time::sleep(RECONNECT_DELAY).await;
+        }
+    }
+
+    async fn run_connection(&self, endpoint: usize) -> anyhow::Result<Infallible> {
+        let (mut writer, mut reader) = open_stream(&self.context.addresses[endpoint]).await?;
+        // The schedule index of each sequence number of this connection.
+        let indexes = RefCell::new(Vec::new());
+        let write_batches = async {
+            loop {
+                let batch = self.dispatcher.borrow_mut().take_outbox(endpoint);
+                let first_sequence = indexes.borrow().len() as u64;
+                indexes.borrow_mut().extend_from_slice(&batch);
+                let transactions = batch.iter().map(|index| self.schedule.get_bytes(*index as usize));
+                writer.send_transactions(first_sequence, transactions).await?;
+                self.outbox_signals[endpoint].notified().await;
+            }
+        };
+        let read_events = async {
+            loop {
+                let event = reader.receive_event().await?;
+                self.handle_event(endpoint, event, &indexes.borrow())?;
+            }
+        };
+        tokio::select! {
+            result = write_batches => result,
+            result = read_events => result,
+        }
+    }
+
+    fn handle_event(&self, endpoint: usize, event: StreamEvent, indexes: &[u32]) -> anyhow::Result<()> {
+        let (mut dispatcher, now_us) = (self.dispatcher.borrow_mut(), self.context.get_time_us());
+        let get_index = |sequence: u64| {
+            let describe =
+                || format!("reported sequence is {sequence}, expected less than {}", indexes.len());
+            indexes.get(sequence as usize).copied().with_context(describe)
+        };
+        let mut handle_refusals = |sequences: &[u64], reason: &dyn ToString, retry_after_us| {
+            if !sequences.is_empty() {
+                dispatcher.count_refusals(reason.to_string(), sequences.len());
+            }
+            for sequence in sequences {
+                dispatcher.handle_refusal(endpoint, get_index(*sequence)?, retry_after_us, now_us);
+            }
+            anyhow::Ok(())
+        };
+        match event {
+            StreamEvent::Outcomes(block) => {
+                handle_refusals(&block.superseded, &"superseded", None)?;
+                handle_refusals(&block.expired, &ErrorCode::Expired, None)?;
+                let counts = [block.sequences.len(), block.codes.len(), block.entry_indexes.len()];
+                ensure!(
+                    counts == [counts[0]; 3],
+                    "outcome lists have lengths {counts:?}, expected equal ones"
+                );
+                for ((sequence, code), entry_index) in
+                    block.sequences.into_iter().zip(block.codes).zip(block.entry_indexes)
+                {
+                    let outcome = Outcome { slot: block.slot, entry_index, code };
+                    dispatcher.handle_outcome(endpoint, get_index(sequence)?, outcome, now_us);
+                }
+            }
+            StreamEvent::Refusals(refusals) => {
+                let name = refusals.error.name();
+                let retry_after_us = refusals.error.data.retry_after_ms.unwrap_or(0).saturating_mul(1000);
+                let is_retryable = name.is_retryable() || name == ErrorCode::NonceTooFarAhead;
+                handle_refusals(&refusals.sequences, &name, is_retryable.then_some(retry_after_us))?;
+            }
+            StreamEvent::Finalized(watermark) => {
+                dispatcher.handle_finalized(endpoint, watermark.slot, now_us);
+                self.context.finalized_slot.fetch_max(watermark.slot.0, Ordering::Relaxed);
+            }
+        }
+        Ok(())
+    }
+}

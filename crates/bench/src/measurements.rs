@@ -1,0 +1,202 @@
+//! Counts and histograms of a run, in a form that merges exactly across threads and load machines.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mesa_types::Slot;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::histogram::LatencyHistogram;
+use crate::load::{LoadRecord, SenderRecord, Timeouts, ValidatorUsage};
+use crate::operation::Class;
+
+const SECOND_US: u64 = 1_000_000;
+
+macro_rules! define_counts {
+    ($($field:ident),* $(,)?) => {
+        /// The counters of a report. `docs/benchmarking.md` defines them.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        pub struct Counts {
+            $(pub $field: u64,)*
+        }
+
+        impl Counts {
+            fn merge(&mut self, other: &Self) {
+                $(self.$field += other.$field;)*
+            }
+        }
+    };
+}
+
+define_counts!(
+    submitted,
+    confirmed,
+    finalized,
+    failed,
+    refused,
+    timed_out,
+    confirmed_after_refusal,
+    confirmed_after_timeout,
+    failovers,
+    resubmitted_after_failover,
+    resubmitted_after_timeout,
+);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Latencies {
+    pub confirm: LatencyHistogram,
+    pub finalize: LatencyHistogram,
+}
+
+impl Latencies {
+    pub fn merge(&mut self, other: &Self) {
+        self.confirm.merge(&other.confirm);
+        self.finalize.merge(&other.finalize);
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Second {
+    /// The latencies of the transactions that were scheduled in this second.
+    pub confirm: LatencyHistogram<2>,
+    pub missed: u64,
+    /// The confirmations that arrived in this second, late ones included.
+    pub arrived: u64,
+    pub max_memory_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Measurements {
+    /// The length of the schedule.
+    pub duration_us: u64,
+    /// The time of the last confirmation that met the timeout.
+    pub last_confirmation_us: u64,
+    pub longest_confirmation_gap_us: u64,
+    pub counts: Counts,
+    pub refusals_by_reason: BTreeMap<String, u64>,
+    pub payment: Latencies,
+    pub market: Latencies,
+    pub unaffected: Latencies,
+    pub scheduling_lag: LatencyHistogram,
+    pub reads: LatencyHistogram,
+    pub missed_read_count: u64,
+    pub seconds: Vec<Second>,
+    pub vetoed_slots: BTreeSet<Slot>,
+    pub validators: Vec<ValidatorUsage>,
+}
+
+impl Measurements {
+    pub fn from_record(record: &LoadRecord, duration_us: u64, timeouts: Timeouts) -> Self {
+        let mut total = Self { duration_us, ..Self::default() };
+        total.longest_confirmation_gap_us = find_longest_gap(&list_confirmation_times(record), 0);
+        let parts: Vec<_> =
+            record.senders.par_iter().map(|sender| Self::from_sender(sender, timeouts)).collect();
+        parts.iter().for_each(|part| total.merge(part));
+        for reads in &record.reads {
+            total.reads.merge(&reads.latency);
+            total.missed_read_count += reads.missed_count;
+        }
+        for validator in &record.validators {
+            total.validators.push(validator.usage.clone());
+            total.vetoed_slots.extend(&validator.vetoed_slots);
+            for (second, memory_bytes) in total.seconds.iter_mut().zip(&validator.memory_bytes) {
+                second.max_memory_bytes = second.max_memory_bytes.max(*memory_bytes);
+            }
+        }
+        total
+    }
+
+    pub fn from_sender(sender: &SenderRecord, timeouts: Timeouts) -> Self {
+        let mut total = Self {
+            refusals_by_reason: sender.refusals_by_reason.clone(),
+            scheduling_lag: sender.scheduling_lag.clone(),
+            ..Self::default()
+        };
+        total.counts.failovers = sender.failover_count;
+        total.counts.resubmitted_after_failover = sender.resubmitted_after_failover;
+        total.counts.resubmitted_after_timeout = sender.resubmitted_after_timeout;
+        (0..sender.observations.len()).for_each(|index| total.add_transaction(sender, index, timeouts));
+        total
+    }
+
+    fn add_transaction(&mut self, sender: &SenderRecord, index: usize, timeouts: Timeouts) {
+        let (entry, observation) = (sender.schedule.get_entry(index), &sender.observations[index]);
+        let timeout_us = timeouts.transaction_us;
+        let compute_latency =
+            |time_us: u64| Some(time_us - entry.time_us).filter(|latency| *latency <= timeout_us);
+        let (outcome, confirmed_us) = observation.get_confirmation().unzip();
+        let confirm_us = confirmed_us.and_then(compute_latency);
+        let finalize_us = sender.find_finalized_time(index, timeouts).and_then(compute_latency);
+        let (is_confirmed, counts) = (confirm_us.is_some(), &mut self.counts);
+        counts.submitted += 1;
+        counts.confirmed += u64::from(is_confirmed);
+        counts.finalized += u64::from(finalize_us.is_some());
+        counts.failed += u64::from(is_confirmed && outcome.is_some_and(|outcome| outcome.code != 0));
+        counts.refused += u64::from(!is_confirmed && observation.was_refused);
+        counts.timed_out += u64::from(!is_confirmed && !observation.was_refused);
+        counts.confirmed_after_refusal += u64::from(is_confirmed && observation.was_refused);
+        counts.confirmed_after_timeout += u64::from(!is_confirmed && outcome.is_some());
+        let class = if entry.class == Class::Payment { &mut self.payment } else { &mut self.market };
+        for latencies in std::iter::once(class).chain(entry.unaffected.then_some(&mut self.unaffected)) {
+            latencies.confirm.record(confirm_us.unwrap_or(timeout_us));
+            latencies.finalize.record(finalize_us.unwrap_or(timeout_us));
+        }
+        let second = self.get_second((entry.time_us / SECOND_US) as usize);
+        second.confirm.record(confirm_us.unwrap_or(timeout_us));
+        second.missed += u64::from(!is_confirmed);
+        if let Some(time_us) = confirmed_us {
+            self.get_second((time_us / SECOND_US) as usize).arrived += 1;
+            self.last_confirmation_us = self.last_confirmation_us.max(if is_confirmed { time_us } else { 0 });
+        }
+    }
+
+    fn get_second(&mut self, index: usize) -> &mut Second {
+        self.seconds.resize_with(self.seconds.len().max(index + 1), Second::default);
+        &mut self.seconds[index]
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.duration_us = self.duration_us.max(other.duration_us);
+        self.last_confirmation_us = self.last_confirmation_us.max(other.last_confirmation_us);
+        self.longest_confirmation_gap_us =
+            self.longest_confirmation_gap_us.max(other.longest_confirmation_gap_us);
+        self.counts.merge(&other.counts);
+        for (reason, count) in &other.refusals_by_reason {
+            *self.refusals_by_reason.entry(reason.clone()).or_default() += count;
+        }
+        self.payment.merge(&other.payment);
+        self.market.merge(&other.market);
+        self.unaffected.merge(&other.unaffected);
+        self.scheduling_lag.merge(&other.scheduling_lag);
+        self.reads.merge(&other.reads);
+        self.missed_read_count += other.missed_read_count;
+        for (index, other_second) in other.seconds.iter().enumerate() {
+            let second = self.get_second(index);
+            second.confirm.merge(&other_second.confirm);
+            second.missed += other_second.missed;
+            second.arrived += other_second.arrived;
+            second.max_memory_bytes = second.max_memory_bytes.max(other_second.max_memory_bytes);
+        }
+        self.vetoed_slots.extend(&other.vetoed_slots);
+        for usage in &other.validators {
+            if self.validators.iter().all(|known| known.address != usage.address) {
+                self.validators.push(usage.clone());
+            }
+        }
+    }
+}
+
+/// Lists the distinct times at which confirmations arrived, in ascending order.
+pub(crate) fn list_confirmation_times(record: &LoadRecord) -> Vec<u64> {
+    let collect_times = |sender: &SenderRecord| -> rustc_hash::FxHashSet<u64> {
+        sender.observations.iter().filter_map(|observation| Some(observation.get_confirmation()?.1)).collect()
+    };
+    let mut times: Vec<u64> = record.senders.par_iter().flat_map_iter(collect_times).collect();
+    times.sort_unstable();
+    times
+}
+
+/// Returns the longest interval between consecutive `times_us` that ends after `after_us`.
+pub(crate) fn find_longest_gap(times_us: &[u64], after_us: u64) -> u64 {
+    times_us.windows(2).filter(|pair| pair[1] > after_us).map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
+}

@@ -1,0 +1,256 @@
+//! The result of a run, as JSON and as text. `docs/benchmarking.md` defines the fields.
+#![allow(missing_docs, reason = "docs/benchmarking.md defines each field under the same name")]
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::checker::{CheckReport, Violation};
+use crate::histogram::Percentiles;
+use crate::load::ValidatorUsage;
+use crate::measurements::{Counts, Latencies, Measurements};
+use crate::routing::Shard;
+
+const REPORT_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub report_version: u32,
+    pub workload: String,
+    pub seconds: f64,
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub confirmed_per_second: f64,
+    #[serde(flatten)]
+    pub latency: LatencyReport,
+    pub by_class: ClassReport,
+    pub unaffected: Option<LatencyReport>,
+    pub worst_second_p99_ms: f64,
+    pub longest_confirmation_gap_ms: f64,
+    pub scheduling_lag_ms: Percentiles,
+    pub reads: Option<ReadReport>,
+    pub refusals_by_reason: BTreeMap<String, u64>,
+    pub cpu_us_per_transaction: f64,
+    pub vetoes: usize,
+    pub faults: Vec<FaultReport>,
+    /// `None` if the history check was skipped.
+    pub check: Option<CheckReport>,
+    pub violations: Vec<Violation>,
+    pub validators: Vec<ValidatorUsage>,
+    pub timeline: Vec<SecondReport>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    shard: Option<ShardData>,
+}
+
+/// What `merge_reports` needs from a shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct ShardData {
+    #[serde(flatten)]
+    shard: Shard,
+    measurements: Measurements,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LatencyReport {
+    pub confirm_ms: Percentiles,
+    pub finalize_ms: Percentiles,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClassReport {
+    pub payment: LatencyReport,
+    pub market: LatencyReport,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReadReport {
+    pub submitted: u64,
+    pub missed: u64,
+    pub latency_ms: Percentiles,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FaultReport {
+    pub fault: String,
+    pub effect: String,
+    pub injected_at_ms: f64,
+    pub resume_ms: Option<f64>,
+    pub ready_ms: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SecondReport {
+    pub submitted: u64,
+    pub missed: u64,
+    pub arrived: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
+    pub max_memory_bytes: u64,
+}
+
+impl From<&Latencies> for LatencyReport {
+    fn from(Latencies { confirm, finalize }: &Latencies) -> Self {
+        Self { confirm_ms: confirm.compute_percentiles(), finalize_ms: finalize.compute_percentiles() }
+    }
+}
+
+impl Report {
+    /// Summarizes `measurements`. The caller adds the faults, the check and the violations.
+    pub(crate) fn new(workload: String, measurements: Measurements, shard: Option<Shard>) -> Self {
+        let Measurements { counts, ref payment, ref market, ref unaffected, ref reads, .. } = measurements;
+        let mut all_classes = payment.clone();
+        all_classes.merge(market);
+        let timeline: Vec<_> = (measurements.seconds.iter())
+            .map(|second| {
+                let Percentiles { p50: p50_ms, p99: p99_ms, max: max_ms, .. } =
+                    second.confirm.compute_percentiles();
+                let (submitted, missed, arrived) =
+                    (second.confirm.count_samples(), second.missed, second.arrived);
+                SecondReport {
+                    submitted,
+                    missed,
+                    arrived,
+                    p50_ms,
+                    p99_ms,
+                    max_ms,
+                    max_memory_bytes: second.max_memory_bytes,
+                }
+            })
+            .collect();
+        let elapsed_us = measurements.duration_us.max(measurements.last_confirmation_us).max(1);
+        let read_report = ReadReport {
+            submitted: reads.count_samples(),
+            missed: measurements.missed_read_count,
+            latency_ms: reads.compute_percentiles(),
+        };
+        Self {
+            report_version: REPORT_VERSION,
+            workload,
+            seconds: measurements.duration_us as f64 / 1e6,
+            counts,
+            confirmed_per_second: (counts.confirmed as f64 * 1e7 / elapsed_us as f64).round() / 10.0,
+            latency: (&all_classes).into(),
+            by_class: ClassReport { payment: payment.into(), market: market.into() },
+            unaffected: (unaffected.confirm.count_samples() > 0).then(|| unaffected.into()),
+            worst_second_p99_ms: timeline.iter().map(|second| second.p99_ms).fold(0.0, f64::max),
+            longest_confirmation_gap_ms: measurements.longest_confirmation_gap_us as f64 / 1e3,
+            scheduling_lag_ms: measurements.scheduling_lag.compute_percentiles(),
+            reads: (read_report.submitted > 0).then_some(read_report),
+            refusals_by_reason: measurements.refusals_by_reason.clone(),
+            cpu_us_per_transaction: compute_cpu_per_transaction(&measurements, shard.is_some()),
+            vetoes: measurements.vetoed_slots.len(),
+            faults: Vec::new(),
+            check: None,
+            violations: Vec::new(),
+            validators: measurements.validators.clone(),
+            timeline,
+            shard: shard.map(|shard| ShardData { shard, measurements }),
+        }
+    }
+}
+
+/// Averages over the validators that ran throughout, or over all if none did. A shard sees only its own
+/// confirmations, so it divides by the entries that the validators executed.
+fn compute_cpu_per_transaction(measurements: &Measurements, is_shard: bool) -> f64 {
+    let Measurements { counts, validators, .. } = measurements;
+    let has_complete_usage = validators.iter().any(|usage| usage.is_complete);
+    let (mut cpu_us, mut transaction_count) = (0, 0);
+    for usage in validators.iter().filter(|usage| usage.is_complete == has_complete_usage) {
+        cpu_us += usage.cpu_us;
+        transaction_count += if is_shard {
+            usage.executed_transactions
+        } else {
+            counts.confirmed + counts.confirmed_after_timeout
+        };
+    }
+    (cpu_us as f64 * 100.0 / transaction_count.max(1) as f64).round() / 100.0
+}
+
+/// Combines the reports of all shards of one run. The result is checked only if every shard was.
+pub fn merge_reports(reports: &[Report]) -> anyhow::Result<Report> {
+    let first = reports.first().context("there are 0 reports, expected at least 1")?;
+    let mut measurements = Measurements::default();
+    let mut indexes = Vec::new();
+    for report in reports {
+        let (version, actual, expected) = (report.report_version, &report.workload, &first.workload);
+        ensure!(version == REPORT_VERSION, "report_version is {version}, expected {REPORT_VERSION}");
+        ensure!(actual == expected, "workload is {actual:?}, expected {expected:?} as in the first report");
+        let data =
+            report.shard.as_ref().context("a report has no histograms; run the benchmark with --shard")?;
+        let (actual, expected) = (reports.len(), data.shard.count);
+        ensure!(actual == expected, "there are {actual} reports, expected one for each of {expected} shards");
+        ensure!(
+            !indexes.contains(&data.shard.index),
+            "shard {} has two reports, expected one",
+            data.shard.index
+        );
+        indexes.push(data.shard.index);
+        measurements.merge(&data.measurements);
+    }
+    let checks: Option<Vec<_>> = reports.iter().map(|report| report.check).collect();
+    Ok(Report {
+        check: checks.and_then(|checks| checks.into_iter().reduce(CheckReport::merge)),
+        violations: reports.iter().flat_map(|report| report.violations.clone()).collect(),
+        ..Report::new(first.workload.clone(), measurements, None)
+    })
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Counts { submitted, confirmed, finalized, failed, refused, timed_out, .. } = self.counts;
+        let mut write_row = |label: &str, value: &dyn fmt::Display| writeln!(formatter, "{label:<24}{value}");
+        write_row("workload", &self.workload)?;
+        write_row(
+            "transactions",
+            &format!(
+                "{submitted} submitted, {confirmed} confirmed ({failed} failed), {finalized} finalized, {refused} refused, {timed_out} timed out"
+            ),
+        )?;
+        write_row("confirmed per second", &self.confirmed_per_second)?;
+        write_row("confirm, ms", &self.latency.confirm_ms)?;
+        write_row("  payments", &self.by_class.payment.confirm_ms)?;
+        write_row("  markets", &self.by_class.market.confirm_ms)?;
+        if let Some(unaffected) = self.unaffected {
+            write_row("  unaffected wallets", &unaffected.confirm_ms)?;
+        }
+        write_row("finalize, ms", &self.latency.finalize_ms)?;
+        if let Some(ReadReport { submitted, missed, latency_ms }) = self.reads {
+            write_row("finalized reads, ms", &format!("{latency_ms}   ({missed} of {submitted} missed)"))?;
+        }
+        write_row("scheduling lag, ms", &self.scheduling_lag_ms)?;
+        write_row("worst second p99, ms", &format!("{:.1}", self.worst_second_p99_ms))?;
+        write_row("longest gap, ms", &format!("{:.1}", self.longest_confirmation_gap_ms))?;
+        let get_maximum =
+            |get_value: fn(&ValidatorUsage) -> u64| self.validators.iter().map(get_value).max().unwrap_or(0);
+        let (memory_mib, skipped_count) =
+            (get_maximum(|usage| usage.peak_memory_bytes) >> 20, get_maximum(|usage| usage.skipped_slots));
+        let cpu_us = self.cpu_us_per_transaction;
+        write_row("per validator", &format!("{cpu_us} us of CPU per transaction, at most {memory_mib} MiB"))?;
+        write_row("consensus", &format!("{skipped_count} skipped slots, {} vetoes", self.vetoes))?;
+        let Counts { failovers, resubmitted_after_failover, resubmitted_after_timeout, .. } = self.counts;
+        if failovers + resubmitted_after_timeout > 0 || !self.refusals_by_reason.is_empty() {
+            let resubmitted = format!(
+                "{resubmitted_after_failover} after {failovers} failovers, {resubmitted_after_timeout} unanswered"
+            );
+            write_row("resubmitted", &format!("{resubmitted}, refusals {:?}", self.refusals_by_reason))?;
+        }
+        for FaultReport { fault, effect, resume_ms, ready_ms, .. } in &self.faults {
+            let resumption =
+                resume_ms.map_or("did not resume".to_owned(), |time| format!("resumed within {time:.0} ms"));
+            let readiness =
+                ready_ms.map_or(String::new(), |time| format!("; ready again after {time:.0} ms"));
+            write_row("fault", &format!("{fault}: {effect}; confirmations {resumption}{readiness}"))?;
+        }
+        let halt_reasons: Vec<_> =
+            self.validators.iter().filter_map(|usage| usage.halt_reason.as_ref()).collect();
+        if let Some(reason) = halt_reasons.first() {
+            write_row("halted", &format!("{} validators: {reason}", halt_reasons.len()))?;
+        }
+        write_row("history check", &self.check.map_or("SKIPPED".to_owned(), |check| check.to_string()))?;
+        write!(formatter, "{:<24}{}", "violations", self.violations.len())?;
+        self.violations.iter().try_for_each(|violation| write!(formatter, "\n  {violation}"))
+    }
+}

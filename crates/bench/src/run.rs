@@ -1,0 +1,346 @@
+//! One benchmark run from start to end: prepare, sign, send, measure and check.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, ensure};
+use mesa_client::api::methods::{GetGenesis, GetWallet};
+use mesa_client::api::{GenesisInfo, ReadOptions};
+use mesa_testnet::{InitialState, LocalCluster, StateLayout, TestNetwork, derive_wallet_key};
+use mesa_types::{AssetId, WalletId};
+use tokio::runtime::Runtime;
+
+use crate::checker::{Checker, ViolationKind, Violations};
+use crate::endpoints::Endpoints;
+use crate::history::{HISTORY_VERSION, HistoryHeader};
+use crate::load::{LoadContext, LoadRecord, LoadSettings, run_load};
+use crate::measurements::Measurements;
+use crate::report::FaultReport;
+use crate::routing::{Purpose, select_index};
+use crate::schedule::{Schedule, SigningContext};
+use crate::{Operation, Report, Shard, write_json_lines};
+
+/// The senders connect this long before the first transaction is due.
+const CONNECT_LEAD_TIME: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The network under test.
+pub enum Target {
+    /// A temporary cluster on this machine. Its state is replaced by the benchmark's.
+    Local {
+        /// The `mesa` binary.
+        program: PathBuf,
+        /// The cluster's size and settings.
+        network: Box<TestNetwork>,
+        /// Receives a copy of each validator's log.
+        log_directory: Option<PathBuf>,
+        /// The faults to inject.
+        #[cfg(feature = "fault-injection")]
+        faults: crate::faults::FaultPlan,
+    },
+    /// Running validators.
+    Remote {
+        /// Their RPC addresses.
+        addresses: Vec<String>,
+        /// The chain's `genesis.snapshot`. Without it, the checker rebuilds the state.
+        snapshot_path: Option<PathBuf>,
+    },
+}
+
+/// When the history checker replays the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum CheckMode {
+    /// After the timed phase.
+    After,
+    /// During the timed phase, which costs CPU and works with validators that prune their history.
+    Live,
+    /// Never.
+    Skip,
+}
+
+/// The inputs of a run.
+pub struct Benchmark {
+    /// The network under test.
+    pub target: Target,
+    /// Names the workload in the report.
+    pub description: String,
+    /// The genesis state. It must not be the demo state.
+    pub state: InitialState,
+    /// The whole workload, in order of `time_us`.
+    pub operations: Box<dyn Iterator<Item = Operation>>,
+    /// The part of the workload to send. With a value, the report can be merged.
+    pub shard: Option<Shard>,
+    /// The start of the timed phase. The default is as soon as possible.
+    pub start_time: Option<SystemTime>,
+    /// How the load is sent.
+    pub settings: LoadSettings,
+    /// When the history is checked.
+    pub check_mode: CheckMode,
+    /// Receives the history.
+    pub history_path: Option<PathBuf>,
+}
+
+/// Runs `benchmark`, printing progress on stderr. Violations are part of the report, not errors.
+pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
+    let Benchmark {
+        target,
+        description,
+        state,
+        operations,
+        shard,
+        start_time,
+        settings,
+        check_mode,
+        history_path,
+    } = benchmark;
+    let (InitialState::Workload(layout) | InitialState::Trace(layout)) = state else {
+        anyhow::bail!("the state is the demo state, expected a benchmark state");
+    };
+    if let Some(path) = &history_path {
+        std::fs::File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let runtime = Runtime::new()?;
+    let (mut cluster, addresses, snapshot_path) = open_target(&target, state)?;
+    let genesis = runtime.block_on(fetch_genesis(&addresses, &layout))?;
+    let context = SigningContext { chain_id: genesis.chain_id, layout, fee: genesis.min_fee };
+    let (schedules, duration_us) =
+        sign_workload(&runtime, &addresses, &context, operations, shard, settings)?;
+    let create_checker = || {
+        run_step("Loading the genesis state into the checker", || {
+            Checker::new(&addresses, &genesis, layout, snapshot_path.as_deref())
+        })
+    };
+    let mut checker = (check_mode == CheckMode::Live).then(create_checker).transpose()?;
+    let timeouts = settings.get_timeouts(genesis.genesis.slot_duration_ms);
+    let load_context = Arc::new(LoadContext {
+        settings,
+        timeouts,
+        addresses: addresses.clone(),
+        layout,
+        start_time: wait_for_start(start_time)?,
+        duration_us,
+        progress: Arc::default(),
+        finalized_slot: 0.into(),
+    });
+    let (record, faults) = run_step(&format!("Sending for {:.0} s", duration_us as f64 / 1e6), || {
+        run_timed_phase(&runtime, load_context, schedules, checker.as_mut(), &target, cluster.as_mut())
+    })?;
+    let mut violations = Violations::default();
+    record.reads.iter().for_each(|reads| violations.merge(&reads.violations));
+    if let Some(cluster) = &mut cluster {
+        finish_cluster(cluster, &target, &mut violations)?;
+    }
+    let measurements = Measurements::from_record(&record, duration_us, timeouts);
+    let mut report = Report::new(description, measurements, shard);
+    report.faults = faults;
+    let iter_history = || record.senders.iter().flat_map(|sender| sender.iter_history(timeouts));
+    if let Some(path) = &history_path {
+        let header = HistoryHeader { history_version: HISTORY_VERSION, chain_id: genesis.chain_id, layout };
+        run_step("Writing the history", || write_json_lines(path, &header, iter_history()))?;
+    }
+    if check_mode != CheckMode::Skip {
+        let run_check = || {
+            let mut checker = checker.map_or_else(create_checker, Ok)?;
+            run_step("Checking the history", || runtime.block_on(checker.check_chain()))?;
+            iter_history().for_each(|record| checker.check_record(&record));
+            anyhow::Ok(checker.finish())
+        };
+        match run_check() {
+            Ok((check, found)) => {
+                report.check = Some(check);
+                violations.merge(&found);
+            }
+            // The measurements are kept, and the run still fails.
+            Err(error) => violations.add(ViolationKind::IncompleteCheck, || format!("{error:#}")),
+        }
+    }
+    report.violations = violations.0;
+    Ok(report)
+}
+
+fn run_step<T>(description: &str, step: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    eprintln!("{description} ...");
+    let start_time = Instant::now();
+    let value = step()?;
+    eprintln!("  done in {:.1} s", start_time.elapsed().as_secs_f64());
+    Ok(value)
+}
+
+/// Returns the local cluster if there is one, the RPC addresses and the path of the genesis snapshot.
+fn open_target(
+    target: &Target,
+    state: InitialState,
+) -> anyhow::Result<(Option<LocalCluster>, Vec<String>, Option<PathBuf>)> {
+    match target {
+        Target::Local { program, network, .. } => {
+            let description =
+                format!("Building the genesis and starting {} validators", network.validators_per_host);
+            let cluster = run_step(&description, || {
+                LocalCluster::start(program, TestNetwork { state, ..*network.clone() })
+            })?;
+            let (addresses, snapshot_path) =
+                (cluster.list_rpc_addresses(), cluster.directory().get_snapshot_path());
+            Ok((Some(cluster), addresses, Some(snapshot_path)))
+        }
+        Target::Remote { addresses, snapshot_path } => Ok((None, addresses.clone(), snapshot_path.clone())),
+    }
+}
+
+/// Fetches the chain's parameters, and compares its last benchmark wallet with `layout`.
+async fn fetch_genesis(addresses: &[String], layout: &StateLayout) -> anyhow::Result<GenesisInfo> {
+    let endpoints = Endpoints::connect(addresses).await?;
+    let genesis = endpoints.0[0].connection.call(&GetGenesis {}).await?.value;
+    for endpoint in &endpoints.0 {
+        let (actual, expected) = (endpoint.status.chain_id, genesis.chain_id);
+        ensure!(actual == expected, "{} serves chain {actual}, expected {expected}", endpoint.address);
+    }
+    let wallet = WalletId(layout.wallet_count - 1);
+    let advice = || {
+        format!(
+            "the chain does not have the benchmark state of {} wallets and {} accounts; give `mesa genesis` and \
+             `mesa bench` the same --wallets and --accounts, or the same --trace",
+            layout.wallet_count, layout.account_count
+        )
+    };
+    let info =
+        endpoints.read(0, &GetWallet { wallet }, ReadOptions::CONFIRMED).await.with_context(advice)?.value;
+    let fee_account = info.find_account(AssetId::FEE).map(|account| account.id);
+    ensure!(
+        info.key == derive_wallet_key(wallet).public_key()
+            && fee_account == Some(layout.get_fee_account(wallet)),
+        advice()
+    );
+    Ok(genesis)
+}
+
+/// Returns one schedule per sender thread, and the length of the whole workload.
+fn sign_workload(
+    runtime: &Runtime,
+    addresses: &[String],
+    context: &SigningContext,
+    operations: impl Iterator<Item = Operation>,
+    shard: Option<Shard>,
+    settings: LoadSettings,
+) -> anyhow::Result<(Vec<Schedule>, u64)> {
+    let thread_count = settings.sender_thread_count.clamp(1, addresses.len());
+    let mut groups = vec![Vec::new(); thread_count];
+    let mut is_sender = vec![false; context.layout.wallet_count as usize];
+    let mut duration_us = 0;
+    for operation in operations {
+        duration_us = operation.time_us + 1;
+        if shard.unwrap_or(Shard::WHOLE).contains(operation.wallet) {
+            is_sender[operation.wallet.to_index()] = true;
+            groups[select_index(operation.wallet, Purpose::Home, addresses.len()) % thread_count]
+                .push(operation);
+        }
+    }
+    let wallets: Vec<_> =
+        (0..).map(WalletId).zip(is_sender).filter_map(|(id, is_sender)| is_sender.then_some(id)).collect();
+    let mut nonces = run_step(&format!("Fetching the nonces of {} wallets", wallets.len()), || {
+        runtime.block_on(async {
+            wait_for_mempools(addresses).await?.fetch_nonces(&wallets, context.layout.wallet_count).await
+        })
+    })?;
+    let description = format!("Signing {} transactions", groups.iter().map(Vec::len).sum::<usize>());
+    let sign_group = |operations: Vec<Operation>| Schedule::sign(context, &operations, &mut nonces);
+    Ok((run_step(&description, || groups.into_iter().map(sign_group).collect())?, duration_us))
+}
+
+/// Waits while the transactions of an earlier run drain, because they would take this run's nonces.
+async fn wait_for_mempools(addresses: &[String]) -> anyhow::Result<Endpoints> {
+    let mut previous_count = u64::MAX;
+    loop {
+        let endpoints = Endpoints::connect(addresses).await?;
+        let pending_count: u64 =
+            endpoints.0.iter().map(|endpoint| endpoint.status.node.pending_transaction_count).sum();
+        if pending_count >= previous_count {
+            eprintln!(
+                "warning: {pending_count} transactions are pending and may conflict with this run's nonces"
+            );
+        }
+        if pending_count == 0 || pending_count >= previous_count {
+            return Ok(endpoints);
+        }
+        previous_count = pending_count;
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Sleeps until the senders should connect, and returns the start of the timed phase.
+fn wait_for_start(start_time: Option<SystemTime>) -> anyhow::Result<Instant> {
+    let delay = start_time.map_or(Ok(CONNECT_LEAD_TIME), |time| time.duration_since(SystemTime::now()));
+    let delay = delay.map_err(|error| {
+        anyhow::anyhow!(
+            "signing ended {:.1} s after --start-at; choose a later time",
+            error.duration().as_secs_f64()
+        )
+    })?;
+    let start_time = Instant::now() + delay;
+    std::thread::sleep(delay.saturating_sub(CONNECT_LEAD_TIME));
+    Ok(start_time)
+}
+
+#[cfg_attr(not(feature = "fault-injection"), allow(unused_variables, reason = "only faults use the cluster"))]
+fn run_timed_phase(
+    runtime: &Runtime,
+    context: Arc<LoadContext>,
+    schedules: Vec<Schedule>,
+    live_checker: Option<&mut Checker>,
+    target: &Target,
+    cluster: Option<&mut LocalCluster>,
+) -> anyhow::Result<(LoadRecord, Vec<FaultReport>)> {
+    let is_finished = &AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        if let Some(checker) = live_checker {
+            scope.spawn(move || {
+                while !is_finished.load(Ordering::Relaxed) {
+                    if let Err(error) = runtime.block_on(checker.replay_finalized_blocks()) {
+                        eprintln!("warning: the checker will retry: {error:#}");
+                    }
+                    std::thread::sleep(POLL_INTERVAL);
+                }
+            });
+        }
+        #[cfg(feature = "fault-injection")]
+        let injector = cluster.map(|cluster| {
+            let Target::Local { faults, .. } = target else {
+                unreachable!("only a local target has a cluster")
+            };
+            let context = context.clone();
+            scope.spawn(move || faults.inject(cluster, &context, is_finished))
+        });
+        let record = run_load(runtime.handle(), context.clone(), schedules);
+        is_finished.store(true, Ordering::Relaxed);
+        let record = record?;
+        #[cfg(feature = "fault-injection")]
+        if let Some(injector) = injector {
+            let mut reports = injector.join().expect("the fault thread does not panic")?;
+            crate::faults::add_resume_times(&mut reports, &record, context.duration_us);
+            return Ok((record, reports));
+        }
+        Ok((record, Vec::new()))
+    })
+}
+
+/// Reports validators that exited by themselves, and saves the logs.
+fn finish_cluster(
+    cluster: &mut LocalCluster,
+    target: &Target,
+    violations: &mut Violations,
+) -> anyhow::Result<()> {
+    while let Err(error) = cluster.check_processes() {
+        violations.add(ViolationKind::ValidatorFailure, || format!("{error:#}"));
+    }
+    if let Target::Local { log_directory: Some(directory), .. } = target {
+        let copy_log = |index| {
+            std::fs::copy(cluster.get_log_path(index), directory.join(format!("validator-{index}.log")))
+                .map(drop)
+        };
+        (std::fs::create_dir_all(directory)
+            .and_then(|()| (0..cluster.validator_count()).try_for_each(copy_log)))
+        .with_context(|| format!("cannot copy the logs to {}", directory.display()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,34 @@
+//! Draws wallets from a uniform or a Zipf distribution.
+
+use std::ops::Range;
+
+use mesa_types::WalletId;
+use rand::Rng;
+use rand_distr::Zipf;
+
+use super::Random;
+
+const ZIPF_EXPONENT: f64 = 1.0;
+/// A prime above every wallet count, so multiplying by it permutes the ranks. The busy wallets are then
+/// scattered over the tables instead of sharing cache lines and Merkle paths.
+const RANK_MULTIPLIER: u64 = 2_654_435_761;
+
+pub(super) struct WalletSampler {
+    wallets: Range<u32>,
+    zipf: Option<Zipf<f64>>,
+    rank_offset: u64,
+}
+
+impl WalletSampler {
+    pub(super) fn new(wallets: Range<u32>, is_uniform: bool, random: &mut Random) -> Self {
+        let zipf = Zipf::new(wallets.len() as f64, ZIPF_EXPONENT).expect("the wallet range is not empty");
+        Self { wallets, zipf: (!is_uniform).then_some(zipf), rank_offset: random.random::<u32>().into() }
+    }
+
+    pub(super) fn draw_wallet(&self, random: &mut Random) -> WalletId {
+        let Some(zipf) = self.zipf else { return WalletId(random.random_range(self.wallets.clone())) };
+        let rank = random.sample(zipf) as u64;
+        let position = (rank * RANK_MULTIPLIER + self.rank_offset) % self.wallets.len() as u64;
+        WalletId(self.wallets.start + position as u32)
+    }
+}

@@ -1,0 +1,214 @@
+//! `mesa bench`: sends a workload open loop, measures it and checks the history.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
+use mesa_bench::{
+    Benchmark, CheckMode, LoadSettings, Operation, Report, Shard, Target, Workload, WorkloadName,
+};
+use mesa_testnet::{InitialState, StateLayout};
+
+use crate::network_arguments::{OverrideArguments, StateArguments};
+use crate::output::OutputFormat;
+
+const DEFAULT_WALLET_COUNT: u32 = 100_000;
+const DEFAULT_ACCOUNT_COUNT: u64 = 666_666;
+const MAX_DEFAULT_SENDER_THREADS: usize = 4;
+/// Every transaction is signed in advance and takes about 300 bytes of memory.
+const MAX_TRANSACTION_COUNT: f64 = 1e9;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("target").required(true).args(["local", "rpc", "write_trace"]))]
+pub struct Arguments {
+    /// Starts a temporary cluster of this many validator processes on free ports.
+    #[arg(long, value_name = "COUNT")]
+    local: Option<usize>,
+    /// The RPC addresses of running validators.
+    #[arg(long, value_name = "URL", num_args = 1.., value_delimiter = ',')]
+    rpc: Vec<String>,
+    /// Writes the workload as a trace and sends nothing.
+    #[arg(long, value_name = "FILE", conflicts_with = "trace")]
+    write_trace: Option<PathBuf>,
+
+    /// The traffic pattern.
+    #[arg(
+        long,
+        value_enum,
+        default_value = "reference",
+        conflicts_with = "trace",
+        help_heading = "Workload"
+    )]
+    workload: WorkloadName,
+    /// Transactions per second, summed over all shards.
+    #[arg(long, default_value_t = 10_000, conflicts_with = "trace", help_heading = "Workload")]
+    rate: u64,
+    /// The length of the workload.
+    #[arg(long, default_value_t = 10.0, conflicts_with = "trace", help_heading = "Workload")]
+    seconds: f64,
+    /// Selects the busy wallets and every random draw.
+    #[arg(long, default_value_t = 1, conflicts_with = "trace", help_heading = "Workload")]
+    seed: u64,
+    /// Finalized balance reads per second on each validator.
+    #[arg(long, value_name = "RATE", default_value_t = 0, help_heading = "Workload")]
+    read_rate: u32,
+    #[command(flatten, next_help_heading = "State [default: 100000 wallets]")]
+    state: StateArguments,
+
+    /// Sends only part I of N, counted from 0, and makes the JSON report mergeable with `mesa bench-merge`.
+    #[arg(long, value_name = "I/N", help_heading = "Sending")]
+    shard: Option<Shard>,
+    /// Starts sending at this Unix time in seconds.
+    #[arg(long, value_name = "TIME", help_heading = "Sending")]
+    start_at: Option<f64>,
+    /// A transaction that is not confirmed within this time is a miss [default: 10000, or 128 slots if longer].
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(1..), help_heading = "Sending")]
+    timeout_ms: Option<u32>,
+    /// A validator that confirms nothing for this long, while others do, loses its wallets.
+    #[arg(long, value_name = "MS", default_value_t = 200, help_heading = "Sending")]
+    failover_ms: u32,
+    /// Transactions that fall due within this interval share one message per validator.
+    #[arg(long, value_name = "US", default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(50..), help_heading = "Sending")]
+    send_interval_us: u32,
+    /// [default: half the cores, at most 4]
+    #[arg(long, value_name = "COUNT", help_heading = "Sending")]
+    sender_threads: Option<usize>,
+
+    /// When the chain is replayed and compared with what the clients saw.
+    #[arg(long, value_enum, value_name = "WHEN", default_value = "after", help_heading = "History check")]
+    check: CheckMode,
+    /// Writes what the clients sent and received, for `mesa bench-check`.
+    #[arg(long, value_name = "FILE", help_heading = "History check")]
+    history: Option<PathBuf>,
+    /// The chain's genesis.snapshot [default: rebuilt from the workload's state].
+    #[arg(long, value_name = "FILE", requires = "rpc", help_heading = "History check")]
+    genesis_snapshot: Option<PathBuf>,
+
+    #[command(flatten, next_help_heading = "Local cluster")]
+    overrides: OverrideArguments,
+    /// Saves the validators' logs in this directory.
+    #[arg(long = "log-dir", value_name = "DIR", conflicts_with = "rpc")]
+    log_directory: Option<PathBuf>,
+    /// Injects a fault: scheduler-race, program-bug, stall:MS, kill:COUNT, restart:COUNT, wipe:COUNT, pause:MS,
+    /// power-loss, equivocate:COUNT or wrong-hash:COUNT. May be repeated.
+    #[cfg(feature = "fault-injection")]
+    #[arg(long, value_name = "SPEC", conflicts_with = "rpc")]
+    fault: Vec<mesa_bench::faults::Fault>,
+    /// When the faults start [default: the middle of the run].
+    #[cfg(feature = "fault-injection")]
+    #[arg(long, value_name = "MS", requires = "fault")]
+    fault_at_ms: Option<u64>,
+    /// Repeats an in-process fault after this many transactions.
+    #[cfg(feature = "fault-injection")]
+    #[arg(long, value_name = "COUNT", requires = "fault")]
+    fault_repeat: Option<u64>,
+}
+
+pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    let (description, state, operations) = load_workload(&arguments)?;
+    if let (Some(path), InitialState::Workload(layout)) = (&arguments.write_trace, state) {
+        let mut count = 0;
+        mesa_bench::write_json_lines(path, &layout, operations.inspect(|_| count += 1))?;
+        let result = serde_json::json!({"trace": path, "operation_count": count});
+        return output.print(&result, || format!("wrote {count} operations to {}", path.display()));
+    }
+    let parse_start_time = |seconds| {
+        let time = Duration::try_from_secs_f64(seconds)
+            .ok()
+            .and_then(|offset| SystemTime::UNIX_EPOCH.checked_add(offset));
+        time.with_context(|| format!("--start-at is {seconds}, expected a Unix time in seconds"))
+    };
+    let half_core_count = std::thread::available_parallelism().map_or(1, usize::from) / 2;
+    let report = mesa_bench::run_benchmark(Benchmark {
+        target: build_target(&arguments)?,
+        description,
+        state,
+        operations,
+        shard: arguments.shard,
+        start_time: arguments.start_at.map(parse_start_time).transpose()?,
+        settings: LoadSettings {
+            timeout: arguments.timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into())),
+            failover_timeout: Duration::from_millis(arguments.failover_ms.into()),
+            send_interval: Duration::from_micros(arguments.send_interval_us.into()),
+            sender_thread_count: arguments
+                .sender_threads
+                .unwrap_or(half_core_count.min(MAX_DEFAULT_SENDER_THREADS)),
+            read_rate: arguments.read_rate.into(),
+        },
+        check_mode: arguments.check,
+        history_path: arguments.history,
+    })?;
+    print_report(&report, output)
+}
+
+/// Prints `report`, and fails if it has a violation or no confirmation.
+pub fn print_report(report: &Report, output: OutputFormat) -> anyhow::Result<()> {
+    output.print(report, || report.to_string())?;
+    ensure!(
+        report.violations.is_empty(),
+        "the report has {} violations, expected 0",
+        report.violations.len()
+    );
+    let (submitted, confirmed) = (report.counts.submitted, report.counts.confirmed);
+    ensure!(confirmed > 0 || submitted == 0, "0 of {submitted} transactions were confirmed");
+    Ok(())
+}
+
+type Operations = Box<dyn Iterator<Item = Operation>>;
+
+fn load_workload(arguments: &Arguments) -> anyhow::Result<(String, InitialState, Operations)> {
+    if let Some(path) = &arguments.state.trace {
+        let (layout, operations) = mesa_bench::read_trace(path)?;
+        let description = format!("trace of {} operations, {}", operations.len(), describe_layout(&layout));
+        return Ok((description, InitialState::Trace(layout), Box::new(operations.into_iter())));
+    }
+    let Arguments { workload: name, rate, seconds, seed, .. } = *arguments;
+    let count = rate as f64 * seconds;
+    ensure!(
+        (1.0..=MAX_TRANSACTION_COUNT).contains(&count),
+        "--rate times --seconds is {count}, expected 1 to {MAX_TRANSACTION_COUNT}"
+    );
+    let layout = match arguments.state.build_layout()? {
+        Some(layout) => layout,
+        None => StateLayout::new(DEFAULT_WALLET_COUNT, DEFAULT_ACCOUNT_COUNT)?,
+    };
+    let operations =
+        Workload { name, rate, duration_us: (seconds * 1e6) as u64, seed }.generate_operations(layout)?;
+    let name = name.to_possible_value().expect("no workload is hidden");
+    let description = format!(
+        "{} at {rate} tx/s for {seconds} s, seed {seed}, {}",
+        name.get_name(),
+        describe_layout(&layout)
+    );
+    Ok((description, InitialState::Workload(layout), Box::new(operations)))
+}
+
+fn describe_layout(layout: &StateLayout) -> String {
+    format!("{} wallets, {} accounts", layout.wallet_count, layout.account_count)
+}
+
+fn build_target(arguments: &Arguments) -> anyhow::Result<Target> {
+    let Some(validator_count) = arguments.local else {
+        ensure!(arguments.overrides == OverrideArguments::default(), "--chain and --tuning require --local");
+        return Ok(Target::Remote {
+            addresses: arguments.rpc.clone(),
+            snapshot_path: arguments.genesis_snapshot.clone(),
+        });
+    };
+    #[cfg(feature = "fault-injection")]
+    let faults = mesa_bench::faults::FaultPlan {
+        faults: arguments.fault.clone(),
+        start_offset: arguments.fault_at_ms.map(Duration::from_millis),
+        repeat_interval_transactions: arguments.fault_repeat,
+    };
+    #[cfg(feature = "fault-injection")]
+    faults.validate(validator_count)?;
+    Ok(Target::Local {
+        program: std::env::current_exe()?,
+        network: Box::new(arguments.overrides.build_network(validator_count)?),
+        log_directory: arguments.log_directory.clone(),
+        #[cfg(feature = "fault-injection")]
+        faults,
+    })
+}

@@ -1,0 +1,110 @@
+//! `mesa cluster`: runs a directory's validators as child processes, creating a local network if needed.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use mesa_testnet::{DEMO_WALLET_NAMES, LocalCluster, NetworkDirectory, TestNetwork};
+use serde_json::json;
+
+use crate::network_arguments::{OverrideArguments, StateArguments};
+use crate::output::OutputFormat;
+
+const DEFAULT_VALIDATOR_COUNT: usize = 4;
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The number of validator processes [default: 4].
+    #[arg(long, value_name = "COUNT")]
+    validators: Option<usize>,
+    /// Holds the genesis, the validators' data and the demo wallets' keys. An existing network resumes.
+    #[arg(long = "data-dir", value_name = "DIR", default_value = "mesa-data")]
+    directory: PathBuf,
+    /// The first validator's RPC port. The cluster uses 3 ports per validator from here [default: 8900].
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+    #[command(flatten)]
+    overrides: OverrideArguments,
+    #[command(flatten, next_help_heading = "A benchmark state instead of the demo wallets")]
+    state: StateArguments,
+}
+
+pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    let directory = NetworkDirectory::new(&arguments.directory);
+    if directory.get_genesis_path().exists() {
+        eprintln!("Resuming {}", directory.path().display());
+        if arguments.overrides != OverrideArguments::default() || arguments.state != StateArguments::default()
+        {
+            eprintln!("warning: an existing network keeps its state, chain parameters and tuning");
+        }
+    } else {
+        eprintln!("Creating {}", directory.path().display());
+        let network =
+            arguments.overrides.build_network(arguments.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT))?;
+        let base_port = arguments.base_port.unwrap_or(network.base_port);
+        TestNetwork { base_port, state: arguments.state.build_state()?, ..network }.write_all(&directory)?;
+    }
+    let mut cluster = LocalCluster::open(std::env::current_exe()?, directory)?;
+    check_arguments(&arguments, &cluster)?;
+    cluster.start_stopped()?;
+    // On a network of several hosts, readiness depends on when the others start.
+    cluster.set_wait_timeout(Duration::MAX);
+    cluster.wait_until_ready()?;
+    print_cluster(&cluster, output)?;
+    report_exits(&mut cluster)
+}
+
+fn check_arguments(arguments: &Arguments, cluster: &LocalCluster) -> anyhow::Result<()> {
+    let port = usize::from(cluster.get_config(0).rpc_listen.port());
+    for (flag, requested, expected) in [
+        ("--validators", arguments.validators, cluster.validator_count()),
+        ("--base-port", arguments.base_port.map(usize::from), port),
+    ] {
+        let (actual, path) = (requested.unwrap_or(expected), arguments.directory.display());
+        ensure!(actual == expected, "{flag} is {actual}, expected {expected} as in the existing {path}");
+    }
+    Ok(())
+}
+
+fn print_cluster(cluster: &LocalCluster, output: OutputFormat) -> anyhow::Result<()> {
+    let chain_id = cluster.directory().read_genesis()?.compute_chain_id();
+    let mut lines = vec![format!("chain {chain_id}")];
+    let mut validators = Vec::new();
+    for index in 0..cluster.validator_count() {
+        let (rpc, log) = (format!("http://{}", cluster.get_rpc_address(index)), cluster.get_log_path(index));
+        let monitoring =
+            cluster.get_config(index).monitoring_listen.map(|address| format!("http://{address}"));
+        let process_id = cluster.get_process_id(index).unwrap_or_default();
+        let monitoring_text = monitoring.as_deref().unwrap_or("off");
+        lines.push(format!(
+            "rpc {rpc}  monitoring {monitoring_text}  pid {process_id}  log {}",
+            log.display()
+        ));
+        validators.push(json!({"rpc": rpc, "monitoring": monitoring, "pid": process_id, "log": log}));
+    }
+    let wallet_paths = DEMO_WALLET_NAMES.map(|name| cluster.directory().get_wallet_path(name));
+    let wallets: Vec<_> = wallet_paths.into_iter().filter(|path| path.exists()).collect();
+    lines.extend(wallets.iter().enumerate().map(|(id, path)| format!("wallet {id}  key {}", path.display())));
+    output.print(&json!({"chain_id": chain_id, "validators": validators, "wallets": wallets}), || {
+        lines.join("\n")
+    })?;
+    eprintln!("The cluster is ready. Press Ctrl-C to stop it.");
+    Ok(())
+}
+
+/// Runs until every validator has exited. The rest of the cluster outlives a single exit.
+fn report_exits(cluster: &mut LocalCluster) -> anyhow::Result<()> {
+    loop {
+        for index in 0..cluster.validator_count() {
+            if let Some(status) = cluster.take_exit_status(index)? {
+                eprintln!("A validator exited with {status}; see {}", cluster.get_log_path(index).display());
+            }
+        }
+        ensure!(
+            (0..cluster.validator_count()).any(|index| cluster.get_process_id(index).is_some()),
+            "every validator has exited"
+        );
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}

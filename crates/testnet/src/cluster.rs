@@ -1,0 +1,299 @@
+//! Runs the validators of a network directory as child processes.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use mesa_client::Connection;
+use mesa_client::api::methods::GetStatus;
+use mesa_client::api::{Readiness, Status};
+use mesa_validator::Config;
+use mesa_validator::admin::{AdminRequest, send_admin_request};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::ports::PortReservation;
+use crate::process::spawn_child;
+use crate::test_network::PORTS_PER_VALIDATOR;
+use crate::{NetworkDirectory, TestNetwork};
+
+const DEFAULT_WAIT_TIMEOUT: Duration = Duration::from_secs(180);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const LOG_TAIL_LINE_COUNT: usize = 15;
+
+struct Validator {
+    genesis_index: usize,
+    config: Config,
+    child: Option<Child>,
+    is_paused: bool,
+}
+
+/// Validator processes on this machine. Dropping the cluster kills them. Methods block, and may be called
+/// inside or outside an async runtime. An `index` counts this machine's validators from 0.
+pub struct LocalCluster {
+    program: PathBuf,
+    directory: NetworkDirectory,
+    validators: Vec<Validator>,
+    wait_timeout: Duration,
+    _temporary_resources: Option<(TempDir, PortReservation)>,
+}
+
+impl LocalCluster {
+    /// Builds `network` in a temporary directory on free ports, runs `program validator` for each validator
+    /// and waits until all are ready.
+    pub fn start(program: impl AsRef<Path>, network: TestNetwork) -> anyhow::Result<Self> {
+        let mut cluster = Self::create(program, network)?;
+        cluster.start_stopped()?;
+        cluster.wait_until_ready()?;
+        Ok(cluster)
+    }
+
+    /// Like [`Self::start`], but starts no process.
+    pub fn create(program: impl AsRef<Path>, network: TestNetwork) -> anyhow::Result<Self> {
+        let ports =
+            PortReservation::reserve(PORTS_PER_VALIDATOR.saturating_mul(network.validators_per_host))?;
+        let temporary_directory =
+            TempDir::with_prefix("mesa-").context("cannot create a temporary directory")?;
+        let directory = NetworkDirectory::new(temporary_directory.path());
+        TestNetwork { base_port: ports.base_port, ..network }.write_all(&directory)?;
+        let mut cluster = Self::open(program, directory)?;
+        cluster._temporary_resources = Some((temporary_directory, ports));
+        Ok(cluster)
+    }
+
+    /// Reads the configurations in an existing `directory`, and starts no process.
+    pub fn open(program: impl AsRef<Path>, directory: NetworkDirectory) -> anyhow::Result<Self> {
+        let load_validator = |genesis_index| {
+            let config = Config::load(&directory.get_config_path(genesis_index))?;
+            anyhow::Ok(Validator { genesis_index, config, child: None, is_paused: false })
+        };
+        let validators: Vec<_> =
+            directory.list_validators()?.into_iter().map(load_validator).collect::<Result<_, _>>()?;
+        ensure!(!validators.is_empty(), "{} has no validator-*/config.toml", directory.path().display());
+        let program = program.as_ref().to_owned();
+        Ok(Self {
+            program,
+            directory,
+            validators,
+            wait_timeout: DEFAULT_WAIT_TIMEOUT,
+            _temporary_resources: None,
+        })
+    }
+
+    /// Returns the network's files.
+    pub fn directory(&self) -> &NetworkDirectory {
+        &self.directory
+    }
+
+    /// Returns the number of validators on this machine.
+    pub fn validator_count(&self) -> usize {
+        self.validators.len()
+    }
+
+    /// Returns a validator's configuration, with resolved paths.
+    pub fn get_config(&self, index: usize) -> &Config {
+        &self.validators[index].config
+    }
+
+    /// Returns the file that receives a validator's output.
+    pub fn get_log_path(&self, index: usize) -> PathBuf {
+        self.directory.get_log_path(self.validators[index].genesis_index)
+    }
+
+    /// Returns a validator's RPC address as `host:port`.
+    pub fn get_rpc_address(&self, index: usize) -> String {
+        let address = self.get_config(index).rpc_listen;
+        let host = if address.ip().is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { address.ip() };
+        SocketAddr::new(host, address.port()).to_string()
+    }
+
+    /// Returns every validator's RPC address.
+    pub fn list_rpc_addresses(&self) -> Vec<String> {
+        (0..self.validators.len()).map(|index| self.get_rpc_address(index)).collect()
+    }
+
+    /// Returns the process id of a validator that has been started and not killed.
+    pub fn get_process_id(&self, index: usize) -> Option<u32> {
+        self.validators[index].child.as_ref().map(Child::id)
+    }
+
+    /// Sets the program that later starts run, as an upgrade would.
+    pub fn set_program(&mut self, program: impl AsRef<Path>) {
+        self.program = program.as_ref().to_owned();
+    }
+
+    /// Sets the timeout of the `wait_until` methods. The default is 180 s.
+    pub fn set_wait_timeout(&mut self, timeout: Duration) {
+        self.wait_timeout = timeout;
+    }
+
+    /// Starts every validator that is not running, on its existing data.
+    pub fn start_stopped(&mut self) -> anyhow::Result<()> {
+        for index in 0..self.validators.len() {
+            if self.validators[index].child.is_none() {
+                self.restart(index)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Kills a validator if it is running, and starts it on its existing data and configuration file.
+    pub fn restart(&mut self, index: usize) -> anyhow::Result<()> {
+        self.kill(index)?;
+        let log_path = self.get_log_path(index);
+        let log = (File::options().create(true).append(true).open(&log_path))
+            .with_context(|| format!("cannot open {}", log_path.display()))?;
+        let mut command = Command::new(&self.program);
+        command
+            .args(["validator", "--config"])
+            .arg(self.directory.get_config_path(self.validators[index].genesis_index));
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child = spawn_child(command).with_context(|| format!("cannot run {}", self.program.display()))?;
+        self.validators[index].child = Some(child);
+        Ok(())
+    }
+
+    /// Sends SIGKILL to a validator, if it is running, and waits until it has exited.
+    pub fn kill(&mut self, index: usize) -> anyhow::Result<()> {
+        self.validators[index].is_paused = false;
+        if let Some(mut child) = self.validators[index].child.take() {
+            child.kill()?;
+            child.wait()?;
+        }
+        Ok(())
+    }
+
+    /// Sends SIGKILL to the validators at `indexes` before it waits for any of them.
+    pub fn kill_together(&mut self, mut indexes: impl Iterator<Item = usize> + Clone) -> anyhow::Result<()> {
+        for index in indexes.clone() {
+            self.validators[index].child.as_mut().map_or(Ok(()), Child::kill)?;
+        }
+        indexes.try_for_each(|index| self.kill(index))
+    }
+
+    /// Kills every validator at once.
+    pub fn kill_all(&mut self) -> anyhow::Result<()> {
+        self.kill_together(0..self.validators.len())
+    }
+
+    /// Kills a validator and leaves its data directory empty, as after a disk replacement.
+    pub fn wipe(&mut self, index: usize) -> anyhow::Result<()> {
+        self.kill(index)?;
+        let path = &self.get_config(index).data_directory;
+        (fs::remove_dir_all(path).and_then(|()| fs::create_dir(path)))
+            .with_context(|| format!("cannot wipe {}", path.display()))
+    }
+
+    /// Stops a validator with SIGSTOP. Its connections stay open.
+    pub fn pause(&mut self, index: usize) -> anyhow::Result<()> {
+        self.set_paused(index, true)
+    }
+
+    /// Continues a paused validator.
+    pub fn resume(&mut self, index: usize) -> anyhow::Result<()> {
+        self.set_paused(index, false)
+    }
+
+    fn set_paused(&mut self, index: usize, is_paused: bool) -> anyhow::Result<()> {
+        let validator = &mut self.validators[index];
+        let child = validator.child.as_ref().with_context(|| format!("validator {index} is not running"))?;
+        kill_process(Pid::from_child(child), if is_paused { Signal::STOP } else { Signal::CONT })?;
+        validator.is_paused = is_paused;
+        Ok(())
+    }
+
+    /// Sends a request to a validator's admin socket.
+    pub fn send_admin_request(&self, index: usize, request: &AdminRequest) -> anyhow::Result<()> {
+        send_admin_request(&self.get_config(index).get_admin_socket_path(), request)
+    }
+
+    /// Returns the exit status of a validator that has exited by itself, and then regards it as stopped.
+    pub fn take_exit_status(&mut self, index: usize) -> anyhow::Result<Option<ExitStatus>> {
+        let child = &mut self.validators[index].child;
+        let status = child.as_mut().map_or(Ok(None), Child::try_wait)?;
+        child.take_if(|_| status.is_some());
+        Ok(status)
+    }
+
+    /// Fails with the end of its log if a validator has exited by itself.
+    pub fn check_processes(&mut self) -> anyhow::Result<()> {
+        for index in 0..self.validators.len() {
+            if let Some(status) = self.take_exit_status(index)? {
+                bail!(
+                    "validator {index} exited with {status}; its log ends with:\n{}",
+                    self.read_log_tail(index)
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the last lines of a validator's output.
+    pub fn read_log_tail(&self, index: usize) -> String {
+        let log = fs::read_to_string(self.get_log_path(index)).unwrap_or_else(|error| error.to_string());
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+    }
+
+    /// Calls `getStatus` on a validator.
+    pub fn fetch_status(&self, index: usize) -> anyhow::Result<Status> {
+        let address = self.get_rpc_address(index);
+        let fetch = || {
+            tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+                let connection = Connection::connect(&address).await?.with_timeout(STATUS_TIMEOUT);
+                Ok(connection.call(&GetStatus {}).await?.value)
+            })
+        };
+        // A runtime cannot be entered from a thread that is already in one.
+        std::thread::scope(|scope| scope.spawn(fetch).join().expect("the status thread does not panic"))
+    }
+
+    /// Waits until every validator that is running and not paused accepts transactions and has finalized a block.
+    pub fn wait_until_ready(&mut self) -> anyhow::Result<()> {
+        for index in 0..self.validators.len() {
+            if self.validators[index].child.is_some() && !self.validators[index].is_paused {
+                self.wait_until_status(index, |status| {
+                    status.node.readiness == Readiness::Ready && status.finalized_height > 0
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until a validator's status satisfies `condition`. Fails at once if any validator exits by itself.
+    pub fn wait_until_status(
+        &mut self,
+        index: usize,
+        condition: impl Fn(&Status) -> bool,
+    ) -> anyhow::Result<Status> {
+        let start_time = Instant::now();
+        loop {
+            self.check_processes()?;
+            match self.fetch_status(index) {
+                Ok(status) if condition(&status) => return Ok(status),
+                last_result if start_time.elapsed() > self.wait_timeout => bail!(
+                    "validator {index} did not reach the expected status within {:?}\nlast status: {last_result:?}\n{}",
+                    self.wait_timeout,
+                    self.read_log_tail(index)
+                ),
+                _ => std::thread::sleep(POLL_INTERVAL),
+            }
+        }
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        if let Err(error) = self.kill_all() {
+            eprintln!("cannot stop a validator: {error:#}");
+        }
+        // The logs are about to be deleted, and a failing test needs them.
+        for index in (0..self.validators.len()).filter(|_| std::thread::panicking()) {
+            eprintln!("--- validator {index}\n{}", self.read_log_tail(index));
+        }
+    }
+}

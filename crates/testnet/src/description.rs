@@ -1,0 +1,110 @@
+//! A production network, described by public values only.
+
+use std::collections::HashSet;
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use mesa_crypto::{Committee, is_weak_key};
+use mesa_types::genesis::BlsIdentity;
+use mesa_types::state::StateTables;
+use mesa_types::{AssetId, Genesis, Hash, PublicKey, SignatureScheme, ValidatorInfo};
+use mesa_validator::Tuning;
+use serde::Deserialize;
+
+use crate::directory::{Listeners, select_peer_bind_address};
+use crate::state::{append_wallet, build_asset, build_global};
+use crate::{ChainParameters, NetworkDirectory};
+
+/// The TOML file from which every operator builds the same genesis. `docs/networks.md` has an example.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NetworkDescription {
+    /// The key of wallet 0, which creates assets and markets and receives fees.
+    operator_key: PublicKey,
+    fee_asset: FeeAsset,
+    #[serde(default)]
+    chain: ChainParameters,
+    validators: Vec<Validator>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FeeAsset {
+    symbol: String,
+    decimals: u8,
+    /// The operator's balance in minor units. It pays the fee of the first mint.
+    initial_supply: u64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Validator {
+    address: String,
+    stake: u64,
+    key: PublicKey,
+    bls: Option<BlsIdentity>,
+}
+
+impl NetworkDescription {
+    /// Reads the file at `path`.
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let context = || format!("cannot read network description {}", path.display());
+        toml::from_str(&std::fs::read_to_string(path).with_context(context)?).with_context(context)
+    }
+
+    /// Writes the public files and a configuration per validator, which serves RPC on `rpc_address` and
+    /// monitoring on the next port. It writes no key and initializes no data directory.
+    pub fn write(
+        &self,
+        directory: &NetworkDirectory,
+        rpc_address: SocketAddr,
+        tuning: &Tuning,
+    ) -> anyhow::Result<Genesis> {
+        let tables = self.build_tables()?;
+        let is_bls = self.chain.get_scheme(self.validators.len()) == SignatureScheme::Bls;
+        let mut addresses = HashSet::new();
+        let mut peer_listeners = Vec::new();
+        let mut validators = Vec::new();
+        for Validator { address, stake, key, bls } in self.validators.iter().cloned() {
+            let (bind_address, port) = parse_address(&address)?;
+            ensure!(addresses.insert(address.clone()), "address {address} is listed twice, expected once");
+            peer_listeners.push(SocketAddr::new(bind_address, port));
+            validators.push((ValidatorInfo { stake, key, bls: bls.filter(|_| is_bls) }, address));
+        }
+        let stake_table = validators.iter().map(|(info, _)| info.clone()).collect();
+        Committee::new(&self.chain.build_genesis(Hash::ZERO, stake_table)?)?;
+        let monitoring_port =
+            rpc_address.port().checked_add(1).context("base port is 65535, expected less")?;
+        let genesis = directory.write_genesis(&self.chain, tables, validators)?;
+        for (index, peer) in peer_listeners.into_iter().enumerate() {
+            let monitoring = SocketAddr::new(rpc_address.ip(), monitoring_port);
+            directory.write_config(index, Listeners { peer, rpc: rpc_address, monitoring }, tuning)?;
+        }
+        Ok(genesis)
+    }
+
+    fn build_tables(&self) -> anyhow::Result<StateTables> {
+        let FeeAsset { ref symbol, decimals, initial_supply } = self.fee_asset;
+        let min_fee = self.chain.min_fee.unwrap_or(1);
+        ensure!(!is_weak_key(&self.operator_key), "operator_key {} is a weak key", self.operator_key);
+        ensure!(
+            initial_supply >= min_fee,
+            "initial_supply is {initial_supply}, expected at least min_fee {min_fee}"
+        );
+        let mut tables = StateTables {
+            global: build_global(min_fee, self.chain.get_block_cost_limit()),
+            assets: vec![build_asset(symbol, decimals, 0)?],
+            ..StateTables::default()
+        };
+        append_wallet(&mut tables, self.operator_key, [(AssetId::FEE, initial_supply)]);
+        Ok(tables)
+    }
+}
+
+fn parse_address(address: &str) -> anyhow::Result<(IpAddr, u16)> {
+    (address
+        .rsplit_once(':')
+        .and_then(|(host, port)| Some((select_peer_bind_address(host), port.parse().ok()?))))
+    .with_context(|| format!("address is {address:?}, expected host:port"))
+}

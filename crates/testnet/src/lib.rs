@@ -1,0 +1,37 @@
+//! Builds genesis files and runs clusters of validator processes.
+//!
+//! - [`InitialState`] builds the ledger's first state.
+//! - [`TestNetwork`] and [`NetworkDescription`] write a [`NetworkDirectory`] for a test or a production network.
+//! - [`LocalCluster`] runs the validators of such a directory as child processes.
+//!
+//! ```no_run
+//! # use mesa_testnet::{LocalCluster, TestNetwork};
+//! # fn main() -> anyhow::Result<()> {
+//! let mut cluster = LocalCluster::start("target/release/mesa", TestNetwork::new_local(4))?;
+//! let alice = cluster.directory().read_wallet("alice")?;
+//! cluster.kill(3)?;
+//! cluster.restart(3)?;
+//! cluster.wait_until_ready()?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod cluster;
+mod description;
+mod directory;
+mod json_lines;
+mod layout;
+mod parameters;
+mod ports;
+mod process;
+mod state;
+mod test_network;
+
+pub use cluster::LocalCluster;
+pub use description::NetworkDescription;
+pub use directory::NetworkDirectory;
+pub use json_lines::JsonLinesReader;
+pub use layout::{StateLayout, TRACE_VERSION};
+pub use parameters::{ChainParameters, parse_tuning};
+pub use state::{DEMO_WALLET_NAMES, InitialState, derive_wallet_key};
+pub use test_network::TestNetwork;

@@ -1,0 +1,155 @@
+//! A network whose keys all derive from a seed, so that every host can build the same genesis by itself.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+use anyhow::{Context, ensure};
+use mesa_crypto::{KeyFile, SigningKey, ValidatorKeys};
+use mesa_storage::{BlockLog, DataDirectory};
+use mesa_types::{Genesis, WalletId};
+use mesa_validator::Tuning;
+use rayon::prelude::*;
+
+use crate::directory::{Listeners, create_directory, select_peer_bind_address};
+use crate::state::{derive_demo_key, derive_key};
+use crate::{ChainParameters, DEMO_WALLET_NAMES, InitialState, NetworkDirectory};
+
+const STAKE: u64 = 1_000;
+/// Each validator listens for clients, for peers and for monitoring.
+pub(crate) const PORTS_PER_VALIDATOR: usize = 3;
+
+/// The inputs that determine a test network. Whoever knows `seed` knows every private key.
+#[derive(Clone, Debug)]
+pub struct TestNetwork {
+    /// The names or addresses under which the hosts reach each other.
+    pub hosts: Vec<String>,
+    /// Host `h` runs the validators `h * K` to `h * K + K - 1`.
+    pub validators_per_host: usize,
+    /// A host's validator `k` serves RPC on `base_port + k`, peers on `base_port + K + k` and monitoring on
+    /// `base_port + 2 * K + k`.
+    pub base_port: u16,
+    /// The address on which RPC and monitoring listen.
+    pub rpc_bind: IpAddr,
+    /// Determines the validators' and demo wallets' keys.
+    pub seed: String,
+    /// The stakes by validator index. The remaining validators get 1,000.
+    pub stakes: Vec<u64>,
+    /// The ledger's first state.
+    pub state: InitialState,
+    /// Overrides of the genesis defaults.
+    pub parameters: ChainParameters,
+    /// Every validator's settings. Without `core_count`, a host's validators divide its cores.
+    pub tuning: Tuning,
+}
+
+impl TestNetwork {
+    /// Describes `validator_count` validators on the loopback interface, with the demo state and random keys.
+    pub fn new_local(validator_count: usize) -> Self {
+        Self {
+            hosts: vec![Ipv4Addr::LOCALHOST.to_string()],
+            validators_per_host: validator_count,
+            base_port: 8900,
+            rpc_bind: Ipv4Addr::LOCALHOST.into(),
+            seed: mesa_types::Hash(rand::random()).to_string(),
+            stakes: Vec::new(),
+            state: InitialState::Demo,
+            parameters: ChainParameters::default(),
+            tuning: Tuning::default(),
+        }
+    }
+
+    /// Writes `genesis.json`, `genesis.snapshot` and `peers.json`.
+    pub fn write_genesis(&self, directory: &NetworkDirectory) -> anyhow::Result<Genesis> {
+        let validator_count = self.count_validators()?;
+        let scheme = self.parameters.get_scheme(validator_count);
+        let build_validator = |index| {
+            let stake = self.stakes.get(index).copied().unwrap_or(STAKE);
+            let host = &self.hosts[index / self.validators_per_host];
+            let address = format!("{host}:{}", self.get_listeners(index).peer.port());
+            (ValidatorKeys::new(self.derive_validator_key(index)).to_validator_info(stake, scheme), address)
+        };
+        let validators = (0..validator_count).into_par_iter().map(build_validator).collect();
+        let min_fee = self.parameters.min_fee.unwrap_or(self.state.get_default_min_fee());
+        let tables = self.state.build_tables(&self.seed, min_fee, self.parameters.get_block_cost_limit());
+        directory.write_genesis(&self.parameters, tables, validators)
+    }
+
+    /// Writes the keys and configurations of one host's validators and initializes their data directories.
+    /// `directory` must hold the output of [`Self::write_genesis`], which may come from another machine.
+    pub fn write_host(&self, directory: &NetworkDirectory, host_index: usize) -> anyhow::Result<()> {
+        let (expected_count, host_count) = (self.count_validators()?, self.hosts.len());
+        ensure!(host_index < host_count, "host index is {host_index}, expected less than {host_count}");
+        let genesis = directory.read_genesis()?;
+        let actual_count = genesis.validators.len();
+        ensure!(
+            actual_count == expected_count,
+            "genesis has {actual_count} validators, expected {expected_count}"
+        );
+        let shared_core_count = (Tuning::default().get_core_count() / self.validators_per_host).max(1);
+        let core_count =
+            self.tuning.core_count.or((self.validators_per_host > 1).then_some(shared_core_count));
+        let tuning = Tuning { core_count, ..self.tuning.clone() };
+        let chain_id = genesis.compute_chain_id();
+        let first_index = host_index * self.validators_per_host;
+        (first_index..first_index + self.validators_per_host).into_par_iter().try_for_each(|index| {
+            let key = self.derive_validator_key(index);
+            let (actual, expected) = (key.public_key(), genesis.validators[index].key);
+            ensure!(
+                actual == expected,
+                "the seed gives validator {index} the key {actual}, expected {expected}"
+            );
+            let config = directory.write_config(index, self.get_listeners(index), &tuning)?;
+            KeyFile { key, wallet: None }.write(&config.key_file)?;
+            Ok(BlockLog::initialize(&DataDirectory::open(&config.data_directory, chain_id)?)?)
+        })
+    }
+
+    /// Writes the demo wallets' key files, if the state has any.
+    pub fn write_wallets(&self, directory: &NetworkDirectory) -> anyhow::Result<()> {
+        let names = DEMO_WALLET_NAMES.iter().filter(|_| self.state == InitialState::Demo);
+        for (wallet, name) in (0..).map(WalletId).zip(names) {
+            let path = directory.get_wallet_path(name);
+            create_directory(path.parent().context("the wallet path has no parent")?)?;
+            if !path.exists() {
+                KeyFile { key: derive_demo_key(&self.seed, wallet), wallet: Some(wallet) }.write(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the files of every host into `directory`.
+    pub fn write_all(&self, directory: &NetworkDirectory) -> anyhow::Result<Genesis> {
+        let genesis = self.write_genesis(directory)?;
+        self.write_wallets(directory)?;
+        (0..self.hosts.len()).try_for_each(|host_index| self.write_host(directory, host_index))?;
+        Ok(genesis)
+    }
+
+    /// Returns the validator count after checking that the validators and their ports fit in 16 bits.
+    fn count_validators(&self) -> anyhow::Result<usize> {
+        let (count, limit) =
+            (self.hosts.len().saturating_mul(self.validators_per_host), usize::from(u16::MAX));
+        ensure!((1..=limit).contains(&count), "validator count is {count}, expected 1 to {limit}");
+        let (first_port, port_count) =
+            (usize::from(self.base_port), PORTS_PER_VALIDATOR * self.validators_per_host);
+        let highest_base = (limit + 1).saturating_sub(port_count);
+        ensure!(
+            (1..=highest_base).contains(&first_port),
+            "base port is {first_port}, expected 1 to {highest_base}"
+        );
+        Ok(count)
+    }
+
+    fn derive_validator_key(&self, index: usize) -> SigningKey {
+        derive_key("test-validator", &self.seed, index as u32)
+    }
+
+    fn get_listeners(&self, index: usize) -> Listeners {
+        let count = self.validators_per_host;
+        let get_port = |group: usize| self.base_port + (group * count + index % count) as u16;
+        Listeners {
+            rpc: SocketAddr::new(self.rpc_bind, get_port(0)),
+            peer: SocketAddr::new(select_peer_bind_address(&self.hosts[index / count]), get_port(1)),
+            monitoring: SocketAddr::new(self.rpc_bind, get_port(2)),
+        }
+    }
+}
