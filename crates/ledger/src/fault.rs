@@ -15,7 +15,7 @@ pub enum LedgerFault {
     WrongRemainder,
     /// A debit event reports the balance from before the debit.
     WrongReceipt,
-    /// A transfer credits one unit more than it debits.
+    /// Every transfer credits one unit more than it debits, as the auditor's matching fault does.
     CreateValue,
 }
 

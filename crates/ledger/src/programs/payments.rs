@@ -31,7 +31,7 @@ impl Context<'_> {
     #[inline]
     pub(super) fn transfer(&mut self, leg: Leg) -> Result<(), Code> {
         self.check_route(leg)?;
-        self.move_funds(leg, self.state.fault.try_fire(LedgerFault::CreateValue).into());
+        self.move_funds(leg, self.state.fault.is_armed(LedgerFault::CreateValue).into());
         Ok(())
     }
 

@@ -1,0 +1,152 @@
+//! Executes prepared blocks on a chain of results that can be rolled back.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mesa_ledger::{Entry, ExecutionOutput, State, compute_receipts_hash};
+use mesa_types::{BlockId, BlockResult, ExecutedBlock, Slot};
+
+use crate::pool::{CostLimitReached, run_segment};
+use crate::prepare::PreparedBlock;
+use crate::schedule::Segment;
+
+const PREFETCH_DISTANCE: usize = 8;
+/// With fewer receipts, hashing them takes less time than waking a worker.
+const PARALLEL_HASH_RECEIPT_COUNT: usize = 256;
+
+/// How one block was executed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ExecutionReport {
+    /// Whether the result came from the scheduler.
+    pub is_parallel: bool,
+    /// Saving prior values and running the transactions.
+    pub run_duration: Duration,
+    /// Collecting the delta and hashing the state and the receipts.
+    pub hash_duration: Duration,
+}
+
+/// The primary copy of the state.
+pub struct Executor {
+    state: State,
+    /// The finalized block's result, then one per block that can be rolled back.
+    results: VecDeque<BlockResult>,
+}
+
+impl Executor {
+    /// Starts from `state`, which is the finalized state that `result` commits to.
+    pub fn new(state: State, result: BlockResult) -> Self {
+        Self { state, results: VecDeque::from([result]) }
+    }
+
+    /// Returns the state after the tip.
+    pub fn as_state(&self) -> &State {
+        &self.state
+    }
+
+    /// Arms `fault` for the next block, or disarms with `None`.
+    #[cfg(feature = "fault-injection")]
+    pub fn set_fault(&mut self, fault: Option<mesa_ledger::LedgerFault>) {
+        self.state.set_fault(fault);
+    }
+
+    /// Returns the result of the latest block.
+    pub fn get_tip(&self) -> &BlockResult {
+        self.results.back().expect("the finalized result is never removed")
+    }
+
+    /// Whether `block_id` is the finalized block or one executed after it.
+    pub fn contains_block(&self, block_id: BlockId) -> bool {
+        self.results.iter().rev().any(|result| result.block_id == block_id)
+    }
+
+    /// Executes a child of the tip. If `is_serial`, the block's schedule is ignored.
+    pub fn execute(&mut self, prepared: &PreparedBlock, is_serial: bool) -> (ExecutedBlock, ExecutionReport) {
+        let (block, parent) = (&prepared.block, *self.get_tip());
+        assert_eq!(block.header().parent_id, parent.block_id, "the block's parent must be the tip");
+        let start_time = Instant::now();
+        let mut segments =
+            prepared.schedule.as_ref().filter(|_| !is_serial).map_or(&[][..], |schedule| &schedule.0);
+        let mut output = loop {
+            match self.run_entries(prepared, segments) {
+                Ok(output) => break output,
+                Err(CostLimitReached) => {
+                    self.state.commit_block();
+                    self.state.roll_back_block();
+                    segments = &[];
+                }
+            }
+        };
+        self.state.finish_block(block.header().slot, block.id(), &mut output);
+        let (receipts, run_duration) = (output.receipts, start_time.elapsed());
+
+        let (delta, receipts_hash) = if receipts.len() >= PARALLEL_HASH_RECEIPT_COUNT {
+            rayon::join(|| self.state.commit_block(), || compute_receipts_hash(&receipts))
+        } else {
+            (self.state.commit_block(), compute_receipts_hash(&receipts))
+        };
+        let result = BlockResult {
+            parent_result_hash: parent.compute_hash(),
+            block_id: block.id(),
+            state_hash: self.state.compute_hash(),
+            receipts_hash,
+        };
+        self.results.push_back(result);
+        let hash_duration = start_time.elapsed() - run_duration;
+        let report = ExecutionReport { is_parallel: !segments.is_empty(), run_duration, hash_duration };
+        (ExecutedBlock { block: block.clone(), result, receipts, delta: Arc::new(delta) }, report)
+    }
+
+    /// Runs `segments` in parallel and all other entries serially. With no segments, it cannot fail.
+    fn run_entries(
+        &mut self,
+        prepared: &PreparedBlock,
+        segments: &[Segment],
+    ) -> Result<ExecutionOutput, CostLimitReached> {
+        let (slot, entries) = (prepared.block.header().slot, &prepared.entries);
+        self.state.begin_block(&prepared.write_set);
+        let mut output = ExecutionOutput::with_capacity(entries.len());
+        for segment in segments {
+            self.run_serially(slot, &entries[output.receipts.len()..segment.range.start], &mut output);
+            run_segment(&self.state, slot, entries, segment, &mut output)?;
+        }
+        self.run_serially(slot, &entries[output.receipts.len()..], &mut output);
+        Ok(output)
+    }
+
+    fn run_serially(&mut self, slot: Slot, entries: &[Entry], output: &mut ExecutionOutput) {
+        let cost_limit = self.state.get_global().block_cost_limit;
+        for (index, entry) in entries.iter().enumerate() {
+            if let Some(upcoming) = entries.get(index + PREFETCH_DISTANCE) {
+                self.state.prefetch_entry(upcoming);
+            }
+            if output.cost < cost_limit {
+                self.state.execute_exclusive(slot, entry, output);
+            } else {
+                output.push_cost_exceeded();
+            }
+        }
+    }
+
+    /// Undoes every block after `block_id`.
+    ///
+    /// # Panics
+    /// Unless [`Self::contains_block`] is true.
+    pub fn roll_back_to(&mut self, block_id: BlockId) {
+        assert!(self.contains_block(block_id), "block {block_id} is not on the executed chain");
+        while self.results.pop_back_if(|result| result.block_id != block_id).is_some() {
+            self.state.roll_back_block();
+        }
+    }
+
+    /// Discards the undo of `block_id` and its ancestors.
+    ///
+    /// # Panics
+    /// Unless [`Self::contains_block`] is true.
+    pub fn finalize(&mut self, block_id: BlockId) {
+        assert!(self.contains_block(block_id), "block {block_id} is not on the executed chain");
+        while self.results.pop_front_if(|result| result.block_id != block_id).is_some() {
+            self.state.discard_oldest_undo();
+        }
+    }
+}

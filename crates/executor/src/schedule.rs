@@ -1,0 +1,115 @@
+//! Decides which parts of a block run in parallel, and builds their lock queues.
+
+use std::ops::Range;
+
+use mesa_ledger::{Entry, VerifiedTransaction};
+use mesa_types::Instruction;
+use serde::{Deserialize, Serialize};
+
+use crate::locks::{DependencyGraph, LockTable};
+
+/// The estimated work that one hand-off carries.
+const CHUNK_WEIGHT_NS: u64 = 30_000;
+/// Waking the workers and joining them.
+const PARALLEL_FIXED_COST_NS: u64 = 150_000;
+/// Lock queues, cache-line transfers and the merge of receipts, none of which serial execution pays for.
+const PARALLEL_COST_PER_ENTRY_NS: u64 = 120;
+
+/// How a block's transactions are run. Every strategy gives the same result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Strategy {
+    /// Parallel where the estimated time is lower, and serial otherwise.
+    #[default]
+    Auto,
+    /// One thread, without the scheduler.
+    Serial,
+    /// Always through the scheduler. It is slower than `Auto` on plain transfers, and serves to test the
+    /// scheduler (`journal/scheduler.md`).
+    Parallel,
+}
+
+/// Consecutive entries, none of which writes the registry, that run in parallel.
+pub(crate) struct Segment {
+    pub(crate) range: Range<usize>,
+    /// The entry index of each task.
+    pub(crate) entry_indexes: Vec<u32>,
+    pub(crate) weights: Vec<u32>,
+    pub(crate) chunk_weight: u64,
+    pub(crate) graph: DependencyGraph,
+}
+
+impl Segment {
+    /// Queues the locks of `entry_indexes`, a permutation of `range`, in that order.
+    fn new(entries: &[Entry], range: Range<usize>, entry_indexes: Vec<u32>, thread_count: u64) -> Self {
+        let mut locks = LockTable::with_capacity(range.len());
+        let mut weights = Vec::with_capacity(range.len());
+        for entry in entry_indexes.iter().map(|index| &entries[*index as usize]) {
+            locks.add_task();
+            weights.push(estimate_duration_ns(entry));
+            if let Some(transaction) = entry.as_transaction() {
+                transaction.visit_accesses(|resource, access| locks.request_lock(resource, access));
+            }
+        }
+        let total_weight: u64 = weights.iter().copied().map(u64::from).sum();
+        let chunk_weight = (total_weight / (4 * thread_count)).clamp(1, CHUNK_WEIGHT_NS);
+        Self { range, entry_indexes, weights, chunk_weight, graph: locks.finish() }
+    }
+}
+
+/// The parallel segments of a block, in order. The entries between them run serially.
+pub(crate) struct Schedule(pub(crate) Vec<Segment>);
+
+impl Schedule {
+    /// Returns `None` if the whole block is to run serially.
+    pub(crate) fn new(entries: &[Entry], strategy: Strategy) -> Option<Self> {
+        if strategy == Strategy::Serial {
+            return None;
+        }
+        let thread_count = rayon::current_num_threads() as u64;
+        let is_barrier =
+            |entry: &Entry| entry.as_transaction().is_some_and(VerifiedTransaction::writes_registry);
+        let mut start = 0;
+        let segments = entries.split(is_barrier).filter_map(|run| {
+            let range = start..start + run.len();
+            start = range.end + 1;
+            let serial_ns: u64 = run.iter().map(|entry| u64::from(estimate_duration_ns(entry))).sum();
+            let overhead_ns = PARALLEL_FIXED_COST_NS + PARALLEL_COST_PER_ENTRY_NS * run.len() as u64;
+            let is_selected = |critical_path_ns: u64| match strategy {
+                Strategy::Parallel => run.len() > 1,
+                _ => overhead_ns + critical_path_ns + serial_ns / thread_count < serial_ns,
+            };
+            let entry_indexes = range.start as u32..range.end as u32;
+            (is_selected(0).then(|| Segment::new(entries, range, entry_indexes.collect(), thread_count)))
+                .filter(|segment| is_selected(segment.graph.compute_critical_path(&segment.weights)))
+        });
+        Some(Self(segments.collect())).filter(|schedule| !schedule.0.is_empty())
+    }
+
+    /// Drops one dependency and lets the later transaction win the resulting race, on every validator alike.
+    #[cfg(feature = "fault-injection")]
+    pub(crate) fn inject_race(&mut self, entries: &[Entry]) {
+        for segment in &mut self.0 {
+            let edge = (0..segment.range.len())
+                .find_map(|task| Some((task, *segment.graph.get_successors(task as u32).first()? as usize)));
+            if let Some((predecessor, successor)) = edge {
+                let mut entry_indexes = std::mem::take(&mut segment.entry_indexes);
+                entry_indexes[predecessor..=successor].rotate_right(1);
+                let thread_count = rayon::current_num_threads() as u64;
+                *segment = Segment::new(entries, segment.range.clone(), entry_indexes, thread_count);
+                return;
+            }
+        }
+    }
+}
+
+/// Estimates the serial execution time of `entry`. The figures come from the executor benchmark.
+fn estimate_duration_ns(entry: &Entry) -> u32 {
+    let Some(transaction) = entry.as_transaction() else { return 20 };
+    match &transaction.body.instruction {
+        Instruction::Settle { legs, .. } => 50 + 30 * legs.len() as u32,
+        Instruction::PlaceOrder { .. } | Instruction::CancelOrder { .. } => 300,
+        Instruction::ReplaceQuotes { quotes, .. } => 200 + 250 * quotes.len() as u32,
+        _ => 80,
+    }
+}

@@ -1,0 +1,156 @@
+//! The incident bundle: everything needed to examine a vetoed block on another machine.
+
+mod records;
+mod replay;
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use mesa_executor::PreparedBlock;
+use mesa_types::{BlockHeader, BlockResult, ChainId, Hash, ReceiptList, Resource};
+
+use self::records::{EncodedState, list_record_differences};
+pub use self::records::{RecordDifference, RecordKey};
+pub use self::replay::{ReceiptDifference, ReplayReport};
+use crate::executors::{Executors, Outcome};
+
+const MAGIC: &[u8; 8] = b"MESAINCD";
+const VERSION: u32 = 1;
+
+/// Why a bundle cannot be read or replayed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages describe the variants")]
+pub enum IncidentError {
+    #[error("the file is not an incident bundle: it does not start with MESAINCD")]
+    Magic,
+    #[error("incident bundle version is {actual}, expected {VERSION}")]
+    Version { actual: u32 },
+    #[error("incident bundle checksum is {actual}, expected {expected}: the file is truncated or corrupt")]
+    Checksum { expected: Hash, actual: Hash },
+    #[error("incident bundle is malformed: {0}")]
+    Malformed(String),
+}
+
+fn to_malformed(error: impl ToString) -> IncidentError {
+    IncidentError::Malformed(error.to_string())
+}
+
+/// One executor's result.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct RecordedResult {
+    result_hash: Hash,
+    state_hash: Hash,
+    receipts: Vec<u8>,
+}
+
+/// A vetoed block with its prior values and both results.
+///
+/// The file is `"MESAINCD" || version:u32 || H(body) || body`, where the body is this struct in Borsh.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Incident {
+    chain_id: ChainId,
+    header: BlockHeader,
+    payload: Bytes,
+    parent: BlockResult,
+    /// The records that the block can read, before it ran.
+    inputs: EncodedState,
+    primary: RecordedResult,
+    /// The error is the auditor's reason for refusing the block.
+    auditor: Result<RecordedResult, String>,
+    record_differences: Vec<RecordDifference>,
+    /// The first entry whose receipts differ or, if none does, that writes a differing record.
+    first_differing_index: Option<u32>,
+}
+
+impl Incident {
+    /// Collects the bundle. The primary is at the block's parent, and the auditor as `outcome` left it.
+    pub(crate) fn new(
+        chain_id: ChainId,
+        executors: &Executors,
+        prepared: &PreparedBlock,
+        outcome: &Outcome,
+    ) -> Self {
+        let (block, executed, state) = (prepared.as_block(), &outcome.executed, executors.primary.as_state());
+        let (mut record_differences, mut first_differing_index) = (Vec::new(), None);
+        if let Ok(audit) = &outcome.audit {
+            record_differences = list_record_differences(&executed.delta, &executors.auditor);
+            first_differing_index = find_differing_receipt(&executed.receipts, audit.iter_receipts())
+                .or_else(|| find_first_writer(prepared, &record_differences));
+        }
+        Self {
+            chain_id,
+            header: *block.header(),
+            payload: block.payload().clone(),
+            parent: *executors.primary.get_tip(),
+            inputs: EncodedState::new(
+                state.get_global(),
+                &state.extract_inputs(block.header().slot, prepared.as_entries()),
+            ),
+            primary: RecordedResult {
+                result_hash: executed.result.compute_hash(),
+                state_hash: executed.result.state_hash,
+                receipts: executed.receipts.as_bytes().to_vec(),
+            },
+            auditor: outcome.audit.clone().map(|audit| RecordedResult {
+                result_hash: Hash(audit.result_hash),
+                state_hash: Hash(audit.state_hash),
+                receipts: audit.receipt_bytes,
+            }),
+            record_differences,
+            first_differing_index,
+        }
+    }
+
+    /// Writes the bundle into `directory` and returns its path.
+    pub(crate) fn write(&self, directory: &Path) -> std::io::Result<PathBuf> {
+        let body = borsh::to_vec(self)?;
+        let path = directory.join(format!("slot-{}.incident", self.header.slot));
+        std::fs::create_dir_all(directory)?;
+        let mut file = std::fs::File::create(&path)?;
+        for part in [&MAGIC[..], &VERSION.to_le_bytes(), &Hash::digest(&[&body]).0, &body] {
+            file.write_all(part)?;
+        }
+        file.sync_all()?;
+        Ok(path)
+    }
+
+    /// Decodes the contents of a bundle file.
+    pub fn decode(bytes: &[u8]) -> Result<Self, IncidentError> {
+        let mut body = bytes.strip_prefix(MAGIC).ok_or(IncidentError::Magic)?;
+        let (version, expected) = <(u32, Hash)>::deserialize(&mut body).map_err(to_malformed)?;
+        if version != VERSION {
+            return Err(IncidentError::Version { actual: version });
+        }
+        let actual = Hash::digest(&[body]);
+        if actual != expected {
+            return Err(IncidentError::Checksum { expected, actual });
+        }
+        borsh::from_slice(body).map_err(to_malformed)
+    }
+}
+
+fn find_differing_receipt<'a>(receipts: &ReceiptList, others: impl Iterator<Item = &'a [u8]>) -> Option<u32> {
+    receipts
+        .iter()
+        .zip(others)
+        .position(|(receipt, other)| receipt.as_bytes() != other)
+        .map(|index| index as u32)
+}
+
+fn find_first_writer(prepared: &PreparedBlock, differences: &[RecordDifference]) -> Option<u32> {
+    let resources: std::collections::HashSet<Resource> =
+        differences.iter().map(|difference| difference.key.to_resource()).collect();
+    let index = prepared.as_entries().iter().position(|entry| {
+        let mut is_writer = false;
+        if let Some(transaction) = entry.as_transaction() {
+            transaction.visit_accesses(|resource, access| {
+                is_writer |=
+                    access == mesa_types::instruction::Access::Write && resources.contains(&resource);
+            });
+        }
+        is_writer
+    });
+    index.map(|index| index as u32)
+}

@@ -1,0 +1,213 @@
+//! State records inside a bundle: their encoding, and the comparison of both executors' values.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytemuck::Pod;
+use mesa_auditor::{Auditor, Table};
+use mesa_types::state::{Global, MarketTables, StateTables, TableDelta};
+use mesa_types::{AccountId, AssetId, MarketId, Resource, StateDelta, WalletId};
+use serde::Serialize;
+
+use super::{IncidentError, to_malformed};
+
+/// The largest table that the specification allows.
+const MAX_TABLE_RECORDS: u32 = 1 << 31;
+
+/// Names one record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant names a table and holds an index")]
+pub enum RecordKey {
+    Wallet(u32),
+    Account(u32),
+    Asset(u32),
+    Hold(u32),
+    Market(u32),
+    Seat { market: u32, index: u32 },
+    Order { market: u32, index: u32 },
+}
+
+impl RecordKey {
+    fn new(table: Table, index: u32) -> Self {
+        match table {
+            Table::Wallets => Self::Wallet(index),
+            Table::Accounts => Self::Account(index),
+            Table::Assets => Self::Asset(index),
+            Table::Holds => Self::Hold(index),
+            Table::Markets => Self::Market(index),
+            Table::Seats(market) => Self::Seat { market, index },
+            Table::Orders(market) => Self::Order { market, index },
+        }
+    }
+
+    /// Returns the resource whose lock covers the record.
+    pub(super) fn to_resource(self) -> Resource {
+        match self {
+            Self::Wallet(id) => Resource::Wallet(WalletId(id)),
+            Self::Account(id) => Resource::Account(AccountId(id)),
+            Self::Asset(id) => Resource::Asset(AssetId(id)),
+            Self::Hold(_) => Resource::HOLDS,
+            Self::Market(market) | Self::Seat { market, .. } | Self::Order { market, .. } => {
+                Resource::Market(MarketId(market))
+            }
+        }
+    }
+
+    /// Returns the record's bytes in `tables`, which are empty if it does not exist.
+    pub(super) fn read_record(self, tables: &StateTables) -> &[u8] {
+        fn get_bytes<R: Pod>(records: &[R], index: u32) -> Option<&[u8]> {
+            records.get(index as usize).map(bytemuck::bytes_of)
+        }
+        let get_market = |id: u32| tables.markets.get(id as usize);
+        let bytes = match self {
+            Self::Wallet(index) => get_bytes(&tables.wallets, index),
+            Self::Account(index) => get_bytes(&tables.accounts, index),
+            Self::Asset(index) => get_bytes(&tables.assets, index),
+            Self::Hold(index) => get_bytes(&tables.holds, index),
+            Self::Market(id) => get_market(id).map(|tables| bytemuck::bytes_of(&tables.market)),
+            Self::Seat { market, index } => {
+                get_market(market).and_then(|tables| get_bytes(&tables.seats, index))
+            }
+            Self::Order { market, index } => {
+                get_market(market).and_then(|tables| get_bytes(&tables.orders, index))
+            }
+        };
+        bytes.unwrap_or_default()
+    }
+}
+
+/// A record on which the executors disagree after the block. A value is empty if the record does not exist.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct RecordDifference {
+    /// The record.
+    pub key: RecordKey,
+    /// The primary's value.
+    #[serde(with = "hex")]
+    pub primary: Vec<u8>,
+    /// The auditor's value.
+    #[serde(with = "hex")]
+    pub auditor: Vec<u8>,
+}
+
+/// Compares the records that either executor wrote in the auditor's latest block.
+pub(super) fn list_record_differences(delta: &StateDelta, auditor: &Auditor) -> Vec<RecordDifference> {
+    fn iter_records<R: Pod>(
+        table: Table,
+        delta: &TableDelta<R>,
+    ) -> impl Iterator<Item = (Table, u32, &[u8])> {
+        delta.0.iter().map(move |(index, record)| (table, *index, bytemuck::bytes_of(record)))
+    }
+    let auditor_writes = auditor.list_last_changes();
+    let market_records = delta.markets.iter().flat_map(|market| {
+        std::iter::once((Table::Markets, market.id.0, bytemuck::bytes_of(&market.market)))
+            .chain(iter_records(Table::Seats(market.id.0), &market.seats))
+            .chain(iter_records(Table::Orders(market.id.0), &market.orders))
+    });
+    let primary_writes = iter_records(Table::Wallets, &delta.wallets)
+        .chain(iter_records(Table::Accounts, &delta.accounts))
+        .chain(iter_records(Table::Assets, &delta.assets))
+        .chain(iter_records(Table::Holds, &delta.holds))
+        .chain(market_records);
+    // Where only the auditor wrote, the primary still has the prior value.
+    let prior_values = auditor_writes
+        .iter()
+        .map(|change| (change.table, change.index, change.before.as_deref().unwrap_or_default()));
+    let mut values = BTreeMap::new();
+    for (table, index, primary) in prior_values.chain(primary_writes) {
+        values.insert(
+            RecordKey::new(table, index),
+            (primary, auditor.get_record(table, index).unwrap_or_default()),
+        );
+    }
+    (values.into_iter().filter(|(_, (primary, auditor))| primary != auditor))
+        .map(|(key, (primary, auditor))| RecordDifference {
+            key,
+            primary: primary.into(),
+            auditor: auditor.into(),
+        })
+        .collect()
+}
+
+/// Some records of a table.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct EncodedTable {
+    indexes: Vec<u32>,
+    records: Vec<u8>,
+}
+
+impl EncodedTable {
+    fn new<R: Pod>(delta: &TableDelta<R>) -> Self {
+        let (indexes, records): (Vec<u32>, Vec<R>) = delta.0.iter().copied().unzip();
+        Self { indexes, records: bytemuck::cast_slice(&records).to_vec() }
+    }
+
+    /// Builds a table that is zero except for the encoded records.
+    fn expand<R: Pod>(&self) -> Result<Vec<R>, IncidentError> {
+        let (expected, actual) = (self.indexes.len() * size_of::<R>(), self.records.len());
+        if actual != expected {
+            return Err(to_malformed(format!("a table has {actual} bytes, expected {expected}")));
+        }
+        let last_index = self.indexes.iter().copied().max();
+        if let Some(index @ MAX_TABLE_RECORDS..) = last_index {
+            return Err(to_malformed(format!(
+                "a record index is {index}, expected below {MAX_TABLE_RECORDS}"
+            )));
+        }
+        let mut table = bytemuck::zeroed_vec(last_index.map_or(0, |index| index as usize + 1));
+        for (index, bytes) in self.indexes.iter().zip(self.records.chunks(size_of::<R>())) {
+            table[*index as usize] = bytemuck::pod_read_unaligned(bytes);
+        }
+        Ok(table)
+    }
+}
+
+/// The part of a state that one block depends on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct EncodedState {
+    global: [u8; size_of::<Global>()],
+    wallets: EncodedTable,
+    accounts: EncodedTable,
+    assets: EncodedTable,
+    holds: EncodedTable,
+    /// The record, seats and orders of every market.
+    markets: Vec<([u8; 32], EncodedTable, EncodedTable)>,
+}
+
+impl EncodedState {
+    pub(super) fn new(global: &Global, inputs: &StateDelta) -> Self {
+        let markets = inputs.markets.iter().map(|market| {
+            (
+                bytemuck::cast(market.market),
+                EncodedTable::new(&market.seats),
+                EncodedTable::new(&market.orders),
+            )
+        });
+        Self {
+            global: bytemuck::cast(*global),
+            wallets: EncodedTable::new(&inputs.wallets),
+            accounts: EncodedTable::new(&inputs.accounts),
+            assets: EncodedTable::new(&inputs.assets),
+            holds: EncodedTable::new(&inputs.holds),
+            markets: markets.collect(),
+        }
+    }
+
+    pub(super) fn expand(&self) -> Result<StateTables, IncidentError> {
+        let markets = self.markets.iter().map(|(market, seats, orders)| {
+            Ok(MarketTables {
+                market: bytemuck::cast(*market),
+                seats: seats.expand()?,
+                orders: orders.expand()?,
+            })
+        });
+        Ok(StateTables {
+            global: bytemuck::cast(self.global),
+            wallets: self.wallets.expand()?,
+            accounts: self.accounts.expand()?,
+            assets: self.assets.expand()?,
+            holds: self.holds.expand()?,
+            markets: markets.collect::<Result<_, IncidentError>>()?,
+        })
+    }
+}
