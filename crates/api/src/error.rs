@@ -35,8 +35,6 @@ define_error_codes! {
     InvalidSignature = 1001,
     /// The expiry slot has passed.
     Expired = 1002,
-    /// The expiry slot is further ahead than the validator accepts.
-    ExpiryTooFar = 1003,
     /// The fee is below the minimum.
     FeeTooLow = 1004,
     /// The fee account is not the sender's account in asset 0, or cannot pay the fee.

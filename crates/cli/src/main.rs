@@ -3,6 +3,7 @@
 mod commands;
 mod network_arguments;
 mod output;
+mod user;
 
 use std::process::ExitCode;
 
@@ -31,6 +32,32 @@ enum Command {
     /// Writes a network's genesis and its validators' configurations.
     Genesis(commands::genesis::Arguments),
     // Wallets
+    /// Create a key file.
+    Keygen(commands::keygen::Arguments),
+    /// Show a validator's slots, readiness and auditor state.
+    Status(commands::status::Arguments),
+    /// Show a wallet's balances.
+    Balance(commands::balance::Arguments),
+    /// Pay another wallet.
+    Transfer(commands::transfer::Arguments),
+    /// Deposit, place and cancel orders, and show the book.
+    Order(commands::order::Arguments),
+    /// Reserve funds, then capture or void them.
+    Hold(commands::hold::Arguments),
+    /// Settle several payments atomically, signed by each payer.
+    Settle(commands::settle::Arguments),
+    /// Show the latest changes of a balance.
+    History(commands::history::Arguments),
+    /// Export a reconciled account statement as CSV.
+    Statement(commands::statement::Arguments),
+    /// Look up transactions by id or payment reference.
+    Transaction(commands::transaction::Arguments),
+    /// Open wallets and accounts, and manage keys.
+    Wallet(commands::wallet::Arguments),
+    /// List, create, mint and burn assets.
+    Asset(commands::asset::Arguments),
+    /// List and create markets.
+    Market(commands::market::Arguments),
     // Measurement
     /// Sends a workload open loop, measures its latency and checks the history.
     Bench(commands::bench::Arguments),
@@ -47,6 +74,19 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Cluster(arguments) => commands::cluster::run(arguments, output),
         Command::Genesis(arguments) => commands::genesis::run(arguments, output),
         // Wallets
+        Command::Keygen(arguments) => commands::keygen::run(arguments, output),
+        Command::Status(arguments) => commands::status::run(arguments, output),
+        Command::Balance(arguments) => commands::balance::run(arguments, output),
+        Command::Transfer(arguments) => commands::transfer::run(arguments, output),
+        Command::Order(arguments) => commands::order::run(arguments, output),
+        Command::Hold(arguments) => commands::hold::run(arguments, output),
+        Command::Settle(arguments) => commands::settle::run(arguments, output),
+        Command::History(arguments) => commands::history::run(arguments, output),
+        Command::Statement(arguments) => commands::statement::run(arguments, output),
+        Command::Transaction(arguments) => commands::transaction::run(arguments, output),
+        Command::Wallet(arguments) => commands::wallet::run(arguments, output),
+        Command::Asset(arguments) => commands::asset::run(arguments, output),
+        Command::Market(arguments) => commands::market::run(arguments, output),
         // Measurement
         Command::Bench(arguments) => commands::bench::run(arguments, output),
         Command::BenchMerge(arguments) => commands::bench_merge::run(arguments, output),

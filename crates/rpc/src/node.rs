@@ -68,10 +68,6 @@ pub enum Refusal {
         expiry_slot: Slot,
         current_slot: Slot,
     },
-    ExpiryTooFar {
-        expiry_slot: Slot,
-        max_expiry_slot: Slot,
-    },
     FeeTooLow {
         fee: u64,
         min_fee: u64,
@@ -133,9 +129,6 @@ impl From<Refusal> for RpcError {
             ),
             Refusal::Expired { expiry_slot, current_slot } => {
                 Self::from_values(Name::Expired, "expiry_slot", expiry_slot, "at least", current_slot)
-            }
-            Refusal::ExpiryTooFar { expiry_slot, max_expiry_slot } => {
-                Self::from_values(Name::ExpiryTooFar, "expiry_slot", expiry_slot, "at most", max_expiry_slot)
             }
             Refusal::FeeTooLow { fee, min_fee } => {
                 Self::from_values(Name::FeeTooLow, "fee", fee, "at least", min_fee)

@@ -1,8 +1,21 @@
 //! One module per subcommand.
 
+pub mod asset;
+pub mod balance;
 pub mod bench;
 pub mod bench_check;
 pub mod bench_merge;
 pub mod cluster;
 pub mod demo;
 pub mod genesis;
+pub mod history;
+pub mod hold;
+pub mod keygen;
+pub mod market;
+pub mod order;
+pub mod settle;
+pub mod statement;
+pub mod status;
+pub mod transaction;
+pub mod transfer;
+pub mod wallet;

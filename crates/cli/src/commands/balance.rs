@@ -1,0 +1,83 @@
+//! `mesa balance`: shows a wallet's balances, optionally checked against a quorum's signatures.
+
+use anyhow::{Context, ensure};
+use futures_util::future::try_join_all;
+use mesa_api::methods::GetWallet;
+use mesa_api::{AccountInfo, Commitment, ReadOptions, Response};
+use serde_json::json;
+
+use crate::output::OutputFormat;
+use crate::user::amount::format_amount;
+use crate::user::catalog::{Catalog, describe_missing_account};
+use crate::user::format::format_table;
+use crate::user::keys::OwnerArguments;
+use crate::user::network::{CommitmentArgument, NetworkArguments};
+use crate::user::run_future;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    owner: OwnerArguments,
+    /// Show only this asset.
+    #[arg(long)]
+    asset: Option<String>,
+    /// Check each balance against a Merkle proof and a confirmation.
+    #[arg(long)]
+    verify: bool,
+    /// The state to read.
+    #[arg(long, value_enum, default_value = "finalized")]
+    commitment: CommitmentArgument,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    run_future(show_balances(arguments, output))
+}
+
+async fn show_balances(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    let (wallet, network) = (arguments.owner.get_wallet()?, &arguments.network);
+    let client = if arguments.verify {
+        network.connect_with_trusted_chain().await?
+    } else {
+        network.connect().await?
+    };
+    let options = ReadOptions::from(Commitment::from(arguments.commitment));
+    let Response { context, value: mut info } = client.read(&GetWallet { wallet }, options).await?;
+    let catalog = Catalog::read(&client).await?;
+    if let Some(name) = &arguments.asset {
+        let asset = catalog.find_asset(Some(name))?;
+        info.accounts =
+            vec![*info.find_account(asset.id).with_context(|| describe_missing_account(wallet, asset))?];
+    }
+    let read_account = async |account: &AccountInfo| {
+        if !arguments.verify {
+            return Ok(Response { context, value: *account });
+        }
+        let proven = client.get_verified_balance(account.id, options.with_min_slot(context.slot)).await?;
+        ensure!(
+            (proven.value.wallet, proven.value.asset) == (wallet, account.asset),
+            "account {} belongs to wallet {} in asset {}, expected wallet {wallet} in asset {}",
+            account.id,
+            proven.value.wallet,
+            proven.value.asset,
+            account.asset
+        );
+        Ok(proven)
+    };
+    let (mut objects, mut rows) = (Vec::new(), Vec::new());
+    for Response { context, value: account } in try_join_all(info.accounts.iter().map(read_account)).await? {
+        let asset = catalog.get_asset(account.asset)?;
+        let [balance, held] =
+            [account.balance, account.held].map(|amount| format_amount(amount, asset.decimals));
+        objects.push(json!({ "account": account.id, "asset": asset.symbol, "balance": balance, "held": held, "slot": context.slot }));
+        rows.push([asset.symbol.clone(), balance, held, account.id.to_string(), context.slot.to_string()]);
+    }
+    let (commitment, verified) = (context.commitment, arguments.verify);
+    let result = json!({ "wallet": wallet, "nonce": info.nonce, "commitment": commitment, "verified": verified, "accounts": objects });
+    output.print(&result, || {
+        let proof = if verified { ", verified against the signatures of over 2/3 of the stake" } else { "" };
+        let table = format_table(["ASSET", ">BALANCE", ">HELD", ">ACCOUNT", ">SLOT"], rows);
+        format!("Wallet {wallet}, {commitment}{proof}\n{table}")
+    })
+}

@@ -1,0 +1,175 @@
+//! `mesa hold`: reserves funds that the recipient later captures or voids.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use mesa_api::methods::{GetHolds, GetWallet};
+use mesa_api::{AssetInfo, HoldInfo, ReadOptions};
+use mesa_client::Client;
+use mesa_types::{AccountId, Instruction, Slot, WalletId};
+use serde_json::json;
+
+use super::transfer::PaymentArguments;
+use crate::output::OutputFormat;
+use crate::user::amount::format_amount;
+use crate::user::catalog::{Catalog, parse_positive_amount, read_accounts};
+use crate::user::execution::{Sender, SignerArguments, parse_duration};
+use crate::user::format::format_table;
+use crate::user::keys::{OwnerArguments, parse_wallet};
+use crate::user::network::NetworkArguments;
+use crate::user::run_future;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Reserve the sender's funds for a recipient.
+    Place {
+        #[command(flatten)]
+        payment: PaymentArguments,
+        /// The approximate time until the funds are released, such as 15m or 48h.
+        #[arg(long, value_parser = parse_duration)]
+        expires_in: Duration,
+        #[command(flatten)]
+        signer: SignerArguments,
+    },
+    /// As the recipient, take the held funds or part of them. The rest is released.
+    Capture {
+        #[command(flatten)]
+        hold: HoldArguments,
+        /// The default is the whole hold.
+        #[arg(long)]
+        amount: Option<String>,
+        #[command(flatten)]
+        signer: SignerArguments,
+    },
+    /// As the recipient, release the held funds.
+    Void {
+        #[command(flatten)]
+        hold: HoldArguments,
+        #[command(flatten)]
+        signer: SignerArguments,
+    },
+    /// List the holds from and to a wallet.
+    List(OwnerArguments),
+}
+
+#[derive(clap::Args)]
+struct HoldArguments {
+    /// The wallet that placed the hold.
+    #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
+    from: WalletId,
+    /// The id that `mesa hold place` and `mesa hold list` show.
+    #[arg(long)]
+    id: u64,
+}
+
+/// A hold with the wallets and the asset of its accounts.
+struct ResolvedHold<'a> {
+    hold: HoldInfo,
+    from: WalletId,
+    to: WalletId,
+    asset: &'a AssetInfo,
+}
+
+/// Returns the holds of `account` and the slot of the last page.
+async fn read_account_holds(client: &Client, account: AccountId) -> anyhow::Result<(Vec<HoldInfo>, Slot)> {
+    let (mut holds, mut cursor) = (Vec::new(), None);
+    loop {
+        let response = client.read(&GetHolds { account, cursor }, ReadOptions::CONFIRMED).await?;
+        holds.extend(response.value.items);
+        cursor = response.value.next_cursor;
+        if cursor.is_none() {
+            return Ok((holds, response.context.slot));
+        }
+    }
+}
+
+async fn list_holds<'a>(
+    client: &Client,
+    catalog: &'a Catalog,
+    wallet: WalletId,
+) -> anyhow::Result<Vec<ResolvedHold<'a>>> {
+    let mut resolved = Vec::new();
+    for account in client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value.accounts {
+        let (holds, slot) = read_account_holds(client, account.id).await?;
+        let accounts =
+            read_accounts(client, holds.iter().flat_map(|hold| [hold.from, hold.to]), slot).await?;
+        let asset = catalog.get_asset(account.asset)?;
+        let resolve = |hold: HoldInfo| ResolvedHold {
+            hold,
+            from: accounts[&hold.from].wallet,
+            to: accounts[&hold.to].wallet,
+            asset,
+        };
+        resolved.extend(holds.into_iter().map(resolve));
+    }
+    Ok(resolved)
+}
+
+impl HoldArguments {
+    async fn find_hold<'a>(&self, sender: &'a Sender) -> anyhow::Result<ResolvedHold<'a>> {
+        let (from, id, to) = (self.from, self.id, sender.wallet.id());
+        let mut holds = list_holds(sender.client(), &sender.catalog, from).await?.into_iter();
+        let hold = holds.find(|found| (found.from, found.to, found.hold.hold_id) == (from, to, id));
+        hold.with_context(|| format!("wallet {from} has no live hold {id} for wallet {to}"))
+    }
+}
+
+pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    run_future(async {
+        match command {
+            Command::Place { payment, expires_in, signer } => {
+                let sender = signer.open_sender(&network).await?;
+                let leg = payment.resolve_leg(&sender).await?;
+                let expiry_slot = sender.client().estimate_slot_after(expires_in).await?;
+                sender
+                    .execute_instruction(
+                        Instruction::PlaceHold { leg, expiry_slot, reference: payment.reference },
+                        output,
+                    )
+                    .await
+            }
+            Command::Capture { hold, amount, signer } => {
+                let sender = signer.open_sender(&network).await?;
+                let ResolvedHold { hold, asset, .. } = hold.find_hold(&sender).await?;
+                let amount = amount.map_or(Ok(hold.amount), |text| parse_positive_amount(&text, asset))?;
+                let HoldInfo { from, to, hold_id, .. } = hold;
+                sender
+                    .execute_instruction(Instruction::CaptureHold { from, to, hold_id, amount }, output)
+                    .await
+            }
+            Command::Void { hold, signer } => {
+                let sender = signer.open_sender(&network).await?;
+                let HoldInfo { from, to, hold_id, .. } = hold.find_hold(&sender).await?.hold;
+                sender.execute_instruction(Instruction::VoidHold { from, to, hold_id }, output).await
+            }
+            Command::List(owner) => show_holds(owner.get_wallet()?, &network.connect().await?, output).await,
+        }
+    })
+}
+
+async fn show_holds(wallet: WalletId, client: &Client, output: OutputFormat) -> anyhow::Result<()> {
+    let catalog = Catalog::read(client).await?;
+    let (mut objects, mut rows) = (Vec::new(), Vec::new());
+    for ResolvedHold { hold, from, to, asset } in list_holds(client, &catalog, wallet).await? {
+        let (id, amount, expiry_slot) =
+            (hold.hold_id, format_amount(hold.amount, asset.decimals), hold.expiry_slot);
+        objects.push(json!({ "id": id, "from": from, "to": to, "amount": amount, "asset": asset.symbol, "expiry_slot": expiry_slot }));
+        rows.push([
+            id.to_string(),
+            from.to_string(),
+            to.to_string(),
+            amount,
+            asset.symbol.clone(),
+            expiry_slot.to_string(),
+        ]);
+    }
+    output.print(&objects, || format_table([">ID", ">FROM", ">TO", ">AMOUNT", "ASSET", ">EXPIRY SLOT"], rows))
+}

@@ -1,0 +1,341 @@
+//! `mesa order`: trades on an order book. Quantities count lots, and a price is the quote asset per lot.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use mesa_api::methods::{GetBook, GetOrders};
+use mesa_api::{MarketInfo, PriceLevel};
+use mesa_types::{Funding, Instruction, Quote, SelfTrade, ShortList, Side, Slot, TimeInForce};
+
+use crate::output::OutputFormat;
+use crate::user::amount::{format_amount, parse_amount};
+use crate::user::catalog::{Catalog, FundsArguments};
+use crate::user::execution::{Sender, SignerArguments, parse_duration};
+use crate::user::format::{format_name, format_table};
+use crate::user::keys::OwnerArguments;
+use crate::user::network::NetworkArguments;
+use crate::user::run_future;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// BASE/QUOTE or an id. It may be omitted if the chain has one market.
+    #[arg(long, global = true, env = "MESA_MARKET")]
+    market: Option<String>,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+/// A subcommand's own arguments with the sender's.
+#[derive(clap::Args)]
+struct Signed<T: clap::Args> {
+    #[command(flatten)]
+    arguments: T,
+    #[command(flatten)]
+    signer: SignerArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Move funds into the market, where they back orders.
+    Deposit(Signed<FundsArguments>),
+    /// Move free funds out of the market.
+    Withdraw(Signed<FundsArguments>),
+    /// Place a limit order.
+    Place(Signed<PlaceArguments>),
+    /// Cancel one order, or all.
+    Cancel(Signed<CancelArguments>),
+    /// Atomically replace all of the sender's orders with post-only quotes.
+    Replace(Signed<ReplaceArguments>),
+    /// Cancel all of the sender's orders after a delay, unless this is repeated first.
+    ScheduleCancel(Signed<ScheduleArguments>),
+    /// Show the best price levels.
+    Book {
+        /// The number of levels per side.
+        #[arg(long, default_value = "10")]
+        depth: u32,
+    },
+    /// Show a wallet's deposit and resting orders.
+    List(OwnerArguments),
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum SideArgument {
+    Buy,
+    Sell,
+}
+
+#[derive(clap::Args)]
+struct PlaceArguments {
+    #[arg(long, value_enum)]
+    side: SideArgument,
+    /// The number of lots.
+    #[arg(long)]
+    quantity: u64,
+    /// The limit price per lot, such as 101.25.
+    #[arg(long)]
+    price: String,
+    /// Fill what is possible now and discard the rest. It is paid from the wallet's accounts and needs no deposit.
+    #[arg(long)]
+    ioc: bool,
+    /// Pay an --ioc order from the deposit instead, as a trade key must.
+    #[arg(long, requires = "ioc")]
+    from_deposit: bool,
+    /// Fail instead of taking liquidity.
+    #[arg(long, conflicts_with = "ioc")]
+    post_only: bool,
+    /// On meeting the sender's own order, discard this one instead of cancelling that one.
+    #[arg(long)]
+    cancel_taking: bool,
+    /// The id by which to cancel the order. The default is the Unix time in microseconds.
+    #[arg(long)]
+    id: Option<u64>,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct CancelArguments {
+    /// The order's id.
+    #[arg(long)]
+    id: Option<u64>,
+    /// Cancel all of the sender's orders in the market.
+    #[arg(long)]
+    all: bool,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+struct ReplaceArguments {
+    /// A buy quote, such as 10@99.50. Repeat it for more levels.
+    #[arg(long, value_name = "QUANTITY@PRICE")]
+    bid: Vec<String>,
+    /// A sell quote. Repeat it for more levels.
+    #[arg(long, value_name = "QUANTITY@PRICE")]
+    ask: Vec<String>,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct ScheduleArguments {
+    /// The approximate delay, such as 30s.
+    #[arg(long, value_parser = parse_duration)]
+    after: Option<Duration>,
+    /// Remove the scheduled cancellation.
+    #[arg(long)]
+    clear: bool,
+}
+
+pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    run_future(async {
+        match &arguments.command {
+            Command::Deposit(signed) => {
+                arguments
+                    .execute(signed, output, async |funds, sender, market| {
+                        let (account, amount) = resolve_market_funds(funds, sender, market).await?;
+                        Ok(Instruction::Deposit { market: market.id, account, amount })
+                    })
+                    .await
+            }
+            Command::Withdraw(signed) => {
+                arguments
+                    .execute(signed, output, async |funds, sender, market| {
+                        let (account, amount) = resolve_market_funds(funds, sender, market).await?;
+                        Ok(Instruction::Withdraw { market: market.id, account, amount })
+                    })
+                    .await
+            }
+            Command::Place(signed) => arguments.execute(signed, output, build_order).await,
+            Command::Cancel(signed) => arguments.execute(signed, output, build_cancellation).await,
+            Command::Replace(signed) => arguments.execute(signed, output, build_replacement).await,
+            Command::ScheduleCancel(signed) => arguments.execute(signed, output, build_schedule).await,
+            Command::Book { depth } => arguments.show_book(*depth, output).await,
+            Command::List(owner) => arguments.show_orders(owner, output).await,
+        }
+    })
+}
+
+impl Arguments {
+    fn select_market<'a>(&self, catalog: &'a Catalog) -> anyhow::Result<&'a MarketInfo> {
+        match (&self.market, &catalog.markets[..]) {
+            (Some(name), _) => catalog.find_market(name),
+            (None, [market]) => Ok(market),
+            (None, markets) => bail!("the chain has {} markets; select one with --market", markets.len()),
+        }
+    }
+
+    async fn execute<T: clap::Args>(
+        &self,
+        signed: &Signed<T>,
+        output: OutputFormat,
+        build_instruction: impl AsyncFn(&T, &Sender, &MarketInfo) -> anyhow::Result<Instruction>,
+    ) -> anyhow::Result<()> {
+        let sender = signed.signer.open_sender(&self.network).await?;
+        let instruction =
+            build_instruction(&signed.arguments, &sender, self.select_market(&sender.catalog)?).await?;
+        sender.execute_instruction(instruction, output).await
+    }
+
+    async fn show_book(&self, depth: u32, output: OutputFormat) -> anyhow::Result<()> {
+        let client = self.network.connect().await?;
+        let catalog = Catalog::read(&client).await?;
+        let market = self.select_market(&catalog)?;
+        let decimals = catalog.get_asset(market.quote_asset)?.decimals;
+        let method = GetBook { market: market.id, depth: Some(depth) };
+        let response = client.read(&method, mesa_api::ReadOptions::CONFIRMED).await?;
+        output.print(&response, || {
+            let build_row = |side: &str, level: &PriceLevel| {
+                [side.to_owned(), format_amount(level.price, decimals), level.quantity.to_string()]
+            };
+            let asks = response.value.asks.iter().rev().map(|level| build_row("ask", level));
+            let rows = asks.chain(response.value.bids.iter().map(|level| build_row("bid", level)));
+            let (name, lot) = (
+                catalog.format_market_name(market),
+                catalog.format_funds(market.base_asset, market.lot_size),
+            );
+            format!(
+                "{name} in lots of {lot}, slot {}\n{}",
+                response.context.slot,
+                format_table(["SIDE", ">PRICE", ">LOTS"], rows)
+            )
+        })
+    }
+
+    async fn show_orders(&self, owner: &OwnerArguments, output: OutputFormat) -> anyhow::Result<()> {
+        let (wallet, client) = (owner.get_wallet()?, self.network.connect().await?);
+        let catalog = Catalog::read(&client).await?;
+        let market = self.select_market(&catalog)?;
+        let decimals = catalog.get_asset(market.quote_asset)?.decimals;
+        let response =
+            client.read(&GetOrders { market: market.id, wallet }, mesa_api::ReadOptions::CONFIRMED).await?;
+        output.print(&response, || {
+            let Some(seat) = &response.value else {
+                return format!("Wallet {wallet} has no deposit in {}", catalog.format_market_name(market));
+            };
+            let format_pair = |base, quote| {
+                format!(
+                    "{}, {}",
+                    catalog.format_funds(market.base_asset, base),
+                    catalog.format_funds(market.quote_asset, quote)
+                )
+            };
+            let rows = seat.orders.iter().map(|order| {
+                [
+                    order.client_order_id.to_string(),
+                    format_name(&order.side),
+                    format_amount(order.price, decimals),
+                    order.quantity.to_string(),
+                ]
+            });
+            format!(
+                "Free: {}\nLocked: {}\n{}{}",
+                format_pair(seat.base_free, seat.quote_free),
+                format_pair(seat.base_locked, seat.quote_locked),
+                seat.cancel_at_slot
+                    .map_or(String::new(), |slot| format!("All orders are cancelled at slot {slot}\n")),
+                format_table([">ID", "SIDE", ">PRICE", ">LOTS"], rows)
+            )
+        })
+    }
+}
+
+async fn resolve_market_funds(
+    funds: &FundsArguments,
+    sender: &Sender,
+    market: &MarketInfo,
+) -> anyhow::Result<(mesa_types::AccountId, u64)> {
+    let (asset, amount) = funds.resolve(&sender.catalog)?;
+    let name = sender.catalog.format_market_name(market);
+    ensure!(
+        [market.base_asset, market.quote_asset].contains(&asset.id),
+        "asset is {}, expected an asset of {name}",
+        asset.symbol
+    );
+    Ok((sender.find_own_account(asset).await?, amount))
+}
+
+fn parse_price(text: &str, catalog: &Catalog, market: &MarketInfo) -> anyhow::Result<u64> {
+    let decimals = catalog.get_asset(market.quote_asset)?.decimals;
+    let price = parse_amount(text, decimals).context("price is invalid")?;
+    let tick = format_amount(market.tick_size, decimals);
+    ensure!(
+        price > 0 && price.is_multiple_of(market.tick_size),
+        "price is {text}, expected a positive multiple of {tick}"
+    );
+    Ok(price)
+}
+
+fn generate_order_id() -> u64 {
+    jiff::Timestamp::now().as_microsecond().unsigned_abs()
+}
+
+async fn build_order(
+    order: &PlaceArguments,
+    sender: &Sender,
+    market: &MarketInfo,
+) -> anyhow::Result<Instruction> {
+    ensure!(order.quantity > 0, "quantity is 0, expected at least 1");
+    let quote = Quote {
+        client_order_id: order.id.unwrap_or_else(generate_order_id),
+        side: if matches!(order.side, SideArgument::Buy) { Side::Buy } else { Side::Sell },
+        price: parse_price(&order.price, &sender.catalog, market)?,
+        quantity: order.quantity,
+    };
+    let funding = if order.ioc && !order.from_deposit {
+        let find_account = async |asset| sender.find_own_account(sender.catalog.get_asset(asset)?).await;
+        Funding::Accounts {
+            base_account: find_account(market.base_asset).await?,
+            quote_account: find_account(market.quote_asset).await?,
+        }
+    } else {
+        Funding::Seat
+    };
+    let time_in_force = match (order.ioc, order.post_only) {
+        (true, _) => TimeInForce::Ioc,
+        (_, true) => TimeInForce::PostOnly,
+        _ => TimeInForce::Gtc,
+    };
+    let self_trade = if order.cancel_taking { SelfTrade::CancelTaking } else { SelfTrade::CancelResting };
+    Ok(Instruction::PlaceOrder { market: market.id, quote, time_in_force, self_trade, funding })
+}
+
+async fn build_cancellation(
+    cancel: &CancelArguments,
+    _: &Sender,
+    market: &MarketInfo,
+) -> anyhow::Result<Instruction> {
+    Ok(match cancel.id {
+        Some(client_order_id) => Instruction::CancelOrder { market: market.id, client_order_id },
+        None => Instruction::ReplaceQuotes { market: market.id, quotes: ShortList::default() },
+    })
+}
+
+async fn build_replacement(
+    replace: &ReplaceArguments,
+    sender: &Sender,
+    market: &MarketInfo,
+) -> anyhow::Result<Instruction> {
+    let bids = replace.bid.iter().map(|text| (Side::Buy, text));
+    let levels = bids.chain(replace.ask.iter().map(|text| (Side::Sell, text)));
+    let quotes = (generate_order_id()..).zip(levels).map(|(client_order_id, (side, text))| {
+        let fields = text.split_once('@').and_then(|(quantity, price)| Some((quantity.parse().ok()?, price)));
+        let (quantity, price) =
+            fields.with_context(|| format!("quote is {text:?}, expected QUANTITY@PRICE"))?;
+        Ok(Quote { client_order_id, side, price: parse_price(price, &sender.catalog, market)?, quantity })
+    });
+    let quotes =
+        ShortList::try_from_iter(quotes.collect::<anyhow::Result<Vec<_>>>()?).context("too many quotes")?;
+    Ok(Instruction::ReplaceQuotes { market: market.id, quotes })
+}
+
+async fn build_schedule(
+    schedule: &ScheduleArguments,
+    sender: &Sender,
+    market: &MarketInfo,
+) -> anyhow::Result<Instruction> {
+    let cancel_at_slot = match schedule.after {
+        Some(delay) => sender.client().estimate_slot_after(delay).await?,
+        None => Slot(0),
+    };
+    Ok(Instruction::ScheduleCancel { market: market.id, cancel_at_slot })
+}

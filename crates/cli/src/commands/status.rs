@@ -1,0 +1,65 @@
+//! `mesa status`: shows one validator's slots, readiness and auditor state.
+
+use mesa_api::methods::GetStatus;
+use mesa_api::{Readiness, Status};
+
+use crate::output::OutputFormat;
+use crate::user::format::{escape_for_terminal, format_name};
+use crate::user::network::NetworkArguments;
+use crate::user::run_future;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    let status =
+        run_future(async { Ok(arguments.network.connect().await?.call(&GetStatus {}).await?.value) })?;
+    output.print(&status, || format_status(&status))?;
+    let readiness = status.node.readiness;
+    anyhow::ensure!(
+        readiness == Readiness::Ready,
+        "readiness is {}, expected ready",
+        format_name(&readiness)
+    );
+    Ok(())
+}
+
+fn format_status(status: &Status) -> String {
+    let node = &status.node;
+    let mut rows = vec![
+        ("Chain", status.chain_id.to_string()),
+        (
+            "Validator",
+            format!("{}, version {}, {}", node.validator, node.version, format_name(&node.readiness)),
+        ),
+        ("Current slot", format!("{}, led by validator {}", node.current_slot, node.leader)),
+        ("Confirmed", format!("slot {}, height {}", status.confirmed_slot, status.confirmed_height)),
+        ("Finalized", format!("slot {}, height {}", status.finalized_slot, status.finalized_height)),
+        ("Tower", format!("{} votes", node.tower.len())),
+        ("Auditor", format!("{}, {} vetoes", format_name(&node.auditor), node.vetoes.len())),
+        (
+            "Transactions",
+            format!(
+                "{} executed, {} pending",
+                node.executed_transaction_count, node.pending_transaction_count
+            ),
+        ),
+        ("Peers", format!("{} connected", node.network.connected_peer_count)),
+        (
+            "Process",
+            format!(
+                "{:.1} s of CPU, {} MiB resident",
+                node.cpu_time_us as f64 / 1e6,
+                node.resident_memory_bytes >> 20
+            ),
+        ),
+    ];
+    rows.extend(node.halt_reason.clone().map(|reason| ("Halted", reason)));
+    rows.iter()
+        .map(|(name, value)| format!("{name:14}{}", escape_for_terminal(value)))
+        .collect::<Vec<_>>()
+        .join("\n")
+}

@@ -1,0 +1,50 @@
+//! `mesa transfer`: pays another wallet.
+
+use mesa_types::{Instruction, Leg, Reference, WalletId};
+
+use crate::output::OutputFormat;
+use crate::user::catalog::{FundsArguments, find_account};
+use crate::user::execution::{Sender, SignerArguments, parse_reference};
+use crate::user::keys::parse_wallet;
+use crate::user::network::NetworkArguments;
+use crate::user::run_future;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    payment: PaymentArguments,
+    #[command(flatten)]
+    signer: SignerArguments,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+/// A payment from the sender.
+#[derive(clap::Args)]
+pub struct PaymentArguments {
+    /// The recipient: a wallet id or the name of a demo wallet.
+    #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
+    to: WalletId,
+    #[command(flatten)]
+    funds: FundsArguments,
+    /// Up to 35 bytes, such as an invoice number. It is public.
+    #[arg(long, value_parser = parse_reference, default_value = "", hide_default_value = true)]
+    pub reference: Reference,
+}
+
+impl PaymentArguments {
+    pub async fn resolve_leg(&self, sender: &Sender) -> anyhow::Result<Leg> {
+        let (asset, amount) = self.funds.resolve(&sender.catalog)?;
+        let (from, to) =
+            (sender.find_own_account(asset).await?, find_account(sender.client(), self.to, asset).await?.id);
+        Ok(Leg { from, to, amount })
+    }
+}
+
+pub fn run(Arguments { payment, signer, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    run_future(async {
+        let sender = signer.open_sender(&network).await?;
+        let leg = payment.resolve_leg(&sender).await?;
+        sender.execute_instruction(Instruction::Transfer { leg, reference: payment.reference }, output).await
+    })
+}

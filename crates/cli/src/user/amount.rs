@@ -1,0 +1,60 @@
+//! Converts between decimal text and minor units, exactly.
+
+use anyhow::{Context, bail, ensure};
+
+/// Parses digits with an optional decimal point. Nothing is rounded.
+pub fn parse_amount(text: &str, decimals: u8) -> anyhow::Result<u64> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let digits = || whole.bytes().chain(fraction.bytes());
+    if digits().next().is_none() || !digits().all(|digit| digit.is_ascii_digit()) {
+        bail!("amount is {text:?}, expected digits with an optional decimal point, such as 1234.50");
+    }
+    let (fraction, decimals) = (fraction.trim_end_matches('0'), usize::from(decimals));
+    ensure!(
+        fraction.len() <= decimals,
+        "amount {text} has {} decimals, expected at most {decimals}",
+        fraction.len()
+    );
+    let minor_units = format!("0{whole}{fraction:0<decimals$}").parse().ok();
+    minor_units.with_context(|| {
+        format!("amount is {text}, expected at most {}", format_amount(u64::MAX, decimals as u8))
+    })
+}
+
+/// Formats minor units with exactly `decimals` decimals.
+pub fn format_amount(minor_units: impl Into<i128>, decimals: u8) -> String {
+    let (minor_units, decimals): (i128, _) = (minor_units.into(), usize::from(decimals));
+    let mut text = format!("{:0>width$}", minor_units.unsigned_abs(), width = decimals + 1);
+    if decimals > 0 {
+        text.insert(text.len() - decimals, '.');
+    }
+    if minor_units < 0 { format!("-{text}") } else { text }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn amounts_convert_exactly() {
+        let cases = [
+            ("12.5", 2, 1250),
+            (".05", 2, 5),
+            ("7", 0, 7),
+            ("7.00", 0, 7),
+            ("18.446744073709551615", 18, u64::MAX),
+        ];
+        for (text, decimals, expected) in cases {
+            assert_eq!(parse_amount(text, decimals).unwrap(), expected);
+            assert_eq!(parse_amount(&format_amount(expected, decimals), decimals).unwrap(), expected);
+        }
+        assert_eq!(format_amount(-5, 2), "-0.05");
+    }
+
+    #[test]
+    fn inexact_and_malformed_amounts_are_refused() {
+        for text in ["", ".", "-1", "+1", "1,5", "1e3", "1.2.3", "0.001", "184467440737095516.16"] {
+            assert!(parse_amount(text, 2).is_err(), "{text:?}");
+        }
+    }
+}

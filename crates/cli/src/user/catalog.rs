@@ -1,0 +1,136 @@
+//! Resolves asset symbols, market names and accounts.
+
+use std::collections::{BTreeSet, HashMap};
+
+use anyhow::{Context, bail};
+use mesa_api::limits::MAX_PAGE_ITEMS;
+use mesa_api::methods::{GetAssets, GetBalances, GetMarkets, GetWallet};
+use mesa_api::{AccountInfo, AssetInfo, MarketInfo, ReadOptions};
+use mesa_client::Client;
+use mesa_types::{AccountId, AssetId, Slot, WalletId};
+
+use super::amount::{format_amount, parse_amount};
+
+/// The chain's assets and markets.
+pub struct Catalog {
+    pub assets: Vec<AssetInfo>,
+    pub markets: Vec<MarketInfo>,
+}
+
+/// Selects by name, by id, or by `id:N`. Names need not be unique and may be digits, so several matches are an error.
+fn select_item<'a, T>(
+    kind: &str,
+    items: &'a [T],
+    text: &str,
+    get_name: impl Fn(&T) -> String,
+) -> anyhow::Result<&'a T> {
+    let id = text.strip_prefix("id:").unwrap_or(text).parse::<usize>().ok();
+    let is_match = |index: &usize| id == Some(*index) || get_name(&items[*index]).eq_ignore_ascii_case(text);
+    match (0..items.len()).filter(is_match).collect::<Vec<_>>()[..] {
+        [index] => Ok(&items[index]),
+        [] => {
+            let names: Vec<_> = items.iter().take(20).map(get_name).collect();
+            bail!("{kind} {text:?} does not exist, expected one of: {}", names.join(", "))
+        }
+        [first, second, ..] => bail!("{kind} {text:?} is ambiguous; write id:{first} or id:{second}"),
+    }
+}
+
+impl Catalog {
+    pub async fn read(client: &Client) -> anyhow::Result<Self> {
+        // Markets first, so that their assets are listed too.
+        let markets = client.read(&GetMarkets {}, ReadOptions::CONFIRMED).await?;
+        let options = ReadOptions::CONFIRMED.with_min_slot(markets.context.slot);
+        Ok(Self { assets: client.read(&GetAssets {}, options).await?.value, markets: markets.value })
+    }
+
+    pub fn get_asset(&self, id: AssetId) -> anyhow::Result<&AssetInfo> {
+        self.assets.get(id.to_index()).with_context(|| format!("asset {id} does not exist"))
+    }
+
+    /// Finds the asset called `name`, or the fee asset if there is no name.
+    pub fn find_asset(&self, name: Option<&str>) -> anyhow::Result<&AssetInfo> {
+        let Some(name) = name else { return self.get_asset(AssetId::FEE) };
+        select_item("asset", &self.assets, name, |asset| asset.symbol.clone())
+    }
+
+    pub fn find_market(&self, name: &str) -> anyhow::Result<&MarketInfo> {
+        select_item("market", &self.markets, name, |market| self.format_market_name(market))
+    }
+
+    pub fn format_market_name(&self, market: &MarketInfo) -> String {
+        let get_symbol = |id| self.get_asset(id).map_or("?", |asset| &asset.symbol);
+        format!("{}/{}", get_symbol(market.base_asset), get_symbol(market.quote_asset))
+    }
+
+    /// Formats minor units of `asset` with its symbol.
+    pub fn format_funds(&self, asset: AssetId, minor_units: impl Into<i128>) -> String {
+        match self.get_asset(asset) {
+            Ok(asset) => format!("{} {}", format_amount(minor_units, asset.decimals), asset.symbol),
+            Err(_) => format!("{} minor units of asset {asset}", minor_units.into()),
+        }
+    }
+}
+
+/// An amount with its asset.
+#[derive(clap::Args)]
+pub struct FundsArguments {
+    /// A decimal amount, such as 12.50.
+    #[arg(long, allow_negative_numbers = true)]
+    amount: String,
+    /// A symbol or an id. The default is the fee asset.
+    #[arg(long)]
+    asset: Option<String>,
+}
+
+impl FundsArguments {
+    /// Returns the asset and the amount in minor units.
+    pub fn resolve<'a>(&self, catalog: &'a Catalog) -> anyhow::Result<(&'a AssetInfo, u64)> {
+        let asset = catalog.find_asset(self.asset.as_deref())?;
+        Ok((asset, parse_positive_amount(&self.amount, asset)?))
+    }
+}
+
+pub fn parse_positive_amount(text: &str, asset: &AssetInfo) -> anyhow::Result<u64> {
+    match parse_amount(text, asset.decimals)? {
+        0 => bail!("amount is {text}, expected more than 0"),
+        amount => Ok(amount),
+    }
+}
+
+/// Reads the account of `wallet` in `asset`.
+pub async fn find_account(
+    client: &Client,
+    wallet: WalletId,
+    asset: &AssetInfo,
+) -> anyhow::Result<AccountInfo> {
+    let info = client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value;
+    info.find_account(asset.id).copied().with_context(|| describe_missing_account(wallet, asset))
+}
+
+pub fn describe_missing_account(wallet: WalletId, asset: &AssetInfo) -> String {
+    let symbol = &asset.symbol;
+    format!(
+        "wallet {wallet} has no {symbol} account; open it with `mesa wallet open-account {symbol} --owner {wallet}`"
+    )
+}
+
+/// Reads every account in `ids`, which exist at `min_slot`.
+pub async fn read_accounts(
+    client: &Client,
+    ids: impl IntoIterator<Item = AccountId>,
+    min_slot: Slot,
+) -> anyhow::Result<HashMap<AccountId, AccountInfo>> {
+    let ids = Vec::from_iter(BTreeSet::from_iter(ids));
+    let mut accounts = HashMap::new();
+    for chunk in ids.chunks(MAX_PAGE_ITEMS) {
+        let options = ReadOptions::CONFIRMED.with_min_slot(min_slot);
+        let mut infos =
+            client.read(&GetBalances { accounts: chunk.to_vec() }, options).await?.value.into_iter();
+        for id in chunk {
+            accounts
+                .insert(*id, infos.next().flatten().with_context(|| format!("account {id} does not exist"))?);
+        }
+    }
+    Ok(accounts)
+}

@@ -1,0 +1,135 @@
+//! Text forms of API values.
+
+use mesa_api::{EventInfo, OrderEvent, TransactionRecord};
+use mesa_types::{Instruction, Transaction};
+
+use super::catalog::Catalog;
+
+/// Returns the name under which the API writes an enumeration value.
+pub fn format_name(value: &impl serde::Serialize) -> String {
+    serde_json::to_value(value).ok().and_then(|name| name.as_str().map(str::to_owned)).unwrap_or_default()
+}
+
+/// Formats Unix time as RFC 3339 in UTC.
+pub fn format_time(timestamp_ms: u64) -> String {
+    let timestamp =
+        i64::try_from(timestamp_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    timestamp.map_or_else(|| timestamp_ms.to_string(), |timestamp| format!("{timestamp:.3}"))
+}
+
+/// Aligns `rows` under `header`. Columns whose title starts with `>` align to the right.
+pub fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let rows: Vec<_> =
+        std::iter::once(header.map(|title| title.trim_start_matches('>').to_owned())).chain(rows).collect();
+    let widths: [usize; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
+    let format_row = |row: &[String; N]| {
+        let cells: [String; N] = std::array::from_fn(|column| match (&row[column], widths[column]) {
+            (cell, width) if header[column].starts_with('>') => format!("{cell:>width$}"),
+            (cell, width) => format!("{cell:width$}"),
+        });
+        cells.join("  ").trim_end().to_owned()
+    };
+    rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
+}
+
+/// Escapes the control characters in another user's text, which a terminal would interpret.
+pub fn escape_for_terminal(text: &str) -> String {
+    text.chars()
+        .map(
+            |character| {
+                if character.is_control() { character.escape_default().to_string() } else { character.into() }
+            },
+        )
+        .collect()
+}
+
+/// Prefixes text that a spreadsheet would evaluate as a formula.
+pub fn escape_for_spreadsheet(text: &str) -> String {
+    let is_formula =
+        text.trim_start().starts_with(['=', '+', '-', '@']) || text.starts_with(['\t', '\r', '\'']);
+    if is_formula { format!("'{text}") } else { text.to_owned() }
+}
+
+/// Returns the specification's name of the record's instruction, or `end_of_block` for a block receipt.
+pub fn get_instruction_name(record: &TransactionRecord) -> &'static str {
+    let Ok(transaction) = Transaction::decode(&record.transaction.0) else { return "end_of_block" };
+    match transaction.body.instruction {
+        Instruction::Noop => "noop",
+        Instruction::Transfer { .. } => "transfer",
+        Instruction::Settle { .. } => "settle",
+        Instruction::Mint { .. } => "mint",
+        Instruction::Burn { .. } => "burn",
+        Instruction::OpenWallet { .. } => "open_wallet",
+        Instruction::OpenAccount { .. } => "open_account",
+        Instruction::CreateAsset { .. } => "create_asset",
+        Instruction::CreateMarket { .. } => "create_market",
+        Instruction::Deposit { .. } => "deposit",
+        Instruction::Withdraw { .. } => "withdraw",
+        Instruction::PlaceOrder { .. } => "place_order",
+        Instruction::CancelOrder { .. } => "cancel_order",
+        Instruction::ReplaceQuotes { .. } => "replace_quotes",
+        Instruction::ScheduleCancel { .. } => "schedule_cancel",
+        Instruction::PlaceHold { .. } => "place_hold",
+        Instruction::CaptureHold { .. } => "capture_hold",
+        Instruction::VoidHold { .. } => "void_hold",
+        Instruction::RotateKey { .. } => "rotate_key",
+        Instruction::SetTradeKey { .. } => "set_trade_key",
+    }
+}
+
+/// Describes each event of `record` on an indented line.
+pub async fn format_events(
+    client: &mesa_client::Client,
+    catalog: &Catalog,
+    record: &TransactionRecord,
+) -> anyhow::Result<String> {
+    let events = &record.receipt.events;
+    let account_ids = events.iter().flat_map(|event| match *event {
+        EventInfo::Fee(change) | EventInfo::Debit(change) | EventInfo::Credit(change) => vec![change.account],
+        EventInfo::HoldPlaced { from, to, .. } | EventInfo::HoldClosed { from, to, .. } => vec![from, to],
+        _ => Vec::new(),
+    });
+    let accounts = super::catalog::read_accounts(client, account_ids, record.slot).await?;
+    let format_funds = |account, amount| catalog.format_funds(accounts[&account].asset, amount);
+    let format_change = |verb: &str, change: mesa_api::BalanceEvent| {
+        let (amount, balance) =
+            (format_funds(change.account, change.amount), format_funds(change.account, change.balance));
+        format!("{verb} {amount}: wallet {} now has {balance}", accounts[&change.account].wallet)
+    };
+    let format_order = |OrderEvent { market, wallet, client_order_id, side, price, quantity }| {
+        let quote_asset = catalog.markets.get(market.to_index()).map(|market| market.quote_asset);
+        let price = quote_asset.map_or(price.to_string(), |asset| catalog.format_funds(asset, price));
+        format!("order {client_order_id} of wallet {wallet}: {} {quantity} at {price}", format_name(&side))
+    };
+    let format_event = |event: &EventInfo| match *event {
+        EventInfo::Fee(change) => format_change("fee", change),
+        EventInfo::Debit(change) => format_change("debit", change),
+        EventInfo::Credit(change) => format_change("credit", change),
+        EventInfo::WalletOpened { wallet } => format!("opened wallet {wallet}"),
+        EventInfo::AccountOpened { account, wallet, asset } => {
+            format!("opened account {account} of wallet {wallet} in asset {asset}")
+        }
+        EventInfo::AssetCreated { asset } => format!("created asset {asset}"),
+        EventInfo::MarketCreated { market } => format!("created market {market}"),
+        EventInfo::OrderPlaced(order) => format!("placed {}", format_order(order)),
+        EventInfo::OrderCancelled(order) => format!("cancelled {}", format_order(order)),
+        EventInfo::Fill { maker, remaining } => {
+            format!("filled {}, {remaining} remaining", format_order(maker))
+        }
+        EventInfo::HoldPlaced { from, to, hold_id, amount, expiry_slot } => {
+            format!(
+                "placed hold {hold_id} of {} for wallet {} until slot {expiry_slot}",
+                format_funds(from, amount),
+                accounts[&to].wallet
+            )
+        }
+        EventInfo::HoldClosed { from, hold_id, amount, reason, .. } => {
+            format!("{} hold {hold_id} of {}", format_name(&reason), format_funds(from, amount))
+        }
+    };
+    Ok(events.iter().map(|event| format!("\n  {}", format_event(event))).collect())
+}

@@ -1,0 +1,65 @@
+//! Finds key files and wallet ids from what the user typed.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use mesa_crypto::{KeyFile, SigningKey};
+use mesa_types::WalletId;
+
+use super::network::LOCAL_DIRECTORY;
+
+/// Returns `name` if it is a file, and otherwise the demo wallet of that name if there is one.
+fn resolve_key_path(name: &Path) -> PathBuf {
+    let demo_path = Path::new(LOCAL_DIRECTORY).join("wallets").join(name).with_added_extension("json");
+    if !name.is_file() && demo_path.is_file() { demo_path } else { name.to_owned() }
+}
+
+/// Reads a key that is linked to a wallet.
+pub fn read_wallet_key(name: &Path) -> anyhow::Result<(WalletId, SigningKey)> {
+    let path = resolve_key_path(name);
+    let KeyFile { key, wallet } = KeyFile::read(&path)?;
+    let wallet = wallet.with_context(|| {
+        format!("key file {} has no wallet; use `mesa wallet open` or `mesa wallet link`", path.display())
+    })?;
+    Ok((wallet, key))
+}
+
+/// Reads a key that is about to be linked to `wallet`, or to a new wallet if that is `None`.
+pub fn read_unlinked_key(path: &Path, wallet: Option<WalletId>) -> anyhow::Result<SigningKey> {
+    let key_file = KeyFile::read(path)?;
+    if let Some(linked) = key_file.wallet {
+        ensure!(Some(linked) == wallet, "key file {} already belongs to wallet {linked}", path.display());
+    }
+    Ok(key_file.key)
+}
+
+/// Parses a wallet id, the name of a demo wallet or the path of a key file.
+pub fn parse_wallet(text: &str) -> Result<WalletId, String> {
+    if let Ok(id) = text.parse() {
+        return Ok(id);
+    }
+    if !resolve_key_path(Path::new(text)).is_file() {
+        return Err(format!("expected a wallet id, a key file or a name in {LOCAL_DIRECTORY}/wallets"));
+    }
+    read_wallet_key(Path::new(text)).map(|(wallet, _)| wallet).map_err(|error| format!("{error:#}"))
+}
+
+/// Selects the wallet of a command that only reads.
+#[derive(clap::Args)]
+pub struct OwnerArguments {
+    /// A wallet id, a key file or the name of a demo wallet. The default is the wallet of --key.
+    #[arg(value_parser = parse_wallet)]
+    wallet: Option<WalletId>,
+    /// A key file or the name of a demo wallet.
+    #[arg(long, env = "MESA_KEY", value_name = "FILE")]
+    key: Option<PathBuf>,
+}
+
+impl OwnerArguments {
+    pub fn get_wallet(&self) -> anyhow::Result<WalletId> {
+        match self.wallet {
+            Some(wallet) => Ok(wallet),
+            None => Ok(read_wallet_key(self.key.as_deref().context("expected a WALLET or --key")?)?.0),
+        }
+    }
+}

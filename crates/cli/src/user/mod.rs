@@ -1,0 +1,17 @@
+//! What the wallet commands share: connecting, naming things, amounts, signing and reporting.
+
+pub mod amount;
+pub mod catalog;
+pub mod execution;
+pub mod format;
+pub mod keys;
+pub mod network;
+mod pending_file;
+pub mod postings;
+
+pub use pending_file::PendingFile;
+
+/// Runs a command's future on a single-threaded runtime.
+pub fn run_future<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
+}

@@ -1,0 +1,77 @@
+//! The options that select validators and a chain.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use mesa_api::{Commitment, DEFAULT_RPC_ADDRESS};
+use mesa_client::{Client, ClientError, ClientOptions};
+use mesa_types::{ChainId, Genesis};
+
+/// The data directory of `mesa cluster`.
+pub const LOCAL_DIRECTORY: &str = "mesa-data";
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Network")]
+pub struct NetworkArguments {
+    /// A validator's RPC address. Repeat it, or separate addresses with commas, for failover.
+    #[arg(long, global = true, env = "MESA_RPC", value_name = "HOST:PORT", value_delimiter = ',', default_value = DEFAULT_RPC_ADDRESS)]
+    rpc: Vec<String>,
+    /// Refuse validators of any other chain.
+    #[arg(long, global = true, env = "MESA_CHAIN_ID", value_name = "HEX")]
+    chain_id: Option<ChainId>,
+    /// Like --chain-id, from a genesis.json.
+    #[arg(long, global = true, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum CommitmentArgument {
+    /// More than 2/3 of the stake voted for the block.
+    Confirmed,
+    /// The block is rooted.
+    Finalized,
+}
+
+impl From<CommitmentArgument> for Commitment {
+    fn from(argument: CommitmentArgument) -> Self {
+        match argument {
+            CommitmentArgument::Confirmed => Self::Confirmed,
+            CommitmentArgument::Finalized => Self::Finalized,
+        }
+    }
+}
+
+fn read_chain_id(path: &Path) -> anyhow::Result<ChainId> {
+    let read_genesis = || anyhow::Ok(serde_json::from_slice::<Genesis>(&std::fs::read(path)?)?);
+    Ok(read_genesis().with_context(|| format!("cannot read {}", path.display()))?.compute_chain_id())
+}
+
+impl NetworkArguments {
+    fn get_chain_id(&self) -> anyhow::Result<Option<ChainId>> {
+        Ok(self.genesis.as_deref().map(read_chain_id).transpose()?.or(self.chain_id))
+    }
+
+    pub async fn connect(&self) -> anyhow::Result<Client> {
+        self.connect_to_chain(self.get_chain_id()?).await
+    }
+
+    /// Connects with a chain id that does not come from the validator, as checking a proof requires.
+    pub async fn connect_with_trusted_chain(&self) -> anyhow::Result<Client> {
+        let read_local_chain_id = || {
+            read_chain_id(&Path::new(LOCAL_DIRECTORY).join("genesis.json")).context(
+                "--verify needs --chain-id or --genesis, because a proof is checked against that stake table",
+            )
+        };
+        self.connect_to_chain(Some(self.get_chain_id()?.map_or_else(read_local_chain_id, Ok)?)).await
+    }
+
+    async fn connect_to_chain(&self, chain_id: Option<ChainId>) -> anyhow::Result<Client> {
+        match Client::connect(&self.rpc, ClientOptions { chain_id, ..ClientOptions::default() }).await {
+            Err(error @ ClientError::Transport { .. }) => {
+                Err(anyhow::Error::new(error)
+                    .context("no validator answers; start `mesa cluster` or set --rpc"))
+            }
+            result => Ok(result?),
+        }
+    }
+}
