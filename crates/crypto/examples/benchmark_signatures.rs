@@ -28,9 +28,15 @@ struct Arguments {
     /// Rounds, each of which times every verifier once.
     #[arg(long, default_value_t = 9)]
     rounds: usize,
+    /// Signatures to generate. A round verifies them all, or 200 batches if that is fewer.
+    #[arg(long, default_value_t = 16_384)]
+    signatures: usize,
     /// Draw keys from a Zipf distribution (exponent 1) over 3 million wallets. By default all keys differ.
     #[arg(long)]
     zipf: bool,
+    /// Time only Mesa's verifier.
+    #[arg(long)]
+    mesa_only: bool,
     /// Invalidate every Nth signature, and time only Mesa's verifier, which reports each verdict.
     #[arg(long, value_name = "N")]
     invalid_every: Option<usize>,
@@ -63,7 +69,8 @@ fn time_verifier(checks: &[SignatureCheck], batch_size: usize, thread_count: usi
 
 fn main() {
     let arguments = Arguments::parse();
-    let mut checks = build_checks(arguments.sizes.iter().copied().fold(16_384, usize::max), arguments.zipf);
+    let mut checks =
+        build_checks(arguments.sizes.iter().copied().fold(arguments.signatures, usize::max), arguments.zipf);
     if let Some(interval) = arguments.invalid_every {
         checks.iter_mut().step_by(interval).for_each(|check| check.domain = SigningDomain::Vote);
     }
@@ -75,7 +82,8 @@ fn main() {
         ("commonware", &support::verify_with_commonware),
         ("ed25519-zebra", &support::verify_with_zebra),
     ];
-    let verifiers = &verifiers[..if arguments.invalid_every.is_some() { 1 } else { 3 }];
+    let verifiers =
+        &verifiers[..if arguments.mesa_only || arguments.invalid_every.is_some() { 1 } else { 3 }];
 
     println!("us per signature and thread: median (minimum - maximum)");
     println!("batch{}", verifiers.iter().map(|(name, _)| format!("{name:>26}")).collect::<String>());

@@ -71,7 +71,7 @@ fn each_edge_case_keeps_its_verdict_among_valid_signatures() {
     let mut generator = StdRng::seed_from_u64(1);
     let valid_checks = build_valid_checks(400, 300, &mut generator);
     for EdgeCase { category, is_valid, check } in load_edge_cases() {
-        for batch_size in [8, 9, 27, 64, 400] {
+        for batch_size in [2, 8, 9, 27, 64, 400] {
             let mut batch = valid_checks[..batch_size].to_vec();
             let index = generator.random_range(0..batch_size);
             batch[index] = check;

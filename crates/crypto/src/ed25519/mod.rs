@@ -29,9 +29,9 @@ impl SignatureCheck {
     }
 }
 
-/// Verifies one signature. With AVX-512, [`verify_signatures`] checks eight in about the same time.
+/// Verifies one signature. With AVX-512, [`verify_signatures`] checks eight in under twice the time.
 pub fn verify_signature(check: &SignatureCheck) -> bool {
-    verify_signatures(std::slice::from_ref(check))[0]
+    portable::verify_signature(check)
 }
 
 /// Returns one verdict for each of `checks`, computed on the calling thread.
@@ -39,13 +39,15 @@ pub fn verify_signature(check: &SignatureCheck) -> bool {
 /// The cost per signature falls with the batch size up to about 1,024.
 pub fn verify_signatures(checks: &[SignatureCheck]) -> Vec<bool> {
     #[cfg(target_arch = "x86_64")]
-    if let Some(backend) = avx512::Avx512::detect() {
+    if checks.len() > 1
+        && let Some(backend) = avx512::Avx512::detect()
+    {
         return backend.verify_signatures(checks);
     }
     portable::verify_signatures(checks)
 }
 
-/// Returns the name of the implementation that [`verify_signatures`] uses on this CPU.
+/// Returns the name of the implementation that [`verify_signatures`] uses on this CPU for two or more signatures.
 pub fn get_backend_name() -> &'static str {
     #[cfg(target_arch = "x86_64")]
     if avx512::Avx512::detect().is_some() {

@@ -4,10 +4,10 @@ use ed25519_zebra::{Signature, VerificationKey, VerificationKeyBytes, batch};
 
 use super::SignatureCheck;
 
-/// Larger batches gain under 10%, and one invalid signature would waste more work.
+/// Larger batches gain little, and one invalid signature would waste more work.
 const BATCH_SIZE: usize = 256;
 
-fn verify_signature(check: &SignatureCheck) -> bool {
+pub(super) fn verify_signature(check: &SignatureCheck) -> bool {
     VerificationKey::try_from(check.public_key.0)
         .and_then(|key| key.verify(&Signature::from_bytes(&check.signature.0), &check.build_message()))
         .is_ok()

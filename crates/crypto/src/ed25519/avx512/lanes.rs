@@ -162,10 +162,12 @@ impl Lanes {
             Self(call_intrinsic!(_mm512_permutex2var_epi64(self.0, shifted_indices.0, other.0))),
         )
     }
+}
 
-    /// Requests the cache line of `self`.
-    #[inline(always)]
-    pub(super) fn prefetch(&self) {
-        call_intrinsic!(_mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(self).cast()));
-    }
+/// Makes the calling function align its stack frame to 64 bytes. LLVM does not do that for register spills alone,
+/// and each spill then crosses a cache line.
+#[inline(always)]
+pub(super) fn align_stack_frame() {
+    let slot = std::mem::MaybeUninit::<Lanes>::uninit();
+    std::hint::black_box(&slot);
 }

@@ -4,7 +4,7 @@
 //! are split into two to four signed windows. One vector addition adds a point to a bucket of eight different
 //! windows, so lanes never conflict and nothing is sorted.
 
-use super::lanes::{LANE_COUNT, LaneMask, Lanes, unroll};
+use super::lanes::{LANE_COUNT, LaneMask, Lanes, align_stack_frame};
 use super::point::{AffineAddends, Points, StoredAddend, StoredPoint};
 use super::scalar::Scalar;
 
@@ -93,24 +93,17 @@ fn compute_bucket_indices(magnitudes: Lanes) -> [u64; LANE_COUNT] {
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
 #[inline(never)]
 fn fill_buckets(terms: &[RecodedTerm], window: Window, buckets: &mut Vec<StoredPoint>) {
+    align_stack_frame();
     let mut identity = [[Lanes::splat(0); 3]];
     Points::identity().scatter(&mut identity, &[0; LANE_COUNT]);
     buckets.clear();
     buckets.resize(((1 << (window.width - 1)) + 1) * LANE_COUNT, identity[0]);
     let buckets = buckets.as_mut_slice();
-
-    let Some((_, first_chunks)) = terms.first() else { return };
-    let mut next_location = window.locate_buckets(first_chunks);
-    for (index, (point, _)) in terms.iter().enumerate() {
-        let (indices, negate) = next_location;
-        let previous_sums = Points::gather(buckets, &indices);
-        if let Some((_, next_chunks)) = terms.get(index + 1) {
-            next_location = window.locate_buckets(next_chunks);
-            unroll!(lane in [0, 1, 2, 3, 4, 5, 6, 7] {
-                unroll!(line in [0, 1, 2] { buckets[next_location.0[lane] as usize][line].prefetch() });
-            });
-        }
-        previous_sums.add_affine(&AffineAddends::splat(point), negate).scatter(buckets, &indices);
+    for (point, chunks) in terms {
+        let (indices, negate) = window.locate_buckets(chunks);
+        Points::gather(buckets, &indices)
+            .add_affine(&AffineAddends::splat(point), negate)
+            .scatter(buckets, &indices);
     }
 }
 
