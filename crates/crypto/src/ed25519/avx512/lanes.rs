@@ -163,11 +163,3 @@ impl Lanes {
         )
     }
 }
-
-/// Makes the calling function align its stack frame to 64 bytes. LLVM does not do that for register spills alone,
-/// and each spill then crosses a cache line.
-#[inline(always)]
-pub(super) fn align_stack_frame() {
-    let slot = std::mem::MaybeUninit::<Lanes>::uninit();
-    std::hint::black_box(&slot);
-}

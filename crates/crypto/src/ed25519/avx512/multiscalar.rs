@@ -4,7 +4,7 @@
 //! are split into two to four signed windows. One vector addition adds a point to a bucket of eight different
 //! windows, so lanes never conflict and nothing is sorted.
 
-use super::lanes::{LANE_COUNT, LaneMask, Lanes, align_stack_frame};
+use super::lanes::{LANE_COUNT, LaneMask, Lanes};
 use super::point::{AffineAddends, Points, StoredAddend, StoredPoint};
 use super::scalar::Scalar;
 
@@ -93,7 +93,6 @@ fn compute_bucket_indices(magnitudes: Lanes) -> [u64; LANE_COUNT] {
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
 #[inline(never)]
 fn fill_buckets(terms: &[RecodedTerm], window: Window, buckets: &mut Vec<StoredPoint>) {
-    align_stack_frame();
     let mut identity = [[Lanes::splat(0); 3]];
     Points::identity().scatter(&mut identity, &[0; LANE_COUNT]);
     buckets.clear();

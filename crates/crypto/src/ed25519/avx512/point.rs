@@ -4,7 +4,7 @@
 //! curve, so equal points, the identity and points of small order need no special case.
 
 use super::field::{Reduced, TWICE_CURVE_D, Unreduced};
-use super::lanes::{LANE_COUNT, LaneMask, Lanes, align_stack_frame, unroll};
+use super::lanes::{LANE_COUNT, LaneMask, Lanes, unroll};
 
 /// x = X / Z, y = Y / Z and x y = T / Z. Each coordinate is within the limb bound of a product.
 #[derive(Clone, Copy)]
@@ -60,7 +60,6 @@ impl Points {
     /// Like [`Self::add_affine`], with 8 multiplications.
     #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
     pub(super) fn add_projective(&self, addends: &ProjectiveAddends, negate: LaneMask) -> Self {
-        align_stack_frame();
         self.add_numerators(&addends.numerators, self.z.carry() * addends.z, negate)
     }
 
@@ -85,7 +84,6 @@ impl Points {
     /// Multiplies by 2^`doubling_count`, which is at least 1. Only the last doubling computes T.
     #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
     pub(super) fn double_repeatedly(&self, doubling_count: u32) -> Self {
-        align_stack_frame();
         let (mut x, mut y, mut z) = (self.x, self.y, self.z);
         let mut remaining_count = doubling_count;
         loop {

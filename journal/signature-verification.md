@@ -1,0 +1,102 @@
+# Signature verification
+
+## Problem
+
+Both executors verify every signature, with no curve code in common. Component benchmarks put that at 77% of a
+validator's CPU time. The auditor uses `commonware-cryptography-curve25519`, so the primary needed another ZIP-215 verifier.
+
+| Option | Outcome |
+| --- | --- |
+| `ed25519-zebra` | Portable, but 22 us per signature in a batch. Kept for CPUs without IFMA, and for single signatures. |
+| `ed25519-simd` | 7 us. It compiles only with AVX-512 flags, which rules out one portable binary and `cargo install --git`. |
+| `ed25519-dalek`, `aws-lc-rs`, `ring` | Cofactorless: they disagree with ZIP-215 on mixed-order points, so the executors would diverge. |
+| Own AVX-512 IFMA verifier, selected at run time | 2.3 us. **Chosen.** |
+
+## Design (`crates/crypto/src/ed25519/avx512`)
+
+- **Field.** Five 51-bit limbs, eight values per vector. A product stays uncarried (below 2^61) through the additions
+  that follow it and is carried once before the next multiplication. Separate types keep uncarried limbs out of IFMA,
+  which would silently drop their high bits.
+- **Decoding.** Eight square roots and eight SHA-512 blocks at a time. A key that repeats in a batch is decoded once.
+- **2 to 8 signatures.** One equation per lane.
+- **9 to 4,096 signatures.** One combination with random 126-bit weights, by Pippenger's method. A lane is a *window*, not
+  a point: the point is broadcast and added to eight buckets of eight windows. Lanes cannot conflict, nothing is sorted,
+  and the bucket sums are vectorized too. Buckets move through 8x8 transpositions. With 8-bit windows a signature takes
+  6 vector additions.
+- **Failure.** A failed batch of over 256 is retried in parts of 128, and a failed part one equation per lane. Decoded
+  points and hashes are reused.
+
+## Measurements
+
+AMD EPYC (Zen 5) VM, Rust 1.95, release profile, no `target-cpu`. **The VM was shared and loaded: the same binary
+varied by up to 1.8x.** Verifiers alternate within each run, so ratios are more reliable than absolute values.
+Cells are microseconds per signature and thread, median (minimum - maximum), with distinct keys and decoding included.
+The command is `cargo run --release -p mesa-crypto --example benchmark_signatures -- ...`.
+
+| Batch | Mesa, `--rounds 7` | commonware | zebra | Mesa, `--threads 8 --rounds 5` | commonware, 8 threads |
+| ---: | --- | --- | --- | --- | --- |
+| 1 | 63 (57 - 64), calls zebra | 129 (116 - 133) | 64 (63 - 65) | | |
+| 8 | 10.0 (9.0 - 11.4) | 17.3 (16.2 - 18.3) | 36 (36 - 36) | 8.9 (8.6 - 9.4) | 16.1 (15.6 - 16.6) |
+| 27 | 5.8 (5.5 - 5.9) | 12.7 (11.9 - 12.8) | 32 (32 - 33) | 5.2 (4.9 - 5.3) | 11.5 (11.0 - 11.8) |
+| 128 | 3.3 (2.5 - 3.7) | 9.6 (9.3 - 10.1) | 29 (28 - 30) | 3.3 (3.0 - 3.4) | 9.3 (8.9 - 9.5) |
+| 256 | 3.0 (2.4 - 3.1) | 7.4 (6.8 - 7.8) | 27 (24 - 28) | 2.8 (2.6 - 2.8) | 7.3 (7.2 - 7.4) |
+| 512 | 2.8 (1.9 - 3.0) | 6.8 (5.4 - 7.2) | 26 (21 - 28) | 2.6 (2.5 - 2.6) | 6.3 (6.3 - 6.6) |
+| 1,024 | 2.3 (1.9 - 2.9) | 5.6 (4.2 - 6.4) | 22 (18 - 24) | 2.3 (2.2 - 2.4) | 5.7 (5.4 - 5.7) |
+| 4,096 | 2.3 (1.9 - 2.9) | 4.8 (4.6 - 5.8) | 23 (19 - 24) | 2.5 (2.5 - 2.7) | 5.4 (5.2 - 5.6) |
+
+Both verifiers together take 8.0 us at 1,024 on 8 threads, and the auditor's library is now 70% of that. With `--zipf`
+(exponent 1 over 3 million wallets) it was 2.6 + 5.9, so merging repeated keys gains less than the noise at that size.
+
+`experiments/ed25519-simd`, medians of 15 alternating rounds, in a less loaded minute:
+
+| Batch | 8 | 16 | 27 | 128 | 1,024 |
+| --- | --- | --- | --- | --- | --- |
+| Mesa | 7.8 | 5.6 | 4.3 | 2.3 | 1.6 |
+| `ed25519-simd` | 8.0 | 8.1 | 9.5 | 7.1 | 6.8 |
+
+Invalid signatures (`--invalid-every N`, batches of 1,024): 5.4 us with one per batch, 13.5 with one in 128 and 11.5 with
+one in two. One equation per lane took 8.3 to 9.9 in the same runs, so the worst case is about 1.5x that.
+
+## Roofline
+
+A loop of independent instructions measured 0.22 ns per 512-bit IFMA or `vpmullq`. A multiplication has 56 of them and a
+squaring 36. Per signature at 1,024: two square roots are 0.53 us, six bucket additions 0.52 us and the bucket sums
+0.11 us. That is **1.2 us** on the multiplier alone, against a fastest sample of 1.55. In a profile, filling buckets takes
+about 45% and square roots 28%. Every call also runs a serial chain of about 250 doublings, which dominates small batches.
+
+## What did not work
+
+Each change was timed alone at 1,024, alternating with its baseline in 9 runs of 3 rounds. Medians followed the VM's load
+(1.7 to 2.7 for one design), so the table gives minima.
+
+| Change | Baseline | With it | Decision |
+| --- | --- | --- | --- |
+| Prefetch the next point's 24 bucket lines | 1.59 | 1.59 | Removed. |
+| Align stack frames, because spills were unaligned 64-byte moves | 1.62, 1.55 | 1.59, 1.67 | Removed. It looked like a 20% gain at batch 8 in the first run, and lost as much in a later one. |
+| Separate accumulators for low and high products, to shorten dependency chains | 1.62 | 1.67 | Removed. |
+| 2 or 4 interleaved square roots instead of 3 | 1.74 | 1.67, 1.72 | Within the noise; 3 stays. |
+| No 8-bit windows, so that buckets nearly fit L1 | 1.62 | 1.82 | 8-bit windows stay. |
+
+- **Key cache** (`experiments/ed25519-key-cache`), on 204,800 Zipf signatures. Medians of three runs at 1,024: 2.24, 2.16 and
+  2.27 without it; 2.21, 2.18 and 1.64 with it. At 256: 3.00, 2.69, 2.62 against 2.96, 2.78, 2.54. Five of six pairs are
+  within 4%. A hit can save only one square root, and the hottest keys are already merged within a batch. Not used.
+- **One signature in eight lanes** took 60 us against zebra's 53, so single signatures go to zebra.
+- **Wrong guess.** Counting operations predicted 1.2 us at 1,024 and 3 us per lane. The clock is nearer 3 GHz than 4, and
+  transpositions and carries overlap with multiplications less than assumed.
+
+The AVX-512 code is new and has had no external review. Its safeguards are the second verifier and the tests.
+
+## Tests
+
+`crates/crypto/tests/data/ed25519-edge-cases.txt` has 613 signatures whose verdicts follow from their construction: all
+14 x 14 small-order encodings, mixed-order points, non-canonical y, s + kL, off-curve points, bit flips and cancelling
+errors. Mesa, zebra and commonware agree on each, alone and inside batches. A combination that wrongly *fails* is
+invisible there, because the per-lane path then gives the right verdicts, so unit tests check each layer against big
+integers or `curve25519-dalek`, at the limb bounds.
+
+## BLS
+
+`cargo run --release -p mesa-crypto --example benchmark_committee`, same VM, 3,000 validators, one thread. Checking the proofs
+of possession in one batch takes 1.5 s, and only decompressing the keys 88 ms, hence `Committee::from_verified_genesis`.
+A quorum of 2,001 verifies in 2.0 ms, against 1.2 ms for one share, because the absent keys are subtracted from the total.
+Bisection finds one invalid share among 2,001 in 33 ms.
