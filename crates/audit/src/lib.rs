@@ -1,0 +1,11 @@
+//! The logic of `mesa audit`: fetches a validator's blocks and replays them with the auditor alone.
+//!
+//! Only `genesis.json` is trusted. The client library carries bytes; `mesa-auditor` decodes and verifies all of
+//! them. [`Replay`] checks blocks, and [`audit_history`] feeds it from a validator.
+#![forbid(unsafe_code)]
+
+mod replay;
+mod source;
+
+pub use replay::{EncodedBlock, Finding, Replay, Report, StartError};
+pub use source::{AuditError, Progress, audit_history};

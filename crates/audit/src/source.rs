@@ -1,0 +1,132 @@
+//! Fetches blocks from a validator, one page ahead of the replay.
+
+use std::time::Duration;
+
+use mesa_api::methods::{GetRawBlocks, Method, ReadMethod};
+use mesa_api::{ErrorCode, ReadOptions, Response};
+use mesa_client::{ClientError, Connection};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::replay::{EncodedBlock, Finding, Replay, Report};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Why an audit did not succeed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum AuditError {
+    #[error(transparent)]
+    Finding(#[from] Finding),
+    #[error(transparent)]
+    Client(ClientError),
+    #[error("{0}; use a validator that stores more history, or start from a later snapshot")]
+    HistoryUnavailable(ClientError),
+    #[error(
+        "the validator reports confirmed height {confirmed_height} but served no block at height {height}"
+    )]
+    MissingBlock { height: u64, confirmed_height: u64 },
+    #[error("the validator served no confirmation that verifies the state at height {0}")]
+    Unconfirmed(u64),
+}
+
+/// What [`audit_history`] reports while it runs.
+pub enum Progress<'a> {
+    /// A page of blocks passed, and the validator has confirmed blocks up to `served_height`.
+    #[allow(missing_docs)]
+    Replayed { report: &'a Report, served_height: u64 },
+    /// A request failed while following, and will be repeated.
+    Retrying(&'a ClientError),
+}
+
+/// `getRawBlocks`, with an output that the primary implementation's decoders do not touch.
+#[derive(Deserialize, Serialize)]
+#[serde(transparent)]
+struct GetEncodedBlocks(GetRawBlocks);
+
+impl Method for GetEncodedBlocks {
+    const NAME: &str = GetRawBlocks::NAME;
+    type Output = Vec<EncodedBlock>;
+}
+
+impl ReadMethod for GetEncodedBlocks {}
+
+type Page = Result<Response<Vec<EncodedBlock>>, ClientError>;
+
+async fn fetch_page(connection: &mut Option<Connection>, address: &str, first_height: u64) -> Page {
+    let connection = match connection {
+        Some(open) if open.is_open() => open,
+        _ => connection.insert(Connection::connect(address).await?),
+    };
+    let method = GetEncodedBlocks(GetRawBlocks { first_height, limit: None, omit_receipts: false });
+    connection.read(&method, ReadOptions::CONFIRMED).await
+}
+
+/// Sends the pages of blocks after `height`, and any errors, until `pages` is closed.
+async fn fetch_pages(address: String, mut height: u64, pages: mpsc::Sender<Page>) {
+    let mut connection = None;
+    while let Ok(permit) = pages.reserve().await {
+        let page = fetch_page(&mut connection, &address, height.saturating_add(1)).await;
+        let delay = match &page {
+            Ok(response) => {
+                height = height.saturating_add(response.value.len() as u64);
+                let has_backlog = !response.value.is_empty() && height < response.context.height;
+                if has_backlog { Duration::ZERO } else { POLL_INTERVAL }
+            }
+            Err(_) => {
+                connection = None;
+                RETRY_INTERVAL
+            }
+        };
+        permit.send(page);
+        tokio::time::sleep(delay).await;
+    }
+}
+
+/// Replays the confirmed blocks of the validator at `address`.
+///
+/// Without `follow` it returns once it has verified the height that the validator first reported. With `follow` it
+/// retries failed requests and returns only an error. It blocks its thread while it replays a page, so it needs a
+/// multi-threaded runtime. `replay` stays consistent if the future is dropped.
+pub async fn audit_history(
+    replay: &mut Replay,
+    address: &str,
+    follow: bool,
+    mut report_progress: impl FnMut(Progress),
+) -> Result<(), AuditError> {
+    let (sender, mut pages) = mpsc::channel(1);
+    // Dropping the set aborts the task.
+    let mut fetcher = JoinSet::new();
+    fetcher.spawn(fetch_pages(address.to_owned(), replay.get_height(), sender));
+    let mut target_height = None;
+    loop {
+        let Response { context, value: blocks } =
+            match pages.recv().await.expect("the fetcher outlives the receiver") {
+                Ok(response) => response,
+                Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
+                    return Err(AuditError::HistoryUnavailable(error));
+                }
+                Err(error) if follow && error.is_retryable() => {
+                    report_progress(Progress::Retrying(&error));
+                    continue;
+                }
+                Err(error) => return Err(AuditError::Client(error)),
+            };
+        tokio::task::block_in_place(|| replay.replay_blocks(&blocks))?;
+        report_progress(Progress::Replayed { report: replay.get_report(), served_height: context.height });
+        let height = replay.get_height();
+        if blocks.is_empty() && height < context.height {
+            return Err(AuditError::MissingBlock { height: height + 1, confirmed_height: context.height });
+        }
+        if !follow {
+            if height >= *target_height.get_or_insert(context.height) && replay.is_verified() {
+                return Ok(());
+            }
+            if blocks.is_empty() {
+                return Err(AuditError::Unconfirmed(height.max(target_height.unwrap_or(0))));
+            }
+        }
+    }
+}

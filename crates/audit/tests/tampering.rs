@@ -1,0 +1,275 @@
+//! Audits a mock validator that serves an honest history, or one with a single alteration.
+
+#[path = "../../auditor/tests/support/mod.rs"]
+mod support;
+
+use futures_util::{SinkExt, StreamExt};
+use mesa_api::encoding::Base64;
+use mesa_api::{ErrorCode, RpcError};
+use mesa_audit::{AuditError, EncodedBlock, Progress, Replay, Report, StartError, audit_history};
+use mesa_auditor::{Auditor, Genesis, Head};
+use serde_json::{Value, json};
+use support::instructions::encode_transfer;
+use support::{Chain, build_block, build_snapshot, derive_key, encode, seal_snapshot, sign_digest};
+use tokio::net::TcpListener;
+
+const BLOCK_COUNT: u64 = 9;
+const PAGE_LENGTH: usize = 2;
+
+/// Nine blocks of one transfer each, at slots 10, 20 and so on. Heights 3 and 4 have no confirmation of their own.
+/// The confirmation at each height finalizes the block two below it.
+struct History {
+    genesis_json: String,
+    /// Indexed by height, as is `heads`.
+    snapshots: Vec<Vec<u8>>,
+    heads: Vec<Head>,
+    blocks: Vec<EncodedBlock>,
+}
+
+fn wrap_bytes(bytes: Vec<u8>) -> Base64 {
+    Base64(bytes.into())
+}
+
+fn flip_bit(field: &mut Base64, offset: usize) {
+    let mut bytes = field.0.to_vec();
+    bytes[offset] ^= 1;
+    *field = wrap_bytes(bytes);
+}
+
+fn sign_confirmation(head: &Head, root: &Head, signer_count: u32) -> Option<Base64> {
+    let vote = encode![
+        head.slot,
+        head.block_id,
+        head.compute_result_hash(),
+        root.block_id,
+        root.compute_result_hash()
+    ];
+    let digest = blake3::keyed_hash(&head.chain_id, &vote).into();
+    let signatures = (0..signer_count).flat_map(|index| sign_digest(100 + index, 3, digest)).collect();
+    Some(wrap_bytes([vote, encode![1u32, (1u8 << signer_count) - 1, 0u8, signer_count], signatures].concat()))
+}
+
+/// Executes a transfer of `amount` in a child of the chain's head.
+fn append_block(chain: &mut Chain, amount: u64) -> EncodedBlock {
+    let parent = chain.auditor.get_head();
+    let entry = chain.sign_draft(&chain.draft_transaction(1, encode_transfer(4, 7, amount)));
+    let (header, payload) = build_block(&parent, 10 * (parent.height + 1), &[entry]);
+    let result =
+        chain.auditor.execute(&chain.auditor.get_checker().check_block(&header, &payload).unwrap()).unwrap();
+    EncodedBlock {
+        header: wrap_bytes(header),
+        payload: wrap_bytes(payload),
+        result: wrap_bytes(encode![
+            parent.compute_result_hash(),
+            result.block_id,
+            result.state_hash,
+            result.receipts_hash
+        ]),
+        receipts: wrap_bytes(result.receipt_bytes),
+        confirmation: None,
+    }
+}
+
+impl History {
+    fn build() -> Self {
+        let mut snapshot = build_snapshot(&[0, 1, 2, 3].map(derive_key), 3, u64::MAX);
+        let validators = [100, 101, 102, 103]
+            .map(|seed| json!({"stake": 1, "key": hex::encode(derive_key(seed)), "bls": null}));
+        let genesis_json = json!({
+            "version": 1, "name": "test", "state_hash": hex::encode(&snapshot[124..156]), "scheme": "ed25519",
+            "slot_duration_ms": 20, "window_timeout_ms": 400, "epoch_length_windows": 64, "max_block_bytes": 1000,
+            "validators": validators,
+        })
+        .to_string();
+        let head = Genesis::parse_json(genesis_json.as_bytes()).unwrap().get_head();
+        snapshot[12..92].copy_from_slice(&encode![head.chain_id, head.slot, head.height, head.block_id]);
+        let mut history =
+            Self { genesis_json, snapshots: vec![snapshot], heads: vec![head], blocks: Vec::new() };
+        let mut chain = history.load_chain(0);
+        for height in 1..=BLOCK_COUNT as usize {
+            let mut block = append_block(&mut chain, 1);
+            history.heads.push(chain.auditor.get_head());
+            history.snapshots.push(chain.write_snapshot());
+            if ![3, 4].contains(&height) {
+                block.confirmation =
+                    sign_confirmation(&history.heads[height], &history.heads[height.saturating_sub(2)], 3);
+            }
+            history.blocks.push(block);
+        }
+        history
+    }
+
+    fn load_chain(&self, height: usize) -> Chain {
+        Chain { auditor: Auditor::load_snapshot(&self.snapshots[height][..]).unwrap(), ..Chain::new() }
+    }
+
+    fn start_replay(&self, height: usize) -> Result<Replay, StartError> {
+        Replay::new(
+            Genesis::parse_json(self.genesis_json.as_bytes()).unwrap(),
+            self.load_chain(height).auditor,
+        )
+    }
+
+    fn build_page(&self, first_height: u64, confirmed_height: u64) -> Value {
+        let confirmed_blocks = self.blocks.iter().take(confirmed_height as usize);
+        let blocks: Vec<_> = confirmed_blocks.skip(first_height as usize - 1).take(PAGE_LENGTH).collect();
+        let context =
+            json!({"slot": 10 * confirmed_height, "height": confirmed_height, "commitment": "confirmed"});
+        json!({"result": {"context": context, "value": blocks}})
+    }
+
+    async fn audit_once(self, start_height: usize) -> (Result<(), AuditError>, Report) {
+        let mut replay = self.start_replay(start_height).unwrap();
+        let address =
+            start_server(move |first_height| Some(self.build_page(first_height, BLOCK_COUNT))).await;
+        (audit_history(&mut replay, &address, false, |_| ()).await, replay.get_report().clone())
+    }
+}
+
+/// Answers each request with `respond(firstHeight)`, or closes the connection if that is `None`.
+async fn start_server(mut respond: impl FnMut(u64) -> Option<Value> + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        loop {
+            let mut socket =
+                tokio_tungstenite::accept_async(listener.accept().await.unwrap().0).await.unwrap();
+            while let Some(Ok(message)) = socket.next().await
+                && let Ok(request) = serde_json::from_slice::<Value>(&message.into_data())
+                && let Some(mut response) = respond(request["params"]["firstHeight"].as_u64().unwrap())
+            {
+                (response["jsonrpc"], response["id"]) = ("2.0".into(), request["id"].clone());
+                if socket.send(response.to_string().into()).await.is_err() {
+                    break;
+                }
+            }
+        }
+    });
+    address
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn honest_history_passes_from_genesis_and_from_a_snapshot() {
+    for (start_height, block_count, confirmation_count) in [(0, 9, 7), (3, 6, 5)] {
+        let history = History::build();
+        let state_hash = hex::encode(history.heads[9].state_hash);
+        let (outcome, report) = history.audit_once(start_height).await;
+        outcome.unwrap();
+        assert_eq!(
+            (report.block_count, report.entry_count, report.confirmation_count),
+            (block_count, block_count, confirmation_count)
+        );
+        assert_eq!(
+            (report.confirmed_slot, report.finalized_height, report.state_hash),
+            (Some(90), Some(7), Some(state_hash))
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_alteration_is_found_at_its_height() {
+    type Alteration = fn(&mut History);
+    let cases: [(&str, Alteration); 14] = [
+        ("payload hash", |history| flip_bit(&mut history.blocks[5].payload, 9)),
+        ("parent_id", |history| flip_bit(&mut history.blocks[5].header, 17)),
+        ("served block_id", |history| flip_bit(&mut history.blocks[5].header, 81)),
+        ("served receipt 0", |history| flip_bit(&mut history.blocks[5].receipts, 50)),
+        ("served state_hash", |history| flip_bit(&mut history.blocks[5].result, 64)),
+        ("served result has 0 bytes", |history| history.blocks[5].result = Base64::default()),
+        ("its height is 7", |history| drop(history.blocks.remove(5))),
+        ("invalid signature", |history| flip_bit(history.blocks[5].confirmation.as_mut().unwrap(), 200)),
+        ("hold stake 2", |history| {
+            history.blocks[5].confirmation = sign_confirmation(&history.heads[6], &history.heads[4], 2)
+        }),
+        ("confirmed block_id", |history| {
+            history.blocks[5].confirmation = history.blocks[4].confirmation.clone()
+        }),
+        // A different, correctly executed block under the real confirmation.
+        ("confirmed block_id", |history| {
+            let confirmation = history.blocks[5].confirmation.take();
+            history.blocks[5] = EncodedBlock { confirmation, ..append_block(&mut history.load_chain(5), 2) };
+        }),
+        // Every validator signs a wrong result, as they would with a shared bug.
+        ("confirmed result_hash", |history| {
+            let head = Head { state_hash: [1; 32], ..history.heads[6] };
+            history.blocks[5].confirmation = sign_confirmation(&head, &history.heads[4], 4);
+        }),
+        ("confirmed slot", |history| {
+            history.blocks[5].confirmation =
+                sign_confirmation(&Head { slot: 61, ..history.heads[6] }, &history.heads[4], 4);
+        }),
+        ("root_result_hash", |history| {
+            let root = Head { state_hash: [1; 32], ..history.heads[4] };
+            history.blocks[5].confirmation = sign_confirmation(&history.heads[6], &root, 4);
+        }),
+    ];
+    for (cause, alter) in cases {
+        let mut history = History::build();
+        alter(&mut history);
+        let (outcome, report) = history.audit_once(0).await;
+        let Err(AuditError::Finding(finding)) = outcome else { panic!("{outcome:?}, expected {cause}") };
+        assert!(finding.height == 6 && finding.cause.contains(cause), "{finding}, expected {cause}");
+        assert_eq!(report.confirmed_height, Some(5));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_without_a_confirmation_are_never_reported_as_verified() {
+    let mut history = History::build();
+    history.blocks[2] = append_block(&mut history.load_chain(2), 2);
+    let (outcome, report) = history.audit_once(0).await;
+    assert!(matches!(outcome, Err(AuditError::Finding(_))), "{outcome:?}");
+    assert_eq!((report.confirmed_height, report.entry_count), (Some(2), 2));
+
+    let mut history = History::build();
+    history.blocks[8] = append_block(&mut history.load_chain(8), 2);
+    assert!(matches!(history.audit_once(0).await.0, Err(AuditError::Unconfirmed(9))));
+
+    let mut history = History::build();
+    history.blocks.truncate(6);
+    assert!(matches!(history.audit_once(0).await.0, Err(AuditError::MissingBlock { height: 7, .. })));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forged_snapshots_are_refused() {
+    let mut history = History::build();
+    for height in [0, 5] {
+        // Replaces a byte of wallet 0's key.
+        history.snapshots[height][216] ^= 1;
+        seal_snapshot(&mut history.snapshots[height]);
+    }
+    history.snapshots[1][12] ^= 1;
+    assert!(matches!(history.start_replay(0), Err(StartError::WrongGenesisState)));
+    assert!(matches!(history.start_replay(1), Err(StartError::WrongChain { .. })));
+    let (outcome, report) = history.audit_once(5).await;
+    assert!(matches!(outcome, Err(AuditError::Finding(_))) && report.confirmed_height.is_none());
+    assert!(matches!(History::build().audit_once(9).await.0, Err(AuditError::Unconfirmed(9))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn following_survives_a_disconnection_and_stops_at_a_wrong_block() {
+    let mut history = History::build();
+    flip_bit(&mut history.blocks[8].receipts, 50);
+    let mut replay = history.start_replay(0).unwrap();
+    let mut request_count = 0;
+    let address = start_server(move |first_height| {
+        request_count += 1;
+        (request_count != 4).then(|| history.build_page(first_height, request_count - 1))
+    })
+    .await;
+    let mut retry_count = 0;
+    let count_retries =
+        |progress: Progress| retry_count += usize::from(matches!(progress, Progress::Retrying(_)));
+    let outcome = audit_history(&mut replay, &address, true, count_retries).await;
+    assert!(matches!(outcome, Err(AuditError::Finding(finding)) if finding.slot == Some(90)));
+    assert_eq!((retry_count, replay.get_report().confirmed_height), (1, Some(8)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pruned_history_ends_even_a_following_audit() {
+    let address =
+        start_server(|_| Some(json!({"error": RpcError::new(ErrorCode::HistoryUnavailable, "pruned")})))
+            .await;
+    let outcome = audit_history(&mut History::build().start_replay(0).unwrap(), &address, true, |_| ()).await;
+    assert!(matches!(outcome, Err(AuditError::HistoryUnavailable(_))), "{outcome:?}");
+}

@@ -1,0 +1,84 @@
+//! `mesa audit`: verifies a validator's history with the auditor alone.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use mesa_audit::{AuditError, Finding, Progress, Replay, Report, audit_history};
+use mesa_auditor::{Auditor, Genesis};
+
+use crate::output::OutputFormat;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The chain's genesis.json, from a source that you trust.
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The snapshot to start from [default: genesis.snapshot beside genesis.json].
+    #[arg(long, value_name = "FILE")]
+    snapshot: Option<PathBuf>,
+    /// The RPC address of the validator whose history is audited.
+    #[arg(long, value_name = "URL", env = "MESA_RPC")]
+    rpc: String,
+    /// Keep auditing new blocks until interrupted.
+    #[arg(long)]
+    follow: bool,
+}
+
+#[derive(serde::Serialize)]
+struct Summary<'a> {
+    #[serde(flatten)]
+    report: &'a Report,
+    finding: Option<&'a Finding>,
+    error: Option<String>,
+}
+
+pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    let mut replay = start_replay(&arguments)?;
+    let mut last_print = Instant::now();
+    let print_progress = |progress: Progress| match progress {
+        Progress::Replayed { report, served_height } if last_print.elapsed() >= PROGRESS_INTERVAL => {
+            last_print = Instant::now();
+            let height = report.confirmed_height.unwrap_or(report.start_height);
+            eprintln!("verified height {height} of {served_height}, {} entries", report.entry_count);
+        }
+        Progress::Replayed { .. } => {}
+        Progress::Retrying(error) => eprintln!("retrying: {error}"),
+    };
+    let outcome = tokio::runtime::Runtime::new()?.block_on(async {
+        tokio::select! {
+            outcome = audit_history(&mut replay, &arguments.rpc, arguments.follow, print_progress) => outcome,
+            Ok(()) = tokio::signal::ctrl_c(), if arguments.follow => Ok(()),
+        }
+    });
+    let report = replay.get_report();
+    let finding = if let Err(AuditError::Finding(finding)) = &outcome { Some(finding) } else { None };
+    let error = outcome.as_ref().err().map(ToString::to_string);
+    output.print(&Summary { report, finding, error }, || format_report(report))?;
+    Ok(outcome?)
+}
+
+fn start_replay(Arguments { genesis, snapshot, .. }: &Arguments) -> anyhow::Result<Replay> {
+    let snapshot_path = snapshot.clone().unwrap_or_else(|| genesis.with_file_name("genesis.snapshot"));
+    let json = std::fs::read(genesis).with_context(|| format!("cannot read {}", genesis.display()))?;
+    let genesis = Genesis::parse_json(&json).with_context(|| format!("cannot use {}", genesis.display()))?;
+    let describe_snapshot = || format!("cannot start from {}", snapshot_path.display());
+    let auditor = Auditor::load_snapshot_file(&snapshot_path).with_context(describe_snapshot)?;
+    eprintln!("loaded the state at height {}", auditor.get_head().height);
+    Replay::new(genesis, auditor).with_context(describe_snapshot)
+}
+
+fn format_report(report: &Report) -> String {
+    let Report { start_height, block_count, entry_count, confirmation_count, .. } = report;
+    let (Some(height), Some(slot), Some(state_hash)) = (report.confirmed_height, report.confirmed_slot, &report.state_hash)
+    else {
+        return format!("Verified no block after height {start_height}.");
+    };
+    let finalized_height = report.finalized_height.map_or("none".into(), |height| height.to_string());
+    format!(
+        "Verified {block_count} blocks after height {start_height}: {entry_count} entries, {confirmation_count} confirmations.\n\
+         Confirmed height: {height} (slot {slot})\nFinalized height: {finalized_height}\nState hash:       {state_hash}"
+    )
+}
