@@ -31,6 +31,8 @@ enum Command {
     Cluster(commands::cluster::Arguments),
     /// Writes a network's genesis and its validators' configurations.
     Genesis(commands::genesis::Arguments),
+    /// Verifies a validator's confirmations and replays its history with the auditor alone.
+    Audit(commands::audit::Arguments),
     // Wallets
     /// Create a key file.
     Keygen(commands::keygen::Arguments),
@@ -73,6 +75,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Demo(arguments) => commands::demo::run(arguments, output),
         Command::Cluster(arguments) => commands::cluster::run(arguments, output),
         Command::Genesis(arguments) => commands::genesis::run(arguments, output),
+        Command::Audit(arguments) => commands::audit::run(arguments, output),
         // Wallets
         Command::Keygen(arguments) => commands::keygen::run(arguments, output),
         Command::Status(arguments) => commands::status::run(arguments, output),

@@ -20,7 +20,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     snapshot: Option<PathBuf>,
     /// The RPC address of the validator whose history is audited.
-    #[arg(long, value_name = "URL", env = "MESA_RPC")]
+    #[arg(long, value_name = "HOST:PORT", env = "MESA_RPC", default_value = mesa_api::DEFAULT_RPC_ADDRESS)]
     rpc: String,
     /// Keep auditing new blocks until interrupted.
     #[arg(long)]
@@ -72,7 +72,8 @@ fn start_replay(Arguments { genesis, snapshot, .. }: &Arguments) -> anyhow::Resu
 
 fn format_report(report: &Report) -> String {
     let Report { start_height, block_count, entry_count, confirmation_count, .. } = report;
-    let (Some(height), Some(slot), Some(state_hash)) = (report.confirmed_height, report.confirmed_slot, &report.state_hash)
+    let (Some(height), Some(slot), Some(state_hash)) =
+        (report.confirmed_height, report.confirmed_slot, &report.state_hash)
     else {
         return format!("Verified no block after height {start_height}.");
     };

@@ -2,6 +2,7 @@
 
 pub mod asset;
 pub mod balance;
+pub mod audit;
 pub mod bench;
 pub mod bench_check;
 pub mod bench_merge;
