@@ -309,7 +309,11 @@ fn run_timed_phase(
                 unreachable!("only a local target has a cluster")
             };
             let context = context.clone();
-            scope.spawn(move || faults.inject(cluster, &context, is_finished))
+            scope.spawn(move || {
+                faults
+                    .inject(cluster, &context, is_finished)
+                    .inspect_err(|error| eprintln!("the run will fail: {error:#}"))
+            })
         });
         let record = run_load(runtime.handle(), context.clone(), schedules);
         is_finished.store(true, Ordering::Relaxed);

@@ -13,10 +13,10 @@ use mesa_client::api::{Readiness, Status};
 use mesa_validator::Config;
 use mesa_validator::admin::{AdminRequest, send_admin_request};
 use rustix::process::{Pid, Signal, kill_process};
-use tempfile::TempDir;
 
 use crate::ports::PortReservation;
 use crate::process::spawn_child;
+use crate::temporary::TemporaryDirectory;
 use crate::test_network::PORTS_PER_VALIDATOR;
 use crate::{NetworkDirectory, TestNetwork};
 
@@ -39,7 +39,7 @@ pub struct LocalCluster {
     directory: NetworkDirectory,
     validators: Vec<Validator>,
     wait_timeout: Duration,
-    _temporary_resources: Option<(TempDir, PortReservation)>,
+    _temporary_resources: Option<(TemporaryDirectory, PortReservation)>,
 }
 
 impl LocalCluster {
@@ -57,7 +57,7 @@ impl LocalCluster {
         let ports =
             PortReservation::reserve(PORTS_PER_VALIDATOR.saturating_mul(network.validators_per_host))?;
         let temporary_directory =
-            TempDir::with_prefix("mesa-").context("cannot create a temporary directory")?;
+            TemporaryDirectory::create().context("cannot create a temporary directory")?;
         let directory = NetworkDirectory::new(temporary_directory.path());
         TestNetwork { base_port: ports.base_port, ..network }.write_all(&directory)?;
         let mut cluster = Self::open(program, directory)?;

@@ -25,6 +25,7 @@ mod parameters;
 mod ports;
 mod process;
 mod state;
+mod temporary;
 mod test_network;
 
 pub use cluster::LocalCluster;
@@ -33,5 +34,7 @@ pub use directory::NetworkDirectory;
 pub use json_lines::JsonLinesReader;
 pub use layout::{StateLayout, TRACE_VERSION};
 pub use parameters::{ChainParameters, parse_tuning};
+pub use ports::PortReservation;
 pub use state::{DEMO_WALLET_NAMES, InitialState, derive_wallet_key};
+pub use temporary::remove_clusters_on_interrupt;
 pub use test_network::TestNetwork;

@@ -12,12 +12,14 @@ const MAX_ATTEMPTS: usize = 200;
 
 /// Free TCP ports. The reservation holds the first UDP port of each block of ports, which excludes other
 /// reservations, also in other processes, and leaves the TCP ports to the validators.
-pub(crate) struct PortReservation {
+pub struct PortReservation {
+    /// The first port.
     pub base_port: u16,
     _locks: Vec<UdpSocket>,
 }
 
 impl PortReservation {
+    /// Reserves `port_count` consecutive ports until the result is dropped.
     pub fn reserve(port_count: usize) -> anyhow::Result<Self> {
         let try_reserve = |_| {
             let first_block =

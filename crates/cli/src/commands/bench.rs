@@ -204,6 +204,7 @@ fn build_target(arguments: &Arguments) -> anyhow::Result<Target> {
     };
     #[cfg(feature = "fault-injection")]
     faults.validate(validator_count)?;
+    mesa_testnet::remove_clusters_on_interrupt()?;
     Ok(Target::Local {
         program: std::env::current_exe()?,
         network: Box::new(arguments.overrides.build_network(validator_count)?),

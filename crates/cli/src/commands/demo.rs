@@ -49,6 +49,7 @@ struct Balance {
 
 pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     eprintln!("Starting {} validators ...", arguments.validators);
+    mesa_testnet::remove_clusters_on_interrupt()?;
     let cluster =
         LocalCluster::start(std::env::current_exe()?, TestNetwork::new_local(arguments.validators))?;
     let (steps, balances) = tokio::runtime::Runtime::new()?.block_on(run_steps(&cluster))?;

@@ -1,8 +1,8 @@
 //! One module per subcommand.
 
 pub mod asset;
-pub mod balance;
 pub mod audit;
+pub mod balance;
 pub mod bench;
 pub mod bench_check;
 pub mod bench_merge;
