@@ -1,0 +1,212 @@
+//! A test chain: its genesis, its keys, and the state at its tip.
+
+use std::sync::LazyLock;
+
+use bytemuck::Pod;
+use mesa_crypto::SigningKey;
+use mesa_types::block::BLOCK_VERSION;
+use mesa_types::state::{Account, Asset, Global, Market, MarketTables, StateTables, Wallet};
+use mesa_types::transaction::Authorization;
+use mesa_types::{
+    AccountId, AssetId, Block, BlockHeader, BlockId, BlockResult, ChainId, Envelope, ExecutedBlock, Hash,
+    Instruction, PayloadBuilder, PublicKey, ShortList, Signature, Slot, TransactionBody, WalletId,
+};
+
+/// The id of every test chain.
+pub const CHAIN_ID: ChainId = ChainId([7; 32]);
+/// The genesis balance of every account.
+pub const INITIAL_BALANCE: u64 = 1_000_000_000;
+pub(crate) const KEY_COUNT: usize = 16;
+const ASSET_COUNT: u32 = 3;
+
+static KEYS: LazyLock<Vec<SigningKey>> =
+    LazyLock::new(|| (0..KEY_COUNT as u8).map(|index| SigningKey::from_seed([index; 32])).collect());
+
+/// Returns one of a few keys. At genesis, wallet `i` has key `i`.
+pub fn get_key(index: usize) -> PublicKey {
+    KEYS[index % KEY_COUNT].public_key()
+}
+
+/// Returns the genesis account of `wallet` in `asset`.
+pub fn get_account(wallet: u32, asset: u32) -> AccountId {
+    AccountId(wallet * ASSET_COUNT + asset)
+}
+
+/// How transactions are signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Signing {
+    /// Ed25519, verified by both libraries.
+    Real,
+    /// No cryptography: a signature counts as valid if its last byte is 0.
+    Simulated,
+}
+
+impl Signing {
+    /// Encodes `body` with a signature by `get_signer_key(wallet)` for each signer.
+    pub fn sign(
+        self,
+        body: &TransactionBody,
+        mut get_signer_key: impl FnMut(WalletId) -> PublicKey,
+    ) -> Vec<u8> {
+        if self == Self::Simulated {
+            let mut bytes = body.encode();
+            for public_key in body.iter_signers().map(get_signer_key) {
+                bytes.extend(bytemuck::bytes_of(&Authorization { public_key, signature: Signature::ZERO }));
+            }
+            return bytes;
+        }
+        let (_, bytes) = body.encode_signed(&CHAIN_ID, |wallet, id| {
+            let public_key = get_signer_key(wallet);
+            KEYS.iter().find(|key| key.public_key() == public_key).unwrap_or(&KEYS[0]).authorize(id)
+        });
+        bytes
+    }
+}
+
+/// The state after one block. Clone it to fork.
+#[derive(Clone)]
+pub struct Chain {
+    /// The state, kept current from the primary's deltas.
+    pub tables: StateTables,
+    /// The tip's result.
+    pub result: BlockResult,
+    /// The tip's slot.
+    pub slot: Slot,
+    /// The tip's height.
+    pub height: u64,
+}
+
+impl Chain {
+    /// Builds a genesis in which each wallet has an account in each of three assets. Wallet 0 is the operator
+    /// and every issuer. Market 0 trades asset 1 for 0 with sizes of 1; market 1 trades asset 2 for 1 with
+    /// tick size 2 and lot size 10. `configure` may then change the tables.
+    pub fn new(wallet_count: u32, configure: impl FnOnce(&mut StateTables)) -> Self {
+        let wallets = (0..wallet_count).map(|id| Wallet {
+            key: get_key(id as usize),
+            last_account: get_account(id, ASSET_COUNT - 1),
+            ..Wallet::default()
+        });
+        let accounts = (0..wallet_count * ASSET_COUNT).map(|id| {
+            let previous = if id % ASSET_COUNT == 0 { AccountId::NONE } else { AccountId(id - 1) };
+            Account::new(WalletId(id / ASSET_COUNT), AssetId(id % ASSET_COUNT), INITIAL_BALANCE, previous)
+        });
+        let assets = (0..ASSET_COUNT as u8).map(|id| {
+            let symbol = u128::from(b'A' + id).to_le_bytes();
+            Asset { supply: INITIAL_BALANCE * u64::from(wallet_count), symbol, ..Asset::default() }
+        });
+        let markets = [(1, 0, 1, 1), (2, 1, 2, 10)].map(|(base, quote, tick_size, lot_size)| MarketTables {
+            market: Market {
+                base_asset: AssetId(base),
+                quote_asset: AssetId(quote),
+                tick_size,
+                lot_size,
+                next_sequence: 0,
+            },
+            ..MarketTables::default()
+        });
+        let mut tables = StateTables {
+            global: Global {
+                operator: WalletId(0),
+                treasury: AccountId(0),
+                min_fee: 2,
+                block_cost_limit: u64::MAX,
+            },
+            wallets: wallets.collect(),
+            accounts: accounts.collect(),
+            assets: assets.collect(),
+            holds: Vec::new(),
+            markets: markets.into(),
+        };
+        configure(&mut tables);
+        let result = BlockResult {
+            parent_result_hash: Hash::ZERO,
+            block_id: BlockId(CHAIN_ID.0),
+            state_hash: mesa_ledger::compute_state_hash(&tables),
+            receipts_hash: Hash::ZERO,
+        };
+        Self { tables, result, slot: Slot::GENESIS, height: 0 }
+    }
+
+    /// Encodes the state as a snapshot (specification, section 7).
+    pub fn encode_snapshot(&self) -> Vec<u8> {
+        fn append_table<R: Pod>(bytes: &mut Vec<u8>, records: &[R]) {
+            bytes.extend((records.len() as u32).to_le_bytes());
+            bytes.extend_from_slice(bytemuck::cast_slice(records));
+        }
+        let (tables, result) = (&self.tables, &self.result);
+        let mut bytes = [
+            &b"MESASNAP"[..],
+            &1u32.to_le_bytes(),
+            &CHAIN_ID.0,
+            &self.slot.0.to_le_bytes(),
+            &self.height.to_le_bytes(),
+            &result.block_id.0,
+            &result.parent_result_hash.0,
+            &result.state_hash.0,
+            &result.receipts_hash.0,
+            bytemuck::bytes_of(&tables.global),
+        ]
+        .concat();
+        append_table(&mut bytes, &tables.wallets);
+        append_table(&mut bytes, &tables.accounts);
+        append_table(&mut bytes, &tables.assets);
+        append_table(&mut bytes, &tables.holds);
+        append_table(&mut bytes, &Vec::from_iter(tables.markets.iter().map(|market| market.market)));
+        for market in &tables.markets {
+            append_table(&mut bytes, &market.seats);
+            append_table(&mut bytes, &market.orders);
+        }
+        bytes
+    }
+
+    /// Builds a body for a genesis wallet that pays the minimum fee and declares what `instruction` requires.
+    pub fn build_body(&self, wallet: u32, nonce: u64, instruction: Instruction) -> TransactionBody {
+        let envelope = Envelope {
+            wallet: WalletId(wallet),
+            nonce,
+            expiry_slot: Slot(u64::MAX),
+            fee: self.tables.global.min_fee,
+            fee_account: get_account(wallet, 0),
+        };
+        TransactionBody::new(envelope, ShortList::default(), instruction)
+    }
+
+    /// Signs each (sender, instruction) with the sender's key and consecutive nonces.
+    pub fn sign_all(
+        &self,
+        signing: Signing,
+        instructions: impl IntoIterator<Item = (u32, Instruction)>,
+    ) -> Vec<Vec<u8>> {
+        let mut nonces = std::collections::HashMap::new();
+        let sign = |(wallet, instruction): (u32, Instruction)| {
+            let record = &self.tables.wallets[wallet as usize];
+            let nonce = *nonces.entry(wallet).and_modify(|nonce| *nonce += 1).or_insert(record.nonce);
+            signing.sign(&self.build_body(wallet, nonce, instruction), |_| record.key)
+        };
+        instructions.into_iter().map(sign).collect()
+    }
+
+    /// Builds a child of the tip in the next slot.
+    pub fn build_block(&self, entries: &[Vec<u8>]) -> Block {
+        let mut payload = PayloadBuilder::default();
+        entries.iter().for_each(|entry| payload.push(entry));
+        let payload = payload.finish();
+        let header = BlockHeader {
+            version: BLOCK_VERSION,
+            slot: Slot(self.slot.0 + 1),
+            height: self.height + 1,
+            parent_id: self.result.block_id,
+            confirmed_id: self.result.block_id,
+            timestamp_ms: 0,
+            payload_hash: Hash::digest(&[&payload]),
+        };
+        Block::new(&CHAIN_ID, header, payload).expect("the entries fit in one block")
+    }
+
+    /// Makes `executed`, a child of the tip, the new tip.
+    pub fn advance(&mut self, executed: &ExecutedBlock) {
+        self.tables.apply_delta(&executed.delta);
+        (self.result, self.slot, self.height) =
+            (executed.result, executed.block.header().slot, self.height + 1);
+    }
+}

@@ -1,0 +1,370 @@
+//! Random transactions that are mostly valid for a given state, with each field wrong at a set rate.
+
+use std::collections::HashMap;
+
+use mesa_types::state::{Hold, Market, StateTables, Wallet};
+use mesa_types::{
+    AccountId, AssetId, Envelope, Funding, Instruction, Leg, MarketId, PublicKey, Quote, Reference, Resource,
+    SelfTrade, ShortList, Side, Slot, TimeInForce, TransactionBody, WalletId,
+};
+use rand::RngCore;
+
+use crate::chain::{Chain, KEY_COUNT, Signing, get_key};
+
+/// The shape of generated blocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Profile {
+    /// The number of genesis wallets. Few wallets give many conflicts.
+    pub wallet_count: u32,
+    /// The maximum number of entries in a block.
+    pub max_entry_count: usize,
+    /// The probability, in 256ths, that any one field is drawn without regard to validity.
+    pub error_rate: u8,
+    /// The genesis `block_cost_limit`.
+    pub block_cost_limit: u64,
+    /// How transactions are signed.
+    pub signing: Signing,
+}
+
+/// Generates the entries of one block.
+pub struct Generator<'a, R> {
+    random: &'a mut R,
+    profile: Profile,
+    tables: &'a StateTables,
+    slot: u64,
+    /// The wallets that earlier entries of the block are expected to have changed.
+    wallets: HashMap<WalletId, Wallet>,
+    sender: WalletId,
+    cosigners: Vec<WalletId>,
+}
+
+impl<'a, R: RngCore> Generator<'a, R> {
+    /// Starts a child of `chain`'s tip.
+    pub fn new(random: &'a mut R, profile: Profile, chain: &'a Chain) -> Self {
+        let (tables, slot) = (&chain.tables, chain.slot.0 + 1);
+        Self {
+            random,
+            profile,
+            tables,
+            slot,
+            wallets: HashMap::new(),
+            sender: WalletId(0),
+            cosigners: Vec::new(),
+        }
+    }
+
+    /// Generates `entry_count` entries.
+    pub fn generate_entries(mut self, entry_count: usize) -> Vec<Vec<u8>> {
+        (0..entry_count).map(|_| self.generate_entry()).collect()
+    }
+
+    fn draw_below(&mut self, bound: usize) -> usize {
+        self.random.next_u32() as usize % bound.max(1)
+    }
+
+    fn draw_error(&mut self) -> bool {
+        self.draw_below(256) >= 256 - usize::from(self.profile.error_rate)
+    }
+
+    fn draw_item<T: Copy, const N: usize>(&mut self, items: [T; N]) -> T {
+        items[self.draw_below(N)]
+    }
+
+    /// Returns `valid`, or at the error rate a value at or near a boundary.
+    fn perturb(&mut self, valid: u64) -> u64 {
+        if !self.draw_error() {
+            return valid;
+        }
+        let arbitrary = self.random.next_u64() >> self.draw_below(64);
+        self.draw_item([
+            0,
+            1,
+            valid.wrapping_add(1),
+            valid.wrapping_sub(1),
+            u64::MAX,
+            1 << 63,
+            arbitrary,
+            arbitrary,
+        ])
+    }
+
+    /// Returns `valid`, or at the error rate any index up to slightly past `length`.
+    fn perturb_id(&mut self, valid: u32, length: usize) -> u32 {
+        if !self.draw_error() {
+            return valid;
+        }
+        let arbitrary = self.draw_below(length + 2) as u32;
+        self.draw_item([arbitrary, arbitrary, length as u32, u32::MAX])
+    }
+
+    fn draw_amount(&mut self, bound: usize) -> u64 {
+        let amount = 1 + self.draw_below(bound) as u64;
+        self.perturb(amount)
+    }
+
+    fn draw_slot(&mut self) -> Slot {
+        let slot = self.slot + self.draw_below(6) as u64;
+        Slot(self.perturb(slot))
+    }
+
+    /// Draws mostly from the genesis wallets, so that the conflict rate stays as configured.
+    fn draw_wallet(&mut self) -> WalletId {
+        let bound = self.draw_item([
+            4,
+            self.profile.wallet_count as usize,
+            self.profile.wallet_count as usize,
+            usize::MAX,
+        ]);
+        WalletId(self.draw_below(bound.min(self.tables.wallets.len())) as u32)
+    }
+
+    fn draw_asset(&mut self) -> AssetId {
+        let bound = self.draw_item([3, 3, 3, self.tables.assets.len()]);
+        let id = self.draw_below(bound) as u32;
+        AssetId(self.perturb_id(id, self.tables.assets.len()))
+    }
+
+    fn draw_key(&mut self) -> PublicKey {
+        let mut identity = PublicKey::ZERO;
+        identity.0[0] = 1;
+        if self.draw_error() {
+            self.draw_item([PublicKey::ZERO, identity])
+        } else {
+            get_key(self.draw_below(KEY_COUNT))
+        }
+    }
+
+    fn get_wallet(&self, id: WalletId) -> Wallet {
+        self.wallets.get(&id).or(self.tables.wallets.get(id.to_index())).copied().unwrap_or_default()
+    }
+
+    fn find_account(&mut self, wallet: WalletId, asset: AssetId) -> AccountId {
+        let mut id = self.get_wallet(wallet).last_account;
+        while let Some(account) =
+            self.tables.accounts.get(id.to_index()).filter(|account| account.asset != asset)
+        {
+            id = account.previous_account;
+        }
+        AccountId(self.perturb_id(id.0, self.tables.accounts.len()))
+    }
+
+    fn add_signer(&mut self, wallet: WalletId) {
+        if wallet != self.sender && self.cosigners.len() < 31 && !self.draw_error() {
+            self.cosigners.push(wallet);
+        }
+    }
+
+    fn draw_leg(&mut self, payer: WalletId) -> Leg {
+        let (asset, payee) = (self.draw_asset(), self.draw_wallet());
+        let (from, to) = (self.find_account(payer, asset), self.find_account(payee, asset));
+        let available =
+            self.tables.accounts.get(from.to_index()).map_or(0, |account| account.get_available());
+        let amount = if self.draw_below(200) == 0 { available } else { self.draw_amount(10_000) };
+        self.add_signer(payer);
+        Leg { from, to, amount }
+    }
+
+    fn draw_reference(&mut self) -> Reference {
+        Reference::try_from_iter(0..self.draw_item([0, 0, 8, 35])).expect("at most 35 bytes")
+    }
+
+    fn draw_market(&mut self) -> (MarketId, Market) {
+        let bound = self.draw_item([2, 2, 2, self.tables.markets.len()]);
+        let id = self.draw_below(bound);
+        (MarketId(self.perturb_id(id as u32, self.tables.markets.len())), self.tables.markets[id].market)
+    }
+
+    /// `crossing_ticks` is how far the price may reach past the middle of the book.
+    fn draw_quote(&mut self, market: &Market, client_order_id: u64, crossing_ticks: u64) -> Quote {
+        let (side, distance) = (self.draw_item([Side::Buy, Side::Sell]), 1 + self.draw_below(12) as u64);
+        let ticks =
+            if side == Side::Buy { 100 + crossing_ticks - distance } else { 100 - crossing_ticks + distance };
+        let price = self.perturb(market.tick_size.wrapping_mul(ticks));
+        Quote { client_order_id, side, price, quantity: self.draw_amount(20) }
+    }
+
+    /// Returns a live hold if there is one, and adds its payee as a signer.
+    fn draw_hold(&mut self) -> Hold {
+        let index = self.draw_below(self.tables.holds.len());
+        let mut hold =
+            self.tables.holds[index..].iter().find(|hold| hold.amount != 0).copied().unwrap_or_default();
+        self.add_signer(self.tables.accounts[hold.to.to_index()].wallet);
+        hold.hold_id = self.perturb(hold.hold_id);
+        hold
+    }
+
+    fn draw_market_instruction(&mut self) -> Instruction {
+        let (market, record) = self.draw_market();
+        let asset = self.draw_item([record.base_asset, record.quote_asset]);
+        let (account, client_order_id) = (self.find_account(self.sender, asset), self.draw_below(24) as u64);
+        match self.draw_below(20) {
+            0..4 => Instruction::Deposit { market, account, amount: self.draw_amount(100_000) },
+            4 => Instruction::Withdraw { market, account, amount: self.draw_amount(200_000) },
+            5..14 => {
+                let time_in_force =
+                    self.draw_item([TimeInForce::Gtc, TimeInForce::Ioc, TimeInForce::PostOnly]);
+                let funding =
+                    match time_in_force == TimeInForce::Ioc && self.draw_below(2) == 0 || self.draw_error() {
+                        true => Funding::Accounts {
+                            base_account: self.find_account(self.sender, record.base_asset),
+                            quote_account: self.find_account(self.sender, record.quote_asset),
+                        },
+                        false => Funding::Seat,
+                    };
+                let self_trade = self.draw_item([SelfTrade::CancelResting, SelfTrade::CancelTaking]);
+                let quote = self.draw_quote(&record, client_order_id, 5);
+                Instruction::PlaceOrder { market, quote, time_in_force, self_trade, funding }
+            }
+            14..16 => Instruction::CancelOrder { market, client_order_id },
+            16..19 => {
+                let (count, crossing_ticks) =
+                    (self.draw_item([0, 1, 2, 4, 4, 8, 32]), self.draw_item([0, 0, 0, 3]));
+                let quotes = ShortList::try_from_iter((0..count).map(|index| {
+                    let id = self.perturb(client_order_id + index);
+                    self.draw_quote(&record, id, crossing_ticks)
+                }));
+                Instruction::ReplaceQuotes { market, quotes: quotes.expect("at most 32 quotes") }
+            }
+            _ => Instruction::ScheduleCancel { market, cancel_at_slot: self.draw_slot() },
+        }
+    }
+
+    fn draw_registry_instruction(&mut self) -> Instruction {
+        let wallet = self.draw_wallet();
+        let wallet = WalletId(self.perturb_id(wallet.0, self.tables.wallets.len()));
+        self.add_signer(self.tables.global.operator);
+        match self.draw_below(12) {
+            0..3 => Instruction::OpenWallet { key: self.draw_key() },
+            3..10 => Instruction::OpenAccount { wallet, asset: self.draw_asset() },
+            10 => {
+                let symbol = u128::from(self.perturb(u64::from_le_bytes(*b"AZ09\0\0\0\0"))).to_le_bytes();
+                Instruction::CreateAsset { issuer: wallet, decimals: self.perturb(18) as u8, symbol }
+            }
+            _ => Instruction::CreateMarket {
+                base_asset: self.draw_asset(),
+                quote_asset: self.draw_asset(),
+                tick_size: self.draw_amount(3),
+                lot_size: self.draw_amount(3),
+            },
+        }
+    }
+
+    fn draw_instruction(&mut self) -> Instruction {
+        match self.draw_below(100) {
+            0..28 => {
+                Instruction::Transfer { leg: self.draw_leg(self.sender), reference: self.draw_reference() }
+            }
+            28..35 => {
+                let count = if self.draw_below(30) == 0 { 64 } else { self.draw_below(5) };
+                let payers = [self.sender, self.draw_wallet(), self.draw_wallet()];
+                let legs = ShortList::try_from_iter((0..count).map(|index| self.draw_leg(payers[index % 3])));
+                Instruction::Settle { legs: legs.expect("at most 64 legs"), reference: self.draw_reference() }
+            }
+            selector @ 35..39 => {
+                let (asset, amount) = (self.draw_asset(), self.draw_amount(100_000));
+                let account = self.find_account(self.sender, asset);
+                self.add_signer(
+                    self.tables.assets.get(asset.to_index()).map_or(self.sender, |asset| asset.issuer),
+                );
+                if selector < 37 {
+                    Instruction::Mint { asset, account, amount }
+                } else {
+                    Instruction::Burn { asset, account, amount }
+                }
+            }
+            39..84 => self.draw_market_instruction(),
+            84..89 => {
+                let payer = if self.draw_error() { self.draw_wallet() } else { self.sender };
+                let (leg, expiry_slot) = (self.draw_leg(payer), self.draw_slot());
+                Instruction::PlaceHold {
+                    leg,
+                    expiry_slot: expiry_slot.min(Slot(self.slot + 50)),
+                    reference: self.draw_reference(),
+                }
+            }
+            89..92 => {
+                let Hold { from, to, hold_id, amount, .. } = self.draw_hold();
+                let amount = self.draw_item([amount, amount / 2]);
+                Instruction::CaptureHold { from, to, hold_id, amount: self.perturb(amount) }
+            }
+            92..94 => {
+                let Hold { from, to, hold_id, .. } = self.draw_hold();
+                Instruction::VoidHold { from, to, hold_id }
+            }
+            94 => Instruction::RotateKey { key: self.draw_key() },
+            95..97 => Instruction::SetTradeKey { key: self.draw_key() },
+            97 => Instruction::Noop,
+            _ => self.draw_registry_instruction(),
+        }
+    }
+
+    fn draw_body(&mut self) -> TransactionBody {
+        self.sender = self.draw_wallet();
+        let instruction = self.draw_instruction();
+        let envelope = Envelope {
+            wallet: self.sender,
+            nonce: self.get_wallet(self.sender).nonce,
+            expiry_slot: Slot(self.slot + self.draw_item([0, 100])),
+            fee: self.tables.global.min_fee + self.draw_item([0, 0, 0, 1]),
+            fee_account: self.find_account(self.sender, AssetId::FEE),
+        };
+        let cosigners = ShortList::try_from_iter(self.cosigners.drain(..)).expect("at most 31 cosigners");
+        let mut body = TransactionBody::new(envelope, cosigners, instruction);
+        if self.draw_error() {
+            // Drop one declared write, demote it to a read, or replace it with a needless one.
+            let mut writes = body.writes.to_vec();
+            let index = self.draw_below(writes.len());
+            let removed = (index < writes.len()).then(|| writes.remove(index));
+            let needless = [Resource::REGISTRY, Resource::HOLDS, Resource::Account(AccountId(u32::MAX))];
+            writes.extend(needless.get(self.draw_below(6)));
+            body.writes = ShortList::try_from_iter(writes).expect("at most 129 writes");
+            body.reads = ShortList::try_from_iter(removed.filter(|_| self.draw_below(2) == 0))
+                .expect("at most 1 read");
+        }
+        body
+    }
+
+    fn generate_entry(&mut self) -> Vec<u8> {
+        let mut body = self.draw_body();
+        let mut sender = self.get_wallet(self.sender);
+        let can_use_trade_key = sender.trade_key != PublicKey::ZERO
+            && body.instruction.permits_trade_key()
+            && body.envelope.fee == self.tables.global.min_fee;
+        let mut sender_key =
+            if can_use_trade_key && self.draw_below(2) == 0 { sender.trade_key } else { sender.key };
+        let rejection = self.draw_error().then(|| self.draw_below(9));
+        match rejection {
+            Some(0) => body.envelope.expiry_slot = Slot(self.slot - 1),
+            Some(1) => body.envelope.fee = self.tables.global.min_fee - 1,
+            Some(2) => body.envelope.wallet = WalletId(u32::MAX),
+            Some(3) if !can_use_trade_key => sender_key = sender.trade_key,
+            Some(4) => body.envelope.nonce = body.envelope.nonce.wrapping_add(self.draw_item([1, u64::MAX])),
+            Some(5) if self.draw_below(8) == 0 => body.envelope.fee = u64::MAX,
+            _ => {}
+        }
+        let mut sender_key = Some(sender_key);
+        let mut entry = (self.profile.signing)
+            .sign(&body, |wallet| sender_key.take().unwrap_or(self.get_wallet(wallet).key));
+        let position = self.draw_below(entry.len());
+        match rejection {
+            Some(6) => *entry.last_mut().expect("an entry has a signature") ^= 1,
+            Some(7) => entry.truncate(position),
+            Some(8) => entry[position] ^= 1 << self.draw_below(8),
+            None | Some(5) => {
+                sender.nonce += 1;
+                match body.instruction {
+                    Instruction::RotateKey { key } if !mesa_crypto::is_weak_key(&key) => {
+                        (sender.key, sender.trade_key) = (key, PublicKey::ZERO);
+                    }
+                    Instruction::SetTradeKey { key } if !mesa_crypto::is_weak_key(&key) => {
+                        sender.trade_key = key
+                    }
+                    _ => {}
+                }
+                self.wallets.insert(self.sender, sender);
+            }
+            _ => {}
+        }
+        entry
+    }
+}

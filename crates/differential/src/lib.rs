@@ -1,0 +1,15 @@
+//! Compares the primary executor with the auditor. Tests, the soak and the fuzz targets share this crate;
+//! no validator links it.
+//!
+//! [`Chain`] builds a genesis and signs blocks, [`Generator`] fills them with random transactions, and
+//! [`ExecutorPair`] runs them on both executors and panics on any difference.
+
+mod chain;
+mod generator;
+mod pair;
+mod scenario;
+
+pub use chain::{CHAIN_ID, Chain, INITIAL_BALANCE, Signing, get_account, get_key};
+pub use generator::{Generator, Profile};
+pub use pair::ExecutorPair;
+pub use scenario::{CodeCounts, run_scenario};

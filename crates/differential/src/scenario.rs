@@ -1,0 +1,52 @@
+//! A random history of blocks, forks, finalizations and restarts.
+
+use std::collections::HashMap;
+
+use mesa_executor::Strategy;
+use mesa_types::Code;
+use rand::RngCore;
+
+use crate::{Chain, ExecutorPair, Generator, Profile};
+
+/// How many entries ended with each code.
+pub type CodeCounts = HashMap<Code, u64>;
+
+/// Runs `block_count` random blocks on both executors, and panics on any difference.
+pub fn run_scenario(random: &mut impl RngCore, profile: Profile, block_count: usize) -> CodeCounts {
+    let genesis =
+        Chain::new(profile.wallet_count, |tables| tables.global.block_cost_limit = profile.block_cost_limit);
+    let mut pair = ExecutorPair::new(genesis.clone(), profile.signing);
+    // The finalized block and some of its descendants, each a possible fork point.
+    let mut ancestors = vec![genesis];
+    let mut code_counts = CodeCounts::new();
+    for _ in 0..block_count {
+        let entry_count = random.next_u32() as usize % (profile.max_entry_count + 1);
+        let entries = Generator::new(random, profile, &pair.chain).generate_entries(entry_count);
+        let strategy = [Strategy::Parallel, Strategy::Serial, Strategy::Parallel, Strategy::Auto];
+        let executed =
+            pair.execute(pair.chain.build_block(&entries), strategy[random.next_u32() as usize % 4]);
+        for receipt in executed.receipts.iter().take(entry_count) {
+            *code_counts.entry(receipt.code()).or_default() += 1;
+        }
+        let index = random.next_u32() as usize % ancestors.len();
+        match random.next_u32() % 64 {
+            0..16 => ancestors.push(pair.chain.clone()),
+            16..22 => {
+                ancestors.truncate(index + 1);
+                pair.roll_back_to(ancestors[index].clone());
+            }
+            22..38 => {
+                pair.finalize(&ancestors[index]);
+                ancestors.drain(..index);
+            }
+            38..42 => pair.chain.slot.0 += u64::from(random.next_u32() % 8),
+            42 => {
+                pair.restart();
+                ancestors = vec![pair.chain.clone()];
+            }
+            _ => {}
+        }
+    }
+    pair.restart();
+    code_counts
+}
