@@ -33,6 +33,10 @@ enum Command {
     Genesis(commands::genesis::Arguments),
     /// Verifies a validator's confirmations and replays its history with the auditor alone.
     Audit(commands::audit::Arguments),
+    /// Runs one validator.
+    Validator(commands::validator::Arguments),
+    /// Sends an operator request to a validator on this machine.
+    Admin(commands::admin::Arguments),
     // Wallets
     /// Create a key file.
     Keygen(commands::keygen::Arguments),
@@ -76,6 +80,8 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Cluster(arguments) => commands::cluster::run(arguments, output),
         Command::Genesis(arguments) => commands::genesis::run(arguments, output),
         Command::Audit(arguments) => commands::audit::run(arguments, output),
+        Command::Validator(arguments) => commands::validator::run(arguments, output),
+        Command::Admin(arguments) => commands::admin::run(arguments, output),
         // Wallets
         Command::Keygen(arguments) => commands::keygen::run(arguments, output),
         Command::Status(arguments) => commands::status::run(arguments, output),

@@ -92,7 +92,9 @@ impl LeaderPool {
     /// Drops the batches of windows below `window`, and those that claim to be far above it.
     pub fn retain_from(&mut self, window: u64) {
         self.origins.retain(|_, queue| {
-            queue.batches.retain(|(batch_window, _)| (window..window + MAX_WINDOW_LEAD).contains(batch_window));
+            queue
+                .batches
+                .retain(|(batch_window, _)| (window..window + MAX_WINDOW_LEAD).contains(batch_window));
             queue.byte_count = queue.batches.iter().map(|(_, frames)| frames.len()).sum();
             !queue.batches.is_empty()
         });

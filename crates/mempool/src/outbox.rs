@@ -54,8 +54,6 @@ pub enum OutboxError {
 /// The state of a transaction in the outbox.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PendingStatus {
-    /// The transaction's id.
-    pub id: TransactionId,
     /// The lowest earlier nonce that is neither confirmed nor in this outbox.
     pub missing_nonce: Option<u64>,
 }
@@ -86,6 +84,9 @@ struct Cursor {
     is_queued: bool,
 }
 
+/// The wallet and nonce of each pending transaction.
+type IdIndex = HashMap<TransactionId, (WalletId, u64)>;
+
 struct WalletQueue {
     confirmed_nonce: u64,
     progress_slot: Slot,
@@ -100,8 +101,14 @@ impl WalletQueue {
         self.transactions.binary_search_by_key(&nonce, |transaction| transaction.envelope.nonce)
     }
 
-    fn remove_where(&mut self, should_remove: impl Fn(&PendingTransaction) -> bool) -> usize {
-        self.transactions.retain(|transaction| !should_remove(transaction));
+    /// Returns the number of units that were freed.
+    fn remove_where(
+        &mut self,
+        ids: &mut IdIndex,
+        should_remove: impl Fn(&PendingTransaction) -> bool,
+    ) -> usize {
+        self.transactions
+            .retain(|transaction| !should_remove(transaction) || ids.remove(&transaction.id).is_none());
         let previous_count = self.unit_count;
         self.unit_count = self.transactions.iter().map(PendingTransaction::count_units).sum();
         previous_count - self.unit_count
@@ -119,6 +126,7 @@ struct Target {
 pub struct Outbox {
     // Clients choose the keys, so the map uses the standard library's keyed hasher.
     wallets: HashMap<WalletId, WalletQueue>,
+    ids: IdIndex,
     targets: [Target; 2],
     capacity: usize,
     unit_count: usize,
@@ -134,6 +142,7 @@ impl Outbox {
     pub fn new(capacity: usize, base_quota_bytes: usize) -> Self {
         Self {
             wallets: HashMap::new(),
+            ids: HashMap::new(),
             targets: Default::default(),
             capacity,
             unit_count: 0,
@@ -198,6 +207,7 @@ impl Outbox {
         });
         queue.unit_count += transaction.count_units();
         self.unit_count += transaction.count_units();
+        self.ids.insert(transaction.id, (wallet, nonce));
         queue.transactions.insert(position, transaction);
         for (cursor, target) in queue.cursors.iter_mut().zip(&mut self.targets) {
             cursor.next_nonce = cursor.next_nonce.min(nonce);
@@ -211,14 +221,15 @@ impl Outbox {
         Ok(())
     }
 
-    /// Finds the transaction of `wallet` that has `nonce`.
-    pub fn find_pending(&self, wallet: WalletId, nonce: u64) -> Option<PendingStatus> {
+    /// Finds a transaction by id.
+    pub fn find_pending(&self, id: &TransactionId) -> Option<PendingStatus> {
+        let (wallet, nonce) = *self.ids.get(id)?;
         let queue = self.wallets.get(&wallet)?;
         let position = queue.search(nonce).ok()?;
         let mut expected = (queue.confirmed_nonce..).zip(queue.transactions.range(..=position));
         let missing_nonce =
             expected.find(|(nonce, held)| held.envelope.nonce != *nonce).map(|(nonce, _)| nonce);
-        Some(PendingStatus { id: queue.transactions[position].id, missing_nonce })
+        Some(PendingStatus { missing_nonce })
     }
 
     /// Drops the transactions whose nonce `executed` consumed, and those whose key it no longer accepts.
@@ -234,7 +245,8 @@ impl Outbox {
                     && let Some(queue) =
                         Envelope::peek(entry).and_then(|envelope| self.wallets.get_mut(&envelope.wallet))
                 {
-                    self.unit_count -= queue.remove_where(|transaction| transaction.bytes == entry);
+                    self.unit_count -=
+                        queue.remove_where(&mut self.ids, |transaction| transaction.bytes == entry);
                 }
             }
         }
@@ -253,6 +265,7 @@ impl Outbox {
         while let Some(transaction) =
             queue.transactions.pop_front_if(|transaction| transaction.envelope.nonce < nonce)
         {
+            self.ids.remove(&transaction.id);
             byte_count += transaction.bytes.len();
             queue.unit_count -= transaction.count_units();
             self.unit_count -= transaction.count_units();
@@ -281,8 +294,9 @@ impl Outbox {
             let is_blocked = queue.search(queue.confirmed_nonce).is_err();
             let is_abandoned =
                 is_blocked && confirmed_slot.0.saturating_sub(queue.progress_slot.0) > MAX_GAP_SLOTS;
-            self.unit_count -=
-                queue.remove_where(|pending| is_abandoned || pending.envelope.expiry_slot <= confirmed_slot);
+            self.unit_count -= queue.remove_where(&mut self.ids, |pending| {
+                is_abandoned || pending.envelope.expiry_slot <= confirmed_slot
+            });
             !queue.transactions.is_empty()
         });
         let blocks = if self.wallets.is_empty() { &[] } else { unconfirmed_blocks };

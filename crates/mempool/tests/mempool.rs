@@ -107,7 +107,7 @@ fn insertion_reports_nonce_errors_and_gaps() {
     outbox.insert(gapped.clone(), 5).unwrap();
     outbox.insert(build_transaction(7, 5), 5).unwrap();
     assert_eq!(outbox.get_occupancy(), 2);
-    assert_eq!(outbox.find_pending(WalletId(7), 9).unwrap().missing_nonce, Some(6));
+    assert_eq!(outbox.find_pending(&gapped.id).unwrap().missing_nonce, Some(6));
     assert_eq!(
         outbox.insert(build_transaction(7, 4), 5),
         Err(OutboxError::NonceConsumed { expected: 5, actual: 4 })

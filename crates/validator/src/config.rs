@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use mesa_guard::Strategy;
+use mesa_network::{DisseminationOptions, TransportOptions};
 use serde::{Deserialize, Serialize};
 
 /// One validator's settings. Relative paths are relative to the configuration file.
@@ -52,6 +54,12 @@ pub struct Tuning {
     pub snapshot_min_interval_s: u64,
     /// History older than this many blocks is deleted. All history is kept if this is absent.
     pub history_retention_blocks: Option<u64>,
+    /// How the primary executor schedules a block.
+    pub execution_strategy: Strategy,
+    /// Peer connections.
+    pub transport: TransportOptions,
+    /// How this validator sends its blocks.
+    pub dissemination: DisseminationOptions,
 }
 
 impl Default for Tuning {
@@ -65,6 +73,9 @@ impl Default for Tuning {
             snapshot_interval_blocks: 30_000,
             snapshot_min_interval_s: 30,
             history_retention_blocks: None,
+            execution_strategy: Strategy::Auto,
+            transport: TransportOptions::default(),
+            dissemination: DisseminationOptions::default(),
         }
     }
 }

@@ -1,6 +1,40 @@
-//! One validator process: connects consensus, the guard, storage, the network and RPC.
+//! One validator process. Consensus decides; this crate owns the threads, sockets and files around it.
+//!
+//! A transaction passes through the modules in this order:
+//!
+//! 1. `node` and `admission` accept it from the RPC server.
+//! 2. `mempool_service` forwards it to a leader, and packs it when we lead.
+//! 3. `routing` carries the block and the consensus messages into the `inbox`.
+//! 4. `driver` runs the consensus core, with `log_writer` for fsync and `execution` for both executors.
+//! 5. `committer` publishes the confirmed and the finalized block to storage and to clients.
+//!
+//! `startup` connects them, after `identity` and `restore` have read the disk.
 
 pub mod admin;
+mod admission;
+mod block_server;
+mod block_timer;
+mod committer;
 mod config;
+mod driver;
+mod execution;
+#[cfg(feature = "fault-injection")]
+mod faults;
+mod health;
+mod identity;
+mod inbox;
+mod log_writer;
+mod mempool_service;
+mod metrics;
+mod monitoring;
+mod node;
+mod read_barrier;
+mod restore;
+mod routing;
+mod startup;
+mod status;
+mod threads;
 
 pub use config::{Config, Tuning};
+pub use identity::initialize_data_directory;
+pub use startup::run_validator;

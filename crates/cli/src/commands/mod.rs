@@ -1,5 +1,6 @@
 //! One module per subcommand.
 
+pub mod admin;
 pub mod asset;
 pub mod audit;
 pub mod balance;
@@ -19,4 +20,5 @@ pub mod statement;
 pub mod status;
 pub mod transaction;
 pub mod transfer;
+pub mod validator;
 pub mod wallet;

@@ -1,0 +1,57 @@
+//! Publishes confirmed and finalized blocks to the chain store, clients and the mempool, in that order.
+
+use std::sync::Arc;
+
+use crossbeam_channel::Receiver;
+use mesa_rpc::RpcServer;
+use mesa_storage::ChainStore;
+use mesa_types::{BlockId, Confirmation, ExecutedBlock};
+
+use crate::mempool_service::MempoolHandle;
+use crate::read_barrier::ReadBarriers;
+
+/// The number of queued commits at which the consensus thread blocks.
+pub(crate) const QUEUE_CAPACITY: usize = 512;
+
+/// A step of the chain. Read barriers share the queue, so they resolve after the blocks that they cover.
+pub(crate) enum Commit {
+    /// A confirmed block, with the confirmation that names it if there is one.
+    Confirmed(Arc<ExecutedBlock>, Option<Box<Confirmation>>),
+    Finalized(BlockId),
+    ReadBarrier {
+        request: u64,
+        is_ready: bool,
+    },
+}
+
+pub(crate) struct Committer {
+    pub store: Arc<ChainStore>,
+    pub server: RpcServer,
+    pub mempool: MempoolHandle,
+    pub read_barriers: Arc<ReadBarriers>,
+}
+
+impl Committer {
+    pub fn run(self, commits: Receiver<Commit>) -> anyhow::Result<()> {
+        for commit in commits {
+            match commit {
+                Commit::Confirmed(executed, confirmation) => {
+                    self.store.confirm(executed.clone())?;
+                    if let Some(confirmation) = confirmation {
+                        self.store.record_confirmation(&confirmation);
+                    }
+                    self.server.notify_confirmed(executed.clone());
+                    self.mempool.notify_confirmed(executed);
+                }
+                Commit::Finalized(block_id) => {
+                    self.store.finalize(&block_id)?;
+                    self.server.notify_finalized();
+                }
+                Commit::ReadBarrier { request, is_ready } => {
+                    self.read_barriers.resolve_barriers(request, is_ready)
+                }
+            }
+        }
+        Ok(())
+    }
+}

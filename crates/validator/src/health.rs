@@ -1,0 +1,78 @@
+//! The consensus thread's latest status, and the readiness that follows from it.
+
+use std::collections::VecDeque;
+
+use mesa_api::{Readiness, VetoInfo};
+use mesa_consensus::{Message, RecoveryPhase, Status};
+use mesa_rpc::Unavailable;
+use mesa_types::{Slot, ValidatorId};
+use parking_lot::RwLock;
+
+/// The number of latest vetoes that the status lists.
+const MAX_LISTED_VETOES: usize = 512;
+
+struct Snapshot {
+    status: Status,
+    /// The highest certified slot when the start (R2, R3) ended. No earlier confirmation is above it.
+    start_slot: Option<Slot>,
+    vetoes: VecDeque<VetoInfo>,
+}
+
+pub(crate) struct Health(RwLock<Snapshot>);
+
+impl Health {
+    pub fn new(status: Status) -> Self {
+        Self(RwLock::new(Snapshot { status, start_slot: None, vetoes: VecDeque::new() }))
+    }
+
+    pub fn update_status(&self, status: Status) {
+        let mut snapshot = self.0.write();
+        if status.recovery == RecoveryPhase::Active {
+            snapshot.start_slot.get_or_insert(status.certified_slot);
+        }
+        snapshot.status = status;
+    }
+
+    /// Lists `message` in the status if it is a veto.
+    pub fn record_veto(&self, validator: ValidatorId, message: &Message) {
+        let Message::Veto(signed) = message else { return };
+        let veto = VetoInfo { validator, slot: signed.statement.slot };
+        let vetoes = &mut self.0.write().vetoes;
+        if !vetoes.contains(&veto) {
+            vetoes.push_front(veto);
+            vetoes.truncate(MAX_LISTED_VETOES);
+        }
+    }
+
+    pub fn list_vetoes(&self) -> Vec<VetoInfo> {
+        self.0.read().vetoes.iter().rev().copied().collect()
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.0.read().status.clone()
+    }
+
+    /// `confirmed_slot` is that of the chain store, which answers clients.
+    pub fn get_readiness(&self, confirmed_slot: Slot) -> Readiness {
+        let Snapshot { status, start_slot, .. } = &*self.0.read();
+        if status.halt.is_some() {
+            Readiness::Halted
+        } else if status.is_catching_up || start_slot.is_none_or(|slot| confirmed_slot < slot) {
+            Readiness::CatchingUp
+        } else {
+            Readiness::Ready
+        }
+    }
+
+    /// Fails unless the validator accepts transactions.
+    pub fn check_writable(&self, confirmed_slot: Slot) -> Result<(), Unavailable> {
+        match self.get_readiness(confirmed_slot) {
+            Readiness::Ready => Ok(()),
+            Readiness::CatchingUp => Err(Unavailable::CatchingUp),
+            Readiness::Halted => {
+                let reason = self.0.read().status.halt.as_ref().map(ToString::to_string).unwrap_or_default();
+                Err(Unavailable::Halted { reason })
+            }
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! The thread that forwards accepted transactions to leaders and packs our own blocks.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::{Buf, Bytes};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use mesa_consensus::{BlockTemplate, Input, LeaderView};
+use mesa_mempool::{LeaderPool, Outbox, PackingLimits, UnconfirmedChain, select_target_windows};
+use mesa_storage::{ChainStore, ReadLevel};
+use mesa_types::block::Entries;
+use mesa_types::{Block, ChainId, ExecutedBlock, PayloadBuilder, Slot, ValidatorId};
+use parking_lot::Mutex;
+
+use crate::Tuning;
+use crate::admission::validate_transactions;
+use crate::identity::Identity;
+use crate::inbox::Inbox;
+use crate::metrics::{Metrics, Stage};
+use crate::routing::Router;
+
+/// The number of queued events at which their senders block.
+const EVENT_CAPACITY: usize = 4_096;
+/// The number of forwarded frames that wait for the next event. Further ones are dropped and sent again.
+const FORWARDED_FRAME_CAPACITY: usize = 2_048;
+/// A leader may receive this many full blocks' worth of transactions before origins' quotas adapt to their load.
+const BASE_QUOTA_BLOCKS: usize = 8;
+const MIN_BASE_QUOTA_BYTES: usize = 64 << 10;
+/// The longest sleep while no transaction waits to be forwarded.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+enum Event {
+    Submitted,
+    BlockStored(Block),
+    ViewChanged(LeaderView),
+    BuildPayload(BlockTemplate),
+    Confirmed(Arc<ExecutedBlock>),
+}
+
+/// The other threads' side of the mempool.
+#[derive(Clone)]
+pub(crate) struct MempoolHandle {
+    pub outbox: Arc<Mutex<Outbox>>,
+    has_submissions: Arc<AtomicBool>,
+    events: Sender<Event>,
+    forwarded_frames: Sender<(ValidatorId, Bytes)>,
+}
+
+/// The receiving side of a [`MempoolHandle`].
+pub(crate) struct MempoolQueues {
+    events: Receiver<Event>,
+    forwarded_frames: Receiver<(ValidatorId, Bytes)>,
+}
+
+impl MempoolHandle {
+    pub fn new(identity: &Identity, tuning: &Tuning) -> (Self, MempoolQueues) {
+        let block_bytes = tuning.block_cost_target.min(identity.genesis.max_block_bytes.into()) as usize;
+        let base_quota_bytes = BASE_QUOTA_BLOCKS * block_bytes / identity.genesis.validators.len();
+        let outbox = Outbox::new(tuning.mempool_capacity, base_quota_bytes.max(MIN_BASE_QUOTA_BYTES));
+        let (event_sender, events) = crossbeam_channel::bounded(EVENT_CAPACITY);
+        let (frame_sender, forwarded_frames) = crossbeam_channel::bounded(FORWARDED_FRAME_CAPACITY);
+        let handle = Self {
+            outbox: Arc::new(Mutex::new(outbox)),
+            has_submissions: Arc::default(),
+            events: event_sender,
+            forwarded_frames: frame_sender,
+        };
+        (handle, MempoolQueues { events, forwarded_frames })
+    }
+
+    /// A closed queue means that the thread has reported a fatal error.
+    fn post_event(&self, event: Event) {
+        let _ = self.events.send(event);
+    }
+
+    /// Schedules forwarding after an insertion into the outbox.
+    pub fn notify_submitted(&self) {
+        if !self.has_submissions.swap(true, Ordering::AcqRel) {
+            self.post_event(Event::Submitted);
+        }
+    }
+
+    pub fn notify_block_stored(&self, block: Block) {
+        self.post_event(Event::BlockStored(block));
+    }
+
+    pub fn notify_view_changed(&self, view: LeaderView) {
+        self.post_event(Event::ViewChanged(view));
+    }
+
+    pub fn request_payload(&self, template: BlockTemplate) {
+        self.post_event(Event::BuildPayload(template));
+    }
+
+    /// Call after the chain store has `executed`.
+    pub fn notify_confirmed(&self, executed: Arc<ExecutedBlock>) {
+        self.post_event(Event::Confirmed(executed));
+    }
+
+    /// Queues a frame of `window:u64 || framed transactions` without waking the thread.
+    pub fn receive_forwarded(&self, origin: ValidatorId, frame: Bytes) {
+        let _ = self.forwarded_frames.try_send((origin, frame));
+    }
+}
+
+pub(crate) struct MempoolService {
+    pub handle: MempoolHandle,
+    pub queues: MempoolQueues,
+    pub chain_id: ChainId,
+    pub validator: ValidatorId,
+    pub tuning: Tuning,
+    pub store: Arc<ChainStore>,
+    pub router: Router,
+    pub inbox: Inbox,
+    pub metrics: Arc<Metrics>,
+    pub state: MempoolState,
+}
+
+#[derive(Default)]
+pub(crate) struct MempoolState {
+    chain: UnconfirmedChain,
+    pool: LeaderPool,
+    view: LeaderView,
+}
+
+impl MempoolService {
+    pub fn run(mut self) -> anyhow::Result<()> {
+        let forward_interval = Duration::from_millis(self.tuning.forward_interval_ms);
+        let mut next_forward = Instant::now();
+        loop {
+            let has_submissions = self.handle.has_submissions.load(Ordering::Acquire);
+            if has_submissions && Instant::now() >= next_forward {
+                self.forward_transactions();
+                next_forward = Instant::now() + forward_interval;
+                continue;
+            }
+            let deadline = if has_submissions { next_forward } else { Instant::now() + IDLE_TIMEOUT };
+            match self.queues.events.recv_deadline(deadline) {
+                Ok(event) => self.handle_event(event)?,
+                Err(RecvTimeoutError::Timeout) => self.collect_forwarded(),
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) -> anyhow::Result<()> {
+        self.collect_forwarded();
+        match event {
+            Event::Submitted => {}
+            Event::BlockStored(block) => self.state.chain.insert(block),
+            Event::ViewChanged(view) => self.change_view(view),
+            Event::BuildPayload(template) => self.build_block(&template)?,
+            Event::Confirmed(executed) => {
+                self.handle.outbox.lock().handle_confirmed(&executed);
+                self.state.pool.handle_confirmed(&executed);
+                self.state.chain.handle_confirmed(&executed.block);
+            }
+        }
+        Ok(())
+    }
+
+    fn change_view(&mut self, view: LeaderView) {
+        let windows: Vec<u64> = view.leaders.iter().map(|(window, _)| *window).collect();
+        let unconfirmed_blocks = self.state.chain.list_ancestors(view.tip_id);
+        self.handle
+            .outbox
+            .lock()
+            .set_targets(select_target_windows(view.next_slot, &windows), &unconfirmed_blocks);
+        self.state.pool.retain_from(view.next_slot.0 / Slot::PER_WINDOW);
+        self.state.view = view;
+        self.forward_transactions();
+    }
+
+    fn forward_transactions(&mut self) {
+        self.handle.has_submissions.store(false, Ordering::Release);
+        loop {
+            let Some(batch) = self.handle.outbox.lock().poll_forward() else { return };
+            match self.state.view.leaders.iter().find(|(window, _)| *window == batch.window) {
+                Some(&(_, leader)) if leader != self.validator => {
+                    let frame = [&batch.window.to_le_bytes(), batch.payload.as_ref()].concat();
+                    self.router.forward_transactions(leader, frame.into());
+                }
+                _ => self.state.pool.insert(self.validator, batch.window, batch.payload),
+            }
+        }
+    }
+
+    fn collect_forwarded(&mut self) {
+        for (origin, mut frame) in self.queues.forwarded_frames.try_iter().take(FORWARDED_FRAME_CAPACITY) {
+            let Ok(window) = frame.try_get_u64_le() else { continue };
+            if self.state.pool.is_suspect(origin) {
+                let mut payload = PayloadBuilder::default();
+                for transaction in
+                    validate_transactions(&self.chain_id, &self.store, Entries::new(&frame)).iter().flatten()
+                {
+                    payload.push(&transaction.bytes);
+                }
+                frame = payload.finish();
+            }
+            self.state.pool.insert(origin, window, frame);
+        }
+    }
+
+    fn build_block(&mut self, template: &BlockTemplate) -> anyhow::Result<()> {
+        let start = Instant::now();
+        self.forward_transactions();
+        template.pending_ancestors.iter().for_each(|block| self.state.chain.insert(block.clone()));
+        let unconfirmed_blocks = self.state.chain.list_ancestors(template.parent_id);
+        let state = self.store.read_state(ReadLevel::Confirmed);
+        let static_cost = self.tuning.block_cost_target.min(state.get_global().block_cost_limit / 2);
+        let limits = PackingLimits { byte_count: template.max_payload_bytes, static_cost };
+        let get_nonce = |wallet| state.get_wallet(wallet).map(|record| record.nonce);
+        let payload = self.state.pool.pack_block(template.slot, &unconfirmed_blocks, limits, get_nonce);
+        drop(state);
+        let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        self.inbox.post_local(Input::PayloadReady(template.build_block(
+            &self.chain_id,
+            payload,
+            timestamp_ms,
+        )?));
+        self.metrics.observe_stage(Stage::Pack, start.elapsed());
+        Ok(())
+    }
+}

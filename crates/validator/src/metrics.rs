@@ -1,0 +1,56 @@
+//! The Prometheus registry and the per-stage latency histograms.
+
+use std::time::Duration;
+
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+/// A timed step on a block's path. The `Until` stages start when consensus receives the proposal.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Stage {
+    /// The leader packs and hashes a payload.
+    Pack,
+    /// From the leader's timestamp to our receipt of the block. It includes the offset between the two clocks.
+    Dissemination,
+    /// One write and fsync of the block log.
+    LogWrite,
+    UntilAck,
+    UntilExecuted,
+    UntilVote,
+    UntilConfirmed,
+    /// From one block's arrival to the next one's.
+    BlockInterval,
+}
+
+const STAGE_NAMES: [&str; 8] = [
+    "pack",
+    "dissemination",
+    "log_write",
+    "until_ack",
+    "until_executed",
+    "until_vote",
+    "until_confirmed",
+    "block_interval",
+];
+
+/// The metrics that the validator's threads update.
+pub(crate) struct Metrics {
+    stages: [Histogram; STAGE_NAMES.len()],
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        Self { stages: std::array::from_fn(|_| Histogram::new(exponential_buckets(0.000_25, 1.25, 40))) }
+    }
+
+    pub fn observe_stage(&self, stage: Stage, duration: Duration) {
+        self.stages[stage as usize].observe(duration.as_secs_f64());
+    }
+
+    pub fn register(&self, registry: &mut Registry) {
+        for (name, histogram) in STAGE_NAMES.into_iter().zip(&self.stages) {
+            let labelled = registry.sub_registry_with_label(("stage".into(), name.into()));
+            labelled.register("stage_seconds", "The duration of a step on a block's path", histogram.clone());
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Builds every component of a validator and starts its threads.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use mesa_consensus::{CommitteeAuthenticator, Core, Protocol};
+use mesa_rpc::{RpcConfig, RpcServer};
+use mesa_storage::DataDirectory;
+use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
+
+use crate::admin::{AdminRequest, serve_admin_requests};
+use crate::block_timer::BlockTimer;
+use crate::committer::Committer;
+use crate::driver::Driver;
+use crate::health::Health;
+use crate::identity::Identity;
+use crate::inbox::Inbox;
+use crate::mempool_service::{MempoolHandle, MempoolService};
+use crate::metrics::Metrics;
+use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode};
+use crate::restore::{RestoredState, restore_state};
+use crate::routing::Router;
+use crate::threads::Supervisor;
+use crate::{Config, block_server, committer, log_writer, monitoring};
+
+/// Runs a validator in this process. It returns only with a fatal error.
+pub fn run_validator(config: &Config) -> anyhow::Result<()> {
+    let core_count = config.tuning.get_core_count();
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(core_count)
+        .thread_name(|index| format!("worker-{index}"))
+        .build_global()?;
+    let identity = Identity::load(config)?;
+    let (chain_id, validator) = (identity.chain_id, identity.validator);
+    tracing::info!(%chain_id, %validator, core_count, signature_backend = mesa_crypto::get_backend_name(), "starting");
+    let directory = DataDirectory::open(&config.data_directory, chain_id)?;
+    let protocol = Arc::new(Protocol::new(&identity.genesis));
+    let (supervisor, fatal_errors) = Supervisor::new();
+    let (inbox, metrics) = (Inbox::default(), Arc::new(Metrics::new()));
+
+    let RestoredState { log, store, execution, restore, records } =
+        restore_state(config, &identity, &protocol, &directory, &inbox, &supervisor)?;
+    let (mempool, mempool_queues) = MempoolHandle::new(&identity, &config.tuning);
+    let (router, transport) = Router::start(config, &identity, inbox.clone(), mempool.clone())?;
+    let core_config = mesa_consensus::Config::new(protocol, validator, rand::random());
+    let authenticator = CommitteeAuthenticator::new(identity.committee.clone(), identity.keys.clone());
+    let core = Core::new(core_config, Arc::new(authenticator), restore, Duration::ZERO)?;
+    let node = Arc::new(ValidatorNode {
+        chain_id,
+        validator,
+        store: store.clone(),
+        mempool: mempool.clone(),
+        execution: execution.clone(),
+        health: Arc::new(Health::new(core.get_status())),
+        inbox: inbox.clone(),
+        router: router.clone(),
+        read_barriers: Arc::default(),
+        proof_permits: Arc::new(Semaphore::new(MAX_QUEUED_PROOFS)),
+    });
+    let rpc_config = RpcConfig { submission_threads: core_count.div_ceil(4), ..RpcConfig::default() };
+    let server = RpcServer::new(rpc_config, identity.genesis.clone(), store.clone(), node.clone());
+    let runtime = start_client_services(config, &server, &node, &metrics)?;
+
+    let (log_batches, log_queue) = crossbeam_channel::bounded(log_writer::QUEUE_CAPACITY);
+    let (commits, commit_queue) = crossbeam_channel::bounded(committer::QUEUE_CAPACITY);
+    let (block_requests, request_queue) = crossbeam_channel::bounded(block_server::QUEUE_CAPACITY);
+    let committer = Committer {
+        store: store.clone(),
+        server,
+        mempool: mempool.clone(),
+        read_barriers: node.read_barriers.clone(),
+    };
+    let mempool_service = MempoolService {
+        handle: mempool.clone(),
+        queues: mempool_queues,
+        chain_id,
+        validator,
+        tuning: config.tuning.clone(),
+        store: store.clone(),
+        router: router.clone(),
+        inbox: inbox.clone(),
+        metrics: metrics.clone(),
+        state: Default::default(),
+    };
+    let driver = Driver {
+        core,
+        chain_id,
+        validator,
+        start: Instant::now(),
+        stored_records: Some(records.into_iter()),
+        inbox: inbox.clone(),
+        router: router.clone(),
+        execution,
+        mempool,
+        health: node.health.clone(),
+        timer: BlockTimer::new(metrics.clone()),
+        log_batch: Default::default(),
+        log_batches,
+        commits,
+        block_requests,
+        #[cfg(feature = "fault-injection")]
+        scheduled_faults: Vec::new(),
+    };
+    supervisor.spawn_thread("log-writer", || log_writer::run_log_writer(log, log_queue, inbox, metrics))?;
+    supervisor
+        .spawn_thread("block-server", || block_server::run_block_server(store, router, request_queue))?;
+    supervisor.spawn_thread("committer", || committer.run(commit_queue))?;
+    supervisor.spawn_thread("mempool", || mempool_service.run())?;
+    supervisor.spawn_thread("consensus", || driver.run())?;
+    serve_admin_requests(&config.get_admin_socket_path(), move |request| {
+        handle_admin_request(&node, request)
+    })?;
+    tracing::info!(rpc = %config.rpc_listen, "started");
+
+    let error = fatal_errors.recv()?;
+    // The caller exits the process; joining threads that may wait for the failed one would block that.
+    std::mem::forget((runtime, transport, directory));
+    Err(error)
+}
+
+/// Starts the RPC server and, if configured, the monitoring server.
+fn start_client_services(
+    config: &Config,
+    server: &RpcServer,
+    node: &Arc<ValidatorNode>,
+    metrics: &Metrics,
+) -> anyhow::Result<Runtime> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.tuning.get_core_count().div_ceil(4))
+        .thread_name("rpc")
+        .enable_all()
+        .build()?;
+    let bind = |key: &str, address: SocketAddr| {
+        runtime
+            .block_on(tokio::net::TcpListener::bind(address))
+            .with_context(|| format!("cannot bind {key} {address}"))
+    };
+    runtime.spawn(server.clone().serve(bind("rpc_listen", config.rpc_listen)?, axum::Router::new()));
+    if let Some(address) = config.monitoring_listen {
+        let routes = monitoring::build_routes(node.clone(), metrics);
+        runtime.spawn(axum::serve(bind("monitoring_listen", address)?, routes).into_future());
+    }
+    Ok(runtime)
+}
+
+fn handle_admin_request(node: &ValidatorNode, request: AdminRequest) -> anyhow::Result<()> {
+    match request {
+        AdminRequest::EnableParallel => Ok(node.execution.guard.enable_parallel()?),
+        #[cfg(feature = "fault-injection")]
+        AdminRequest::InjectFault { kind, slot, repeat_interval_transactions } => {
+            crate::faults::inject_fault(node, &kind, slot, repeat_interval_transactions)
+        }
+    }
+}
