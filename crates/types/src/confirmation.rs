@@ -57,7 +57,11 @@ impl SignerSet {
 
     /// Iterates over the members in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = ValidatorId> + '_ {
-        (0..=u16::MAX).take(self.0.len() * 8).map(ValidatorId).filter(|validator| self.contains(*validator))
+        // A row of a large network is a sparse set, so empty bytes are skipped whole.
+        let bytes = (0..=u16::MAX).step_by(8).zip(&self.0).filter(|(_, byte)| **byte != 0);
+        bytes.flat_map(|(first, byte)| {
+            (0..8).filter(move |bit| byte & (1 << bit) != 0).map(move |bit| ValidatorId(first + bit))
+        })
     }
 
     /// Whether the bitmap has the length for `validator_count` validators and no bit beyond them.

@@ -1,0 +1,279 @@
+//! The aggregator's side. It sums the shares of its row and sends the sum to its column, so every member of
+//! an aggregating column can form the certificate.
+
+use std::time::Duration;
+
+use mesa_consensus::{PartialSignature, SignatureShare};
+use mesa_network::Channel;
+use mesa_types::confirmation::SignatureData;
+use mesa_types::{QuorumSignature, ValidatorId};
+use rustc_hash::FxHashMap;
+
+use super::Overlay;
+use super::escalation::Retry;
+use crate::collection::{Part, PartSet, Verifier};
+use crate::wire::{Item, Topic};
+
+/// A row's sum leaves at once when it holds this percentage of the row's connected stake. A lower value
+/// would leave the sums short of a quorum when a tenth of the validators are down.
+const PROMPT_STAKE_PERCENT: u128 = 85;
+/// The open statements that one neighbor, or all other validators together, may have introduced.
+const MAX_COLLECTIONS_PER_SENDER: usize = 16;
+/// A collection is dropped this many slots after it was created or our own share was last sent.
+pub(super) const COLLECTION_LIFETIME_SLOTS: u32 = 24;
+const MAX_DEFERRED_SHARES: usize = 256;
+
+/// The signatures of one statement.
+pub(super) struct Collection {
+    /// Our row's shares, by column.
+    shares: PartSet,
+    /// The largest known aggregate of each row.
+    pub rows: PartSet,
+    /// The stake of the sum that our column was last sent.
+    pub sent_stake: u64,
+    flush_at: Option<Duration>,
+    pub expires_at: Duration,
+    /// Present while our own share awaits its certificate.
+    pub retry: Option<Retry>,
+    /// Whose quota the collection counts against; `None` stands for all validators that are not neighbors.
+    creator: Option<ValidatorId>,
+}
+
+impl Collection {
+    pub fn get_deadline(&self) -> Duration {
+        self.flush_at
+            .into_iter()
+            .chain(self.retry.as_ref().map(|retry| retry.due_at))
+            .fold(self.expires_at, Duration::min)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Aggregation {
+    /// Peers that sent something invalid, and until when they are ignored. Afterwards their signatures are
+    /// verified on arrival, so that they spoil no further sum.
+    suspects: FxHashMap<ValidatorId, Duration>,
+    /// Row peers' shares. The core needs them only to answer restarts (R2), so they wait for its next wake-up.
+    deferred_shares: Vec<(ValidatorId, Topic, SignatureShare)>,
+}
+
+impl Overlay {
+    pub(super) fn record_fault(&mut self, sender: ValidatorId) {
+        self.counters.invalid_item_count += 1;
+        self.aggregation.suspects.insert(sender, self.now + self.config.slot_duration);
+    }
+
+    pub(super) fn is_penalized(&self, sender: ValidatorId) -> bool {
+        self.aggregation.suspects.get(&sender).is_some_and(|until| *until > self.now)
+    }
+
+    /// Returns the collection of `topic`, creating it if the quota of `sender` allows.
+    pub(super) fn open_collection(&mut self, sender: ValidatorId, topic: Topic) -> Option<&mut Collection> {
+        let creator = self.grid.are_neighbors(sender, self.config.own_id).then_some(sender);
+        if !self.collections.contains_key(&topic) && sender != self.config.own_id {
+            let created_count =
+                self.collections.values().filter(|collection| collection.creator == creator).count();
+            if created_count >= MAX_COLLECTIONS_PER_SENDER {
+                return None;
+            }
+        }
+        Some(self.collections.entry(topic).or_insert_with(|| Collection {
+            shares: PartSet::default(),
+            rows: PartSet::default(),
+            sent_stake: 0,
+            flush_at: None,
+            expires_at: self.now + self.config.slot_duration * COLLECTION_LIFETIME_SLOTS,
+            retry: None,
+            creator,
+        }))
+    }
+
+    /// Whether signatures of `topic` are of use. If a certificate has ended it, a retry is answered with that.
+    fn admit_topic(&mut self, from: ValidatorId, topic: Topic, is_retry: bool) -> bool {
+        if self.is_settled(&topic) {
+            if is_retry {
+                self.send_certificates(from);
+            }
+            return false;
+        }
+        if let Topic::Ack(ack) = topic {
+            self.schedule_pull(from, ack.block_id);
+        }
+        self.is_backed(&topic) && self.open_collection(from, topic).is_some()
+    }
+
+    pub(super) fn handle_share(
+        &mut self,
+        from: ValidatorId,
+        topic: Topic,
+        share: SignatureShare,
+        is_retry: bool,
+    ) {
+        if !self.is_row_peer(from) {
+            return self.record_fault(from);
+        }
+        self.aggregation.deferred_shares.push((from, topic, share));
+        if self.is_dissent(&topic) || self.aggregation.deferred_shares.len() >= MAX_DEFERRED_SHARES {
+            self.deliver_deferred_shares();
+        }
+        if self.admit_topic(from, topic, is_retry) {
+            self.add_share(from, topic, share);
+        }
+    }
+
+    pub(super) fn deliver_deferred_shares(&mut self) {
+        for (signer, topic, share) in std::mem::take(&mut self.aggregation.deferred_shares) {
+            let message =
+                topic.build_message(PartialSignature::Share(signer, share), &self.certificates.highest);
+            self.deliver_message(signer, message);
+        }
+    }
+
+    /// Adds a share of our row, and schedules the sum for our column.
+    pub(super) fn add_share(&mut self, signer: ValidatorId, topic: Topic, share: SignatureShare) {
+        let (column, committee) = (self.grid.get_column(signer), self.config.committee.clone());
+        let part = Part {
+            signature: PartialSignature::Share(signer, share),
+            stake: committee.get_stake(signer),
+            sender: signer,
+        };
+        let is_new = self
+            .collections
+            .get(&topic)
+            .is_some_and(|collection| collection.shares.get_part(column).is_none());
+        if is_new && self.aggregation.suspects.contains_key(&signer) && !self.verify_part(&topic, &part) {
+            return;
+        }
+        let connected_peers = self.links.row_peers.iter().filter(|peer| (self.links.is_connected)(**peer));
+        let row_stake: u64 =
+            connected_peers.chain([&self.config.own_id]).map(|member| committee.get_stake(*member)).sum();
+        let Some(collection) = self.collections.get_mut(&topic) else { return };
+        if is_new {
+            collection.shares.insert_part(column, part);
+        }
+        if collection.shares.get_stake() <= collection.sent_stake {
+            return;
+        }
+        let get_percent = |stake: u64| u128::from(stake) * 100 / u128::from(row_stake);
+        let delay = match get_percent(collection.shares.get_stake()) {
+            PROMPT_STAKE_PERCENT.. if get_percent(collection.sent_stake) < PROMPT_STAKE_PERCENT => {
+                Duration::ZERO
+            }
+            50.. => self.config.slot_duration / 6,
+            _ => self.config.slot_duration / 2,
+        };
+        collection.flush_at = Some(collection.flush_at.unwrap_or(Duration::MAX).min(self.now + delay));
+    }
+
+    fn verify_part(&mut self, topic: &Topic, part: &Part) -> bool {
+        let is_valid = build_verifier(&self.config, topic).verify_sum(&[&part.signature]).is_some();
+        if !is_valid {
+            self.record_fault(part.sender);
+        }
+        is_valid
+    }
+
+    /// Returns the verified sum of the parts that `select_parts` picks, and penalizes the senders of invalid ones.
+    pub(super) fn aggregate_parts(
+        &mut self,
+        topic: &Topic,
+        select_parts: fn(&mut Collection) -> &mut PartSet,
+    ) -> Option<QuorumSignature> {
+        let mut faulty_senders = Vec::new();
+        let parts = select_parts(self.collections.get_mut(topic)?);
+        let sum = parts.aggregate_parts(&build_verifier(&self.config, topic), &mut faulty_senders);
+        faulty_senders.into_iter().for_each(|sender| self.record_fault(sender));
+        sum
+    }
+
+    /// Sends the sums that are due, and drops expired collections.
+    pub(super) fn advance_aggregation(&mut self) {
+        let now = self.now;
+        self.collections.retain(|_, collection| collection.expires_at > now);
+        let take_due = |(topic, collection): (&Topic, &mut Collection)| {
+            collection.flush_at.take_if(|time| *time <= now).map(|_| *topic)
+        };
+        for topic in self.collections.iter_mut().filter_map(take_due).collect::<Vec<_>>() {
+            let Some(sum) = self.aggregate_parts(&topic, |collection| &mut collection.shares) else {
+                continue;
+            };
+            let Some(collection) = self.collections.get_mut(&topic) else { continue };
+            collection.sent_stake = collection.shares.get_stake();
+            let item = Item::Rows { topic, aggregates: vec![sum.clone()], is_retry: false };
+            self.send_signatures(&self.links.column_peers.clone(), &topic, &item);
+            self.add_row(self.config.own_id, topic, sum);
+            self.form_certificate(topic);
+        }
+    }
+
+    /// Sends `item`, after the block certificate that a TIMEOUT is invalid without.
+    pub(super) fn send_signatures(&mut self, peers: &[ValidatorId], topic: &Topic, item: &Item) {
+        if matches!(topic, Topic::Timeout(_)) {
+            self.links.send_item(
+                peers,
+                Channel::Consensus,
+                &Item::Certificate(self.certificates.highest.clone()),
+            );
+        }
+        self.links.send_item(peers, Channel::Consensus, item);
+    }
+
+    pub(super) fn handle_rows(
+        &mut self,
+        from: ValidatorId,
+        topic: Topic,
+        aggregates: Vec<QuorumSignature>,
+        is_retry: bool,
+    ) {
+        if is_retry && !self.grid.are_neighbors(from, self.config.own_id) {
+            self.shortcuts.record_inbound(from);
+        }
+        if self.admit_topic(from, topic, is_retry) {
+            for aggregate in aggregates {
+                if !self.is_penalized(from) {
+                    self.add_row(from, topic, aggregate);
+                }
+            }
+            self.form_certificate(topic);
+        }
+    }
+
+    /// Returns the row to which all signers of `aggregate` belong, if it is well-formed.
+    fn find_row(&self, aggregate: &QuorumSignature) -> Option<usize> {
+        let is_well_formed = aggregate.signers.is_well_formed(self.grid.get_validator_count())
+            && !matches!(&aggregate.data, SignatureData::Ed25519(list) if list.len() != aggregate.signers.iter().count());
+        let mut rows = aggregate.signers.iter().map(|signer| self.grid.get_row(signer));
+        rows.next().filter(|first| is_well_formed && rows.all(|row| row == *first))
+    }
+
+    /// Keeps `aggregate` if it has more stake than the one that is known for its row.
+    fn add_row(&mut self, sender: ValidatorId, topic: Topic, aggregate: QuorumSignature) {
+        let Some(row) = self.find_row(&aggregate) else { return self.record_fault(sender) };
+        let stake = self.config.committee.compute_stake(&aggregate.signers);
+        let previous = self.collections.get(&topic).and_then(|collection| collection.rows.get_part(row));
+        if previous.is_some_and(|previous| previous.stake >= stake) {
+            return;
+        }
+        // A forged aggregate must not displace another sender's.
+        let needs_verification = previous.is_some_and(|previous| previous.sender != sender)
+            || self.aggregation.suspects.contains_key(&sender);
+        let part = Part { signature: PartialSignature::Aggregate(aggregate), stake, sender };
+        if needs_verification && !self.verify_part(&topic, &part) {
+            return;
+        }
+        if self.is_dissent(&topic) && sender != self.config.own_id {
+            self.deliver_message(
+                sender,
+                topic.build_message(part.signature.clone(), &self.certificates.highest),
+            );
+        }
+        if let Some(collection) = self.collections.get_mut(&topic) {
+            collection.rows.insert_part(row, part);
+        }
+    }
+}
+
+pub(super) fn build_verifier<'a>(config: &'a super::OverlayConfig, topic: &Topic) -> Verifier<'a> {
+    let (domain, digest) = topic.compute_signed_digest(&config.committee.chain_id());
+    Verifier { authenticator: config.authenticator.as_ref(), domain, digest }
+}

@@ -1,0 +1,223 @@
+//! The state machine. Each submodule handles one kind of traffic on the shared [`Overlay`].
+
+mod aggregation;
+mod broadcast;
+mod certificates;
+mod escalation;
+mod routing;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mesa_consensus::{Authenticator, Input, LeaderView, Message, PartialSignature, Proposal, Protocol};
+use mesa_crypto::{Committee, SigningKey};
+use mesa_network::Channel;
+use mesa_types::ValidatorId;
+
+use crate::Grid;
+use crate::links::Links;
+use crate::wire::{Item, Topic, decode_frame};
+
+/// What one validator's overlay needs.
+pub struct OverlayConfig {
+    /// The consensus parameters.
+    pub protocol: Arc<Protocol>,
+    /// The stakes, and the keys that sign routed messages.
+    pub committee: Arc<Committee>,
+    /// The core's authenticator, normally a [`CachingAuthenticator`](crate::CachingAuthenticator).
+    pub authenticator: Arc<dyn Authenticator>,
+    /// This validator.
+    pub own_id: ValidatorId,
+    /// Its genesis key.
+    pub key: SigningKey,
+    /// The genesis slot duration, of which all the overlay's delays are multiples.
+    pub slot_duration: Duration,
+    /// Seeds the choice of relays.
+    pub seed: u64,
+}
+
+/// An input of [`Overlay::handle`].
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the variants' comments describe their fields")]
+pub enum Event {
+    /// The authenticated peer `from` sent the `frame` of an [`Action::Send`].
+    Frame { from: ValidatorId, frame: Bytes },
+    /// The core's output of this name.
+    Send { to: ValidatorId, message: Message },
+    /// The core's output of this name.
+    Broadcast(Vec<Message>),
+    /// The core's output of this name.
+    Disseminate(Proposal),
+    /// The core's output of this name.
+    ViewChanged(LeaderView),
+    /// The mempool forwards `payload` to `leader`.
+    ForwardTransactions { leader: ValidatorId, payload: Bytes },
+    /// [`Overlay::next_deadline`] has passed.
+    Tick,
+}
+
+/// An output of [`Overlay::poll_action`].
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the variants' comments describe their fields")]
+#[allow(clippy::large_enum_variant, reason = "actions are consumed at once")]
+pub enum Action {
+    /// Send `frame` to `to`, which is a neighbor unless confirmations have stalled.
+    Send { to: ValidatorId, channel: Channel, frame: Bytes },
+    /// Pass the input to the core.
+    Deliver(Input),
+    /// Pass `payload`, which `origin` forwarded, to the mempool.
+    ReceiveTransactions { origin: ValidatorId, payload: Bytes },
+}
+
+/// Event totals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OverlayCounters {
+    /// Certificates that this validator assembled from row aggregates.
+    pub formed_certificate_count: u64,
+    /// Rounds in which it sent a signature again, because no certificate had arrived.
+    pub retry_count: u64,
+    /// Blocks that it requested because no relay had sent them.
+    pub pull_count: u64,
+    /// Malformed frames and invalid signatures, each traced to its sender.
+    pub invalid_item_count: u64,
+}
+
+/// One validator's overlay state.
+///
+/// Call [`Overlay::handle`] for every available event, then [`Overlay::poll_action`] until it returns `None`, then
+/// sleep until the next event or [`Overlay::next_deadline`]. Times are monotonic, from any origin.
+pub struct Overlay {
+    config: OverlayConfig,
+    grid: Grid,
+    now: Duration,
+    deadline: Option<Duration>,
+    counters: OverlayCounters,
+    links: Links,
+    deliveries: VecDeque<Action>,
+
+    collections: BTreeMap<Topic, aggregation::Collection>,
+    aggregation: aggregation::Aggregation,
+    broadcasts: broadcast::Broadcasts,
+    certificates: certificates::Certificates,
+    shortcuts: escalation::Shortcuts,
+    routes: routing::Routes,
+}
+
+impl Overlay {
+    /// Builds the overlay. `is_connected` reports whether a connection to a neighbor is open.
+    pub fn new(
+        config: OverlayConfig,
+        is_connected: impl Fn(ValidatorId) -> bool + Send + 'static,
+        now: Duration,
+    ) -> Self {
+        let grid = Grid::new(config.committee.validator_count());
+        Self {
+            grid,
+            now,
+            deadline: None,
+            counters: OverlayCounters::default(),
+            links: Links::new(&grid, config.own_id, config.seed, Box::new(is_connected)),
+            deliveries: VecDeque::new(),
+            collections: BTreeMap::new(),
+            aggregation: Default::default(),
+            broadcasts: Default::default(),
+            certificates: certificates::Certificates::new(config.committee.chain_id()),
+            shortcuts: escalation::Shortcuts::new(now),
+            routes: Default::default(),
+            config,
+        }
+    }
+
+    /// Applies one event.
+    pub fn handle(&mut self, now: Duration, event: Event) {
+        self.now = self.now.max(now);
+        match event {
+            Event::Frame { from, frame } if self.is_peer(from) => match decode_frame(&frame) {
+                Some(items) => items.into_iter().for_each(|item| self.handle_item(from, item)),
+                None => self.record_fault(from),
+            },
+            Event::Send { to, message } => self.send_message(to, message),
+            Event::Broadcast(messages) => {
+                messages.into_iter().for_each(|message| self.broadcast_message(message))
+            }
+            Event::Disseminate(proposal) => self.broadcast_proposal(&proposal),
+            Event::ViewChanged(view) => self.broadcasts.record_view(&view),
+            Event::ForwardTransactions { leader, payload } => self.forward_transactions(leader, payload),
+            Event::Frame { .. } | Event::Tick => {}
+        }
+        self.advance_retries();
+        self.advance_aggregation();
+        let deadlines = [self.advance_pulls(), self.advance_read_retry(), self.links.advance(self.now)];
+        let collection_deadlines = self.collections.values().map(aggregation::Collection::get_deadline);
+        self.deadline = deadlines.into_iter().flatten().chain(collection_deadlines).min();
+    }
+
+    /// Returns the next action.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.links.poll_frame().or_else(|| self.deliveries.pop_front())
+    }
+
+    /// Returns the time at which [`Event::Tick`] is due.
+    pub fn next_deadline(&self) -> Option<Duration> {
+        self.deadline
+    }
+
+    /// Returns the event totals.
+    pub fn get_counters(&self) -> OverlayCounters {
+        self.counters
+    }
+
+    /// Returns the number of statements whose signatures are held.
+    pub fn count_statements(&self) -> usize {
+        self.collections.len()
+    }
+
+    fn handle_item(&mut self, from: ValidatorId, item: Item) {
+        if self.is_penalized(from) {
+            return;
+        }
+        match item {
+            Item::Direct(message) => self.deliver_message(from, message),
+            Item::Share { topic, share, is_retry } => self.handle_share(from, topic, share, is_retry),
+            Item::Rows { topic, aggregates, is_retry } => self.handle_rows(from, topic, aggregates, is_retry),
+            Item::Certificate(certificate) => self.handle_certificate(from, certificate),
+            Item::TimeoutCertificate(proof) => self.handle_timeout_certificate(from, proof),
+            Item::Broadcast { relay, broadcast } => self.handle_broadcast(from, relay, broadcast),
+            Item::Routed(routed) => self.handle_routed(from, routed),
+        }
+    }
+
+    fn broadcast_message(&mut self, message: Message) {
+        let (topic, signature) = match message {
+            Message::Ack(signed) => (Topic::Ack(signed.statement), signed.signature),
+            Message::Vote(signed) => (Topic::Vote(signed.statement), signed.signature),
+            Message::Veto(signed) => (Topic::Veto(signed.statement), signed.signature),
+            Message::Timeout(signed, certificate) => {
+                self.record_certificate(&certificate);
+                (Topic::Timeout(signed.statement), signed.signature)
+            }
+            // W1's rebroadcast becomes a pull: a validator that lacks the proof retries, and is answered with it.
+            Message::Certificate(certificate) => return self.record_certificate(&certificate),
+            Message::TimeoutCertificate(proof) => return self.record_timeout_certificate(&proof),
+            request => return self.broadcast_request(request),
+        };
+        if let PartialSignature::Share(_, share) = signature {
+            self.submit_share(topic, share);
+        }
+    }
+
+    fn deliver_message(&mut self, from: ValidatorId, message: Message) {
+        self.record_read_reply(from, &message);
+        self.deliveries.push_back(Action::Deliver(Input::Message { from, message }));
+    }
+
+    fn is_peer(&self, validator: ValidatorId) -> bool {
+        validator != self.config.own_id && validator.to_index() < self.grid.get_validator_count()
+    }
+
+    fn is_row_peer(&self, validator: ValidatorId) -> bool {
+        self.grid.get_row(validator) == self.grid.get_row(self.config.own_id)
+    }
+}
