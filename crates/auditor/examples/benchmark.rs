@@ -8,7 +8,7 @@ mod support;
 
 use std::time::Instant;
 
-use mesa_auditor::{Auditor, verify_snapshot};
+use mesa_auditor::{Auditor, Head, verify_snapshot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
@@ -90,9 +90,8 @@ impl Workload {
     }
 }
 
-/// Measures the first stage on transactions with distinct keys, of which every `invalid_interval`th is invalid.
-fn measure_checker(auditor: &Auditor, label: &str, entry_count: usize, invalid_interval: usize) {
-    let head = auditor.get_head();
+/// Builds a block of transactions with distinct keys, of which every `invalid_interval`th is invalid.
+fn build_signed_block(head: &Head, entry_count: usize, invalid_interval: usize) -> (Vec<u8>, Vec<u8>) {
     let sign_transfer = |index: usize| {
         let draft = draft_transaction(index as u32, 0, vec![(1, 1), (1, 2)], encode_transfer(1, 2, 1));
         draft.sign_transaction(if (index + 1).is_multiple_of(invalid_interval) {
@@ -101,10 +100,23 @@ fn measure_checker(auditor: &Auditor, label: &str, entry_count: usize, invalid_i
             &head.chain_id
         })
     };
-    let entries: Vec<_> = (0..entry_count).into_par_iter().map(sign_transfer).collect();
-    let (header, payload) = build_block(&head, head.slot + 1, &entries);
+    build_block(head, head.slot + 1, &(0..entry_count).into_par_iter().map(sign_transfer).collect::<Vec<_>>())
+}
+
+fn measure_checker(auditor: &Auditor, label: &str, entry_count: usize, invalid_interval: usize) {
+    let (header, payload) = build_signed_block(&auditor.get_head(), entry_count, invalid_interval);
     let measure_block = |_| measure_ms(|| auditor.get_checker().check_block(&header, &payload).unwrap()).1;
     print_samples(label, entry_count, (0..BLOCK_COUNT).map(measure_block).collect());
+}
+
+fn measure_execution(workload: &mut Workload, label: &str, market_share: f64) {
+    for entry_count in [0, 100, 1000, 8000] {
+        let measure_block = |_| {
+            let drafts: Vec<_> = (0..entry_count).map(|_| workload.draw_transaction(market_share)).collect();
+            workload.execute_drafts(&drafts)
+        };
+        print_samples(label, entry_count, (0..BLOCK_COUNT).map(measure_block).collect());
+    }
 }
 
 fn main() {
@@ -132,14 +144,15 @@ fn main() {
         let draft = workload.draft_next(maker, vec![(3, 0), (1, account)], encode_deposit(account, 100_000));
         workload.execute_drafts(&[draft]);
     }
-    for (label, market_share) in [("execute, transfers", 0.0), ("execute, 8% replace_quotes", 0.08)] {
-        for entry_count in [0, 100, 1000, 8000] {
-            let measure_block = |_| {
-                let drafts: Vec<_> =
-                    (0..entry_count).map(|_| workload.draw_transaction(market_share)).collect();
-                workload.execute_drafts(&drafts)
-            };
-            print_samples(label, entry_count, (0..BLOCK_COUNT).map(measure_block).collect());
+    measure_execution(&mut workload, "execute, transfers", 0.0);
+    measure_execution(&mut workload, "execute, 8% replace_quotes", 0.08);
+
+    let checker = workload.auditor.get_checker();
+    let (header, payload) = build_signed_block(&workload.auditor.get_head(), 8000, usize::MAX);
+    std::thread::scope(|scope| {
+        let executor = scope.spawn(|| measure_execution(&mut workload, "execute beside check_block", 0.0));
+        while !executor.is_finished() {
+            checker.check_block(&header, &payload).unwrap();
         }
-    }
+    });
 }

@@ -4,6 +4,9 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
+use std::sync::LazyLock;
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::block::{BlockChecker, CheckedBlock};
 use crate::commitment::Commitment;
@@ -14,9 +17,17 @@ use crate::snapshot::{self, SnapshotError};
 use crate::state::{RecordChange, State, StateChanges, Table};
 use crate::{Hash, ZERO, hash_parts, programs};
 
-/// Blocks whose receipts are smaller than this are hashed on the calling thread, because waking the rayon pool
+/// Blocks whose receipts are smaller than this are hashed on the calling thread, because waking `HASH_POOL`
 /// costs more than it saves.
 const MIN_PARALLEL_RECEIPT_BYTES: usize = 32 << 10;
+
+/// Runs the three tasks that overlap the hashing of accounts. On the global pool they would wait behind the next
+/// block's signature batches.
+static HASH_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let builder =
+        ThreadPoolBuilder::new().num_threads(3).thread_name(|index| format!("auditor-hash-{index}"));
+    builder.build().expect("cannot start the auditor's hashing threads")
+});
 
 /// The last executed block. It is also the header of a snapshot (specification section 7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -178,7 +189,7 @@ impl Auditor {
             tasks.into_iter().for_each(|task| task());
             hash_accounts();
         } else {
-            rayon::in_place_scope(|scope| {
+            HASH_POOL.in_place_scope(|scope| {
                 tasks.into_iter().for_each(|task| scope.spawn(|_| task()));
                 hash_accounts();
             });

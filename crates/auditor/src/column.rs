@@ -8,7 +8,7 @@ use bytemuck::Pod;
 use memmap2::{MmapMut, MmapOptions};
 
 const MAX_HEAP_BYTES: usize = 8 << 20;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 pub enum Column<T> {
     Heap(Vec<T>),

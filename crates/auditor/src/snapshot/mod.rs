@@ -5,9 +5,10 @@ mod scan;
 use std::io::{self, Read, Write};
 
 use bytemuck::Pod;
+use rayon::prelude::*;
 
 use crate::auditor::Head;
-use crate::column::Column;
+use crate::column::{Column, HUGE_PAGE_BYTES};
 use crate::commitment::{Commit, Commitment, encode_commit, hash_market, hash_state, is_leaf};
 use crate::invariants::Violation;
 use crate::merkle::{DEPTH, compute_root, hash_records};
@@ -19,6 +20,7 @@ use scan::Scan;
 
 const MAGIC: [u8; 8] = *b"MESASNAP";
 const VERSION: u32 = 1;
+const LOAD_STEP_BYTES: usize = 64 << 20;
 /// The streaming scan hashes one subtree of this height at a time.
 const CHUNK_HEIGHT: usize = 6;
 const CHUNK_LENGTH: usize = 1 << (2 * CHUNK_HEIGHT);
@@ -98,6 +100,18 @@ impl<R: Read> Source<R> {
         Ok(records)
     }
 
+    /// Like `read_table`, but takes the page faults on the rayon pool, because they cost more than the copy. It
+    /// proceeds in steps so that a false length commits little memory.
+    fn read_large_table<T: Pod>(&mut self) -> Result<Column<T>, SnapshotError> {
+        let mut records = Column::allocate(self.read_length(MAX_TABLE_LENGTH)?)?;
+        for step in bytemuck::cast_slice_mut::<T, u8>(&mut records).chunks_mut(LOAD_STEP_BYTES) {
+            step.par_chunks_mut(HUGE_PAGE_BYTES)
+                .for_each(|page| page.iter_mut().step_by(4096).for_each(|byte| *byte = 0));
+            self.read_records(step)?;
+        }
+        Ok(records)
+    }
+
     /// Passes a table to `visit` in chunks and returns its commit.
     fn stream_table<T: Pod>(
         &mut self,
@@ -173,8 +187,8 @@ pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
 pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment), SnapshotError> {
     let mut source = Source(reader);
     let (head, global) = source.read_header()?;
-    let wallets = LoggedTable::new(source.read_table(MAX_TABLE_LENGTH)?);
-    let accounts = LoggedTable::new(source.read_table(MAX_TABLE_LENGTH)?);
+    let wallets = LoggedTable::new(source.read_large_table()?);
+    let accounts = LoggedTable::new(source.read_large_table()?);
     let assets = LoggedTable::new(source.read_table(MAX_ASSETS)?);
     let holds = LoggedTable::new(source.read_table(MAX_TABLE_LENGTH)?);
     let markets = LoggedTable::new(source.read_table(MAX_MARKETS)?);
