@@ -21,6 +21,8 @@ pub enum SafetyRule {
     TimeoutReportsCertificate,
     /// L2: the lockouts.
     Lockout,
+    /// H1: halt on a certificate that conflicts with a confirmed block.
+    HaltOnConflict,
     /// R1: fsync before sending.
     PersistBeforeSend,
     /// R3: recover after a disk loss.

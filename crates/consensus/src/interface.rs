@@ -157,7 +157,7 @@ pub struct LeaderView {
 }
 
 /// How far a validator is through its start (R2, R3).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum RecoveryPhase {
     /// Replaying the local log, or waiting for R2 replies.
     Starting,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use mesa_types::{BlockId, Confirmation, QuorumSignature, Slot, ValidatorId, Vote};
 
 use super::Core;
+use crate::faults::SafetyRule;
 use crate::message::Message;
 use crate::safety_state::HaltReason;
 use crate::statement::{Ack, BlockCertificate, Signed, Statement};
@@ -196,6 +197,7 @@ impl Core {
         let mut certified = self.certificates.certified.range((tip.slot, BlockId::ZERO)..);
         if let Some((_, block_id)) =
             certified.find(|(_, id)| self.tree.get(*id).is_some_and(|node| !node.is_viable))
+            && self.faults.enforces(SafetyRule::HaltOnConflict)
         {
             self.halt(HaltReason::ConflictingCertificate { block_id: *block_id, confirmed_id: tip.id });
         }

@@ -4,6 +4,8 @@ mod blocks;
 mod catch_up;
 mod certificates;
 mod execution;
+#[cfg(feature = "fault-injection")]
+mod fingerprint;
 mod halting;
 mod leader;
 mod misbehavior;

@@ -36,6 +36,11 @@ pub(super) struct WindowTimer {
 }
 
 impl WindowTimer {
+    #[cfg(feature = "fault-injection")]
+    pub fn get_signed_timeout(&self) -> Option<&Message> {
+        self.signed.as_ref().map(|(message, _)| message)
+    }
+
     pub fn reset_backoff(&mut self) {
         self.backoff_steps = 0;
     }

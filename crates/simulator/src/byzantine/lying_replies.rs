@@ -1,0 +1,48 @@
+//! Misreports its state to validators that restart, catch up or read.
+
+use std::sync::Arc;
+
+use mesa_consensus::{Ack, BlockCertificate, Message, RangeReply, RestartReply, SignedHistory};
+use mesa_types::{BlockId, Slot};
+use rand::seq::IndexedRandom;
+
+use super::{Behavior, Context, Transmission};
+use crate::network::Packet;
+
+pub(super) struct LyingReplies;
+
+fn choose_number(context: &mut Context, truth: u64) -> u64 {
+    *[0, truth, truth / 2, truth.saturating_add(5), u64::MAX].choose(context.random).unwrap_or(&truth)
+}
+
+impl Behavior for LyingReplies {
+    fn rewrite(&mut self, context: &mut Context, transmission: Transmission) -> Vec<Transmission> {
+        let Packet::Messages(messages) = &transmission.packet else { return vec![transmission] };
+        let rewrite_message = |message: &Message| match message {
+            Message::RootReply { nonce, root_height } => {
+                Message::RootReply { nonce: *nonce, root_height: choose_number(context, *root_height) }
+            }
+            Message::RangeReply(reply) => Message::RangeReply(RangeReply {
+                first_height: reply.first_height,
+                block_count: choose_number(context, reply.block_count),
+                first_stored_height: choose_number(context, reply.first_stored_height),
+                tip_height: choose_number(context, reply.tip_height),
+            }),
+            // Hides all progress, and presents its own signature as the requester's.
+            Message::RestartReply(reply) => {
+                let ack = Ack { slot: Slot(u64::MAX), block_id: BlockId::ZERO };
+                Message::RestartReply(Arc::new(RestartReply {
+                    nonce: reply.nonce,
+                    certificate: Arc::new(BlockCertificate::Genesis(BlockId::ZERO)),
+                    timeout_certificate: None,
+                    history: SignedHistory {
+                        ack: Some(context.authenticator.sign(&context.chain_id, ack)),
+                        ..Default::default()
+                    },
+                }))
+            }
+            _ => message.clone(),
+        };
+        vec![transmission.with_messages(messages.iter().map(rewrite_message).collect())]
+    }
+}

@@ -1,0 +1,33 @@
+//! Withholds shards, so that only some peers can rebuild a block, or only late.
+
+use rand::Rng;
+
+use super::{Behavior, Context, Transmission};
+use crate::millis;
+use crate::network::{Packet, draw_duration};
+
+pub(super) struct WithheldBlocks;
+
+impl Behavior for WithheldBlocks {
+    fn rewrite(&mut self, context: &mut Context, transmission: Transmission) -> Vec<Transmission> {
+        match (&transmission.packet, transmission.to) {
+            (Packet::Proposal(_), Some(_)) => Vec::new(),
+            (Packet::Proposal(_), None) => {
+                let max_delay = millis(if context.random.random_bool(0.3) { 300 } else { 0 });
+                let send = |to| {
+                    let delay = draw_duration(context.random, max_delay);
+                    context.random.random_bool(0.7).then(|| Transmission {
+                        to: Some(to),
+                        delay,
+                        ..transmission.clone()
+                    })
+                };
+                (0..context.authenticator.validator_count as u16)
+                    .map(mesa_types::ValidatorId)
+                    .filter_map(send)
+                    .collect()
+            }
+            _ => vec![transmission],
+        }
+    }
+}

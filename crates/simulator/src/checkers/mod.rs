@@ -1,0 +1,99 @@
+//! The properties that every run must keep. They see only what honest validators output.
+
+mod agreement;
+mod liveness;
+mod reads;
+mod signing;
+
+use mesa_consensus::{HaltReason, MemoryUsage, Output, RestoreError};
+use mesa_types::BlockId;
+
+use crate::disk::Disk;
+use crate::guard::LedgerState;
+use crate::mempool::OUTBOX_CAPACITY;
+use crate::simulation::Report;
+
+/// A broken property.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages describe the variants")]
+pub enum Violation {
+    #[error("agreement: process {process} settled block {actual} at height {height}, expected {expected}")]
+    Agreement { process: usize, height: u64, expected: BlockId, actual: BlockId },
+    #[error("correct results: process {process} settled a wrong result at height {height}")]
+    WrongResult { process: usize, height: u64 },
+    #[error("consistent signing: process {process} {description}")]
+    Signing { process: usize, description: String },
+    #[error("fresh reads: process {process} read at height {actual}, expected at least {expected}")]
+    StaleRead { process: usize, expected: u64, actual: u64 },
+    #[error("no false halt: process {process} halted: {reason}")]
+    FalseHalt { process: usize, reason: HaltReason },
+    #[error("executor contract: {description}")]
+    ExecutorContract { description: String },
+    #[error("bounded memory: process {process} holds {usage:?} and {outbox_occupancy} transactions")]
+    Memory { process: usize, usage: MemoryUsage, outbox_occupancy: usize },
+    #[error("no busy loop: process {process} has an expired deadline after a tick")]
+    BusyLoop { process: usize },
+    #[error("restart: process {process} cannot start: {error}")]
+    Restore { process: usize, error: RestoreError },
+    #[error("liveness: {description}")]
+    Liveness { description: String },
+}
+
+pub(crate) struct Checkers {
+    pub agreement: agreement::Agreement,
+    pub reads: reads::FreshReads,
+    signing: signing::ConsistentSigning,
+}
+
+impl Checkers {
+    pub fn new(genesis_state: LedgerState) -> Self {
+        Self {
+            agreement: agreement::Agreement::new(genesis_state),
+            reads: Default::default(),
+            signing: Default::default(),
+        }
+    }
+
+    pub fn check_output(&mut self, process: usize, disk: &Disk, output: &Output) -> Result<(), Violation> {
+        match output {
+            Output::Broadcast(messages) => {
+                messages.iter().try_for_each(|message| self.signing.check_message(process, disk, message))
+            }
+            Output::Disseminate(proposal) => self.signing.check_proposal(process, proposal),
+            Output::Confirmed(settled) => self.agreement.check_confirmed(process, settled),
+            Output::Finalized(settled) => self.agreement.check_finalized(process, settled),
+            // Only injected executor faults may halt an honest validator.
+            Output::Halted(reason) if reason.get_replayable_block().is_none() => {
+                Err(Violation::FalseHalt { process, reason: reason.clone() })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+const MAX_BLOCK_COUNT: usize = 1_000;
+const MAX_PAYLOAD_BYTES: usize = 6 << 20;
+const MAX_STATEMENTS_PER_PEER: usize = 4 * 128;
+const MAX_HELD_OUTPUT_COUNT: usize = 512;
+
+/// Checks one sample against limits that do not depend on the run's length, and records the peaks.
+pub(crate) fn check_memory(
+    process: usize,
+    process_count: usize,
+    usage: MemoryUsage,
+    outbox_occupancy: usize,
+    report: &mut Report,
+) -> Result<(), Violation> {
+    let peak = &mut report.peak_usage;
+    peak.block_count = peak.block_count.max(usage.block_count);
+    peak.payload_bytes = peak.payload_bytes.max(usage.payload_bytes);
+    peak.statement_count = peak.statement_count.max(usage.statement_count);
+    peak.held_output_count = peak.held_output_count.max(usage.held_output_count);
+    report.peak_outbox_occupancy = report.peak_outbox_occupancy.max(outbox_occupancy);
+    let is_bounded = usage.block_count <= MAX_BLOCK_COUNT
+        && usage.payload_bytes <= MAX_PAYLOAD_BYTES
+        && usage.statement_count <= MAX_STATEMENTS_PER_PEER * process_count
+        && usage.held_output_count <= MAX_HELD_OUTPUT_COUNT
+        && outbox_occupancy <= 2 * OUTBOX_CAPACITY;
+    is_bounded.then_some(()).ok_or(Violation::Memory { process, usage, outbox_occupancy })
+}

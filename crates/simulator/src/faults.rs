@@ -1,0 +1,125 @@
+//! Applies faults to a running simulation.
+
+use mesa_consensus::{RestartPoint, SafetyState};
+use rand::Rng;
+
+use crate::checkers::Violation;
+use crate::disk::Disk;
+use crate::process::Process;
+use crate::scenario::{Fault, StallScope};
+use crate::simulation::Simulation;
+
+impl Simulation {
+    /// Applies `fault` now.
+    pub fn inject_fault(&mut self, fault: Fault) -> Result<(), Violation> {
+        match fault {
+            Fault::Partition(group) => self.network.partition = Some((group, false)),
+            Fault::OneWayPartition(group) => self.network.partition = Some((group, true)),
+            Fault::DegradeLinks(quality) => self.network.quality = quality,
+            Fault::HealNetwork => {
+                (self.network.quality, self.network.partition) = (self.scenario.links, None)
+            }
+            Fault::Kill(group) => group.into_iter().for_each(|index| self.kill_process(index)),
+            Fault::CutPower(group) => group.into_iter().for_each(|index| self.cut_power(index)),
+            Fault::Wipe(group) => group.into_iter().for_each(|index| self.wipe_disk(index)),
+            Fault::WipeWithinBound(index) if self.can_lose_disk(index) => self.wipe_disk(index),
+            Fault::WipeWithinBound(index) => self.cut_power(index),
+            Fault::BackUp(index) => self.processes[index].backup = Some(self.processes[index].disk.clone()),
+            Fault::RestoreBackup(index) => {
+                let process = &mut self.processes[index];
+                process.disk = process.backup.clone().expect("Fault::BackUp precedes Fault::RestoreBackup");
+                self.cut_power(index);
+            }
+            Fault::Start(group) => return group.into_iter().try_for_each(|index| self.start_process(index)),
+            Fault::Stall(group, scope, duration) => {
+                group.into_iter().for_each(|index| self.stall(index, scope, duration))
+            }
+            Fault::JumpClock(index, duration) => {
+                self.processes[index].clock_offset += duration;
+                return self.drain_outputs(index);
+            }
+            Fault::SchedulerRace(group) => group
+                .into_iter()
+                .for_each(|index| self.processes[index].guard_faults.has_scheduler_race = true),
+            Fault::ProgramBug(group) => {
+                let running = self.processes.iter().filter_map(|process| process.running.as_ref());
+                let executed_height =
+                    running.map(|running| running.guard.get_tip_height()).max().unwrap_or(0);
+                let height = executed_height.max(self.list_confirmed_headers().len() as u64) + 1;
+                group
+                    .into_iter()
+                    .for_each(|index| self.processes[index].guard_faults.bug_height = Some(height));
+            }
+            Fault::FixBuild(group) => {
+                for index in group {
+                    self.kill_process(index);
+                    self.processes[index].guard_faults.bug_height = None;
+                    self.start_process(index)?;
+                }
+            }
+            Fault::CorruptResult(index) => {
+                self.processes[index].guard_faults.corrupts_result = true;
+                self.processes[index].is_honest = false;
+            }
+            Fault::ApplyRestartPoint => self.apply_restart_point(),
+        }
+        Ok(())
+    }
+
+    fn kill_process(&mut self, index: usize) {
+        let Process { disk, running, .. } = &mut self.processes[index];
+        disk.truncate(disk.get_length());
+        *running = None;
+    }
+
+    fn cut_power(&mut self, index: usize) {
+        let Process { disk, running, .. } = &mut self.processes[index];
+        disk.truncate(self.random.random_range(disk.get_synced_length()..=disk.get_length()));
+        *running = None;
+    }
+
+    fn wipe_disk(&mut self, index: usize) {
+        let process = &mut self.processes[index];
+        process.running = None;
+        process.disk = Disk::new(self.genesis_state, None);
+        process.is_recovering = true;
+        self.report.wipe_count += 1;
+    }
+
+    fn can_lose_disk(&self, index: usize) -> bool {
+        let stakes = &self.scenario.stakes;
+        let is_lost = |other: &usize| {
+            *other == index || !self.processes[*other].is_honest || self.processes[*other].is_recovering
+        };
+        (0..stakes.len()).filter(is_lost).map(|other| stakes[other]).sum::<u64>() * 3 < stakes.iter().sum()
+    }
+
+    fn stall(&mut self, index: usize, scope: StallScope, duration: std::time::Duration) {
+        let Some(running) = &mut self.processes[index].running else { return };
+        let until = self.now + duration;
+        if matches!(scope, StallScope::Executor | StallScope::Process) {
+            running.guard.busy_until = running.guard.busy_until.max(until);
+        }
+        if matches!(scope, StallScope::Consensus | StallScope::Process) {
+            running.paused_until = running.paused_until.max(until);
+        }
+        if scope == StallScope::Disk {
+            running.disk_busy_until = running.disk_busy_until.max(until);
+        }
+    }
+
+    /// R4, as `docs/consensus.md` describes it.
+    fn apply_restart_point(&mut self) {
+        (0..self.processes.len()).for_each(|index| self.kill_process(index));
+        let survivors = self.processes.iter().filter_map(|process| process.disk.safety_state.as_ref());
+        let point = survivors
+            .map(SafetyState::to_restart_point)
+            .reduce(RestartPoint::merge)
+            .expect("one disk survives");
+        for Process { disk, .. } in &mut self.processes {
+            let existing = disk.safety_state.take();
+            disk.safety_state =
+                Some(SafetyState::from_restart_point(&self.protocol.get_chain_id(), existing, point.clone()));
+        }
+    }
+}

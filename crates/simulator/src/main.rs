@@ -1,0 +1,89 @@
+//! Runs many seeds, or the model checker, for longer than the tests do.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use clap::Parser;
+use mesa_simulator::model::{Bounds, check_model};
+use mesa_simulator::{Simulation, Size, generate_scenario};
+use rayon::prelude::*;
+
+/// Set RAYON_NUM_THREADS to limit the number of threads.
+#[derive(Parser)]
+enum Command {
+    /// Simulates a range of seeds, and lists those that break a property.
+    Seeds {
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        #[arg(long, default_value_t = 1_000)]
+        count: u64,
+        /// The number of validators. By default each seed picks 1 to 10.
+        #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+        validators: Option<u16>,
+    },
+    /// Explores every interleaving of four validators, one of them lying, on every forked block tree.
+    Model(Bounds),
+    /// Prints the scenario of one seed, runs it, and prints every process's final status.
+    Replay {
+        seed: u64,
+        #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+        validators: Option<u16>,
+    },
+}
+
+fn get_size(validators: Option<u16>) -> Size {
+    validators.map_or(Size::Small, |count| Size::Exactly(count.into()))
+}
+
+fn run_seeds(seeds: std::ops::Range<u64>, size: Size) -> bool {
+    let run_seed = |seed| {
+        let outcome =
+            std::panic::catch_unwind(|| Simulation::new(generate_scenario(seed, size)).run_to_completion());
+        match outcome {
+            Ok(Ok(report)) => return Some(report),
+            Ok(Err(violation)) => println!("seed {seed}: {violation}"),
+            Err(_) => println!("seed {seed}: panicked"),
+        }
+        None
+    };
+    let outcomes: Vec<_> = seeds.into_par_iter().map(run_seed).collect();
+    let reports = || outcomes.iter().flatten();
+    println!(
+        "{} of {} seeds passed: {:.0} s of virtual time, {} events, {} disk losses, {} state syncs, at most {} blocks in memory",
+        reports().count(),
+        outcomes.len(),
+        reports().map(|report| report.duration).sum::<Duration>().as_secs_f64(),
+        reports().map(|report| report.event_count).sum::<u64>(),
+        reports().map(|report| report.wipe_count).sum::<u64>(),
+        reports().map(|report| report.state_sync_count).sum::<u64>(),
+        reports().map(|report| report.peak_usage.block_count).max().unwrap_or(0),
+    );
+    reports().count() == outcomes.len()
+}
+
+fn replay_seed(seed: u64, size: Size) -> bool {
+    let scenario = generate_scenario(seed, size);
+    println!("{scenario:?}");
+    let mut simulation = Simulation::new(scenario.clone());
+    let outcome = simulation.run_to_completion();
+    for process in scenario.list_validators() {
+        println!("process {process}: {:?}", simulation.get_status(process));
+    }
+    println!("{outcome:?}");
+    outcome.is_ok()
+}
+
+fn main() -> ExitCode {
+    let has_passed = match Command::parse() {
+        Command::Seeds { first, count, validators } => {
+            run_seeds(first..first.saturating_add(count), get_size(validators))
+        }
+        Command::Model(bounds) => {
+            let outcome = check_model(&bounds);
+            println!("{outcome:?}");
+            outcome.is_ok()
+        }
+        Command::Replay { seed, validators } => replay_seed(seed, get_size(validators)),
+    };
+    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

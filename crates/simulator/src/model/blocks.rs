@@ -1,0 +1,191 @@
+//! The block trees of the model, and the proposals and certificates of one tree.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mesa_consensus::window::{get_window, is_first_slot};
+use mesa_consensus::{
+    Ack, Authenticator, BlockCertificate, BlockTemplate, Proposal, Protocol, Restore, Timeout,
+    TimeoutCertificate,
+};
+use mesa_types::{BlockId, Confirmation, Hash, Slot, ValidatorId, Vote};
+
+use super::{Bounds, HONEST_COUNT};
+use crate::guard::compute_result_hash;
+use crate::scenario::Scenario;
+use crate::signatures::FakeAuthenticator;
+
+/// The key of every honest validator in the model. They never receive each other's single signatures.
+pub(super) const SIGNER: FakeAuthenticator =
+    FakeAuthenticator { validator: ValidatorId(0), validator_count: HONEST_COUNT + 1 };
+
+/// One block of a tree. Other blocks are named by index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BlockShape {
+    /// The block's slot.
+    pub slot: u8,
+    /// Its parent.
+    pub parent: u8,
+    /// Its `confirmed` ancestor.
+    pub confirmed: u8,
+}
+
+/// Lists the trees that have a fork and obey B1. Blocks are sorted, which removes most isomorphic copies.
+pub(super) fn enumerate_trees(bounds: &Bounds) -> Vec<Vec<BlockShape>> {
+    let genesis_slot = Slot::GENESIS.0 as u8;
+    let prefix = (0..=bounds.prefix).map(|index| BlockShape {
+        slot: genesis_slot + index,
+        parent: index.saturating_sub(1),
+        confirmed: 0,
+    });
+    let mut trees = vec![prefix.collect::<Vec<_>>()];
+    if let Some(tree) = &bounds.tree {
+        return vec![[trees[0].as_slice(), tree].concat()];
+    }
+    for _ in 0..bounds.blocks {
+        trees = trees
+            .iter()
+            .flat_map(|tree| list_next_blocks(bounds, tree).map(|shape| [tree.as_slice(), &[shape]].concat()))
+            .collect();
+    }
+    trees.retain(|tree| (1..).zip(&tree[1..]).any(|(index, shape)| shape.parent != index - 1));
+    trees
+}
+
+fn list_next_blocks<'a>(bounds: &'a Bounds, tree: &'a [BlockShape]) -> impl Iterator<Item = BlockShape> + 'a {
+    let end_slot = ((bounds.windows + 1) * Slot::PER_WINDOW) as u8;
+    let candidates = (0..).zip(tree).flat_map(move |(parent, shape): (u8, _)| {
+        let slots = (shape.slot + 1..end_slot)
+            .filter(|slot| *slot == shape.slot + 1 || is_first_slot(Slot((*slot).into())));
+        let confirmed = [Some(shape.confirmed), (bounds.finalization && parent > 0).then_some(parent)];
+        slots.flat_map(move |slot| {
+            confirmed.into_iter().flatten().map(move |confirmed| BlockShape { slot, parent, confirmed })
+        })
+    });
+    candidates
+        .filter(|shape| *shape >= tree[tree.len() - 1] && shape.slot > Slot::GENESIS.0 as u8 + bounds.prefix)
+}
+
+struct Entry {
+    shape: BlockShape,
+    id: BlockId,
+    result_hash: Hash,
+    /// The block and its ancestors, as a bit mask.
+    lineage: u16,
+    proposal: Option<Proposal>,
+}
+
+/// Everything that the adversary can send about one tree.
+pub(super) struct Universe {
+    pub protocol: Arc<Protocol>,
+    entries: Vec<Entry>,
+}
+
+impl Universe {
+    pub fn new(bounds: &Bounds, tree: Vec<BlockShape>) -> Self {
+        let protocol = Protocol::new(&Scenario::new(0, HONEST_COUNT + 1).build_genesis());
+        let protocol = if bounds.finalization { protocol.with_tower_depth(1) } else { protocol };
+        let Restore { base_id, base_result_hash, .. } = Restore::from_genesis(&protocol, None);
+        let mut entries = vec![Entry {
+            shape: tree[0],
+            id: base_id,
+            result_hash: base_result_hash,
+            lineage: 1,
+            proposal: None,
+        }];
+        for (index, shape) in tree.into_iter().enumerate().skip(1) {
+            let parent = &entries[usize::from(shape.parent)];
+            let template = BlockTemplate {
+                slot: Slot(shape.slot.into()),
+                height: parent.lineage.count_ones().into(),
+                parent_id: parent.id,
+                confirmed_id: entries[usize::from(shape.confirmed)].id,
+                max_payload_bytes: 0,
+                pending_ancestors: Vec::new(),
+            };
+            let block = template
+                .build_block(&protocol.get_chain_id(), Bytes::new(), index as u64)
+                .expect("an empty block is valid");
+            let (id, leader) = (block.id(), protocol.get_base_leader(get_window(template.slot)));
+            let signature = FakeAuthenticator { validator: leader, ..SIGNER }.sign_proposal(id);
+            let proposal = Some(Proposal { block, leader, signature, proofs: Arc::default() });
+            let result_hash = compute_result_hash(parent.result_hash, id);
+            entries.push(Entry { shape, id, result_hash, lineage: parent.lineage | 1 << index, proposal });
+        }
+        Self { protocol: Arc::new(protocol), entries }
+    }
+
+    fn get_entry(&self, block: u8) -> &Entry {
+        &self.entries[usize::from(block)]
+    }
+
+    fn iter_members(&self, mask: u16) -> impl Iterator<Item = &Entry> + Clone {
+        (0..)
+            .zip(&self.entries)
+            .filter(move |(index, _): &(u8, _)| mask & 1 << index != 0)
+            .map(|(_, entry)| entry)
+    }
+
+    pub fn count_blocks(&self) -> u8 {
+        self.entries.len() as u8
+    }
+
+    pub fn get_shape(&self, block: u8) -> BlockShape {
+        self.get_entry(block).shape
+    }
+
+    pub fn find_block(&self, id: BlockId) -> u8 {
+        self.entries.iter().position(|entry| entry.id == id).expect("the core names only blocks of the tree")
+            as u8
+    }
+
+    pub fn get_result_hash(&self, block: u8) -> Hash {
+        self.get_entry(block).result_hash
+    }
+
+    pub fn get_roots(&self, confirmed: u16) -> u16 {
+        self.iter_members(confirmed).fold(0, |roots, entry| roots | 1 << entry.shape.confirmed)
+    }
+
+    /// Whether no chain contains all of `blocks`.
+    pub fn has_conflict(&self, blocks: u16) -> bool {
+        self.entries.iter().all(|entry| blocks & !entry.lineage != 0)
+    }
+
+    pub fn get_proposal(&self, block: u8) -> Proposal {
+        self.get_entry(block).proposal.clone().expect("genesis is never delivered")
+    }
+
+    pub fn build_certificate(&self, block: u8) -> BlockCertificate {
+        let entry = self.get_entry(block);
+        if block == 0 {
+            return BlockCertificate::Genesis(entry.id);
+        }
+        let ack = Ack { slot: Slot(entry.shape.slot.into()), block_id: entry.id };
+        BlockCertificate::Acks(ack, SIGNER.sign_as_all(&self.protocol.get_chain_id(), ack))
+    }
+
+    pub fn build_confirmation(&self, block: u8) -> BlockCertificate {
+        let entry = self.get_entry(block);
+        let root = self.get_entry(entry.shape.confirmed);
+        let vote = Vote {
+            slot: Slot(entry.shape.slot.into()),
+            block_id: entry.id,
+            result_hash: entry.result_hash,
+            root_id: root.id,
+            root_result_hash: root.result_hash,
+        };
+        BlockCertificate::Votes(Confirmation {
+            vote,
+            signature: SIGNER.sign_as_all(&self.protocol.get_chain_id(), vote),
+        })
+    }
+
+    /// Builds a timeout certificate whose highest `high_slot` is that of `block`.
+    pub fn build_timeout_certificate(&self, window: u8, block: u8) -> TimeoutCertificate {
+        let certificate = self.build_certificate(block);
+        let timeout = Timeout { window: window.into(), high_slot: certificate.get_slot() };
+        let groups = vec![(timeout.high_slot, SIGNER.sign_as_all(&self.protocol.get_chain_id(), timeout))];
+        TimeoutCertificate { window: timeout.window, groups, certificate }
+    }
+}

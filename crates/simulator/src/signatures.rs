@@ -1,0 +1,89 @@
+//! A cheap stand-in for BLS: signatures are integers that aggregate by addition. It detects a wrong signer, digest
+//! or domain, which is all that the simulated adversaries attempt.
+
+use mesa_consensus::{Authenticator, PartialSignature, SignatureShare, Signed, Statement};
+use mesa_types::confirmation::SignatureData;
+use mesa_types::signing::BlsSignature;
+use mesa_types::{BlockId, ChainId, QuorumSignature, Signature, SignerSet, SigningDomain, ValidatorId};
+
+#[derive(Clone, Copy)]
+pub(crate) struct FakeAuthenticator {
+    pub validator: ValidatorId,
+    pub validator_count: usize,
+}
+
+fn read_value(bytes: &[u8]) -> u64 {
+    bytes.first_chunk().map_or(0, |chunk| u64::from_le_bytes(*chunk))
+}
+
+fn write_value<const LENGTH: usize>(value: u64) -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    bytes[..8].copy_from_slice(&value.to_le_bytes());
+    bytes
+}
+
+fn compute_value(signer: ValidatorId, domain: SigningDomain, digest: &[u8; 32]) -> u64 {
+    let mixed =
+        (read_value(digest) ^ (u64::from(signer.0) << 8 | domain as u64)).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    (mixed ^ mixed >> 29).wrapping_mul(0xBF58_476D_1CE4_E5B9)
+}
+
+impl FakeAuthenticator {
+    pub fn sign<S: Statement>(&self, chain_id: &ChainId, statement: S) -> Signed<S> {
+        let share = self.sign_share(S::DOMAIN, &statement.compute_digest(chain_id));
+        Signed { statement, signature: PartialSignature::Share(self.validator, share) }
+    }
+
+    /// Signs for every validator. The model checker uses it once enough of them really have signed.
+    pub fn sign_as_all<S: Statement>(&self, chain_id: &ChainId, statement: S) -> QuorumSignature {
+        let validators = (0..self.validator_count as u16).map(ValidatorId);
+        let parts: Vec<_> = validators
+            .map(|validator| Self { validator, ..*self }.sign(chain_id, statement).signature)
+            .collect();
+        self.combine_parts(&parts.iter().collect::<Vec<_>>()).expect("the signers are distinct")
+    }
+}
+
+impl Authenticator for FakeAuthenticator {
+    fn sign_proposal(&self, block_id: BlockId) -> Signature {
+        Signature(write_value(compute_value(self.validator, SigningDomain::Proposal, &block_id.0)))
+    }
+
+    fn verify_proposal(&self, leader: ValidatorId, block_id: BlockId, signature: &Signature) -> bool {
+        read_value(&signature.0) == compute_value(leader, SigningDomain::Proposal, &block_id.0)
+    }
+
+    fn sign_share(&self, domain: SigningDomain, digest: &[u8; 32]) -> SignatureShare {
+        SignatureShare::Bls(BlsSignature(write_value(compute_value(self.validator, domain, digest))))
+    }
+
+    fn combine_parts(&self, parts: &[&PartialSignature]) -> Option<QuorumSignature> {
+        let (mut signers, mut sum) = (SignerSet::new(self.validator_count), 0u64);
+        for part in parts {
+            let (PartialSignature::Share(_, SignatureShare::Bls(value))
+            | PartialSignature::Aggregate(QuorumSignature { data: SignatureData::Bls(value), .. })) = part
+            else {
+                return None;
+            };
+            sum = sum.wrapping_add(read_value(&value.0));
+            if !part
+                .iter_signers()
+                .all(|signer| signer.to_index() < self.validator_count && signers.insert(signer))
+            {
+                return None;
+            }
+        }
+        Some(QuorumSignature { signers, data: SignatureData::Bls(BlsSignature(write_value(sum))) })
+    }
+
+    fn verify_aggregate(
+        &self,
+        domain: SigningDomain,
+        digest: &[u8; 32],
+        aggregate: &QuorumSignature,
+    ) -> bool {
+        let values = aggregate.signers.iter().map(|signer| compute_value(signer, domain, digest));
+        let expected = values.fold(0, u64::wrapping_add);
+        matches!(&aggregate.data, SignatureData::Bls(value) if read_value(&value.0) == expected)
+    }
+}

@@ -1,0 +1,365 @@
+//! The event loop.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::hash::Hasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mesa_consensus::{Faults, Input, MemoryUsage, Protocol, Restore, SafetyState, Status};
+use mesa_types::{BlockHeader, ValidatorId};
+use rand::{Rng, SeedableRng};
+use rustc_hash::FxHasher;
+
+use crate::byzantine::{BehaviorKind, Transmission};
+use crate::checkers::{Checkers, Violation, check_memory};
+use crate::clients::Clients;
+use crate::disk::Disk;
+use crate::guard::{LedgerState, WALLET_COUNT};
+use crate::network::{Network, Packet, draw_duration};
+use crate::process::Process;
+use crate::scenario::{Fault, Scenario};
+use crate::signatures::FakeAuthenticator;
+use crate::{Random, millis};
+
+const INSPECTION_INTERVAL: Duration = millis(100);
+const MEAN_READ_INTERVAL: Duration = millis(50);
+
+pub(crate) enum Event {
+    Arrival { from: ValidatorId, process: usize, packet: Packet },
+    Local { process: usize, incarnation: u32, event: LocalEvent },
+    Fault(Box<Fault>),
+    SubmitTransaction,
+    SubmitRead,
+    Inspect,
+}
+
+pub(crate) enum LocalEvent {
+    Tick,
+    Input(Box<Input>),
+    Synced { length: u64, sequence: u64 },
+}
+
+/// Totals of one run.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// The virtual time that has passed.
+    pub duration: Duration,
+    /// The number of processed events.
+    pub event_count: u64,
+    /// A hash of every event's time and order. Equal runs have equal digests.
+    pub digest: u64,
+    /// The number of frames that were sent to all validators.
+    pub broadcast_count: u64,
+    /// The number of restarts from a peer's snapshot.
+    pub state_sync_count: u64,
+    /// The number of erased disks.
+    pub wipe_count: u64,
+    /// The largest sampled buffers of an honest core.
+    pub peak_usage: MemoryUsage,
+    /// The most transactions that a sampled outbox held.
+    pub peak_outbox_occupancy: usize,
+    /// The number of transactions that a full outbox refused.
+    pub refused_count: u64,
+}
+
+/// A network of validators on virtual time.
+pub struct Simulation {
+    pub(crate) scenario: Scenario,
+    pub(crate) protocol: Arc<Protocol>,
+    pub(crate) genesis_state: LedgerState,
+    pub(crate) now: Duration,
+    pub(crate) random: Random,
+    pub(crate) processes: Vec<Process>,
+    pub(crate) network: Network,
+    pub(crate) clients: Clients,
+    pub(crate) checkers: Checkers,
+    pub(crate) report: Report,
+    /// Nanoseconds, a sequence number that keeps simultaneous events in order, and an index into `events`.
+    queue: BinaryHeap<Reverse<(u64, u64, u32)>>,
+    events: Vec<Option<Event>>,
+    free_indexes: Vec<u32>,
+    next_sequence: u64,
+    hasher: FxHasher,
+}
+
+impl Simulation {
+    /// Builds the network. All processes start at time zero.
+    pub fn new(scenario: Scenario) -> Self {
+        let protocol = Arc::new(Protocol::new(&scenario.build_genesis()));
+        let Restore { base_id, base_result_hash, .. } = Restore::from_genesis(&protocol, None);
+        let genesis_state = LedgerState {
+            block_id: base_id,
+            height: 0,
+            result_hash: base_result_hash,
+            nonces: [0; WALLET_COUNT],
+        };
+        let mut simulation = Self {
+            protocol,
+            genesis_state,
+            now: Duration::ZERO,
+            random: Random::seed_from_u64(scenario.seed),
+            processes: Vec::new(),
+            network: Network { quality: scenario.links, partition: None },
+            clients: Clients::default(),
+            checkers: Checkers::new(genesis_state),
+            report: Report::default(),
+            queue: BinaryHeap::new(),
+            events: Vec::new(),
+            free_indexes: Vec::new(),
+            next_sequence: 0,
+            hasher: FxHasher::default(),
+            scenario: scenario.clone(),
+        };
+        let twins = scenario
+            .byzantine
+            .iter()
+            .filter(|(_, kind)| *kind == BehaviorKind::Twin)
+            .map(|(index, _)| *index);
+        scenario
+            .list_validators()
+            .into_iter()
+            .chain(twins)
+            .for_each(|validator| simulation.add_process(validator));
+        let start = (Duration::ZERO, Fault::Start((0..simulation.processes.len()).collect()));
+        for (time, fault) in std::iter::once(start).chain(scenario.faults) {
+            simulation.schedule(time, Event::Fault(Box::new(fault)));
+        }
+        for event in [Event::SubmitTransaction, Event::SubmitRead, Event::Inspect] {
+            simulation.schedule(Duration::ZERO, event);
+        }
+        simulation
+    }
+
+    fn add_process(&mut self, validator: usize) {
+        let Scenario { byzantine, stakes, removed_rules, clock_skew_percent: skew, .. } = &self.scenario;
+        let kinds: Vec<_> =
+            byzantine.iter().filter(|(index, _)| *index == validator).map(|(_, kind)| *kind).collect();
+        let mut core_faults = Faults { removed_rules: removed_rules.clone(), ..Faults::default() };
+        let behaviors = kinds.iter().filter_map(|kind| kind.activate(&mut core_faults)).collect();
+        self.processes.push(Process {
+            authenticator: FakeAuthenticator {
+                validator: ValidatorId(validator as u16),
+                validator_count: stakes.len(),
+            },
+            disk: Disk::new(
+                self.genesis_state,
+                Some(SafetyState::for_genesis(&self.protocol.get_chain_id())),
+            ),
+            backup: None,
+            is_honest: kinds.is_empty(),
+            behaviors,
+            core_faults,
+            guard_faults: Default::default(),
+            is_recovering: false,
+            clock_offset: draw_duration(&mut self.random, millis(1_000_000)),
+            clock_rate_percent: self.random.random_range(100 - skew..=100 + skew),
+            incarnation: 0,
+            running: None,
+        });
+    }
+
+    /// Runs all scheduled faults, then checks that the network recovers by itself.
+    pub fn run_to_completion(&mut self) -> Result<Report, Violation> {
+        let get_end = |(time, fault): &(Duration, Fault)| match fault {
+            Fault::Stall(_, _, duration) => *time + *duration,
+            _ => *time,
+        };
+        let end = self.scenario.faults.iter().map(get_end).max().unwrap_or_default();
+        self.run_for(end.saturating_sub(self.now))?;
+        self.check_liveness()?;
+        Ok(self.get_report())
+    }
+
+    /// Advances virtual time by `duration`.
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        let end = self.now + duration;
+        while let Some(&Reverse((time, sequence, index))) = self.queue.peek()
+            && Duration::from_nanos(time) <= end
+        {
+            self.queue.pop();
+            self.now = Duration::from_nanos(time);
+            self.hasher.write_u128(u128::from(time) << 64 | u128::from(sequence));
+            self.report.event_count += 1;
+            self.free_indexes.push(index);
+            let event = self.events[index as usize].take().expect("every queue entry has an event");
+            self.dispatch(event)?;
+        }
+        self.now = end;
+        Ok(())
+    }
+
+    /// Returns the totals so far.
+    pub fn get_report(&self) -> Report {
+        Report { duration: self.now, digest: self.hasher.finish(), ..self.report.clone() }
+    }
+
+    /// Returns the status of a running process.
+    pub fn get_status(&self, process: usize) -> Option<Status> {
+        self.processes[process].running.as_ref().map(|running| running.core.get_status())
+    }
+
+    /// Returns the headers of the blocks that any honest validator has reported as confirmed, from height 1.
+    pub fn list_confirmed_headers(&self) -> &[BlockHeader] {
+        self.checkers.agreement.list_headers()
+    }
+
+    /// Returns the highest height that an honest validator has finalized.
+    pub fn get_finalized_height(&self) -> u64 {
+        self.checkers.agreement.finalized_height
+    }
+
+    /// Returns the sorted latencies of the confirmed transactions that were submitted at or after `since`.
+    pub fn list_latencies(&self, since: Duration) -> Vec<Duration> {
+        let recent = self.clients.latencies.iter().filter(|(submitted_at, _)| *submitted_at >= since);
+        let mut latencies: Vec<_> = recent.map(|(_, latency)| *latency).collect();
+        latencies.sort_unstable();
+        latencies
+    }
+
+    /// Returns the latency of every successful read barrier.
+    pub fn list_read_latencies(&self) -> &[Duration] {
+        &self.checkers.reads.latencies
+    }
+
+    pub(crate) fn schedule(&mut self, time: Duration, event: Event) {
+        let index = self.free_indexes.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() as u32 - 1
+        });
+        self.events[index as usize] = Some(event);
+        self.queue.push(Reverse((time.as_nanos() as u64, self.next_sequence, index)));
+        self.next_sequence += 1;
+    }
+
+    /// Schedules the arrival of `transmission` at every process of its recipients.
+    pub(crate) fn route(&mut self, sender: usize, transmission: Transmission) {
+        let from = self.processes[sender].get_validator();
+        for process in 0..self.processes.len() {
+            let validator = self.processes[process].get_validator();
+            if validator == from || transmission.to.is_some_and(|to| to != validator) {
+                continue;
+            }
+            for delay in self.network.draw_delays(&mut self.random, sender, process).into_iter().flatten() {
+                let event = Event::Arrival { from, process, packet: transmission.packet.clone() };
+                self.schedule(self.now + transmission.delay + delay, event);
+            }
+        }
+    }
+
+    fn dispatch(&mut self, event: Event) -> Result<(), Violation> {
+        if let Event::Arrival { process, .. } | Event::Local { process, .. } = &event {
+            let Process { running: Some(running), incarnation: current, .. } = &self.processes[*process]
+            else {
+                return Ok(());
+            };
+            if matches!(&event, Event::Local { incarnation, .. } if incarnation != current) {
+                return Ok(());
+            }
+            // An event that is due exactly when the pause ends must not overtake the deferred ones.
+            if running.paused_until >= self.now {
+                self.schedule(running.paused_until + Duration::from_nanos(1), event);
+                return Ok(());
+            }
+        }
+        match event {
+            Event::Arrival { from, process, packet } => self.deliver_packet(from, process, packet),
+            Event::Local { process, event, .. } => self.handle_local_event(process, event),
+            Event::Fault(fault) => self.inject_fault(*fault),
+            Event::SubmitTransaction => {
+                self.submit_transaction();
+                Ok(())
+            }
+            Event::SubmitRead => self.submit_read(),
+            Event::Inspect => self.inspect_memory(),
+        }
+    }
+
+    fn deliver_packet(&mut self, from: ValidatorId, process: usize, packet: Packet) -> Result<(), Violation> {
+        match packet {
+            Packet::Messages(messages) => messages.iter().for_each(|message| {
+                self.feed_input(process, Input::Message { from, message: message.clone() })
+            }),
+            Packet::Proposal(proposal) => {
+                self.feed_input(process, Input::Proposal { from, proposal: (*proposal).clone() })
+            }
+            Packet::Transactions { window, payload } => {
+                self.get_running(process).mempool.pool.insert(from, window, payload)
+            }
+        }
+        self.drain_outputs(process)
+    }
+
+    fn handle_local_event(&mut self, process: usize, event: LocalEvent) -> Result<(), Violation> {
+        match event {
+            LocalEvent::Input(input) => self.feed_input(process, *input),
+            LocalEvent::Synced { length, sequence } => {
+                self.processes[process].disk.sync_up_to(length);
+                self.feed_input(process, Input::Durable { sequence });
+            }
+            LocalEvent::Tick => {
+                let (now, reading) = (self.now, self.processes[process].read_clock(self.now));
+                let running = self.get_running(process);
+                running.tick_at.take_if(|time| *time <= now);
+                if running.core.next_deadline().is_some_and(|deadline| deadline <= reading) {
+                    running.core.handle(reading, Input::Tick);
+                    if running.core.next_deadline().is_some_and(|deadline| deadline <= reading) {
+                        return Err(Violation::BusyLoop { process });
+                    }
+                }
+            }
+        }
+        self.drain_outputs(process)
+    }
+
+    /// Returns a random honest process that is running and not paused.
+    fn choose_available_process(&mut self) -> Option<usize> {
+        let (count, first) = (self.processes.len(), self.random.random_range(0..self.processes.len()));
+        (first..first + count).map(|index| index % count).find(|index| {
+            let process = &self.processes[*index];
+            process.is_honest
+                && process.running.as_ref().is_some_and(|running| running.paused_until < self.now)
+        })
+    }
+
+    fn submit_transaction(&mut self) {
+        let interval = draw_duration(&mut self.random, self.scenario.transaction_interval * 2);
+        self.schedule(self.now + interval, Event::SubmitTransaction);
+        let wallet = self.random.random_range(0..WALLET_COUNT);
+        let Some(fallback) = self.choose_available_process() else { return };
+        let is_running = |index: usize| self.processes[index].running.is_some();
+        let (process, transactions) = self.clients.submit(wallet, self.now, fallback, is_running);
+        let running = self.get_running(process);
+        let state = *running.guard.get_confirmed();
+        let results = transactions
+            .into_iter()
+            .map(|pending| running.mempool.outbox.insert(pending, state.nonces[wallet]));
+        let refused_count =
+            results.filter(|result| *result == Err(mesa_mempool::OutboxError::Overloaded)).count();
+        self.report.refused_count += refused_count as u64;
+        self.clients.observe_confirmed(process, &state, self.now);
+        self.forward_transactions(process);
+    }
+
+    fn submit_read(&mut self) -> Result<(), Violation> {
+        let interval = draw_duration(&mut self.random, MEAN_READ_INTERVAL * 2);
+        self.schedule(self.now + interval, Event::SubmitRead);
+        let Some(process) = self.choose_available_process() else { return Ok(()) };
+        let request =
+            self.checkers.reads.record_request(process, self.checkers.agreement.finalized_height, self.now);
+        self.feed_input(process, Input::ReadBarrier { request });
+        self.drain_outputs(process)
+    }
+
+    fn inspect_memory(&mut self) -> Result<(), Violation> {
+        self.schedule(self.now + INSPECTION_INTERVAL, Event::Inspect);
+        for (index, process) in self.processes.iter().enumerate().filter(|(_, process)| process.is_honest) {
+            if let Some(running) = &process.running {
+                let (usage, occupancy) =
+                    (running.core.get_status().usage, running.mempool.outbox.get_occupancy());
+                check_memory(index, self.processes.len(), usage, occupancy, &mut self.report)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,71 @@
+//! Model-checks the real core, and shows that the check fails without each safety rule.
+
+use mesa_consensus::SafetyRule;
+use mesa_simulator::model::{BlockShape, Bounds, check_model};
+
+fn build_bounds(blocks: u8, windows: u64) -> Bounds {
+    Bounds { blocks, windows, ..Bounds::default() }
+}
+
+/// Each block is its slot, its parent's index and its `confirmed` ancestor's index.
+fn build_tree(blocks: &[(u8, u8, u8)]) -> Option<Vec<BlockShape>> {
+    Some(blocks.iter().map(|&(slot, parent, confirmed)| BlockShape { slot, parent, confirmed }).collect())
+}
+
+/// Requires that `bounds` hold no conflict, and that they hold one without any single rule of `rules`.
+fn assert_necessary(bounds: Bounds, rules: &[SafetyRule]) {
+    let coverage = check_model(&bounds).unwrap();
+    assert!(coverage.settled_state_count > 0, "no block settles in {coverage:?}");
+
+    for rule in rules {
+        let removed_rules = [bounds.removed_rules.as_slice(), &[*rule]].concat();
+        let outcome = check_model(&Bounds { removed_rules, ..bounds.clone() });
+        assert!(outcome.is_err(), "removing {rule:?} gave no conflict: {outcome:?}");
+    }
+}
+
+#[test]
+fn each_ack_and_vote_rule_is_necessary() {
+    let rules = [
+        SafetyRule::AckSlotIncreases,
+        SafetyRule::AckExtendsLastAck,
+        SafetyRule::ParentIsCertified,
+        SafetyRule::GapNeedsTimeoutCertificate,
+        SafetyRule::ParentReachesHighSlot,
+        SafetyRule::VoteNeedsCertificate,
+        SafetyRule::NoVoteAfterTimeout,
+        SafetyRule::TimeoutReportsCertificate,
+    ];
+    assert_necessary(build_bounds(3, 2), &rules);
+}
+
+#[test]
+fn forks_at_the_end_of_a_window_are_safe() {
+    assert_necessary(Bounds { prefix: 3, ..build_bounds(2, 2) }, &[SafetyRule::GapNeedsTimeoutCertificate]);
+}
+
+#[test]
+fn fsync_before_sending_is_necessary() {
+    assert_necessary(Bounds { restarts: 1, ..build_bounds(2, 2) }, &[SafetyRule::PersistBeforeSend]);
+}
+
+#[test]
+fn each_recovery_condition_is_necessary() {
+    let rules = [
+        SafetyRule::RecoverAfterDiskLoss,
+        SafetyRule::FenceAboveProvenWindow,
+        SafetyRule::RecoveryAwaitsCertificate,
+    ];
+    assert_necessary(Bounds { wipes: 1, ..build_bounds(2, 2) }, &rules);
+    let tree = build_tree(&[(12, 0, 0), (12, 0, 0)]);
+    assert_necessary(Bounds { wipes: 1, tree, ..build_bounds(2, 3) }, &[SafetyRule::RecoveryExcludesSelf]);
+}
+
+/// With A1 and the halt of H1 broken, confirmed blocks conflict, and only the lockouts keep finalized ones consistent.
+#[test]
+fn lockouts_protect_finalization_from_a_broken_ack_rule() {
+    let removed_rules = vec![SafetyRule::AckSlotIncreases, SafetyRule::HaltOnConflict];
+    let tree = build_tree(&[(4, 0, 0), (4, 0, 0), (5, 1, 1), (5, 2, 2)]);
+    let bounds = Bounds { finalization: true, restarts: 1, tree, removed_rules, ..build_bounds(4, 1) };
+    assert_necessary(bounds, &[SafetyRule::Lockout]);
+}

@@ -1,0 +1,141 @@
+//! Latency and message counts on virtual time, with 20 ms slots and a 3 to 6 ms round trip.
+
+use std::time::Duration;
+
+use mesa_simulator::{Fault, Scenario, Simulation, StallScope, millis};
+use rayon::prelude::*;
+
+const WARM_UP: Duration = millis(1_000);
+
+fn start_network(scenario: Scenario) -> Simulation {
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_for(WARM_UP).unwrap();
+    simulation
+}
+
+fn get_percentile(sorted: &[Duration], percent: usize) -> Duration {
+    sorted[(sorted.len() - 1) * percent / 100]
+}
+
+fn count_skipped_slots(simulation: &Simulation) -> u64 {
+    let headers = simulation.list_confirmed_headers();
+    headers.windows(2).map(|pair| pair[1].slot.0 - pair[0].slot.0 - 1).sum()
+}
+
+#[test]
+fn steady_state_has_two_broadcasts_per_slot_and_no_gap() {
+    let mut simulation = start_network(Scenario::new(1, 40));
+    let count_progress = |simulation: &Simulation| {
+        let broadcast_count =
+            simulation.get_report().broadcast_count - simulation.list_read_latencies().len() as u64;
+        (simulation.list_confirmed_headers().len() as u64, broadcast_count)
+    };
+    let (first_height, first_count) = count_progress(&simulation);
+    simulation.run_for(millis(3_000)).unwrap();
+    let (height, broadcast_count) = count_progress(&simulation);
+    assert!((147..=153).contains(&(height - first_height)), "{} blocks in 150 slots", height - first_height);
+    assert!(broadcast_count - first_count <= 2 * 40 * (height - first_height + 1));
+    assert_eq!(count_skipped_slots(&simulation), 0);
+    assert!(height - simulation.get_finalized_height() <= 34);
+    assert!(get_percentile(&simulation.list_latencies(WARM_UP), 100) < millis(45));
+    let mut read_latencies = simulation.list_read_latencies()[5..].to_vec();
+    read_latencies.sort_unstable();
+    assert!(get_percentile(&read_latencies, 99) < millis(15));
+}
+
+#[test]
+fn a_leader_killed_at_any_slot_costs_under_400_ms_once() {
+    (0..8).into_par_iter().for_each(|offset| {
+        let mut simulation = start_network(Scenario::new(offset, 10));
+        simulation.run_for(millis(offset * 10)).unwrap();
+        let leader = simulation.get_status(0).unwrap().leader;
+        simulation.inject_fault(Fault::Kill(vec![leader.to_index()])).unwrap();
+        simulation.run_for(millis(5_000)).unwrap();
+        assert!(get_percentile(&simulation.list_latencies(WARM_UP), 100) < millis(400));
+        assert!(get_percentile(&simulation.list_latencies(WARM_UP + millis(500)), 100) < millis(60));
+    });
+}
+
+#[test]
+fn thirteen_of_forty_down_stay_fast_and_fourteen_stop_finalization() {
+    let mut simulation = start_network(Scenario::new(2, 40));
+    simulation.inject_fault(Fault::Kill((0..13).collect())).unwrap();
+    simulation.run_for(millis(4_000)).unwrap();
+    assert!(get_percentile(&simulation.list_latencies(WARM_UP + millis(600)), 99) < millis(150));
+
+    simulation.inject_fault(Fault::Kill(vec![13])).unwrap();
+    simulation.run_for(millis(50)).unwrap();
+    let finalized_height = simulation.get_finalized_height();
+    simulation.run_for(millis(3_000)).unwrap();
+    assert_eq!(simulation.get_finalized_height(), finalized_height);
+    simulation.inject_fault(Fault::Start(vec![13])).unwrap();
+    simulation.check_liveness().unwrap();
+}
+
+#[test]
+fn reputation_removes_a_dead_leader_until_it_returns() {
+    let scenario = Scenario { epoch_length_windows: 28, skips_silent_leaders: false, ..Scenario::new(3, 7) };
+    let mut simulation = start_network(scenario);
+    // Counts the windows of an epoch that have no block.
+    let count_missed = |simulation: &Simulation, epoch: u64| {
+        let slots = epoch * 28 * 4..(epoch + 1) * 28 * 4;
+        assert!(simulation.list_confirmed_headers().last().unwrap().slot.0 >= slots.end);
+        28 - simulation
+            .list_confirmed_headers()
+            .iter()
+            .filter(|header| slots.contains(&header.slot.0))
+            .count()
+            / 4
+    };
+    simulation.inject_fault(Fault::Kill(vec![2])).unwrap();
+    simulation.run_for(millis(18_000)).unwrap();
+    assert_eq!([1, 3, 4, 5].map(|epoch| count_missed(&simulation, epoch)), [4, 1, 1, 1]);
+    simulation.inject_fault(Fault::Start(vec![2])).unwrap();
+    simulation.run_for(millis(12_000)).unwrap();
+    let mut led_windows = std::collections::BTreeSet::new();
+    for _ in 0..28 * 4 {
+        simulation.run_for(millis(20)).unwrap();
+        let status = simulation.get_status(0).unwrap();
+        led_windows.extend((status.leader.0 == 2).then_some(status.window));
+    }
+    assert!(led_windows.len() >= 4, "validator 2 led {led_windows:?}");
+}
+
+/// Stalls all 40 validators at once, for each length at each slot of a window.
+fn run_identical_stalls(scope: StallScope, check: impl Fn(&Simulation, Duration, Duration) + Sync) {
+    [1, 5, 20, 100, 500].map(millis).into_par_iter().for_each(|length| {
+        let scenario = Scenario::new(4, 40);
+        let (validators, mut simulation) = (scenario.list_validators(), Simulation::new(scenario));
+        simulation.run_for(millis(100)).unwrap();
+        for position in 0..4 {
+            while simulation.list_confirmed_headers().last().unwrap().slot.0 % 4 != position {
+                simulation.run_for(millis(1)).unwrap();
+            }
+            let (start, height) =
+                (simulation.get_report().duration, simulation.list_confirmed_headers().len());
+            simulation.inject_fault(Fault::Stall(validators.clone(), scope, length)).unwrap();
+            simulation.run_for(length + millis(300)).unwrap();
+            assert!(simulation.list_confirmed_headers().len() >= height + 8, "{scope:?} stall of {length:?}");
+            check(&simulation, start, length);
+        }
+    });
+}
+
+#[test]
+fn identical_executor_stalls_skip_no_slot_and_add_only_their_length() {
+    run_identical_stalls(StallScope::Executor, |simulation, start, length| {
+        assert_eq!(count_skipped_slots(simulation), 0);
+        let baseline = millis(45);
+        assert!(get_percentile(&simulation.list_latencies(start), 100) <= baseline + length + millis(50));
+    });
+}
+
+#[test]
+fn voting_resumes_after_identical_consensus_stalls() {
+    run_identical_stalls(StallScope::Consensus, |_, _, _| ());
+}
+
+#[test]
+fn voting_resumes_after_identical_process_stalls() {
+    run_identical_stalls(StallScope::Process, |_, _, _| ());
+}

@@ -1,0 +1,129 @@
+//! Restarts, disk loss (R1 to R4), halts (H1) and dissent (H2).
+
+use mesa_consensus::{HaltReason, RecoveryPhase};
+use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, millis};
+
+/// Applies each fault, and then runs for the given number of milliseconds.
+fn run_steps(simulation: &mut Simulation, steps: impl IntoIterator<Item = (Fault, u64)>) {
+    for (fault, duration_ms) in steps {
+        simulation.inject_fault(fault).unwrap();
+        simulation.run_for(millis(duration_ms)).unwrap();
+    }
+}
+
+fn start_network(scenario: Scenario) -> Simulation {
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_for(millis(1_500)).unwrap();
+    simulation
+}
+
+fn get_phase(simulation: &Simulation, process: usize) -> RecoveryPhase {
+    simulation.get_status(process).unwrap().recovery
+}
+
+#[test]
+fn a_restarted_validator_fetches_150_blocks_and_votes_within_a_second() {
+    let mut simulation = start_network(Scenario::new(1, 7));
+    run_steps(&mut simulation, [(Fault::Kill(vec![3]), 3_000), (Fault::Start(vec![3]), 1_000)]);
+    let status = simulation.get_status(3).unwrap();
+    assert!(status.last_voted_slot >= Some(status.network_confirmed_slot), "{status:?}");
+    assert_eq!(simulation.get_report().state_sync_count, 0);
+}
+
+#[test]
+fn an_empty_disk_recovers_from_a_snapshot_when_peers_pruned() {
+    let scenario = Scenario { prunes_history: true, epoch_length_windows: 12, ..Scenario::new(2, 4) };
+    let mut simulation = start_network(scenario);
+    run_steps(&mut simulation, [(Fault::Wipe(vec![1]), 2_000), (Fault::Start(vec![1]), 10)]);
+    assert!(matches!(get_phase(&simulation, 1), RecoveryPhase::AwaitingCertificate { .. }));
+    simulation.check_liveness().unwrap();
+    assert!(simulation.get_report().state_sync_count > 0);
+}
+
+#[test]
+fn a_stale_disk_is_detected_and_treated_as_lost() {
+    let mut simulation = start_network(Scenario::new(3, 4));
+    run_steps(
+        &mut simulation,
+        [(Fault::BackUp(2), 200), (Fault::RestoreBackup(2), 0), (Fault::Start(vec![2]), 10)],
+    );
+    assert!(matches!(get_phase(&simulation, 2), RecoveryPhase::AwaitingCertificate { .. }));
+    simulation.check_liveness().unwrap();
+}
+
+#[test]
+fn losing_a_third_of_the_disks_halts_until_operators_apply_a_restart_point() {
+    for lost in [vec![0, 1], vec![0, 1, 2]] {
+        let mut simulation = start_network(Scenario::new(4, 4));
+        run_steps(&mut simulation, [(Fault::Wipe(lost.clone()), 100), (Fault::Start(lost), 100)]);
+        let confirmed_count = simulation.list_confirmed_headers().len();
+        simulation.run_for(millis(5_000)).unwrap();
+        assert_eq!(simulation.list_confirmed_headers().len(), confirmed_count);
+        assert_eq!(get_phase(&simulation, 0), RecoveryPhase::CollectingReplies);
+        run_steps(&mut simulation, [(Fault::ApplyRestartPoint, 0), (Fault::Start(vec![0, 1, 2, 3]), 0)]);
+        simulation.check_liveness().unwrap();
+    }
+}
+
+#[test]
+fn a_shared_scheduler_race_is_vetoed_and_service_resumes_at_once() {
+    let scenario = Scenario::new(5, 10);
+    let validators = scenario.list_validators();
+    let mut simulation = start_network(scenario);
+    run_steps(&mut simulation, [(Fault::SchedulerRace(validators), 1_000)]);
+    let status = simulation.get_status(0).unwrap();
+    assert_eq!((status.counters.veto_count, status.halt), (1, None));
+    assert!(*simulation.list_latencies(millis(1_000)).last().unwrap() < millis(100));
+}
+
+#[test]
+fn a_program_bug_halts_across_restarts_until_a_fixed_build_replays_the_block() {
+    let all = vec![0, 1, 2, 3];
+    let mut simulation = start_network(Scenario::new(6, 4));
+    run_steps(&mut simulation, [(Fault::ProgramBug(all.clone()), 500)]);
+    let (confirmed_count, finalized_height) =
+        (simulation.list_confirmed_headers().len(), simulation.get_status(0).unwrap().finalized_height);
+    run_steps(&mut simulation, [(Fault::CutPower(all.clone()), 0), (Fault::Start(all.clone()), 3_000)]);
+    let status = simulation.get_status(0).unwrap();
+    assert!(matches!(status.halt, Some(HaltReason::TieBreakFailed { .. })), "{status:?}");
+    assert_eq!(
+        (simulation.list_confirmed_headers().len(), status.finalized_height),
+        (confirmed_count, finalized_height)
+    );
+    run_steps(&mut simulation, [(Fault::FixBuild(all), 0)]);
+    simulation.check_liveness().unwrap();
+}
+
+#[test]
+fn a_validator_with_a_wrong_result_halts_alone_and_stays_halted() {
+    let mut simulation = start_network(Scenario::new(7, 4));
+    run_steps(
+        &mut simulation,
+        [(Fault::CorruptResult(1), 200), (Fault::CutPower(vec![1]), 0), (Fault::Start(vec![1]), 500)],
+    );
+    simulation.check_liveness().unwrap();
+    let status = simulation.get_status(1).unwrap();
+    assert!(matches!(status.halt, Some(HaltReason::ResultDisputed { .. })), "{status:?}");
+    assert_eq!(status.last_voted_slot, None);
+    assert_eq!(simulation.get_status(0).unwrap().counters.recheck_count, 1);
+}
+
+/// Runs 13 liars among 40 validators, and returns the number of re-runs that one honest validator performs.
+fn count_rechecks(liars: impl Iterator<Item = usize>, kind: BehaviorKind) -> u64 {
+    let byzantine = liars.take(13).map(|liar| (liar, kind)).collect();
+    let mut simulation = start_network(Scenario { byzantine, ..Scenario::new(8, 40) });
+    simulation.check_liveness().unwrap();
+    assert!(*simulation.list_latencies(millis(500)).last().unwrap() < millis(100));
+    simulation.get_status(38).unwrap().counters.recheck_count
+}
+
+#[test]
+fn thirteen_false_dissenters_are_ignored_after_a_rerun() {
+    assert!((1..=13).contains(&count_rechecks(0.., BehaviorKind::WrongHashes)));
+    assert!((1..=13).contains(&count_rechecks((1..).step_by(2), BehaviorKind::FalseVetoes)));
+}
+
+#[test]
+fn vetoes_with_the_correct_auditor_result_are_never_ignored_and_cannot_stop_finalization() {
+    assert!(count_rechecks((0..).step_by(2), BehaviorKind::FalseVetoes) > 75);
+}

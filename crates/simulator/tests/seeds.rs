@@ -1,0 +1,52 @@
+//! Random scenarios. `mesa-simulator replay SEED` reproduces a failure.
+
+use mesa_consensus::SafetyRule;
+use mesa_simulator::{Report, Simulation, Size, Violation, generate_scenario};
+use rayon::prelude::*;
+
+fn run_seed(seed: u64, size: Size) -> Report {
+    let outcome = Simulation::new(generate_scenario(seed, size)).run_to_completion();
+    outcome.unwrap_or_else(|violation| panic!("seed {seed} with {size:?} validators: {violation}"))
+}
+
+#[test]
+fn small_networks_keep_every_property() {
+    let reports: Vec<_> = (0..400).into_par_iter().map(|seed| run_seed(seed, Size::Small)).collect();
+    assert!(reports.iter().any(|report| report.wipe_count > 0), "no seed lost a disk");
+    assert!(reports.iter().any(|report| report.state_sync_count > 0), "no seed loaded a snapshot");
+}
+
+#[test]
+fn forty_validators_keep_every_property() {
+    (0..6).into_par_iter().for_each(|seed| drop(run_seed(seed, Size::Exactly(40))));
+}
+
+#[test]
+fn a_seed_determines_its_run() {
+    for seed in 0..10 {
+        assert_eq!(run_seed(seed, Size::Small), run_seed(seed, Size::Small));
+    }
+    assert_ne!(run_seed(0, Size::Small).digest, run_seed(1, Size::Small).digest);
+}
+
+/// Shows that the scenarios reach the dangerous states and that the checkers see the damage.
+#[test]
+fn random_scenarios_catch_a_removed_rule() {
+    let rules = [
+        SafetyRule::AckSlotIncreases,
+        SafetyRule::VoteNeedsCertificate,
+        SafetyRule::NoVoteAfterTimeout,
+        SafetyRule::TimeoutReportsCertificate,
+        SafetyRule::PersistBeforeSend,
+        SafetyRule::RecoverAfterDiskLoss,
+    ];
+    for rule in rules {
+        let is_caught = (0..3_000u32).into_par_iter().by_exponential_blocks().any(|seed| {
+            let mut scenario = generate_scenario(seed.into(), Size::Exactly(4));
+            scenario.removed_rules.push(rule);
+            let outcome = Simulation::new(scenario).run_to_completion();
+            outcome.is_err_and(|violation| !matches!(violation, Violation::Liveness { .. }))
+        });
+        assert!(is_caught, "no seed breaks a safety property without {rule:?}");
+    }
+}
