@@ -3,6 +3,7 @@
 mod commands;
 mod network_arguments;
 mod output;
+mod payout;
 mod user;
 
 use std::process::ExitCode;
@@ -52,6 +53,8 @@ enum Command {
     Hold(commands::hold::Arguments),
     /// Settle several payments atomically, signed by each payer.
     Settle(commands::settle::Arguments),
+    /// Pay the rows of a CSV file, each at most once.
+    Payout(commands::payout::Arguments),
     /// Show the latest changes of a balance.
     History(commands::history::Arguments),
     /// Export a reconciled account statement as CSV.
@@ -90,6 +93,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Order(arguments) => commands::order::run(arguments, output),
         Command::Hold(arguments) => commands::hold::run(arguments, output),
         Command::Settle(arguments) => commands::settle::run(arguments, output),
+        Command::Payout(arguments) => commands::payout::run(arguments, output),
         Command::History(arguments) => commands::history::run(arguments, output),
         Command::Statement(arguments) => commands::statement::run(arguments, output),
         Command::Transaction(arguments) => commands::transaction::run(arguments, output),

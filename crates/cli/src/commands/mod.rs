@@ -15,6 +15,7 @@ pub mod hold;
 pub mod keygen;
 pub mod market;
 pub mod order;
+pub mod payout;
 pub mod settle;
 pub mod statement;
 pub mod status;

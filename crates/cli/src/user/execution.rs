@@ -28,7 +28,7 @@ pub struct SignerArguments {
 pub struct Sender {
     pub wallet: Wallet,
     pub catalog: Catalog,
-    commitment: Commitment,
+    pub commitment: Commitment,
 }
 
 impl SignerArguments {

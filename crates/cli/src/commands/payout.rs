@@ -1,0 +1,388 @@
+//! `mesa payout`: pays the rows of a CSV file. Interrupted and run again, it pays each row once.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt};
+use indicatif::{ProgressBar, ProgressStyle};
+use mesa_api::methods::{GetSlot, GetWallet};
+use mesa_api::{Commitment, ErrorCode, ReadOptions, WalletInfo};
+use mesa_client::Outcome;
+use mesa_types::{AssetId, Instruction, Leg, Slot, TransactionId, WalletId};
+
+use crate::output::OutputFormat;
+use crate::payout::DecimalSeparator;
+use crate::payout::journal::{Attempt, Ending, Journal, RowKey};
+use crate::payout::sheet::{Payment, Row, SheetOptions, parse_sheet, report_line_errors};
+use crate::user::amount::format_amount;
+use crate::user::catalog::describe_missing_account;
+use crate::user::execution::{Sender, SignerArguments, parse_reference};
+use crate::user::format::escape_for_spreadsheet;
+use crate::user::network::NetworkArguments;
+use crate::user::{PendingFile, run_future};
+
+const MAX_FILE_BYTES: u64 = 256 << 20;
+/// The rows that are signed, journaled and confirmed together.
+const BATCH_ROWS: usize = mesa_api::limits::MAX_BATCH_TRANSACTIONS;
+const CONCURRENT_LOOKUPS: usize = 256;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A CSV file with the columns wallet, amount, asset and optionally reference.
+    file: PathBuf,
+    /// Check the file, the recipients and the funds, and pay nothing.
+    #[arg(long)]
+    dry_run: bool,
+    /// The asset of every row, if the file has no asset column.
+    #[arg(long)]
+    asset: Option<String>,
+    /// Settles how amounts such as 1,500 are read.
+    #[arg(long, value_enum)]
+    decimal_separator: Option<DecimalSeparator>,
+    /// The file's encoding if it has no byte order mark, such as windows-1252.
+    #[arg(long, default_value = "utf-8", value_parser = parse_encoding)]
+    encoding: &'static encoding_rs::Encoding,
+    #[command(flatten)]
+    signer: SignerArguments,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+fn parse_encoding(label: &str) -> Result<&'static encoding_rs::Encoding, &'static str> {
+    encoding_rs::Encoding::for_label(label.as_bytes())
+        .ok_or("expected an encoding such as utf-8 or windows-1252")
+}
+
+#[derive(Default, serde::Serialize)]
+struct Summary {
+    row_count: usize,
+    /// Paid before this run, or by a transaction from an earlier run.
+    already_paid: usize,
+    paid: usize,
+    /// In a dry run, the rows that a real run would send.
+    unpaid: usize,
+    /// Sent without a known outcome. The next run resolves them.
+    unresolved: usize,
+    /// The amounts that this run sends, and its fees.
+    totals: Vec<String>,
+    fees: String,
+    result_file: Option<String>,
+}
+
+#[derive(serde::Serialize)]
+struct ResultRow<'a> {
+    line: u64,
+    wallet: WalletId,
+    amount: String,
+    asset: &'a str,
+    reference: String,
+    status: &'static str,
+    detail: &'a str,
+    slot: Option<Slot>,
+    transaction_id: Option<TransactionId>,
+}
+
+struct Payout {
+    sender: Sender,
+    /// Each row's line and identity.
+    rows: Vec<(u64, RowKey)>,
+}
+
+pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    run_future(async {
+        let text =
+            read_text(&arguments).with_context(|| format!("cannot read {}", arguments.file.display()))?;
+        let payout = Payout::new(arguments.signer.open_sender(&arguments.network).await?, &text, &arguments)?;
+        let journal_path = arguments.file.with_added_extension("journal");
+        let result_path = arguments.file.with_extension("result.csv");
+        ensure!(
+            journal_path.exists() || !result_path.exists(),
+            "{} exists without {}, so rows may be paid already; restore the journal, or remove both files to pay every row again",
+            result_path.display(),
+            journal_path.display()
+        );
+        if arguments.dry_run {
+            let summary = payout.simulate_run(&journal_path).await?;
+            return output
+                .print(&summary, || format!("Dry run: nothing was paid\n{}", format_summary(&summary)));
+        }
+        let mut journal = payout.open_journal(&journal_path)?;
+        let mut summary = Summary::default();
+        let result = payout.pay_rows(&mut journal, &mut summary).await;
+        if journal.attempts().is_empty() {
+            return result;
+        }
+        payout.count_rows(journal.attempts(), &mut summary);
+        payout.write_results(journal.attempts(), &result_path)?;
+        summary.result_file = Some(result_path.to_string_lossy().into_owned());
+        output.print(&summary, || format_summary(&summary))?;
+        result.context("the payout stopped; run the same command again to continue")?;
+        let remaining_count = summary.unpaid + summary.unresolved;
+        ensure!(
+            remaining_count == 0,
+            "{remaining_count} rows are not paid; see the result file, then run the same command again"
+        );
+        Ok(())
+    })
+}
+
+fn read_text(arguments: &Arguments) -> anyhow::Result<String> {
+    let metadata = arguments.file.metadata()?;
+    ensure!(metadata.is_file(), "it is not a regular file");
+    ensure!(
+        metadata.len() <= MAX_FILE_BYTES,
+        "it has {} bytes, expected at most {MAX_FILE_BYTES}",
+        metadata.len()
+    );
+    let bytes = std::fs::read(&arguments.file)?;
+    let (text, encoding, has_errors) = arguments.encoding.decode(&bytes);
+    ensure!(
+        !has_errors,
+        "it is not {} text; save it as CSV UTF-8, or set --encoding windows-1252 or another",
+        encoding.name()
+    );
+    Ok(text.into_owned())
+}
+
+fn format_summary(summary: &Summary) -> String {
+    let Summary { row_count, already_paid, paid, unpaid, unresolved, totals, fees, result_file } = summary;
+    let mut text = format!(
+        "{row_count} rows: {paid} paid now, {already_paid} already paid, {unpaid} unpaid, {unresolved} unresolved"
+    );
+    text.extend(
+        (!totals.is_empty())
+            .then(|| format!("\nTotal of this run: {}, plus {fees} in fees", totals.join(", "))),
+    );
+    text.extend(result_file.iter().map(|path| format!("\nResults: {path}")));
+    text
+}
+
+fn start_progress_bar(action: &'static str, count: usize) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {pos}/{len}, {eta} left")
+        .expect("the template is valid");
+    ProgressBar::new(count as u64).with_style(style).with_message(action)
+}
+
+impl Payout {
+    fn new(sender: Sender, text: &str, arguments: &Arguments) -> anyhow::Result<Self> {
+        let catalog = &sender.catalog;
+        let asset = arguments.asset.as_deref().map(|name| catalog.find_asset(Some(name))).transpose()?;
+        let rows = parse_sheet(
+            text,
+            &SheetOptions { catalog, asset, decimal_separator: arguments.decimal_separator },
+        )?;
+        let mut counts: HashMap<Payment, u32> = HashMap::new();
+        let identify_row = |Row { line, payment }| {
+            let occurrence = *counts.entry(payment.clone()).and_modify(|count| *count += 1).or_default();
+            (line, RowKey { payment, occurrence })
+        };
+        let rows: Vec<_> = rows.into_iter().map(identify_row).collect();
+        if let Some((line, _)) = rows.iter().find(|(_, row)| row.occurrence > 0) {
+            eprintln!(
+                "warning: {} rows repeat an earlier row, first on line {line}; each is a payment",
+                rows.len() - counts.len()
+            );
+        }
+        Ok(Self { sender, rows })
+    }
+
+    /// Refuses a file whose paid rows have changed, because an edited row would count as a new payment.
+    fn open_journal(&self, path: &Path) -> anyhow::Result<Journal> {
+        let journal = Journal::open(path, self.sender.client().genesis().chain_id, self.sender.wallet.id())?;
+        let rows: HashSet<_> = self.rows.iter().map(|(_, row)| row).collect();
+        if let Some((row, _)) =
+            journal.attempts().iter().find(|(row, attempt)| attempt.may_have_paid() && !rows.contains(row))
+        {
+            let Payment { wallet, asset, amount, reference } = &row.payment;
+            bail!(
+                "an earlier run sent {} to wallet {wallet} with reference {reference:?}, and the file no longer has that row; \
+                 restore the row, or give a new payout a new file name",
+                self.sender.catalog.format_funds(*asset, *amount)
+            );
+        }
+        Ok(journal)
+    }
+
+    async fn simulate_run(&self, journal_path: &Path) -> anyhow::Result<Summary> {
+        let attempts = if journal_path.exists() {
+            self.open_journal(journal_path)?.into_attempts()
+        } else {
+            HashMap::new()
+        };
+        let mut summary = Summary::default();
+        self.plan_transfers(&attempts, &mut summary).await?;
+        self.count_rows(&attempts, &mut summary);
+        Ok(summary)
+    }
+
+    async fn read_wallets(
+        &self,
+        ids: BTreeSet<WalletId>,
+    ) -> anyhow::Result<HashMap<WalletId, Option<WalletInfo>>> {
+        let progress = start_progress_bar("Checking recipients", ids.len());
+        let read_wallet = async |wallet| match self
+            .sender
+            .client()
+            .read(&GetWallet { wallet }, ReadOptions::CONFIRMED)
+            .await
+        {
+            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok((wallet, None)),
+            response => response.map(|response| (wallet, Some(response.value))),
+        };
+        let lookups = futures_util::stream::iter(ids).map(read_wallet).buffer_unordered(CONCURRENT_LOOKUPS);
+        Ok(lookups.inspect(|_| progress.inc(1)).try_collect().await?)
+    }
+
+    /// Returns the transfer of each unpaid row, after checking every recipient and the payer's funds.
+    async fn plan_transfers(
+        &self,
+        attempts: &HashMap<RowKey, Attempt>,
+        summary: &mut Summary,
+    ) -> anyhow::Result<Vec<(&RowKey, Leg)>> {
+        let (catalog, payer) = (&self.sender.catalog, self.sender.wallet.id());
+        let unpaid: Vec<_> = self
+            .rows
+            .iter()
+            .filter(|(_, row)| !attempts.get(row).is_some_and(Attempt::may_have_paid))
+            .collect();
+        let wallets = self
+            .read_wallets(unpaid.iter().map(|(_, row)| row.payment.wallet).chain([payer]).collect())
+            .await?;
+        let find_account = |wallet, asset| {
+            let info =
+                wallets[&wallet].as_ref().with_context(|| format!("wallet {wallet} does not exist"))?;
+            let asset = catalog.get_asset(asset)?;
+            info.find_account(asset.id).with_context(|| describe_missing_account(wallet, asset))
+        };
+        let (mut transfers, mut errors, mut totals) =
+            (Vec::new(), Vec::new(), BTreeMap::<AssetId, i128>::new());
+        for (line, row) in unpaid {
+            let Payment { wallet, asset, amount, .. } = row.payment;
+            match find_account(payer, asset)
+                .and_then(|from| Ok(Leg { from: from.id, to: find_account(wallet, asset)?.id, amount }))
+            {
+                Ok(leg) => transfers.push((row, leg)),
+                Err(error) => errors.push((*line, error.to_string())),
+            }
+            *totals.entry(asset).or_default() += i128::from(amount);
+        }
+        report_line_errors(&errors)?;
+        let fees = i128::from(self.sender.client().genesis().min_fee) * transfers.len() as i128;
+        let formatted_totals =
+            totals.iter().map(|(asset, total)| catalog.format_funds(*asset, *total)).collect();
+        *totals.entry(AssetId::FEE).or_default() += fees;
+        for (asset, total) in totals {
+            let account = find_account(payer, asset)?;
+            let available = i128::from(account.balance.saturating_sub(account.held));
+            let [actual, expected] = [available, total].map(|amount| catalog.format_funds(asset, amount));
+            ensure!(
+                available >= total,
+                "wallet {payer} has {actual} available, expected at least {expected} for the unpaid rows and fees"
+            );
+        }
+        (summary.totals, summary.fees) = (formatted_totals, catalog.format_funds(AssetId::FEE, fees));
+        Ok(transfers)
+    }
+
+    /// Resubmits the transactions that an interrupted run left without an outcome, until the chain ends each.
+    async fn resolve_attempts(&self, journal: &mut Journal) -> anyhow::Result<()> {
+        let attempts = self.rows.iter().filter_map(|(_, row)| Some((row, journal.attempts().get(row)?)));
+        let mut open_attempts: Vec<_> = attempts.filter(|(_, attempt)| attempt.ending.is_none()).collect();
+        open_attempts.sort_by_key(|(_, attempt)| attempt.transaction.envelope.nonce);
+        let (rows, transactions): (Vec<_>, Vec<_>) =
+            open_attempts.into_iter().map(|(row, attempt)| (row, attempt.transaction.clone())).unzip();
+        if !rows.is_empty() {
+            eprintln!("Resolving {} transactions of an earlier run", rows.len());
+            let outcomes =
+                self.sender.wallet.resubmit_transactions(&transactions, Commitment::Confirmed).await?;
+            journal.record_outcomes(&rows, &outcomes)?;
+        }
+        Ok(())
+    }
+
+    async fn pay_rows(&self, journal: &mut Journal, summary: &mut Summary) -> anyhow::Result<()> {
+        self.resolve_attempts(journal).await?;
+        let transfers = self.plan_transfers(journal.attempts(), summary).await?;
+        let (wallet, progress) = (&self.sender.wallet, start_progress_bar("Paying", transfers.len()));
+        for batch in transfers.chunks(BATCH_ROWS) {
+            let build_transfer = |&(row, leg): &(&RowKey, Leg)| Instruction::Transfer {
+                leg,
+                reference: parse_reference(&row.payment.reference).expect("the sheet's references are valid"),
+            };
+            let rows: Vec<_> = batch.iter().map(|(row, _)| *row).collect();
+            let transactions = wallet.sign_instructions(batch.iter().map(build_transfer)).await?;
+            journal.record_transactions(&rows, &transactions)?;
+            let outcomes = wallet.submit_transactions(&transactions, Commitment::Confirmed).await?;
+            journal.record_outcomes(&rows, &outcomes)?;
+            summary.paid += outcomes.iter().filter_map(Outcome::get_applied).count();
+            // Later rows would fail for the same cause, and each failure costs a fee.
+            if let Some(outcome) = outcomes.iter().find(|outcome| outcome.get_applied().is_none()) {
+                bail!("a payment did not apply: {outcome}");
+            }
+            progress.inc(batch.len() as u64);
+        }
+        progress.finish_and_clear();
+        let paid_slots = journal.attempts().values().filter_map(|attempt| match attempt.ending {
+            Some(Ending::Paid { slot }) => Some(slot),
+            _ => None,
+        });
+        if let Some(slot) = paid_slots.max() {
+            let options = ReadOptions::from(self.sender.commitment).with_min_slot(slot);
+            wallet
+                .client()
+                .read(&GetSlot {}, options)
+                .await
+                .context("the payments are confirmed, but not yet finalized")?;
+        }
+        Ok(())
+    }
+
+    fn count_rows(&self, attempts: &HashMap<RowKey, Attempt>, summary: &mut Summary) {
+        for (_, row) in &self.rows {
+            match attempts.get(row).map(|attempt| &attempt.ending) {
+                Some(Some(Ending::Paid { .. })) => summary.already_paid += 1,
+                Some(None) => summary.unresolved += 1,
+                Some(Some(Ending::Unpaid { .. })) | None => summary.unpaid += 1,
+            }
+        }
+        summary.row_count = self.rows.len();
+        summary.already_paid -= summary.paid;
+    }
+
+    fn write_results(&self, attempts: &HashMap<RowKey, Attempt>, path: &Path) -> anyhow::Result<()> {
+        let mut file = PendingFile::create(path)?;
+        let mut writer = csv::Writer::from_writer(file.get_writer());
+        for &(line, ref row) in &self.rows {
+            let (attempt, asset) = (attempts.get(row), self.sender.catalog.get_asset(row.payment.asset)?);
+            let (status, detail, slot) = match attempt {
+                Some(Attempt { ending: Some(Ending::Paid { slot }), .. }) => ("paid", "", Some(*slot)),
+                Some(Attempt { ending: Some(Ending::Unpaid { cause }), .. }) => {
+                    ("unpaid", cause.as_str(), None)
+                }
+                Some(Attempt { refusal, .. }) => ("unresolved", refusal.as_deref().unwrap_or_default(), None),
+                None => ("unpaid", "not sent", None),
+            };
+            let (amount, reference) = (
+                format_amount(row.payment.amount, asset.decimals),
+                escape_for_spreadsheet(&row.payment.reference),
+            );
+            let (wallet, transaction_id) =
+                (row.payment.wallet, attempt.map(|attempt| attempt.transaction.id));
+            writer.serialize(ResultRow {
+                line,
+                wallet,
+                amount,
+                asset: &asset.symbol,
+                reference,
+                status,
+                detail,
+                slot,
+                transaction_id,
+            })?;
+        }
+        writer.flush()?;
+        drop(writer);
+        file.commit()
+    }
+}

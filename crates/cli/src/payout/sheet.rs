@@ -1,0 +1,227 @@
+//! Reads the payments in a CSV file as spreadsheets save it.
+
+use anyhow::{Context, bail, ensure};
+use csv::StringRecord;
+use mesa_api::AssetInfo;
+use mesa_types::{AssetId, WalletId};
+use serde::{Deserialize, Serialize};
+
+use super::cell::{DecimalSeparator, parse_cell_amount};
+use crate::user::catalog::Catalog;
+use crate::user::execution::parse_reference;
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// The header must be among this many rows. The rows above it are titles.
+const MAX_TITLE_ROWS: usize = 50;
+const MAX_REPORTED_ERRORS: usize = 20;
+const WALLET_TITLES: &[&str] = &["wallet", "walletid", "recipient", "to"];
+const AMOUNT_TITLES: &[&str] = &["amount"];
+const ASSET_TITLES: &[&str] = &["asset", "currency"];
+const REFERENCE_TITLES: &[&str] = &["reference", "ref", "memo"];
+
+/// The content of one row, which is the same however the file is saved or sorted.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Payment {
+    pub wallet: WalletId,
+    pub asset: AssetId,
+    pub amount: u64,
+    pub reference: String,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Row {
+    pub line: u64,
+    pub payment: Payment,
+}
+
+/// What the file does not state itself.
+pub struct SheetOptions<'a> {
+    pub catalog: &'a Catalog,
+    pub asset: Option<&'a AssetInfo>,
+    pub decimal_separator: Option<DecimalSeparator>,
+}
+
+struct Columns {
+    wallet: usize,
+    amount: usize,
+    asset: Option<usize>,
+    reference: Option<usize>,
+    count: usize,
+    delimiter: u8,
+}
+
+/// Yields each record with the line on which it starts. `text` has `\n` line endings.
+fn iter_records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringRecord)> {
+    let mut builder = csv::ReaderBuilder::new();
+    let reader = builder.delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes());
+    reader.into_records().map(|record| {
+        let mut record = record.expect("a flexible reader accepts any UTF-8");
+        let position = record.position().expect("a reader sets positions");
+        let blank_line_count =
+            text.as_bytes()[position.byte() as usize..].iter().take_while(|byte| **byte == b'\n').count();
+        let line = position.line() + blank_line_count as u64;
+        record.trim();
+        (line, record)
+    })
+}
+
+fn find_column(header: &StringRecord, titles: &[&str]) -> anyhow::Result<Option<usize>> {
+    let is_match = |title: &str| {
+        titles.contains(
+            &title.to_lowercase().replace(|character: char| !character.is_alphanumeric(), "").as_str(),
+        )
+    };
+    match (0..header.len()).filter(|index| is_match(&header[*index])).collect::<Vec<_>>()[..] {
+        [first, second, ..] => bail!(
+            "columns {:?} and {:?} both name the {}; rename one",
+            &header[first],
+            &header[second],
+            titles[0]
+        ),
+        ref indexes => Ok(indexes.first().copied()),
+    }
+}
+
+/// Returns the line of the header and its columns.
+fn find_header(text: &str) -> anyhow::Result<(u64, Columns)> {
+    for delimiter in DELIMITERS {
+        for (line, header) in iter_records(text, delimiter).take(MAX_TITLE_ROWS) {
+            let find = |titles| find_column(&header, titles).with_context(|| format!("line {line}"));
+            if let (Some(wallet), Some(amount)) = (find(WALLET_TITLES)?, find(AMOUNT_TITLES)?) {
+                let (asset, reference) = (find(ASSET_TITLES)?, find(REFERENCE_TITLES)?);
+                return Ok((
+                    line,
+                    Columns { wallet, amount, asset, reference, count: header.len(), delimiter },
+                ));
+            }
+        }
+    }
+    bail!("no header row, expected the columns wallet and amount, and optionally asset and reference")
+}
+
+fn parse_payment(
+    record: &StringRecord,
+    columns: &Columns,
+    options: &SheetOptions<'_>,
+) -> anyhow::Result<Payment> {
+    let get_cell = |index: Option<usize>| index.and_then(|index| record.get(index)).unwrap_or_default();
+    let may_be_split =
+        columns.delimiter == b',' && get_cell(Some(columns.amount + 1)).starts_with(char::is_numeric);
+    if record.len() > columns.count
+        && (may_be_split || record.iter().skip(columns.count).any(|cell| !cell.is_empty()))
+    {
+        let delimiter = char::from(columns.delimiter);
+        bail!(
+            "the row has {} cells, expected {}; quote a value that contains {delimiter:?}",
+            record.len(),
+            columns.count
+        );
+    }
+    let wallet = get_cell(Some(columns.wallet));
+    let wallet = wallet
+        .parse()
+        .ok()
+        .with_context(|| format!("wallet is {wallet:?}, expected a wallet id such as 42"))?;
+    let asset = match (get_cell(columns.asset), options.asset) {
+        ("", Some(asset)) => asset,
+        ("", None) => bail!("asset is empty; fill it in or set --asset"),
+        (name, expected) => {
+            let asset = options.catalog.find_asset(Some(name))?;
+            if let Some(expected) = expected {
+                ensure!(
+                    expected.id == asset.id,
+                    "asset is {name}, expected {} from --asset",
+                    expected.symbol
+                );
+            }
+            asset
+        }
+    };
+    let amount = parse_cell_amount(get_cell(Some(columns.amount)), asset, options.decimal_separator)?;
+    let reference = get_cell(columns.reference);
+    parse_reference(reference).map_err(anyhow::Error::msg)?;
+    Ok(Payment { wallet, asset: asset.id, amount, reference: reference.to_owned() })
+}
+
+/// Fails with the first few of `errors`, each under its line, unless there is none.
+pub fn report_line_errors(errors: &[(u64, String)]) -> anyhow::Result<()> {
+    let lines: String = errors
+        .iter()
+        .take(MAX_REPORTED_ERRORS)
+        .map(|(line, cause)| format!("\n  line {line}: {cause}"))
+        .collect();
+    ensure!(errors.is_empty(), "invalid rows ({}), so this run paid nothing:{lines}", errors.len());
+    Ok(())
+}
+
+/// Parses every row of `text`, or reports the invalid ones.
+pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec<Row>> {
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    let (header_line, columns) = find_header(&text)?;
+    ensure!(
+        columns.asset.is_some() || options.asset.is_some(),
+        "the file has no asset column; add one or set --asset"
+    );
+    let has_unpaired_quote = text.matches('"').count() % 2 == 1;
+    let (mut rows, mut errors) = (Vec::new(), Vec::new());
+    for (line, record) in iter_records(&text, columns.delimiter) {
+        if line <= header_line || record.iter().all(str::is_empty) {
+            continue;
+        }
+        if has_unpaired_quote && record.iter().any(|cell| cell.contains('\n')) {
+            errors
+                .push((line, "a quoted cell is not closed, so it would hide the following rows".to_owned()));
+            continue;
+        }
+        match parse_payment(&record, &columns, options) {
+            Ok(payment) => rows.push(Row { line, payment }),
+            Err(error) => errors.push((line, format!("{error:#}"))),
+        }
+    }
+    report_line_errors(&errors)?;
+    ensure!(!rows.is_empty(), "the file has no rows below its header");
+    Ok(rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_text(text: &str) -> Result<Vec<(u64, u32, u64, String)>, String> {
+        let asset =
+            AssetInfo { id: AssetId(0), symbol: "USD".into(), decimals: 2, issuer: WalletId(0), supply: 0 };
+        let catalog = Catalog { assets: vec![asset], markets: Vec::new() };
+        let rows =
+            parse_sheet(text, &SheetOptions { catalog: &catalog, asset: None, decimal_separator: None });
+        let flatten = |Row { line, payment }| (line, payment.wallet.0, payment.amount, payment.reference);
+        Ok(rows.map_err(|error| format!("{error:#}"))?.into_iter().map(flatten).collect())
+    }
+
+    #[test]
+    fn titles_blank_rows_and_other_columns_are_skipped() {
+        let text = "sep=;\r\nPayroll, January\r\n\r\nName;Wallet ID;AMOUNT;Currency;Ref\r\n;;;;\r\nBob; 2 ;1.234,50;usd;\"a;b\"\r\n\r\nCarol;3;7;USD\r\n";
+        assert_eq!(parse_text(text), Ok(vec![(6, 2, 123_450, "a;b".into()), (8, 3, 700, String::new())]));
+    }
+
+    #[test]
+    fn every_invalid_row_is_reported_by_line() {
+        let error = parse_text("wallet,asset,amount,reference\n2,USD,12,50,\n\n3,USD,\"1,500\",x\nTotal,USD,5,\n3,USD,1,\"x\n2,USD,1,y\n").unwrap_err();
+        for expected in [
+            "line 2: the row has 5 cells",
+            "line 4: amount 1,500 is ambiguous",
+            "line 5: wallet is \"Total\"",
+            "line 6: a quoted cell",
+        ] {
+            assert!(error.contains(expected), "{error}");
+        }
+    }
+
+    #[test]
+    fn unclear_headers_are_refused() {
+        assert!(parse_text("2,5.00\n").unwrap_err().contains("no header row"));
+        assert!(parse_text("wallet,amount,ccy\n2,5,EUR\n").unwrap_err().contains("no asset column"));
+        assert!(
+            parse_text("wallet,to,amount,asset\n1,2,5,USD\n").unwrap_err().contains("both name the wallet")
+        );
+    }
+}
