@@ -22,6 +22,7 @@ const MAX_COLLECTIONS_PER_SENDER: usize = 16;
 /// A collection is dropped this many slots after it was created or our own share was last sent.
 pub(super) const COLLECTION_LIFETIME_SLOTS: u32 = 24;
 const MAX_DEFERRED_SHARES: usize = 256;
+const DISSENT_FORWARDER_COUNT: usize = 3;
 
 /// The signatures of one statement.
 pub(super) struct Collection {
@@ -262,6 +263,7 @@ impl Overlay {
             return;
         }
         if self.is_dissent(&topic) && sender != self.config.own_id {
+            self.forward_to_extra_columns(topic, &part.signature);
             self.deliver_message(
                 sender,
                 topic.build_message(part.signature.clone(), &self.certificates.highest),
@@ -269,6 +271,25 @@ impl Overlay {
         }
         if let Some(collection) = self.collections.get_mut(&topic) {
             collection.rows.insert_part(row, part);
+        }
+    }
+
+    /// The extra columns aggregate nothing, so the row's last aggregators pass dissent on to them.
+    fn forward_to_extra_columns(&mut self, topic: Topic, signature: &PartialSignature) {
+        let (own_id, column_count) = (self.config.own_id, self.grid.get_column_count());
+        let mut last_ranks = (0..column_count).rev().take(DISSENT_FORWARDER_COUNT);
+        if let PartialSignature::Aggregate(aggregate) = signature
+            && last_ranks.any(|rank| self.get_aggregator(&topic, rank) == Some(own_id))
+        {
+            let row = self.grid.get_row(own_id);
+            let peers: Vec<_> = (column_count..self.grid.get_width())
+                .filter_map(|column| self.grid.get_validator(row, column))
+                .collect();
+            self.send_signatures(
+                &peers,
+                &topic,
+                &Item::Rows { topic, aggregates: vec![aggregate.clone()], is_retry: false },
+            );
         }
     }
 }

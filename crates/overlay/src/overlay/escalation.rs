@@ -140,7 +140,7 @@ impl Overlay {
     }
 
     /// Returns our row's aggregator of `topic` at `rank`.
-    fn get_aggregator(&self, topic: &Topic, rank: usize) -> Option<ValidatorId> {
+    pub(super) fn get_aggregator(&self, topic: &Topic, rank: usize) -> Option<ValidatorId> {
         let column = self.grid.get_ranked_column(topic.get_rotation_seed(), rank);
         self.grid.get_validator(self.grid.get_row(self.config.own_id), column)
     }

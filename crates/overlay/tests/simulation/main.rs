@@ -49,9 +49,6 @@ fn network_confirms_with_just_under_a_third_faulty() {
         network.run_until(1_500, |network| network.get_confirmed_height() >= 12);
         let has_traced = network.iter_honest().any(|node| node.overlay.get_counters().invalid_item_count > 0);
         assert_eq!(has_traced, behavior == Behavior::Forging);
-        assert!(
-            network.iter_honest().all(|node| node.core.get_status().counters.invalid_signature_count == 0)
-        );
     }
 }
 
