@@ -80,6 +80,24 @@ impl Canonical {
     }
 }
 
+macro_rules! implement_string_schema {
+    ($type:ident, $name:literal, $description:literal, $pattern:literal) => {
+        impl schemars::JsonSchema for $type {
+            fn schema_name() -> Cow<'static, str> {
+                $name.into()
+            }
+
+            fn json_schema(_: &mut schemars::SchemaGenerator) -> schemars::Schema {
+                schemars::json_schema!({ "description": $description, "type": "string", "pattern": $pattern })
+            }
+        }
+    };
+}
+
+implement_string_schema!(Decimal, "Decimal", "A 64-bit unsigned integer.", "^[0-9]{1,20}$");
+implement_string_schema!(Base64, "Base64", "Bytes in standard base64.", "^[A-Za-z0-9+/]*={0,2}$");
+implement_string_schema!(Canonical, "Base64", "Bytes in standard base64.", "^[A-Za-z0-9+/]*={0,2}$");
+
 /// Converts a zero-padded asset symbol to text.
 pub fn decode_symbol(symbol: &[u8; 16]) -> Cow<'_, str> {
     String::from_utf8_lossy(symbol.split(|byte| *byte == 0).next().unwrap_or_default())

@@ -5,7 +5,7 @@ use std::fmt::Display;
 macro_rules! define_error_codes {
     ($(#[doc = $description:literal] $name:ident = $number:literal,)*) => {
         /// The cause of an error. Names and numbers never change.
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
         #[serde(rename_all = "snake_case")]
         pub enum ErrorCode {
             $(#[doc = $description] $name = $number,)*

@@ -4,7 +4,7 @@
 /// Defines JSON objects with camelCase field names.
 macro_rules! define_objects {
     ($($item:item)*) => {$(
-        #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+        #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
         #[serde(rename_all = "camelCase")]
         $item
     )*};
@@ -13,7 +13,7 @@ macro_rules! define_objects {
 /// Defines JSON objects whose `$tag` field holds the snake_case name of the variant.
 macro_rules! define_unions {
     ($tag:literal, $($item:item)*) => {$(
-        #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+        #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
         #[serde(tag = $tag, rename_all = "snake_case", rename_all_fields = "camelCase")]
         $item
     )*};
@@ -27,6 +27,7 @@ mod events;
 pub mod limits;
 pub mod methods;
 mod notifications;
+mod openrpc;
 mod proofs;
 mod state;
 mod status;
@@ -38,6 +39,7 @@ pub use error::*;
 pub use events::*;
 pub use methods::{Method, ReadMethod};
 pub use notifications::*;
+pub use openrpc::build_openrpc_document;
 pub use proofs::*;
 pub use state::*;
 pub use status::*;

@@ -1,6 +1,7 @@
 //! One parameter type per method, with the method's name and output type.
 
 use mesa_types::{AccountId, MarketId, Slot, TransactionId, WalletId};
+use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -12,40 +13,48 @@ use crate::{
 };
 
 /// The parameters of a method.
-pub trait Method: Serialize + DeserializeOwned + Send + Sync + 'static {
+pub trait Method: Serialize + DeserializeOwned + JsonSchema + Send + Sync + 'static {
     /// The JSON-RPC method name.
     const NAME: &str;
     /// The `value` of the response.
-    type Output: Serialize + DeserializeOwned + Send + 'static;
+    type Output: Serialize + DeserializeOwned + JsonSchema + Send + 'static;
 }
 
 /// A method that also accepts the fields of [`ReadOptions`](crate::ReadOptions).
 pub trait ReadMethod: Method {}
 
 macro_rules! define_methods {
-    ($($(#[$attribute:meta])* $method:literal: $name:ident $fields:tt -> $output:ty;)*) => {$(
-        define_objects! {
-            $(#[$attribute])*
-            #[serde(deny_unknown_fields)]
-            pub struct $name $fields
-        }
+    ($describe:ident, $($(#[$attribute:meta])* $method:literal: $name:ident $fields:tt -> $output:ty;)*) => {
+        $(
+            define_objects! {
+                $(#[$attribute])*
+                #[serde(deny_unknown_fields)]
+                pub struct $name $fields
+            }
 
-        impl Method for $name {
-            const NAME: &str = $method;
-            type Output = $output;
+            impl Method for $name {
+                const NAME: &str = $method;
+                type Output = $output;
+            }
+        )*
+
+        pub(crate) fn $describe(generator: &mut schemars::SchemaGenerator) -> Vec<serde_json::Value> {
+            vec![$(crate::openrpc::describe_method::<$name>(generator)),*]
         }
-    )*};
+    };
 }
 
 macro_rules! define_read_methods {
-    ($($(#[$attribute:meta])* $method:literal: $name:ident $fields:tt -> $output:ty;)*) => {$(
-        define_methods! { $(#[$attribute])* $method: $name $fields -> $output; }
+    ($($(#[$attribute:meta])* $method:literal: $name:ident $fields:tt -> $output:ty;)*) => {
+        define_methods! { describe_read_methods, $($(#[$attribute])* $method: $name $fields -> $output;)* }
 
-        impl ReadMethod for $name {}
-    )*};
+        $(impl ReadMethod for $name {})*
+    };
 }
 
 define_methods! {
+    describe_other_methods,
+
     /// Returns the validator's slots, readiness and counters.
     "getStatus": GetStatus {} -> Status;
 

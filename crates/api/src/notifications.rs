@@ -142,7 +142,7 @@ define_unions! {
 }
 
 /// The `method` and `params` of a JSON-RPC notification from the server.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
 #[serde(tag = "method", content = "params", rename_all = "camelCase")]
 pub enum ServerMessage {
     /// For `streamTransactions`.

@@ -110,6 +110,7 @@ define_objects! {
     }
 
     /// Part of a list.
+    #[schemars(rename = "{T}Page")]
     pub struct Page<T> {
         pub items: Vec<T>,
         /// The `cursor` of the next page, or null after the last.

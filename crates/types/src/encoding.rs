@@ -91,6 +91,16 @@ macro_rules! define_bytes {
             pub const ZERO: Self = Self([0; $length]);
         }
 
+        impl schemars::JsonSchema for $name {
+            fn schema_name() -> std::borrow::Cow<'static, str> {
+                stringify!($name).into()
+            }
+
+            fn json_schema(_: &mut schemars::SchemaGenerator) -> schemars::Schema {
+                schemars::json_schema!({ "type": "string", "pattern": format!("^[0-9a-fA-F]{{{}}}$", 2 * $length) })
+            }
+        }
+
         impl Default for $name {
             fn default() -> Self {
                 Self::ZERO

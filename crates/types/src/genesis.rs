@@ -15,7 +15,7 @@ use crate::{BlockId, BlockResult, ChainId, Hash, PublicKey};
 pub const GENESIS_VERSION: u32 = 1;
 
 /// How validators sign ACKs, votes and timeouts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SignatureScheme {
     /// Certificates list one signature per signer.
@@ -25,7 +25,7 @@ pub enum SignatureScheme {
 }
 
 /// A BLS key with the proof that its owner holds the secret, which rules out rogue-key aggregates.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BlsIdentity {
     /// The public key.
@@ -35,7 +35,7 @@ pub struct BlsIdentity {
 }
 
 /// One row of the stake table.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorInfo {
     /// The validator's voting weight.
@@ -47,7 +47,7 @@ pub struct ValidatorInfo {
 }
 
 /// Everything that the chain id covers.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     /// Always [`GENESIS_VERSION`].

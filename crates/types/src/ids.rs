@@ -42,7 +42,7 @@ macro_rules! define_integer {
         $(#[$attribute])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize)]
-        #[derive(bytemuck::Pod, bytemuck::Zeroable)]
+        #[derive(bytemuck::Pod, bytemuck::Zeroable, schemars::JsonSchema)]
         #[repr(transparent)]
         pub struct $name(pub $integer);
 

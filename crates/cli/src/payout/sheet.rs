@@ -88,6 +88,12 @@ fn find_header(text: &str) -> anyhow::Result<(u64, Columns)> {
         for (line, header) in iter_records(text, delimiter).take(MAX_TITLE_ROWS) {
             let find = |titles| find_column(&header, titles).with_context(|| format!("line {line}"));
             if let (Some(wallet), Some(amount)) = (find(WALLET_TITLES)?, find(AMOUNT_TITLES)?) {
+                let is_result_file =
+                    ["status", "transaction_id"].iter().all(|title| header.iter().any(|cell| cell == *title));
+                ensure!(
+                    !is_result_file,
+                    "this is the result file of a payout, whose rows may be paid; run the original file again"
+                );
                 let (asset, reference) = (find(ASSET_TITLES)?, find(REFERENCE_TITLES)?);
                 return Ok((
                     line,
@@ -218,6 +224,11 @@ mod tests {
 
     #[test]
     fn unclear_headers_are_refused() {
+        assert!(
+            parse_text("wallet,amount,asset,status,transaction_id\n2,5,USD,paid,0\n")
+                .unwrap_err()
+                .contains("result file")
+        );
         assert!(parse_text("2,5.00\n").unwrap_err().contains("no header row"));
         assert!(parse_text("wallet,amount,ccy\n2,5,EUR\n").unwrap_err().contains("no asset column"));
         assert!(

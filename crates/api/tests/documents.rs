@@ -1,0 +1,196 @@
+//! Checks the published documents against the code. Set `UPDATE_DOCUMENTS=1` to rewrite the generated ones.
+
+use std::path::PathBuf;
+
+use mesa_api::encoding::Base64;
+use mesa_api::{ErrorCode, build_openrpc_document};
+use mesa_crypto::SigningKey;
+use mesa_types::{
+    AccountId, AssetId, ChainId, Envelope, Funding, Hash, Instruction, Leg, MarketId, Quote, Reference,
+    SelfTrade, ShortList, Side, SigningDomain, Slot, TimeInForce, TransactionBody, WalletId,
+    build_signed_message,
+};
+use serde_json::{Value, json};
+
+fn get_document_path(name: &str) -> PathBuf {
+    [env!("CARGO_MANIFEST_DIR"), "../../docs", name].iter().collect()
+}
+
+fn assert_document_equals(name: &str, expected: &Value) {
+    let path = get_document_path(name);
+    if std::env::var_os("UPDATE_DOCUMENTS").is_some() {
+        std::fs::write(&path, format!("{expected:#}\n")).unwrap();
+    }
+    let actual: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    assert!(actual == *expected, "docs/{name} is stale; run `UPDATE_DOCUMENTS=1 cargo test -p mesa-api`");
+}
+
+#[test]
+fn openrpc_document_matches_the_types() {
+    assert_document_equals("openrpc.json", &build_openrpc_document());
+}
+
+#[test]
+fn manual_lists_every_method_parameter_and_error() {
+    let manual = std::fs::read_to_string(get_document_path("api.md")).unwrap();
+    for method in build_openrpc_document()["methods"].as_array().unwrap() {
+        for item in method["params"].as_array().unwrap().iter().chain([method]) {
+            let name = item["name"].as_str().unwrap();
+            assert!(
+                manual.contains(&format!("`{name}`")) || manual.contains(&format!("`{name}?`")),
+                "{name}"
+            );
+        }
+    }
+    for (code, description) in ErrorCode::ALL {
+        assert!(manual.contains(&format!("| {} | `{code}` | {description} |", *code as i32)), "{code}");
+    }
+}
+
+/// Pairs one instruction per tag with its fields under the specification's names.
+fn list_instructions() -> Vec<(Instruction, Value)> {
+    let (from, to, market, asset, amount) =
+        (AccountId(4), AccountId(7), MarketId(5), AssetId(2), 18_446_744_073_709_551_615);
+    let (leg, reverse_leg) =
+        (Leg { from, to, amount: 1250 }, Leg { from: AccountId(6), to: AccountId(3), amount });
+    let reference = Reference::try_from_iter("Café 42".bytes()).unwrap();
+    let key = SigningKey::from_seed([9; 32]).public_key();
+    let bid = Quote { client_order_id: 77, side: Side::Buy, price: 9950, quantity: 10 };
+    let ask = Quote { client_order_id: 78, side: Side::Sell, price: 10050, quantity: 3 };
+    let bid_fields = json!({ "client_order_id": "77", "side": "buy", "price": "9950", "quantity": "10" });
+    let ask_fields = json!({ "client_order_id": "78", "side": "sell", "price": "10050", "quantity": "3" });
+    let funding = Funding::Accounts { base_account: AccountId(5), quote_account: AccountId(3) };
+    let max = amount.to_string();
+    vec![
+        (Instruction::Noop, json!({ "name": "noop" })),
+        (
+            Instruction::Transfer { leg, reference: reference.clone() },
+            json!({ "name": "transfer", "from": 4, "to": 7, "amount": "1250", "reference": "Café 42" }),
+        ),
+        (
+            Instruction::Settle {
+                legs: ShortList::try_from_iter([leg, reverse_leg]).unwrap(),
+                reference: Reference::default(),
+            },
+            json!({ "name": "settle", "legs": [{ "from": 4, "to": 7, "amount": "1250" }, { "from": 6, "to": 3, "amount": max }], "reference": "" }),
+        ),
+        (
+            Instruction::Mint { asset, account: to, amount },
+            json!({ "name": "mint", "asset": 2, "account": 7, "amount": max }),
+        ),
+        (
+            Instruction::Burn { asset, account: from, amount: 1 },
+            json!({ "name": "burn", "asset": 2, "account": 4, "amount": "1" }),
+        ),
+        (Instruction::OpenWallet { key }, json!({ "name": "open_wallet", "key": key })),
+        (
+            Instruction::OpenAccount { wallet: WalletId(2), asset },
+            json!({ "name": "open_account", "wallet": 2, "asset": 2 }),
+        ),
+        (
+            Instruction::CreateAsset {
+                issuer: WalletId(2),
+                decimals: 6,
+                symbol: *b"GOLD\0\0\0\0\0\0\0\0\0\0\0\0",
+            },
+            json!({ "name": "create_asset", "issuer": 2, "decimals": 6, "symbol": "GOLD" }),
+        ),
+        (
+            Instruction::CreateMarket {
+                base_asset: asset,
+                quote_asset: AssetId(0),
+                tick_size: 5,
+                lot_size: 100,
+            },
+            json!({ "name": "create_market", "base_asset": 2, "quote_asset": 0, "tick_size": "5", "lot_size": "100" }),
+        ),
+        (
+            Instruction::Deposit { market, account: from, amount: 900 },
+            json!({ "name": "deposit", "market": 5, "account": 4, "amount": "900" }),
+        ),
+        (
+            Instruction::Withdraw { market, account: from, amount: 800 },
+            json!({ "name": "withdraw", "market": 5, "account": 4, "amount": "800" }),
+        ),
+        (
+            Instruction::PlaceOrder {
+                market,
+                quote: bid,
+                time_in_force: TimeInForce::PostOnly,
+                self_trade: SelfTrade::CancelResting,
+                funding: Funding::Seat,
+            },
+            json!({ "name": "place_order", "market": 5, "quote": bid_fields, "time_in_force": "post_only", "self_trade": "cancel_resting", "funding": null }),
+        ),
+        (
+            Instruction::PlaceOrder {
+                market,
+                quote: ask,
+                time_in_force: TimeInForce::Ioc,
+                self_trade: SelfTrade::CancelTaking,
+                funding,
+            },
+            json!({
+                "name": "place_order", "market": 5, "quote": ask_fields, "time_in_force": "ioc", "self_trade": "cancel_taking",
+                "funding": { "base_account": 5, "quote_account": 3 },
+            }),
+        ),
+        (
+            Instruction::CancelOrder { market, client_order_id: 77 },
+            json!({ "name": "cancel_order", "market": 5, "client_order_id": "77" }),
+        ),
+        (
+            Instruction::ReplaceQuotes { market, quotes: ShortList::try_from_iter([bid, ask]).unwrap() },
+            json!({ "name": "replace_quotes", "market": 5, "quotes": [bid_fields, ask_fields] }),
+        ),
+        (
+            Instruction::ScheduleCancel { market, cancel_at_slot: Slot(600) },
+            json!({ "name": "schedule_cancel", "market": 5, "cancel_at_slot": 600 }),
+        ),
+        (
+            Instruction::PlaceHold { leg, expiry_slot: Slot(700), reference },
+            json!({ "name": "place_hold", "from": 4, "to": 7, "amount": "1250", "expiry_slot": 700, "reference": "Café 42" }),
+        ),
+        (
+            Instruction::CaptureHold { from: to, to: from, hold_id: 8, amount: 5 },
+            json!({ "name": "capture_hold", "from": 7, "to": 4, "hold_id": 8, "amount": "5" }),
+        ),
+        (
+            Instruction::VoidHold { from: to, to: from, hold_id: 8 },
+            json!({ "name": "void_hold", "from": 7, "to": 4, "hold_id": 8 }),
+        ),
+        (Instruction::RotateKey { key }, json!({ "name": "rotate_key", "key": key })),
+        (Instruction::SetTradeKey { key }, json!({ "name": "set_trade_key", "key": key })),
+    ]
+}
+
+#[test]
+fn signing_vectors_match_the_encoder() {
+    let chain_id = ChainId(Hash::digest(&[b"mesa test vectors"]).0);
+    let derive_key = |wallet: WalletId| SigningKey::from_seed([wallet.0 as u8; 32]);
+    let vectors = (0..).zip(list_instructions()).map(|(nonce, (instruction, fields))| {
+        let envelope = Envelope { wallet: WalletId(1), nonce, expiry_slot: Slot(1500), fee: 1, fee_account: AccountId(3) };
+        let cosigners = matches!(instruction, Instruction::Settle { .. }).then_some(WalletId(2));
+        let body = TransactionBody::new(envelope, ShortList::try_from_iter(cosigners).unwrap(), instruction);
+        let (id, bytes) = body.encode_signed(&chain_id, |signer, id| derive_key(signer).authorize(id));
+        json!({
+            "wallet": 1, "nonce": nonce, "expiry_slot": 1500, "fee": "1", "fee_account": 3, "cosigners": body.cosigners.to_vec(),
+            "instruction": fields,
+            "body": hex::encode(body.encode()),
+            "id": id,
+            "signed_message": hex::encode(build_signed_message(SigningDomain::Transaction, &id.0)),
+            "transaction": Base64(bytes.into()),
+        })
+    });
+    let keys = [1, 2].map(WalletId).map(|wallet| {
+        json!({ "wallet": wallet, "seed": hex::encode(derive_key(wallet).seed()), "public_key": derive_key(wallet).public_key() })
+    });
+    let document = json!({
+        "description": "Each body declares the required resources once, in the specification's order, without the implicit ones. \
+                        transaction is base64; other bytes are hexadecimal.",
+        "chain_id": chain_id,
+        "keys": keys,
+        "vectors": vectors.collect::<Vec<_>>(),
+    });
+    assert_document_equals("test-vectors.json", &document);
+}
