@@ -191,6 +191,8 @@ pub struct Status {
     pub finalized_slot: Slot,
     /// The height of the last [`Output::Finalized`].
     pub finalized_height: u64,
+    /// The slot of the last ACK, or the end of the fence after a recovery.
+    pub last_acked_slot: Slot,
     /// The slot of the last vote since this start.
     pub last_voted_slot: Option<Slot>,
     /// The slots in the tower, from the root to the top. The top has confirmation count 1.

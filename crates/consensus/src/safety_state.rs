@@ -51,6 +51,8 @@ pub struct SafetyState {
     pub(crate) tower: Tower,
     /// No ACK, VOTE or proposal is signed at or below this window (R3, R4).
     pub(crate) fence: Window,
+    /// The block that a restart point asks us to certify (R4).
+    pub(crate) restart_block: Option<Ack>,
     pub(crate) is_recovering: bool,
     pub(crate) halt: Option<HaltReason>,
     /// The last confirmed and finalized heights that were reported before the halt. A restart replays up to them.
@@ -70,6 +72,7 @@ impl SafetyState {
             reserved_slot: Slot::GENESIS,
             tower: Tower::default(),
             fence: 0,
+            restart_block: None,
             is_recovering: false,
             halt: None,
             halt_confirmed_height: 0,
@@ -124,6 +127,7 @@ impl SafetyState {
         RestartPoint {
             certificate: self.highest_certificate.clone(),
             timeout_certificate: self.highest_timeout_certificate.clone(),
+            acked: Some(self.last_acked).filter(|ack| ack.block_id != BlockId::ZERO),
             fence: (self.get_window() + 1).max(self.fence).max(get_window(self.reserved_slot)),
         }
     }
@@ -132,9 +136,10 @@ impl SafetyState {
     /// `existing` is its own state, if that survived. `point` must merge the points of all survivors.
     pub fn from_restart_point(chain_id: &ChainId, existing: Option<Self>, point: RestartPoint) -> Self {
         let mut state = existing.unwrap_or_else(|| Self::for_genesis(chain_id));
-        let point = point.merge(RestartPoint { fence: 0, ..state.to_restart_point() });
+        let point = point.merge(RestartPoint { fence: 0, acked: None, ..state.to_restart_point() });
         state.highest_certificate = point.certificate;
         state.highest_timeout_certificate = point.timeout_certificate;
+        state.restart_block = point.acked;
         state.is_recovering = false;
         state.raise_fence(point.fence);
         state
@@ -148,6 +153,8 @@ pub struct RestartPoint {
     pub certificate: Arc<BlockCertificate>,
     /// The highest timeout certificate.
     pub timeout_certificate: Option<Arc<TimeoutCertificate>>,
+    /// The highest block that a survivor acked. If it is above `certificate`, the restarted validators certify it.
+    pub acked: Option<Ack>,
     /// The highest window in which a lost validator may have signed.
     pub fence: Window,
 }
@@ -164,6 +171,7 @@ impl RestartPoint {
                 other.timeout_certificate,
                 get_timeout_window,
             ),
+            acked: self.acked.max(other.acked),
             fence: self.fence.max(other.fence),
         }
     }

@@ -65,6 +65,38 @@ fn losing_a_third_of_the_disks_halts_until_operators_apply_a_restart_point() {
     }
 }
 
+/// The survivor's last moments vary: it often holds a confirmed block without its certificate.
+#[test]
+fn a_restart_point_keeps_a_confirmed_block_whose_certificates_are_all_lost() {
+    let mut uncertified_count = 0;
+    for seed in 0..40 {
+        let mut simulation = start_network(Scenario::new(seed, 4));
+        simulation.run_for(millis(seed) / 2).unwrap();
+        let height = simulation.list_confirmed_headers().len();
+        run_steps(&mut simulation, [(Fault::Partition(vec![3]), 6)]);
+        while simulation.list_confirmed_headers().len() == height {
+            simulation.run_for(millis(1)).unwrap();
+        }
+        let confirmed_slot = simulation.list_confirmed_headers().last().unwrap().slot;
+        let survivor = simulation.get_status(3).unwrap();
+        if survivor.last_acked_slot < confirmed_slot {
+            continue;
+        }
+        uncertified_count += u32::from(survivor.certified_slot < confirmed_slot);
+        run_steps(
+            &mut simulation,
+            [
+                (Fault::Wipe(vec![0, 1, 2]), 0),
+                (Fault::HealNetwork, 0),
+                (Fault::ApplyRestartPoint, 0),
+                (Fault::Start(vec![0, 1, 2, 3]), 0),
+            ],
+        );
+        simulation.check_liveness().unwrap();
+    }
+    assert!(uncertified_count > 0);
+}
+
 #[test]
 fn a_shared_scheduler_race_is_vetoed_and_service_resumes_at_once() {
     let scenario = Scenario::new(5, 10);

@@ -123,9 +123,14 @@ impl Core {
         let window = self.state.get_window();
         let is_recent =
             (window.saturating_sub(RETAINED_WINDOWS)..=window + 1).contains(&get_window(header.slot));
-        let certified_id = self.state.highest_certificate.get_block_id();
+        let required_tips = [
+            Some(self.state.highest_certificate.get_block_id()),
+            self.get_restart_block().map(|ack| ack.block_id),
+        ];
+        let mut required =
+            required_tips.into_iter().flatten().flat_map(|tip_id| self.orphans.iter_chain(tip_id));
         (is_recent && self.count_blocks_in(header.slot) < MAX_UNREQUESTED_PER_SLOT)
-            || self.orphans.iter_chain(certified_id).any(|ancestor| ancestor.block.id() == id)
+            || required.any(|ancestor| ancestor.block.id() == id)
     }
 
     fn count_blocks_in(&self, slot: Slot) -> usize {

@@ -14,6 +14,7 @@ mod peers;
 mod read_barrier;
 mod recovery;
 mod repair;
+mod restart_block;
 mod timeouts;
 mod voting;
 
@@ -124,10 +125,7 @@ impl Core {
         self.now = self.now.max(now);
         self.needs_advance |= !matches!(input, Input::Message { .. });
         match input {
-            Input::Message { from, message } if self.is_peer(from) => {
-                self.record_message(from, &message);
-                self.handle_message(from, message);
-            }
+            Input::Message { from, message } if self.is_peer(from) => self.handle_peer_message(from, message),
             Input::Proposal { from, proposal } if self.protocol.stakes.contains(from) => {
                 self.handle_proposal(from, proposal)
             }
@@ -199,6 +197,7 @@ impl Core {
             confirmed_height: self.execution.reported_height,
             finalized_slot: base.slot,
             finalized_height: base.height,
+            last_acked_slot: self.state.last_acked.slot,
             last_voted_slot: self.voting.last_voted_slot,
             tower_slots: self.state.tower.list_slots(),
             recovery: self.recovery.phase,

@@ -7,12 +7,17 @@ use rustc_hash::FxHashMap;
 
 use super::Core;
 use crate::config::Config;
+use crate::interface::Output;
 use crate::message::{Message, Proposal, SignedHistory};
 use crate::statement::{Signed, Statement};
 use crate::window::{Window, get_window};
 
 /// A peer that failed a repair request is avoided for this many window timeouts.
 const PENALTY_TIMEOUTS: u32 = 16;
+
+/// A peer is sent one maximum-size block from memory per this many slots, after a burst of `SERVING_BURST_BLOCKS`.
+const SERVING_SLOTS_PER_BLOCK: u32 = 2;
+const SERVING_BURST_BLOCKS: u32 = 32;
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -22,6 +27,10 @@ struct Peer {
     last_participation: Option<(Duration, Window)>,
     last_heard_at: Option<Duration>,
     avoided_until: Duration,
+    /// Its messages are dropped until then, because it sent a forged certificate.
+    muted_until: Duration,
+    /// When the blocks that we sent it from memory are paid for, at the serving rate.
+    served_until: Duration,
 }
 
 #[derive(Clone)]
@@ -64,7 +73,33 @@ fn keep_latest<S: Statement>(latest: &mut Option<Signed<S>>, peer: ValidatorId, 
 }
 
 impl Core {
-    pub(super) fn record_message(&mut self, from: ValidatorId, message: &Message) {
+    /// Applies a peer's message. Honest validators send only certificates that they verified, so a forged one mutes
+    /// its sender for a window timeout, which bounds the verification time that a liar can waste.
+    pub(super) fn handle_peer_message(&mut self, from: ValidatorId, message: Message) {
+        if self.peers.records.get(&from).is_some_and(|record| record.muted_until > self.now) {
+            return;
+        }
+        let invalid_count = self.counters.invalid_signature_count;
+        self.record_message(from, &message);
+        self.handle_message(from, message);
+        if self.counters.invalid_signature_count > invalid_count {
+            self.peers.records.entry(from).or_default().muted_until = self.now + self.protocol.window_timeout;
+        }
+    }
+
+    /// Sends a block from memory, unless `to` has exceeded its serving rate.
+    pub(super) fn serve_proposal(&mut self, to: ValidatorId, proposal: Proposal) {
+        let block_time = self.protocol.slot_duration * SERVING_SLOTS_PER_BLOCK;
+        let served_until = &mut self.peers.records.entry(to).or_default().served_until;
+        if *served_until < self.now + block_time * SERVING_BURST_BLOCKS {
+            let cost =
+                block_time * proposal.block.payload().len() as u32 / self.protocol.max_block_bytes as u32;
+            *served_until = self.now.max(*served_until) + cost;
+            self.outbox.push(Output::SendProposal { to, proposal });
+        }
+    }
+
+    fn record_message(&mut self, from: ValidatorId, message: &Message) {
         let record = self.peers.records.entry(from).or_default();
         record.last_heard_at = Some(self.now);
         match message {

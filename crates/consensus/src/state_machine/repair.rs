@@ -98,18 +98,21 @@ impl Core {
         let orphans =
             self.orphans.iter().rev().map(|orphan| (orphan.block.id(), orphan.block.header().slot, false));
         let orphans = orphans.filter(|(_, slot, _)| (window..=window + 1).contains(&get_window(*slot)));
-        std::iter::once(certified).chain(orphans).find_map(|(block_id, slot, is_certified)| {
-            let lowest = self.orphans.iter_chain(block_id).last().map(|orphan| orphan.block.header());
-            let (block_id, slot_bound) =
-                lowest.map_or((block_id, slot), |header| (header.parent_id, header.slot));
-            let is_missing = slot_bound > self.tree.get_base().slot && self.tree.get(block_id).is_none();
-            is_missing.then_some(Gap { block_id, slot_bound, is_certified })
-        })
+        let restart_block = self.get_restart_block().map(|ack| (ack.block_id, ack.slot, false));
+        std::iter::once(certified).chain(restart_block).chain(orphans).find_map(
+            |(block_id, slot, is_certified)| {
+                let lowest = self.orphans.iter_chain(block_id).last().map(|orphan| orphan.block.header());
+                let (block_id, slot_bound) =
+                    lowest.map_or((block_id, slot), |header| (header.parent_id, header.slot));
+                let is_missing = slot_bound > self.tree.get_base().slot && self.tree.get(block_id).is_none();
+                is_missing.then_some(Gap { block_id, slot_bound, is_certified })
+            },
+        )
     }
 
     pub(super) fn serve_block(&mut self, to: ValidatorId, block_id: BlockId) {
         if let Some(proposal) = self.tree.get(block_id).and_then(|node| node.proposal.clone()) {
-            self.outbox.push(Output::SendProposal { to, proposal });
+            self.serve_proposal(to, proposal);
         }
     }
 
@@ -131,7 +134,7 @@ impl Core {
             self.outbox.push(Output::ServeStored { to, heights: first_height..first_in_memory });
         }
         for proposal in proposals.into_iter().rev() {
-            self.outbox.push(Output::SendProposal { to, proposal });
+            self.serve_proposal(to, proposal);
         }
     }
 }

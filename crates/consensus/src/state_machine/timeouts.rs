@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mesa_types::{BlockId, Slot, ValidatorId};
+use mesa_types::{Slot, ValidatorId};
 
 use super::Core;
 use super::outbox::Held;
@@ -30,15 +30,15 @@ pub(super) struct WindowTimer {
     /// TIMEOUTs signed since the last new confirmation.
     backoff_steps: u32,
     /// Our TIMEOUT for the current window, and when to resend it.
-    signed: Option<(Message, Duration)>,
+    signed: Option<(Signed<Timeout>, Duration)>,
     /// For each window with a timeout certificate, the lowest parent slot that one of them permits (A3).
     pub switch_slots: BTreeMap<Window, Slot>,
 }
 
 impl WindowTimer {
     #[cfg(feature = "fault-injection")]
-    pub fn get_signed_timeout(&self) -> Option<&Message> {
-        self.signed.as_ref().map(|(message, _)| message)
+    pub fn get_signed_timeout(&self) -> Option<&Signed<Timeout>> {
+        self.signed.as_ref().map(|(signed, _)| signed)
     }
 
     pub fn reset_backoff(&mut self) {
@@ -70,19 +70,23 @@ impl Core {
         if !self.can_sign() {
             return None;
         }
+        if let Some(ack) = self.get_restart_block() {
+            return self.ack_restart_block(ack);
+        }
         let window = self.state.get_window();
         let deadline =
             self.timer.signed.as_ref().map_or_else(|| self.compute_expiry(window), |(_, time)| *time);
         if deadline > self.now {
             return Some(deadline);
         }
-        let message = match self.timer.signed.take() {
-            Some((message, _)) => message,
+        let signed = match self.timer.signed.take() {
+            Some((signed, _)) => signed,
             None => self.sign_timeout(window),
         };
         let resend_at = self.now + self.protocol.window_timeout;
-        self.timer.signed = Some((message.clone(), resend_at));
-        // The TIMEOUT's own certificate is the entry proof otherwise.
+        self.timer.signed = Some((signed.clone(), resend_at));
+        // The entry proof is one of these two certificates. Either may be newer than the TIMEOUT.
+        let message = Message::Timeout(signed, self.state.highest_certificate.clone());
         if let Some(proof) = self.state.get_entry_timeout_certificate() {
             self.outbox.defer_proof(Message::TimeoutCertificate(proof.clone()), self.now);
         }
@@ -91,16 +95,14 @@ impl Core {
         Some(resend_at)
     }
 
-    fn sign_timeout(&mut self, window: Window) -> Message {
+    fn sign_timeout(&mut self, window: Window) -> Signed<Timeout> {
         self.state.last_timeout_window = window;
         self.timer.backoff_steps += 1;
         self.counters.timeout_count += 1;
-        let certificate = if self.faults.enforces(SafetyRule::TimeoutReportsCertificate) {
-            self.state.highest_certificate.clone()
-        } else {
-            Arc::new(BlockCertificate::Genesis(BlockId(self.protocol.chain_id.0)))
-        };
-        Message::Timeout(self.sign(Timeout { window, high_slot: certificate.get_slot() }), certificate)
+        let reports_certificate = self.faults.enforces(SafetyRule::TimeoutReportsCertificate);
+        let high_slot =
+            if reports_certificate { self.state.highest_certificate.get_slot() } else { Slot::GENESIS };
+        self.sign(Timeout { window, high_slot })
     }
 
     fn compute_expiry(&self, window: Window) -> Duration {

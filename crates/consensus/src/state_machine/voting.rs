@@ -1,6 +1,7 @@
 //! When to sign an ACK (A1 to A3) or a VOTE (V1, V2).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use mesa_types::{BlockId, Slot, Vote};
 
@@ -21,13 +22,20 @@ pub(super) struct Voting {
     pub last_voted_slot: Option<Slot>,
     /// At least the height of every root that we voted for. `None` from a disk loss until the next vote.
     pub voted_root_height: Option<u64>,
+    /// When to resend the ACK of R4.
+    pub restart_ack_due_at: Duration,
 }
 
 impl Voting {
     pub fn new(state: &SafetyState) -> Self {
         let has_never_voted = state.fence == 0 && !state.is_recovering;
         let voted_root_height = state.tower.get_root_height().or(has_never_voted.then_some(0));
-        Self { votable: BTreeMap::new(), last_voted_slot: None, voted_root_height }
+        Self {
+            votable: BTreeMap::new(),
+            last_voted_slot: None,
+            voted_root_height,
+            restart_ack_due_at: Duration::ZERO,
+        }
     }
 }
 
@@ -80,7 +88,7 @@ impl Core {
             && (get_next_slot(parent.slot) == node.slot || is_gap_justified)
     }
 
-    fn is_lockout_respected(&self, node: &Node) -> bool {
+    pub(super) fn is_lockout_respected(&self, node: &Node) -> bool {
         self.state.tower.permits(&self.tree.get_lineage(node)) || !self.faults.enforces(SafetyRule::Lockout)
     }
 

@@ -1,0 +1,192 @@
+//! One core with real signatures, whose peers the test plays.
+
+#![allow(dead_code, reason = "each test file uses a part")]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mesa_consensus::window::get_window;
+use mesa_consensus::*;
+use mesa_crypto::{Committee, ValidatorKeys};
+use mesa_types::genesis::GENESIS_VERSION;
+use mesa_types::*;
+
+pub const SCHEMES: [SignatureScheme; 2] = [SignatureScheme::Ed25519, SignatureScheme::Bls];
+const NONCE: u64 = 7;
+
+fn build_keys(validator: u16) -> ValidatorKeys {
+    ValidatorKeys::from_seed(Hash::digest(&[&validator.to_le_bytes()]).0)
+}
+
+pub fn build_genesis(scheme: SignatureScheme, stakes: &[u64]) -> Genesis {
+    Genesis {
+        version: GENESIS_VERSION,
+        name: "test".to_owned(),
+        state_hash: Hash::ZERO,
+        scheme,
+        slot_duration_ms: 20,
+        window_timeout_ms: 200,
+        epoch_length_windows: 16,
+        max_block_bytes: 16_384,
+        validators: (0..)
+            .zip(stakes)
+            .map(|(index, stake)| build_keys(index).to_validator_info(*stake, scheme))
+            .collect(),
+    }
+}
+
+/// Validator 0 of a network with equal stakes. Its disk and executors answer at once.
+pub struct Harness {
+    pub protocol: Arc<Protocol>,
+    pub core: Core,
+    pub now: Duration,
+    committee: Arc<Committee>,
+}
+
+impl Harness {
+    /// Creates the core, which then waits for R2 replies.
+    pub fn new(scheme: SignatureScheme, validator_count: usize, configure: impl FnOnce(&mut Config)) -> Self {
+        let genesis = build_genesis(scheme, &vec![1; validator_count]);
+        let (protocol, committee) =
+            (Arc::new(Protocol::new(&genesis)), Arc::new(Committee::new(&genesis).unwrap()));
+        let restore =
+            Restore::from_genesis(&protocol, Some(SafetyState::for_genesis(&protocol.get_chain_id())));
+        let mut config = Config::new(protocol.clone(), ValidatorId(0), NONCE);
+        configure(&mut config);
+        let authenticator = Arc::new(CommitteeAuthenticator::new(committee.clone(), build_keys(0)));
+        let core = Core::new(config, authenticator, restore, Duration::ZERO).unwrap();
+        Self { protocol, core, now: Duration::ZERO, committee }
+    }
+
+    /// Creates a core that is ready to sign.
+    pub fn start(scheme: SignatureScheme, validator_count: usize) -> Self {
+        let mut harness = Self::new(scheme, validator_count, |_| ());
+        harness.handle(Input::ReplayFinished);
+        (1..validator_count as u16).for_each(|peer| harness.reply_to_restart(peer));
+        assert_eq!(harness.core.get_status().recovery, RecoveryPhase::Active);
+        harness
+    }
+
+    pub fn restore(&self, restore: Restore) -> Result<Core, RestoreError> {
+        let config = Config::new(self.protocol.clone(), ValidatorId(0), NONCE);
+        Core::new(config, Arc::new(self.build_authenticator(0)), restore, Duration::ZERO)
+    }
+
+    pub fn reply_to_restart(&mut self, peer: u16) {
+        let certificate = Arc::new(BlockCertificate::Genesis(self.get_genesis_id()));
+        let reply = RestartReply {
+            nonce: NONCE,
+            certificate,
+            timeout_certificate: None,
+            history: Default::default(),
+        };
+        self.receive(peer, Message::RestartReply(Arc::new(reply)));
+    }
+
+    pub fn get_genesis_id(&self) -> BlockId {
+        BlockId(self.protocol.get_chain_id().0)
+    }
+
+    pub fn build_authenticator(&self, validator: u16) -> CommitteeAuthenticator {
+        CommitteeAuthenticator::new(self.committee.clone(), build_keys(validator))
+    }
+
+    pub fn sign<S: Statement>(&self, signer: u16, statement: S) -> Signed<S> {
+        let digest = statement.compute_digest(&self.protocol.get_chain_id());
+        let share = self.build_authenticator(signer).sign_share(S::DOMAIN, &digest);
+        Signed { statement, signature: PartialSignature::Share(ValidatorId(signer), share) }
+    }
+
+    pub fn aggregate<S: Statement>(
+        &self,
+        signers: impl IntoIterator<Item = u16>,
+        statement: S,
+    ) -> QuorumSignature {
+        let shares: Vec<_> =
+            signers.into_iter().map(|signer| self.sign(signer, statement).signature).collect();
+        self.build_authenticator(0).combine_parts(&shares.iter().collect::<Vec<_>>()).unwrap()
+    }
+
+    /// Builds a valid template for a child of `parent`, or of genesis.
+    pub fn build_template(&self, slot: u64, parent: Option<&Proposal>) -> BlockTemplate {
+        BlockTemplate {
+            slot: Slot(slot),
+            height: parent.map_or(0, |parent| parent.block.header().height) + 1,
+            parent_id: parent.map_or(self.get_genesis_id(), |parent| parent.block.id()),
+            confirmed_id: parent.map_or(self.get_genesis_id(), |parent| parent.block.header().confirmed_id),
+            max_payload_bytes: 0,
+            pending_ancestors: Vec::new(),
+        }
+    }
+
+    /// Signs a block as the base schedule's leader. It has one entry of `entry_length` bytes, unless that is 0.
+    pub fn sign_block(&self, template: &BlockTemplate, entry_length: usize) -> Proposal {
+        let mut payload = PayloadBuilder::default();
+        payload.push(&vec![1; entry_length]);
+        let payload = if entry_length == 0 { Bytes::new() } else { payload.finish() };
+        let block = template.build_block(&self.protocol.get_chain_id(), payload, 0).unwrap();
+        let leader = self.protocol.get_base_leader(get_window(template.slot));
+        let signature = self.build_authenticator(leader.0).sign_proposal(block.id());
+        Proposal { block, leader, signature, proofs: Arc::default() }
+    }
+
+    pub fn build_certificate(&self, proposal: &Proposal) -> Arc<BlockCertificate> {
+        let ack = build_ack(proposal);
+        Arc::new(BlockCertificate::Acks(ack, self.aggregate(1..self.committee.validator_count() as u16, ack)))
+    }
+
+    pub fn receive(&mut self, from: u16, message: Message) -> Vec<Output> {
+        self.handle(Input::Message { from: ValidatorId(from), message })
+    }
+
+    pub fn receive_proposal(&mut self, proposal: &Proposal) -> Vec<Output> {
+        self.handle(Input::Proposal { from: ValidatorId(1), proposal: proposal.clone() })
+    }
+
+    pub fn handle(&mut self, input: Input) -> Vec<Output> {
+        self.core.handle(self.now, input);
+        let mut outputs = Vec::new();
+        while let Some(output) = self.core.poll_output() {
+            match &output {
+                Output::Persist { sequence, .. } => {
+                    self.core.handle(self.now, Input::Durable { sequence: *sequence })
+                }
+                Output::Execute(block) => self.core.handle(
+                    self.now,
+                    Input::Executed { block_id: block.id(), result_hash: Hash(block.id().0) },
+                ),
+                _ => {}
+            }
+            outputs.push(output);
+        }
+        outputs
+    }
+
+    pub fn advance_time(&mut self, milliseconds: u64) -> Vec<Output> {
+        self.now += Duration::from_millis(milliseconds);
+        self.handle(Input::Tick)
+    }
+}
+
+pub fn build_ack(proposal: &Proposal) -> Ack {
+    Ack { slot: proposal.block.header().slot, block_id: proposal.block.id() }
+}
+
+pub fn list_broadcasts(outputs: &[Output]) -> Vec<&Message> {
+    outputs
+        .iter()
+        .filter_map(|output| if let Output::Broadcast(messages) = output { Some(messages) } else { None })
+        .flatten()
+        .collect()
+}
+
+pub fn has_ack(outputs: &[Output]) -> bool {
+    list_broadcasts(outputs).iter().any(|message| matches!(message, Message::Ack(_)))
+}
+
+pub fn find_vote(outputs: &[Output]) -> Option<Vote> {
+    list_broadcasts(outputs)
+        .iter()
+        .find_map(|message| if let Message::Vote(signed) = message { Some(signed.statement) } else { None })
+}

@@ -1,0 +1,211 @@
+//! Single rules, with a scripted network. The simulator covers their interplay.
+
+mod common;
+
+use std::sync::Arc;
+
+use common::*;
+use mesa_consensus::*;
+use mesa_types::{BlockId, Confirmation, Hash, SignatureScheme, Slot, ValidatorId, Vote};
+
+fn start() -> Harness {
+    Harness::start(SignatureScheme::Ed25519, 4)
+}
+
+/// Delivers and certifies `count` empty blocks after genesis, none of them confirmed.
+fn certify_chain(harness: &mut Harness, count: u64) -> Vec<Proposal> {
+    let mut chain: Vec<Proposal> = Vec::new();
+    for slot in 4..4 + count {
+        let proposal = harness.sign_block(&harness.build_template(slot, chain.last()), 0);
+        harness.receive_proposal(&proposal);
+        harness.receive(1, Message::Certificate(harness.build_certificate(&proposal)));
+        chain.push(proposal);
+    }
+    chain
+}
+
+fn build_confirmation(harness: &Harness, vote: Vote) -> Message {
+    Message::Certificate(Arc::new(BlockCertificate::Votes(Confirmation {
+        vote,
+        signature: harness.aggregate(1..4, vote),
+    })))
+}
+
+/// Extends a chain by one block that names its parent as `confirmed`, and confirms it if the core votes.
+fn confirm_next(harness: &mut Harness, chain: &mut Vec<Proposal>) -> Option<Vote> {
+    let mut template = harness.build_template(4 + chain.len() as u64, chain.last());
+    template.confirmed_id = template.parent_id;
+    let proposal = harness.sign_block(&template, 0);
+    harness.receive_proposal(&proposal);
+    let vote = find_vote(&harness.receive(1, Message::Certificate(harness.build_certificate(&proposal))));
+    chain.push(proposal);
+    vote.inspect(|vote| drop(harness.receive(1, build_confirmation(harness, *vote))))
+}
+
+#[test]
+fn blocks_that_break_b1_b2_or_b4_are_not_stored() {
+    let mut harness = start();
+    let valid = harness.build_template(4, None);
+    let mut wrong_leader = harness.sign_block(&valid, 0);
+    wrong_leader.leader = ValidatorId((wrong_leader.leader.0 + 1) % 4);
+    wrong_leader.signature =
+        harness.build_authenticator(wrong_leader.leader.0).sign_proposal(wrong_leader.block.id());
+    let invalid = [
+        wrong_leader,
+        harness.sign_block(&BlockTemplate { slot: Slot(5), ..valid.clone() }, 0),
+        harness.sign_block(&BlockTemplate { height: 2, ..valid.clone() }, 0),
+        harness.sign_block(&BlockTemplate { confirmed_id: BlockId::ZERO, ..valid.clone() }, 0),
+        harness.sign_block(&valid, 16_383),
+    ];
+    for (count, proposal) in (1..).zip(&invalid) {
+        assert!(
+            !harness
+                .receive_proposal(proposal)
+                .iter()
+                .any(|output| matches!(output, Output::StoreProposal(_)))
+        );
+        assert_eq!(harness.core.get_status().counters.invalid_block_count, count);
+    }
+    assert!(has_ack(&harness.receive_proposal(&harness.sign_block(&valid, 16_382))));
+}
+
+#[test]
+fn an_unproven_confirmed_ancestor_gets_no_ack_until_its_confirmation_arrives() {
+    let mut harness = start();
+    let first = harness.sign_block(&harness.build_template(4, None), 0);
+    harness.receive_proposal(&first);
+    let vote =
+        find_vote(&harness.receive(1, Message::Certificate(harness.build_certificate(&first)))).unwrap();
+    let template =
+        BlockTemplate { confirmed_id: first.block.id(), ..harness.build_template(5, Some(&first)) };
+    assert!(!has_ack(&harness.receive_proposal(&harness.sign_block(&template, 0))));
+    assert!(has_ack(&harness.receive(1, build_confirmation(&harness, vote))));
+}
+
+#[test]
+fn a_block_33_above_its_confirmed_ancestor_must_be_empty() {
+    for (depth, is_valid) in [(32, true), (33, false)] {
+        let mut harness = start();
+        let chain = certify_chain(&mut harness, depth - 1);
+        let template = harness.build_template(3 + depth, chain.last());
+        assert_eq!(has_ack(&harness.receive_proposal(&harness.sign_block(&template, 1))), is_valid);
+        assert_eq!(has_ack(&harness.receive_proposal(&harness.sign_block(&template, 0))), !is_valid);
+    }
+}
+
+#[test]
+fn the_root_is_31_blocks_below_the_confirmed_ancestor() {
+    let (mut harness, mut chain) = (start(), Vec::new());
+    let votes: Vec<_> = (0..34).map(|_| confirm_next(&mut harness, &mut chain).unwrap()).collect();
+    assert_eq!(votes[31].root_id, harness.get_genesis_id());
+    assert_eq!(votes[33].root_id, chain[1].block.id());
+    assert_eq!(harness.core.get_status().finalized_height, 2);
+}
+
+#[test]
+fn a_veto_holds_finalization_and_covering_votes_until_the_rerun() {
+    let (mut harness, mut chain) = (start(), Vec::new());
+    (0..32).for_each(|_| assert!(confirm_next(&mut harness, &mut chain).is_some()));
+    let Ack { slot, block_id } = build_ack(&chain[0]);
+    let outputs = harness
+        .receive(2, Message::Veto(harness.sign(2, Veto { slot, block_id, auditor_result_hash: Hash::ZERO })));
+    assert!(outputs.iter().any(|output| matches!(output, Output::Recheck(id) if *id == block_id)));
+    assert_eq!(confirm_next(&mut harness, &mut chain), None);
+
+    let result_hash = Hash(block_id.0);
+    let (slot, tip_id) = (Slot(36), chain[32].block.id());
+    let vote = Vote {
+        slot,
+        block_id: tip_id,
+        result_hash: Hash(tip_id.0),
+        root_id: block_id,
+        root_result_hash: result_hash,
+    };
+    harness.receive(1, build_confirmation(&harness, vote));
+    let status = harness.core.get_status();
+    assert_eq!((status.confirmed_height, status.finalized_height), (33, 0));
+    assert_eq!(find_vote(&harness.handle(Input::TieBreakSettled { block_id, result_hash })), Some(vote));
+    assert_eq!(harness.core.get_status().finalized_height, 1);
+}
+
+#[test]
+fn a_certificate_that_conflicts_with_a_confirmed_block_halts() {
+    let (mut harness, mut chain) = (start(), Vec::new());
+    confirm_next(&mut harness, &mut chain);
+    let fork = harness.sign_block(&harness.build_template(8, None), 0);
+    harness.receive_proposal(&fork);
+    harness.receive(1, Message::Certificate(harness.build_certificate(&fork)));
+    let expected =
+        HaltReason::ConflictingCertificate { block_id: fork.block.id(), confirmed_id: chain[0].block.id() };
+    assert_eq!(harness.core.get_status().halt, Some(expected));
+}
+
+/// A peer that missed both certificates learns of the window only from the resent TIMEOUT.
+#[test]
+fn a_resent_timeout_carries_the_current_entry_proof() {
+    let mut harness = start();
+    let mut chain = certify_chain(&mut harness, 3);
+    let certificate = (*harness.build_certificate(&chain[2])).clone();
+    let timeout = Timeout { window: 1, high_slot: Slot(6) };
+    let groups = vec![(timeout.high_slot, harness.aggregate(1..4, timeout))];
+    harness.receive(
+        1,
+        Message::TimeoutCertificate(Arc::new(TimeoutCertificate { window: 1, groups, certificate })),
+    );
+    harness.advance_time(200);
+    chain.push(harness.sign_block(&harness.build_template(7, chain.last()), 0));
+    harness.receive(1, Message::Certificate(harness.build_certificate(&chain[3])));
+    harness.advance_time(20);
+    let outputs = harness.advance_time(180);
+    let [Message::Timeout(signed, certificate)] = list_broadcasts(&outputs)[..] else {
+        panic!("{outputs:?}")
+    };
+    assert_eq!((signed.statement.window, certificate.get_proven_window()), (2, 2));
+}
+
+#[test]
+fn an_intact_disk_needs_only_its_overlay_neighbors() {
+    let neighbors = [1, 2].map(ValidatorId).to_vec();
+    let mut harness =
+        Harness::new(SignatureScheme::Bls, 10, |config| config.restart_peers = Some(neighbors.clone()));
+    let outputs = harness.handle(Input::ReplayFinished);
+    let recipients = outputs
+        .iter()
+        .filter_map(|output| if let Output::Send { to, .. } = output { Some(*to) } else { None });
+    assert_eq!(recipients.collect::<Vec<_>>(), neighbors);
+    harness.reply_to_restart(1);
+    assert_eq!(harness.core.get_status().recovery, RecoveryPhase::Starting);
+    harness.reply_to_restart(2);
+    assert_eq!(harness.core.get_status().recovery, RecoveryPhase::Active);
+}
+
+#[test]
+fn restoring_needs_an_unbroken_and_long_enough_chain_of_headers() {
+    let (mut harness, mut chain) = (start(), Vec::new());
+    (0..220).for_each(|_| assert!(confirm_next(&mut harness, &mut chain).is_some()));
+    let headers: Vec<_> = chain.iter().rev().map(|proposal| *proposal.block.header()).collect();
+    let restore = |headers: &[_]| {
+        let restore = Restore {
+            base_id: chain[219].block.id(),
+            headers: headers.to_vec(),
+            ..Restore::from_genesis(&harness.protocol, None)
+        };
+        harness.restore(restore).map(|core| core.get_status().finalized_height)
+    };
+    // The base is at slot 223, in epoch 3. Epoch 1 starts at slot 64, which is 160 headers back.
+    assert_eq!(restore(&headers[..160]), Ok(220));
+    assert_eq!(restore(&headers[..159]), Err(RestoreError::MissingHeader { block_id: chain[60].block.id() }));
+    assert!(matches!(restore(&headers[1..]), Err(RestoreError::BrokenChain { .. })));
+}
+
+#[test]
+fn the_base_schedule_is_proportional_to_stake() {
+    for (stakes, expected) in
+        [([5, 5, 5], [8, 8, 8]), ([10, 20, 30], [4, 8, 12]), ([1, 1_000_003, 2_000_000], [0, 8, 16])]
+    {
+        let protocol = Protocol::new(&build_genesis(SignatureScheme::Ed25519, &stakes));
+        let count_windows =
+            |validator| (0..24).filter(|window| protocol.get_base_leader(*window).0 == validator).count();
+        assert_eq!([0, 1, 2].map(count_windows), expected);
+    }
+}
