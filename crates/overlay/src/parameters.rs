@@ -2,42 +2,26 @@
 
 use std::time::Duration;
 
-use mesa_network::TransportOptions;
-
 use crate::Grid;
 
 /// Networks of at most this size are a full mesh and use no overlay.
 pub const MAX_FULL_MESH_VALIDATORS: usize = 64;
 
-/// The defaults of a network that uses the overlay.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// The genesis defaults of a network that uses the overlay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NetworkParameters {
-    /// For the genesis. It covers a relay's sends to one row, and two BLS verifications per validator
+    /// It covers a relay's sends to one row, and two BLS verifications per validator
     /// when several validators share a core.
     pub slot_duration_ms: u64,
-    /// For the genesis: a window's four slots, and six more for the fallback rounds.
-    pub window_timeout_ms: u64,
-    /// For the genesis. Each relay sends the whole block to its column.
+    /// Each relay sends the whole block to its column.
     pub max_block_bytes: u32,
-    /// For the transport. Heartbeats are rare, because they would outnumber the consensus messages.
-    pub transport: TransportOptions,
 }
 
 /// Returns the defaults for `validator_count` validators, or `None` for a full mesh.
 pub fn derive_parameters(validator_count: usize) -> Option<NetworkParameters> {
     (validator_count > MAX_FULL_MESH_VALIDATORS).then(|| {
         let slot_duration_ms = 100 + 4 * ((validator_count - 1).isqrt() as u64 + 1);
-        NetworkParameters {
-            slot_duration_ms,
-            window_timeout_ms: 10 * slot_duration_ms,
-            max_block_bytes: 256 << 10,
-            transport: TransportOptions {
-                io_thread_count: 1,
-                heartbeat_interval_ms: 4_000,
-                idle_timeout_ms: 12_000,
-                connect_timeout_ms: 5_000,
-            },
-        }
+        NetworkParameters { slot_duration_ms, max_block_bytes: 256 << 10 }
     })
 }
 

@@ -1,6 +1,7 @@
 //! The parameters that an operator may override when building a genesis, and their defaults.
 
 use anyhow::Context;
+use mesa_overlay::{MAX_FULL_MESH_VALIDATORS, derive_parameters};
 use mesa_types::block::MAX_BLOCK_BYTES;
 use mesa_types::genesis::GENESIS_VERSION;
 use mesa_types::{Genesis, Hash, SignatureScheme, ValidatorInfo};
@@ -9,7 +10,6 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 const DEFAULT_BLOCK_COST_LIMIT: u64 = 8_000_000;
-const MAX_ED25519_VALIDATOR_COUNT: usize = 64;
 const ROTATIONS_PER_EPOCH: u64 = 3;
 const MIN_EPOCH_WINDOWS: u64 = 128;
 
@@ -40,7 +40,7 @@ impl ChainParameters {
     }
 
     pub(crate) fn get_scheme(&self, validator_count: usize) -> SignatureScheme {
-        let is_small = validator_count <= MAX_ED25519_VALIDATOR_COUNT;
+        let is_small = validator_count <= MAX_FULL_MESH_VALIDATORS;
         self.scheme.unwrap_or(if is_small { SignatureScheme::Ed25519 } else { SignatureScheme::Bls })
     }
 
@@ -49,7 +49,9 @@ impl ChainParameters {
         state_hash: Hash,
         validators: Vec<ValidatorInfo>,
     ) -> anyhow::Result<Genesis> {
-        let slot_duration_ms = self.slot_duration_ms.unwrap_or(20);
+        let derived = derive_parameters(validators.len());
+        let slot_duration_ms =
+            self.slot_duration_ms.or(derived.map(|derived| derived.slot_duration_ms)).unwrap_or(20);
         let epoch_length_windows = (ROTATIONS_PER_EPOCH * validators.len() as u64).max(MIN_EPOCH_WINDOWS);
         let genesis = Genesis {
             version: GENESIS_VERSION,
@@ -59,7 +61,10 @@ impl ChainParameters {
             slot_duration_ms,
             window_timeout_ms: self.window_timeout_ms.unwrap_or(slot_duration_ms.saturating_mul(10).max(200)),
             epoch_length_windows: self.epoch_length_windows.unwrap_or(epoch_length_windows),
-            max_block_bytes: self.max_block_bytes.unwrap_or(MAX_BLOCK_BYTES as u32),
+            max_block_bytes: self
+                .max_block_bytes
+                .or(derived.map(|derived| derived.max_block_bytes))
+                .unwrap_or(MAX_BLOCK_BYTES as u32),
             validators,
         };
         genesis.validate()?;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use mesa_consensus::{CommitteeAuthenticator, Core, Protocol};
+use mesa_overlay::CachingAuthenticator;
 use mesa_rpc::{RpcConfig, RpcServer};
 use mesa_storage::DataDirectory;
 use tokio::runtime::Runtime;
@@ -44,10 +45,18 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let RestoredState { log, store, execution, restore, records } =
         restore_state(config, &identity, &protocol, &directory, &inbox, &supervisor)?;
     let (mempool, mempool_queues) = MempoolHandle::new(&identity, &config.tuning);
-    let (router, transport) = Router::start(config, &identity, inbox.clone(), mempool.clone())?;
-    let core_config = mesa_consensus::Config::new(protocol, validator, rand::random());
+    let mut core_config = mesa_consensus::Config::new(protocol, validator, rand::random());
     let authenticator = CommitteeAuthenticator::new(identity.committee.clone(), identity.keys.clone());
-    let core = Core::new(core_config, Arc::new(authenticator), restore, Duration::ZERO)?;
+    let authenticator = Arc::new(CachingAuthenticator::new(authenticator));
+    let (router, transport) = Router::start(
+        config,
+        &identity,
+        &mut core_config,
+        authenticator.clone(),
+        inbox.clone(),
+        mempool.clone(),
+    )?;
+    let core = Core::new(core_config, authenticator, restore, Duration::ZERO)?;
     let node = Arc::new(ValidatorNode {
         chain_id,
         validator,

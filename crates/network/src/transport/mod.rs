@@ -34,12 +34,11 @@ pub const WIRE_VERSION: u16 = 1;
 
 type FrameHandler = Arc<dyn Fn(ValidatorId, Channel, Bytes) + Send + Sync>;
 
-/// The settings that an operator may change.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The settings that an operator may change. 0 selects the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct TransportOptions {
-    /// The number of threads that encrypt, write, read and call the handler. 0 selects one per two
-    /// cores, at most 4.
+    /// The number of threads that encrypt, write, read and call the handler.
     pub io_thread_count: usize,
     /// The longest interval between writes on a connection. Failed dials are also retried at it.
     pub heartbeat_interval_ms: u64,
@@ -49,14 +48,16 @@ pub struct TransportOptions {
     pub connect_timeout_ms: u64,
 }
 
-impl Default for TransportOptions {
-    fn default() -> Self {
-        Self {
-            io_thread_count: 0,
-            heartbeat_interval_ms: 400,
-            idle_timeout_ms: 2_000,
-            connect_timeout_ms: 600,
+impl TransportOptions {
+    /// Most connections of an overlay are idle, so frequent heartbeats would outnumber its messages.
+    fn apply_defaults(&mut self, is_full_mesh: bool) {
+        let defaults = if is_full_mesh { [400, 2_000, 600] } else { [4_000, 12_000, 5_000] };
+        let fields =
+            [&mut self.heartbeat_interval_ms, &mut self.idle_timeout_ms, &mut self.connect_timeout_ms];
+        for (field, default) in fields.into_iter().zip(defaults).filter(|(field, _)| **field == 0) {
+            *field = default;
         }
+        self.io_thread_count = self.io_thread_count.max(1);
     }
 }
 
@@ -137,13 +138,10 @@ pub struct Transport {
 
 impl Transport {
     /// Validates `config` and prepares to accept peers on `listener`.
-    pub fn new(config: TransportConfig, listener: TcpListener) -> Result<Self, TransportError> {
+    pub fn new(mut config: TransportConfig, listener: TcpListener) -> Result<Self, TransportError> {
+        config.options.apply_defaults(config.neighbors.is_none());
         config.validate()?;
-        let thread_count = match config.options.io_thread_count {
-            0 => (thread::available_parallelism()?.get() / 2).clamp(1, 4),
-            count => count,
-        };
-        let thread_count = thread_count.min(config.validator_keys.len().saturating_sub(1)).max(1);
+        let thread_count = config.options.io_thread_count.min(config.validator_keys.len() - 1).max(1);
         let polls = (0..thread_count).map(|_| mio::Poll::new()).collect::<io::Result<Vec<_>>>()?;
         let mailboxes = polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
         let shared = Arc::new(SharedState::new(config.own_id, config.validator_keys.len(), mailboxes));

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use mesa_consensus::window::get_window;
-use mesa_consensus::{Input, LeaderView, Message, Proposal, Window};
+use mesa_consensus::{LeaderView, Message, Proposal, Window};
 use mesa_network::Channel;
 use mesa_types::{BlockId, Slot, ValidatorId};
 use rustc_hash::FxHashMap;
@@ -148,7 +148,7 @@ impl Overlay {
         if !self.config.authenticator.verify_proposal(leader, block_id, &proposal.signature) {
             return None;
         }
-        self.deliveries.push_back(Action::Deliver(Input::Proposal { from, proposal }));
+        self.deliveries.push_back(Action::DeliverProposal { from, proposal });
 
         let (window, own_window) =
             (get_window(slot), self.certificates.get_window().max(self.broadcasts.view_window));

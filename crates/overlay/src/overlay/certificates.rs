@@ -9,8 +9,8 @@ use mesa_consensus::{BlockCertificate, Message, Timeout, TimeoutCertificate, Win
 use mesa_network::Channel;
 use mesa_types::{BlockId, ChainId, Confirmation, Hash, QuorumSignature, SignerSet, Slot, ValidatorId, Vote};
 
-use super::Overlay;
 use super::aggregation::build_verifier;
+use super::{Action, Overlay};
 use crate::wire::{Item, Topic};
 
 /// Covers the blocks that are not finalized, for which dissent counts (H2).
@@ -167,7 +167,7 @@ impl Overlay {
         }
         // The core accepts messages only from peers, and a certificate's sender has no meaning to it.
         let from = if is_own { row_peers.first().copied().unwrap_or(source) } else { source };
-        self.deliver_message(from, message);
+        self.deliveries.push_back(Action::DeliverCertificate { from, message });
         self.deliver_deferred_shares();
     }
 

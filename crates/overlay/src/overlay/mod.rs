@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use mesa_consensus::{Authenticator, Input, LeaderView, Message, PartialSignature, Proposal, Protocol};
+use mesa_consensus::{Authenticator, LeaderView, Message, PartialSignature, Proposal, Protocol};
 use mesa_crypto::{Committee, SigningKey};
 use mesa_network::Channel;
 use mesa_types::ValidatorId;
@@ -61,12 +61,15 @@ pub enum Event {
 /// An output of [`Overlay::poll_action`].
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "the variants' comments describe their fields")]
-#[allow(clippy::large_enum_variant, reason = "actions are consumed at once")]
 pub enum Action {
     /// Send `frame` to `to`, which is a neighbor unless confirmations have stalled.
     Send { to: ValidatorId, channel: Channel, frame: Bytes },
-    /// Pass the input to the core.
-    Deliver(Input),
+    /// Pass `message` to the core. It may be dropped if `from` sends too much.
+    DeliverMessage { from: ValidatorId, message: Message },
+    /// Pass `proposal` to the core, on the same terms.
+    DeliverProposal { from: ValidatorId, proposal: Proposal },
+    /// Pass `message`, a new and verified certificate, to the core. It must not be dropped, since it is not repeated.
+    DeliverCertificate { from: ValidatorId, message: Message },
     /// Pass `payload`, which `origin` forwarded, to the mempool.
     ReceiveTransactions { origin: ValidatorId, payload: Bytes },
 }
@@ -210,7 +213,7 @@ impl Overlay {
 
     fn deliver_message(&mut self, from: ValidatorId, message: Message) {
         self.record_read_reply(from, &message);
-        self.deliveries.push_back(Action::Deliver(Input::Message { from, message }));
+        self.deliveries.push_back(Action::DeliverMessage { from, message });
     }
 
     fn is_peer(&self, validator: ValidatorId) -> bool {

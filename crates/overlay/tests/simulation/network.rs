@@ -113,7 +113,7 @@ impl Network {
             state_hash: Hash::ZERO,
             scheme: SignatureScheme::Ed25519,
             slot_duration_ms: parameters.slot_duration_ms,
-            window_timeout_ms: parameters.window_timeout_ms,
+            window_timeout_ms: 10 * parameters.slot_duration_ms,
             epoch_length_windows: 10_000,
             max_block_bytes: parameters.max_block_bytes,
             validators: (0..validator_count)
@@ -334,12 +334,13 @@ impl Network {
                 frame.len(),
                 Task::Overlay(Event::Frame { from: ValidatorId(index as u16), frame }),
             ),
-            Action::Deliver(mut input) => {
+            Action::DeliverMessage { from, message } | Action::DeliverCertificate { from, message } => {
+                self.nodes[index].core.handle(now, Input::Message { from, message })
+            }
+            Action::DeliverProposal { from, mut proposal } => {
                 // Sharing one copy of each payload keeps thousands of validators within memory.
-                if let Input::Proposal { proposal, .. } = &mut input {
-                    proposal.block = self.proposals[&proposal.block.id()].0.block.clone();
-                }
-                self.nodes[index].core.handle(now, input);
+                proposal.block = self.proposals[&proposal.block.id()].0.block.clone();
+                self.nodes[index].core.handle(now, Input::Proposal { from, proposal });
             }
             Action::ReceiveTransactions { origin, payload } => {
                 self.nodes[index].received_transactions.push((origin, payload))
