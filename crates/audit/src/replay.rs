@@ -5,13 +5,14 @@ use std::collections::VecDeque;
 use mesa_api::encoding::Base64;
 use mesa_auditor::{Auditor, BlockResult, CheckedBlock, Genesis, Hash, Head, Vote};
 use rayon::prelude::*;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// The most blocks that are kept while they await finalization.
 const MAX_RECENT_BLOCKS: usize = 100_000;
 
 /// An element of the `getRawBlocks` response, left as bytes.
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize, JsonSchema, Serialize)]
 #[allow(missing_docs, reason = "the fields are those of `mesa_api::RawBlock`")]
 pub struct EncodedBlock {
     pub header: Base64,
@@ -126,9 +127,8 @@ impl Replay {
             let checked =
                 checked.map_err(|error| Finding { height, slot: None, cause: error.to_string() })?;
             let build_finding = |cause| Finding { height, slot: Some(checked.header.slot), cause };
-            let vote = vote.map_err(|error| build_finding(error.to_string()))?;
             self.execute_block(block, &checked).map_err(build_finding)?;
-            if let Some(vote) = vote {
+            if let Some(vote) = vote.map_err(|error| build_finding(error.to_string()))? {
                 self.accept_vote(&vote).map_err(build_finding)?;
             }
         }
@@ -142,6 +142,9 @@ impl Replay {
                 "its height is {}, expected the successor of {}",
                 header.height, parent.height
             ));
+        }
+        if parent.height == 0 {
+            compare_hashes("it follows another genesis: the chain id", &header.parent_id, &parent.chain_id)?;
         }
         if header.slot <= parent.slot {
             return Err(format!("its slot is {}, expected more than {}", header.slot, parent.slot));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use mesa_api::methods::{GetRawBlocks, Method, ReadMethod};
 use mesa_api::{ErrorCode, ReadOptions, Response};
 use mesa_client::{ClientError, Connection};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -42,7 +43,7 @@ pub enum Progress<'a> {
 }
 
 /// `getRawBlocks`, with an output that the primary implementation's decoders do not touch.
-#[derive(Deserialize, Serialize)]
+#[derive(Deserialize, JsonSchema, Serialize)]
 #[serde(transparent)]
 struct GetEncodedBlocks(GetRawBlocks);
 
