@@ -12,11 +12,11 @@ pub struct StoreConfig {
     pub snapshot_interval_transactions: u64,
     /// A snapshot is also due after this many blocks.
     pub snapshot_interval_blocks: u64,
-    /// The minimum time between the starts of two snapshots.
-    pub snapshot_min_interval: Duration,
-    /// The fraction of the intervals, from 0 to 1, that counts as elapsed at the start. Set it to
-    /// `validator index / validator count`, so that validators write at different times.
-    pub snapshot_stagger: f64,
+    /// A due snapshot starts at the next slot that is `snapshot_phase_slots` after a multiple of this.
+    pub snapshot_period_slots: u64,
+    /// Validators with different phases write at different times. Those with equal phases write identical files,
+    /// which a state sync downloads from all of them at once.
+    pub snapshot_phase_slots: u64,
     /// The limit on the write rate of a snapshot.
     pub snapshot_bytes_per_second: u64,
     /// A sidecar lists the ancestors down to this many slots below the tower root of the snapshot's block.
@@ -30,10 +30,10 @@ pub struct StoreConfig {
 impl Default for StoreConfig {
     fn default() -> Self {
         Self {
-            snapshot_interval_transactions: 1_500_000,
+            snapshot_interval_transactions: 1_000_000,
             snapshot_interval_blocks: 10_000,
-            snapshot_min_interval: Duration::from_secs(30),
-            snapshot_stagger: 0.0,
+            snapshot_period_slots: 1_500,
+            snapshot_phase_slots: 0,
             snapshot_bytes_per_second: 128 << 20,
             ancestor_slot_span: 0,
             history_retention_blocks: None,

@@ -88,7 +88,7 @@ impl DataDirectory {
     }
 
     /// Returns the heights of the snapshot files, highest first.
-    pub(crate) fn list_snapshot_heights(&self) -> Result<Vec<u64>> {
+    pub fn list_snapshot_heights(&self) -> Result<Vec<u64>> {
         let names = files::list_names(&self.get_snapshots_path())?;
         Ok(names.iter().rev().filter_map(|name| name.strip_suffix(".snapshot")?.parse().ok()).collect())
     }
@@ -106,7 +106,8 @@ impl DataDirectory {
         Ok(snapshots)
     }
 
-    fn read_stored_snapshot(&self, height: u64) -> Result<StoredSnapshot> {
+    /// Reads and validates the header and the sidecar of the snapshot at `height`.
+    pub fn read_stored_snapshot(&self, height: u64) -> Result<StoredSnapshot> {
         let path = self.get_snapshot_path(height);
         let sidecar = SnapshotSidecar::read_file(&path.with_extension("sidecar"))?;
         // The header has no checksum of its own, so any value that the sidecar contradicts is damage.
@@ -134,10 +135,20 @@ impl DataDirectory {
         Ok(StoredSnapshot { path, header, sidecar })
     }
 
-    /// Removes the snapshot at `height`, for example because its tables do not match its `state_hash`.
-    pub fn remove_snapshot(&self, height: u64) -> Result<()> {
+    fn remove_snapshot(&self, height: u64) -> Result<()> {
         let path = self.get_snapshot_path(height);
         files::remove_file(&path.with_extension("sidecar"))?;
         files::remove_file(&path)
+    }
+
+    /// Withdraws a snapshot whose tables are damaged. The last such file is kept for inspection.
+    pub fn quarantine_snapshot(&self, height: u64) -> Result<()> {
+        files::rename_durably(&self.get_snapshot_path(height), &self.get_snapshots_path().join("damaged"))?;
+        self.remove_snapshot(height)
+    }
+
+    /// Returns a path for a snapshot that is being downloaded. Opening the directory removes that file.
+    pub fn get_download_path(&self) -> PathBuf {
+        self.get_snapshots_path().join(format!("download{TEMPORARY_SUFFIX}"))
     }
 }

@@ -22,7 +22,7 @@ mod workers;
 pub use config::{SnapshotVerifier, StorageEvent, StoreConfig, StoreHooks};
 pub use directory::{DataDirectory, StoredSnapshot};
 pub use error::{Result, StorageError};
-pub use log::{BlockLog, LogReader, LogRecord, RecoveredLog, StoredSafetyState};
+pub use log::{BlockLog, LogReader, LogRecord, LogReplay, RecoveredLog, StoredSafetyState};
 pub use records::*;
 pub use snapshot::file::{Snapshot, SnapshotHeader};
 pub use snapshot::sidecar::{BlockSummary, SnapshotSidecar};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use crossbeam_channel::{Sender, bounded};
-use mesa_types::{BlockId, Confirmation, ExecutedBlock, PublicKey, WalletId};
+use mesa_types::{BlockId, Confirmation, ExecutedBlock};
 use parking_lot::{Mutex, RwLock};
 
 use crate::background::StopSignal;
@@ -23,8 +23,6 @@ use crate::{
 
 /// `finalize` blocks while a background thread is this many blocks behind.
 const QUEUE_BLOCKS: usize = 256;
-/// The number of wallets that a search by key scans under one read lock.
-const WALLET_SCAN_RECORDS: usize = 32_768;
 
 struct Queues {
     state: Sender<Task>,
@@ -86,7 +84,7 @@ impl ChainStore {
             threads: Mutex::default(),
             backfill_lock: Mutex::default(),
         };
-        let schedule = SnapshotSchedule::new(&config, sidecar);
+        let schedule = SnapshotSchedule::new(&config, header.slot, sidecar);
         let write_rate = config.snapshot_bytes_per_second;
         store.spawn_thread("storage-state", move |shared| {
             shared.run_state_thread(state_queue, schedule, capture_sender);
@@ -209,17 +207,6 @@ impl ChainStore {
         StateView::new(base, self.shared.load_chain(), level)
     }
 
-    /// Returns at most `limit` wallets whose key is `key`, by ascending id. It scans the wallet table in parts,
-    /// each at the block that is then the highest at `level`.
-    pub fn find_wallets_by_key(&self, level: ReadLevel, key: &PublicKey, limit: usize) -> Vec<WalletId> {
-        let wallet_count = self.read_state(level).get_wallet_count();
-        (0..wallet_count)
-            .step_by(WALLET_SCAN_RECORDS)
-            .flat_map(|start| self.read_state(level).scan_wallets(key, start..start + WALLET_SCAN_RECORDS))
-            .take(limit)
-            .collect()
-    }
-
     /// Returns a block that is still in memory: one that is not finalized, or one of the last 32 that are.
     pub fn get_recent_block(&self, height: u64) -> Option<Arc<ExecutedBlock>> {
         Some(self.shared.chain.lock().get_entry(height)?.executed.clone())
@@ -230,13 +217,19 @@ impl ChainStore {
         self.shared.history.list_gaps(self.shared.get_history_height())
     }
 
+    /// Returns the lowest height from which [`Self::read_proposal`] is expected to have every block.
+    pub fn get_first_proposal_height(&self) -> u64 {
+        self.shared.history.find_first_proposal_height(self.shared.get_history_height())
+    }
+
     /// Returns the next heights to fetch from a peer for [`Self::backfill_block`]: a damaged block, or else the
-    /// lowest gap that the retention setting keeps.
-    pub fn find_backfill_heights(&self) -> Option<Range<u64>> {
+    /// lowest gap that the retention setting keeps. Heights below `min_height` are skipped.
+    pub fn find_backfill_heights(&self, min_height: u64) -> Option<Range<u64>> {
         let history = &self.shared.history;
-        let first_height = history.get_first_retained_height(self.shared.get_history_height());
+        let first_height =
+            history.get_first_retained_height(self.shared.get_history_height()).max(min_height);
         let mut gaps = self.list_history_gaps().into_iter().map(|gap| gap.start.max(first_height)..gap.end);
-        let damaged = history.find_damaged_height().map(|height| height..height + 1);
+        let damaged = history.find_damaged_height(min_height).map(|height| height..height + 1);
         damaged.or_else(|| gaps.find(|gap| !gap.is_empty()))
     }
 

@@ -106,7 +106,7 @@ impl Shared {
             self.state_height.store(summary.header.height, Ordering::Release);
             schedule.add_block(summary, entry.executed.block.entry_count());
             if let Some(finality) = entry.finality.get()
-                && schedule.is_due()
+                && schedule.offer_candidate(summary.header.slot)
                 && !self.is_snapshot_running.swap(true, Ordering::AcqRel)
             {
                 let chain_id = self.directory.get_chain_id();

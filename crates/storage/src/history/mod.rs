@@ -26,6 +26,7 @@ use crate::{DataDirectory, LogReader, StoreConfig, files};
 const MAX_VOLUME_RECEIPTS: u32 = 1 << 28;
 /// With pruning, the retained heights span this many volumes.
 const RETAINED_VOLUME_COUNT: u64 = 4;
+const PROPOSAL_PROBE_BLOCKS: usize = 8;
 
 /// Returns the first of `heights` for which the monotonic `predicate` holds, or the end of the range.
 pub(crate) fn find_first_height(
@@ -175,9 +176,28 @@ impl History {
         volumes.iter().try_for_each(|volume| volume.checkpoint(false, stop))
     }
 
-    /// Returns the lowest height at which a read found damage.
-    pub fn find_damaged_height(&self) -> Option<u64> {
-        self.volumes.read().iter().find_map(|volume| volume.damaged_heights.lock().first().copied())
+    /// Returns the lowest height from `min_height` at which a read found damage.
+    pub fn find_damaged_height(&self, min_height: u64) -> Option<u64> {
+        self.volumes
+            .read()
+            .iter()
+            .find_map(|volume| volume.damaged_heights.lock().range(min_height..).next().copied())
+    }
+
+    /// Returns the start of the consecutive volumes that reach `last_height` and do not end in a backfill.
+    pub fn find_first_proposal_height(&self, last_height: u64) -> u64 {
+        let mut first_height = last_height + 1;
+        while let Some(volume) = self.find_volume(first_height - 1) {
+            let heights = volume.files.first_height..first_height;
+            // A block can be finalized before it is logged, so one block without a proposal proves nothing.
+            let has_proposal =
+                |height| volume.files.read_row(height).is_ok_and(|row| row.get_proposal().is_some());
+            if !heights.clone().rev().take(PROPOSAL_PROBE_BLOCKS).any(has_proposal) {
+                break;
+            }
+            first_height = heights.start;
+        }
+        first_height
     }
 
     pub fn request_maintenance(&self) {

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use mesa_types::{BlockId, Confirmation};
 
 use self::format::{BatchEncoder, SECTOR_BYTES, SegmentHeader, SegmentName, Watermark};
-pub use self::reader::LogReader;
 pub(crate) use self::reader::RecordLocation;
+pub use self::reader::{LogReader, LogReplay};
 use self::scan::LogScan;
 use crate::DataDirectory;
 use crate::error::{Result, StorageError};
@@ -64,12 +64,11 @@ pub enum StoredSafetyState {
 }
 
 /// What [`BlockLog::open`] read.
-#[derive(Debug)]
 pub struct RecoveredLog {
     /// The signer's state.
     pub safety_state: StoredSafetyState,
     /// The readable proposals and confirmations above the requested height, in append order.
-    pub records: Vec<LogRecord>,
+    pub records: LogReplay,
 }
 
 /// The segment that receives batches.
@@ -160,7 +159,8 @@ impl BlockLog {
     /// continues in a new segment that records [`StoredSafetyState::Lost`].
     pub fn open(directory: &DataDirectory, above_height: u64) -> Result<(Self, RecoveredLog)> {
         let path = directory.get_log_path();
-        let scan = LogScan::read(directory, above_height)?;
+        let reader = LogReader::new(directory);
+        let scan = LogScan::read(directory, above_height, &reader)?;
         let (segment, safety_state) = match (scan.find_new_damage(), scan.tail, &scan.safety_state) {
             (None, Some((name, header, length)), Some(safety_state)) => {
                 (ActiveSegment::resume(&path, name, header, length)?, safety_state.clone())
@@ -178,17 +178,13 @@ impl BlockLog {
             segment_bytes: SEGMENT_BYTES,
             safety_state: safety_state.clone(),
             max_height: scan.max_height,
-            reader: LogReader::new(directory),
+            reader: reader.clone(),
             buffer: Vec::new(),
             failure: None,
         };
         log.watermark_file.set_length(Watermark::default().encode_framed().len() as u64)?;
         log.write_watermark()?;
-        let mut records = Vec::with_capacity(scan.records.len());
-        for (record, location) in scan.records {
-            log.reader.add_record(&record, location);
-            records.push(record);
-        }
+        let records = LogReplay { reader, locations: scan.locations.into_iter() };
         Ok((log, RecoveredLog { safety_state, records }))
     }
 

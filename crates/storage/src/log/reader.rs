@@ -31,6 +31,26 @@ impl RecordLocation {
     }
 }
 
+/// The records that opening the log has verified. Each is read when it is needed, so memory stays bounded.
+pub struct LogReplay {
+    pub(super) reader: LogReader,
+    pub(super) locations: std::vec::IntoIter<RecordLocation>,
+}
+
+impl Iterator for LogReplay {
+    type Item = Result<LogRecord>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        Some(self.reader.read_record(&self.locations.next()?))
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.locations.size_hint()
+    }
+}
+
+impl ExactSizeIterator for LogReplay {}
+
 #[derive(Default)]
 struct ProposalIndex {
     locations: FxHashMap<BlockId, RecordLocation>,
@@ -77,18 +97,25 @@ impl LogReader {
         NamedFile::open(&location.segment.get_path(&self.directory.get_log_path()))
     }
 
+    /// Reads the proposal at `location`.
     pub(crate) fn read_at(&self, location: &RecordLocation) -> Result<Bytes> {
-        let segment = self.open_segment(location)?;
-        if let Some((DecodedRecord::Chain(record), _)) =
-            decode_record(&segment.read_at(location.offset, location.length as usize)?.into())
-            && let LogRecord::Proposal { bytes, .. } = *record
-        {
-            return Ok(bytes);
+        match self.read_record(location)? {
+            LogRecord::Proposal { bytes, .. } => Ok(bytes),
+            _ => Err(self.describe_damage(location)),
         }
-        Err(StorageError::corrupt(
-            &segment.path,
-            format!("the record at offset {} is invalid", location.offset),
-        ))
+    }
+
+    fn read_record(&self, location: &RecordLocation) -> Result<LogRecord> {
+        let bytes = self.open_segment(location)?.read_at(location.offset, location.length as usize)?;
+        match decode_record(&bytes.into()) {
+            Some((DecodedRecord::Chain(record), _)) => Ok(*record),
+            _ => Err(self.describe_damage(location)),
+        }
+    }
+
+    fn describe_damage(&self, location: &RecordLocation) -> StorageError {
+        let path = location.segment.get_path(&self.directory.get_log_path());
+        StorageError::corrupt(&path, format!("the record at offset {} is invalid", location.offset))
     }
 
     /// Removes the proposals below `height` from the in-memory index.

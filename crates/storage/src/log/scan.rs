@@ -11,7 +11,7 @@ use bytes::Bytes;
 use super::format::{
     DecodedRecord, FRAME_BYTES, SECTOR_BYTES, SegmentHeader, SegmentName, Watermark, decode_record,
 };
-use super::{LogRecord, RecordLocation, StoredSafetyState, WATERMARK_FILE};
+use super::{LogReader, RecordLocation, StoredSafetyState, WATERMARK_FILE};
 use crate::DataDirectory;
 use crate::error::{IoContext, Result};
 use crate::files::Metadata;
@@ -20,7 +20,7 @@ use crate::files::Metadata;
 #[derive(Default)]
 pub(super) struct LogScan {
     /// The readable proposals and confirmations above the height.
-    pub records: Vec<(LogRecord, RecordLocation)>,
+    pub locations: Vec<RecordLocation>,
     pub safety_state: Option<StoredSafetyState>,
     /// The last readable segment, and the end of its last valid batch.
     pub tail: Option<(SegmentName, SegmentHeader, u64)>,
@@ -33,7 +33,8 @@ pub(super) struct LogScan {
 }
 
 impl LogScan {
-    pub fn read(directory: &DataDirectory, above_height: u64) -> Result<Self> {
+    /// Scans the log and adds the proposals above `above_height` to `reader`.
+    pub fn read(directory: &DataDirectory, above_height: u64, reader: &LogReader) -> Result<Self> {
         let log_path = directory.get_log_path();
         let names = SegmentName::list(&log_path)?;
         let watermark = match Watermark::read_file(&log_path.join(WATERMARK_FILE)) {
@@ -52,7 +53,7 @@ impl LogScan {
                 scan.defects.push((sequence, format!("log segment {sequence} is missing")));
             }
             expected_sequence = name.sequence + 1;
-            scan.read_segment(directory, *name, above_height)?;
+            scan.read_segment(directory, *name, above_height, reader)?;
         }
         scan.next_sequence = expected_sequence.max(watermark.map_or(0, |watermark| watermark.sequence + 1));
         let end = scan.tail.map(|(name, _, length)| Watermark { sequence: name.sequence, length });
@@ -77,6 +78,7 @@ impl LogScan {
         directory: &DataDirectory,
         name: SegmentName,
         above_height: u64,
+        reader: &LogReader,
     ) -> Result<()> {
         let path = name.get_path(&directory.get_log_path());
         let segment = Bytes::from(std::fs::read(&path).add_context("read", &path)?);
@@ -114,7 +116,7 @@ impl LogScan {
                 valid_length = offset;
                 records
                     .into_iter()
-                    .for_each(|(record, location)| self.add_record(record, location, above_height));
+                    .for_each(|(record, location)| self.add_record(record, location, above_height, reader));
             }
         }
         // The first batch is synced before the segment gets its name.
@@ -129,13 +131,20 @@ impl LogScan {
         self.defects.push((name.sequence, format!("{} is corrupt: {reason}", path.display())));
     }
 
-    fn add_record(&mut self, record: DecodedRecord, location: RecordLocation, above_height: u64) {
+    fn add_record(
+        &mut self,
+        record: DecodedRecord,
+        location: RecordLocation,
+        above_height: u64,
+        reader: &LogReader,
+    ) {
         match record {
             DecodedRecord::Safety(state) => self.safety_state = Some(state),
             DecodedRecord::Chain(record) => {
                 self.max_height = self.max_height.max(record.get_height());
                 if record.get_height() > above_height {
-                    self.records.push((*record, location));
+                    reader.add_record(&record, location);
+                    self.locations.push(location);
                 }
             }
         }

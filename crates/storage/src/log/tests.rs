@@ -21,6 +21,11 @@ fn build_state(height: u64) -> Bytes {
 
 type Files = BTreeMap<String, Vec<u8>>;
 
+struct Recovered {
+    safety_state: StoredSafetyState,
+    records: Vec<LogRecord>,
+}
+
 struct Fixture {
     directory: DataDirectory,
     _temporary: TempDir,
@@ -47,8 +52,10 @@ impl Fixture {
         (1..=batch_count).map(append_batch).collect()
     }
 
-    fn open(&self, above_height: u64) -> (BlockLog, RecoveredLog) {
-        BlockLog::open(&self.directory, above_height).unwrap()
+    fn open(&self, above_height: u64) -> (BlockLog, Recovered) {
+        let (log, RecoveredLog { safety_state, records }) =
+            BlockLog::open(&self.directory, above_height).unwrap();
+        (log, Recovered { safety_state, records: records.map(Result::unwrap).collect() })
     }
 
     fn read_files(&self) -> Files {
@@ -57,7 +64,7 @@ impl Fixture {
         names.into_iter().map(|name| (name.clone(), fs::read(path.join(name)).unwrap())).collect()
     }
 
-    fn recover_from(&self, files: &Files) -> RecoveredLog {
+    fn recover_from(&self, files: &Files) -> Recovered {
         let path = self.directory.get_log_path();
         fs::remove_dir_all(&path).unwrap();
         fs::create_dir(&path).unwrap();
@@ -71,7 +78,7 @@ fn get_last_segment(files: &mut Files) -> &mut Vec<u8> {
 }
 
 #[track_caller]
-fn assert_intact_through(recovered: &RecoveredLog, height: u64) {
+fn assert_intact_through(recovered: &Recovered, height: u64) {
     assert_eq!(recovered.safety_state, StoredSafetyState::Intact(build_state(height)));
     assert_eq!(
         recovered.records,
@@ -79,7 +86,7 @@ fn assert_intact_through(recovered: &RecoveredLog, height: u64) {
     );
 }
 
-fn is_lost(recovered: &RecoveredLog) -> bool {
+fn is_lost(recovered: &Recovered) -> bool {
     matches!(recovered.safety_state, StoredSafetyState::Lost { .. })
 }
 

@@ -1,9 +1,8 @@
 //! Decides when a snapshot is due, and keeps the ancestors for its sidecar.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
-use mesa_types::Confirmation;
+use mesa_types::{Confirmation, Slot};
 
 use crate::{BlockSummary, SnapshotSidecar, StoreConfig};
 
@@ -14,18 +13,18 @@ pub(crate) struct SnapshotSchedule {
     config: StoreConfig,
     transaction_count: u64,
     block_count: u64,
-    earliest_time: Instant,
+    /// The slot of the last block at which a snapshot could have started.
+    last_candidate_slot: Slot,
     ancestors: VecDeque<BlockSummary>,
 }
 
 impl SnapshotSchedule {
-    pub fn new(config: &StoreConfig, sidecar: Option<&SnapshotSidecar>) -> Self {
-        let stagger = config.snapshot_stagger.clamp(0.0, 1.0);
+    pub fn new(config: &StoreConfig, slot: Slot, sidecar: Option<&SnapshotSidecar>) -> Self {
         Self {
             config: config.clone(),
-            transaction_count: (config.snapshot_interval_transactions as f64 * stagger) as u64,
-            block_count: (config.snapshot_interval_blocks as f64 * stagger) as u64,
-            earliest_time: Instant::now() + config.snapshot_min_interval.mul_f64(1.0 - stagger),
+            transaction_count: 0,
+            block_count: 0,
+            last_candidate_slot: slot,
             ancestors: sidecar.map(|sidecar| sidecar.ancestors.iter().copied().collect()).unwrap_or_default(),
         }
     }
@@ -51,16 +50,22 @@ impl SnapshotSchedule {
         }
     }
 
-    pub fn is_due(&self) -> bool {
-        (self.transaction_count >= self.config.snapshot_interval_transactions
-            || self.block_count >= self.config.snapshot_interval_blocks)
-            && Instant::now() >= self.earliest_time
+    /// Notes that the last added block, at `slot`, has a proof of finality. Returns whether it is the first such
+    /// block of its period and an interval has elapsed.
+    pub fn offer_candidate(&mut self, slot: Slot) -> bool {
+        let period_slots = self.config.snapshot_period_slots.max(1);
+        let get_period = |slot: Slot| {
+            (slot.0 + period_slots - self.config.snapshot_phase_slots % period_slots) / period_slots
+        };
+        get_period(std::mem::replace(&mut self.last_candidate_slot, slot)) < get_period(slot)
+            && (self.transaction_count >= self.config.snapshot_interval_transactions
+                || self.block_count >= self.config.snapshot_interval_blocks)
     }
 
     /// Restarts the intervals and returns the sidecar of the last added block, which `finality` must finalize.
     pub fn start_snapshot(&mut self, finality: Confirmation) -> SnapshotSidecar {
         (self.transaction_count, self.block_count) = (0, 0);
-        self.earliest_time = Instant::now() + self.config.snapshot_min_interval;
+
         SnapshotSidecar { finality, ancestors: self.ancestors.iter().copied().collect() }
     }
 }

@@ -1,12 +1,12 @@
 //! Consistent reads of the state after one block: the base state under the deltas of the blocks above it.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+
 use std::sync::Arc;
 
 use bytemuck::Pod;
 use mesa_types::state::{Account, Asset, Global, Hold, Market, MarketDelta, Order, Seat, TableDelta, Wallet};
-use mesa_types::{AccountId, AssetId, MarketId, PublicKey, Side, StateDelta, WalletId};
+use mesa_types::{AccountId, AssetId, MarketId, Side, StateDelta, WalletId};
 use parking_lot::RwLockReadGuard;
 
 use super::BaseState;
@@ -83,28 +83,6 @@ impl<'a> StateView<'a> {
     /// Returns the next nonce of each of `wallets`.
     pub fn get_nonces(&self, wallets: &[WalletId]) -> Vec<Option<u64>> {
         wallets.iter().map(|id| Some(self.get_wallet(*id)?.nonce)).collect()
-    }
-
-    /// Returns the wallets in the index range `range` whose key is `key`.
-    pub(crate) fn scan_wallets(&self, key: &PublicKey, range: Range<usize>) -> Vec<WalletId> {
-        let base = self.base.wallets.records.iter().enumerate().take(range.end).skip(range.start);
-        let changes = self.iter_deltas().flat_map(|delta| {
-            let records =
-                &delta.wallets.0[delta.wallets.0.partition_point(|entry| (entry.0 as usize) < range.start)..];
-            records
-                .iter()
-                .map(|(index, wallet)| (*index as usize, wallet))
-                .take_while(|entry| entry.0 < range.end)
-        });
-        let mut ids: Vec<_> = base
-            .chain(changes)
-            .filter(|(_, wallet)| wallet.key == *key)
-            .map(|(index, _)| WalletId(index as u32))
-            .collect();
-        ids.sort_unstable();
-        ids.dedup();
-        ids.retain(|id| self.get_wallet(*id).is_some_and(|wallet| wallet.key == *key));
-        ids
     }
 
     /// Returns an account.

@@ -153,8 +153,7 @@ fn draw_state_delta(random: &mut Random, state: &StateTables, height: u64) -> St
         Account::new(WalletId(0), AssetId(index), height, AccountId(index.wrapping_sub(1)))
     });
     let last_account = AccountId((state.accounts.len() as u32).wrapping_sub(1));
-    let wallets = random.draw_delta(state.wallets.len(), |random, _| Wallet {
-        key: PublicKey([random.draw_below(3) as u8; 32]),
+    let wallets = random.draw_delta(state.wallets.len(), |_, _| Wallet {
         nonce: height,
         last_account,
         ..Wallet::default()
@@ -197,7 +196,7 @@ fn draw_state_delta(random: &mut Random, state: &StateTables, height: u64) -> St
 pub fn build_config() -> StoreConfig {
     StoreConfig {
         snapshot_interval_blocks: u64::MAX,
-        snapshot_min_interval: Duration::ZERO,
+        snapshot_period_slots: 1,
         index_memory_entries: 300,
         ..StoreConfig::default()
     }

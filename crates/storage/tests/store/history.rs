@@ -111,7 +111,7 @@ fn invert_bytes(path: &Path, offsets: impl IntoIterator<Item = usize>) {
 }
 
 fn run_backfill(store: &ChainStore, model: &ChainModel) {
-    while let Some(heights) = store.find_backfill_heights() {
+    while let Some(heights) = store.find_backfill_heights(0) {
         store.backfill_block(&model.build_stored_block(heights.start)).unwrap();
     }
 }
@@ -192,8 +192,10 @@ fn a_gap_is_an_error_until_it_is_backfilled() {
     assert_eq!(request.cursor.unwrap().height, 61);
     assert_eq!(node.store.list_by_account(AccountId(5), &request), Err(unavailable));
 
-    assert_eq!(node.store.find_backfill_heights(), Some(21..61));
+    assert_eq!(node.store.find_backfill_heights(0), Some(21..61));
+    assert_eq!(node.store.get_first_proposal_height(), 61);
     run_backfill(&node.store, &model);
+    assert_eq!(node.store.get_first_proposal_height(), 61, "backfilled blocks have no proposals");
     assert_history_matches(&node.store, &model, 1..=120);
 }
 
@@ -244,5 +246,5 @@ fn pruning_keeps_the_retained_heights_and_does_not_backfill() {
     node.store.flush().unwrap();
     wait_until(|| matches!(node.store.read_block(100), Err(StorageError::HistoryUnavailable { .. })));
     assert_history_matches(&node.store, &model, 136..=200);
-    assert_eq!(node.store.find_backfill_heights(), None);
+    assert_eq!(node.store.find_backfill_heights(0), None);
 }

@@ -37,8 +37,9 @@ fn a_table_that_is_read_in_parallel_round_trips() {
 fn the_last_two_snapshots_are_kept_with_valid_sidecars() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(200, 3));
     let config = StoreConfig {
-        snapshot_interval_blocks: 60,
-        snapshot_stagger: 0.5,
+        snapshot_interval_blocks: 10,
+        snapshot_period_slots: 120,
+        snapshot_phase_slots: 63,
         ancestor_slot_span: 20,
         ..build_config()
     };

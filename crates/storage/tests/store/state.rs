@@ -77,10 +77,6 @@ fn views_match_the_model_after_every_block() {
         for (level, height) in [(ReadLevel::Confirmed, height), (ReadLevel::Finalized, finalized_height)] {
             assert_eq!(node.store.read_state(level).get_position().height, height);
             assert_view_matches(&node.store.read_state(level), &model);
-            let (key, wallets) = (PublicKey([1; 32]), &model.states[height as usize].wallets);
-            let expected =
-                (0..).zip(wallets).filter(|(_, wallet)| wallet.key == key).map(|(id, _)| WalletId(id));
-            assert_eq!(node.store.find_wallets_by_key(level, &key, 3), expected.take(3).collect::<Vec<_>>());
         }
     }
     node.store.flush().unwrap();

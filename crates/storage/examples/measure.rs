@@ -1,0 +1,282 @@
+//! Drives the log and the store with synthetic transfers, and prints latencies and CPU times.
+//!
+//! `cargo run --release -p mesa-storage --example measure -- DIRECTORY RATE SECONDS [log-only | no-snapshots]`
+//!
+//! The state has 3M wallets and 20M accounts, and a block follows every 20 ms. `DIRECTORY` must not exist. It
+//! needs 3 GB plus 330 bytes per transaction, and is removed at the end. CPU times need Linux.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use mesa_storage::*;
+use mesa_types::confirmation::SignatureData;
+use mesa_types::receipt::BalanceChange;
+use mesa_types::state::{Account, StateTables, TableDelta, Wallet};
+use mesa_types::transaction::Authorization;
+use mesa_types::*;
+use rand::Rng;
+
+const CHAIN_ID: ChainId = ChainId([1; 32]);
+const WALLET_COUNT: u32 = 3_000_000;
+const ACCOUNT_COUNT: u32 = 20_000_000;
+const BLOCK_INTERVAL: Duration = Duration::from_millis(20);
+const ROOT_DEPTH: usize = 32;
+const READS_PER_MILLISECOND: usize = 20;
+
+#[derive(Default)]
+struct Samples(Vec<Duration>);
+
+impl Samples {
+    fn record<T>(&mut self, run: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        let value = run();
+        self.0.push(start.elapsed());
+        value
+    }
+
+    fn print(mut self, name: &str) {
+        self.0.sort();
+        let get_quantile =
+            |quantile: f64| self.0.get(((self.0.len() as f64 - 1.0) * quantile) as usize).copied();
+        if let [Some(p50), Some(p99), Some(max)] = [0.5, 0.99, 1.0].map(get_quantile) {
+            println!("{name:28} p50 {p50:>9.1?}  p99 {p99:>9.1?}  max {max:>9.1?}");
+        }
+    }
+}
+
+/// Draws an index from a Zipf distribution with exponent 1, scattered over `count` records.
+fn draw_index(count: u32) -> u32 {
+    (f64::from(count).powf(rand::rng().random()) as u64 * 1_000_003 % u64::from(count)) as u32
+}
+
+fn build_block(parent: &BlockResult, confirmed_id: BlockId, height: u64, entry_count: u64) -> ExecutedBlock {
+    let (mut payload, mut receipts, mut delta) =
+        (PayloadBuilder::default(), ReceiptList::default(), StateDelta::default());
+    for nonce in height * entry_count..(height + 1) * entry_count {
+        let (wallet, to) = (draw_index(WALLET_COUNT), AccountId(draw_index(ACCOUNT_COUNT)));
+        let (fee_account, from) = (AccountId(wallet * 6), AccountId(wallet * 6 + 1));
+        let envelope =
+            Envelope { wallet: WalletId(wallet), nonce, expiry_slot: Slot(0), fee: 1, fee_account };
+        let instruction =
+            Instruction::Transfer { leg: Leg { from, to, amount: 1 }, reference: Reference::default() };
+        let authorize = |_, id: &TransactionId| Authorization {
+            public_key: PublicKey(id.0),
+            signature: Signature([1; 64]),
+        };
+        let (id, entry) = TransactionBody::new(envelope, ShortList::default(), instruction)
+            .encode_signed(&CHAIN_ID, authorize);
+        payload.push(&entry);
+        let change = |account| BalanceChange { account, amount: 1, balance: nonce };
+        receipts.push(
+            id,
+            Code::Applied,
+            0,
+            &[Event::Fee(change(fee_account)), Event::Debit(change(from)), Event::Credit(change(to))],
+        );
+        delta.wallets.0.push((wallet, Wallet { nonce, ..Wallet::default() }));
+        delta.accounts.0.extend(
+            [fee_account, from, to].map(|id| (id.0, Account { balance: nonce, ..Account::default() })),
+        );
+    }
+    sort_delta(&mut delta.wallets);
+    sort_delta(&mut delta.accounts);
+    let (payload, parent_id) = (payload.finish(), parent.block_id);
+    let payload_hash = Hash::digest(&[&payload]);
+    let header = BlockHeader {
+        version: 1,
+        slot: Slot(3 + height),
+        height,
+        parent_id,
+        confirmed_id,
+        timestamp_ms: 20 * height,
+        payload_hash,
+    };
+    let block = Block::new(&CHAIN_ID, header, payload).expect("the block is within the limits");
+    receipts.push(TransactionId(block.id().0), Code::Applied, 0, &[]);
+    let result = BlockResult { parent_result_hash: parent.compute_hash(), block_id: block.id(), ..*parent };
+    ExecutedBlock { block, result, receipts, delta: Arc::new(delta) }
+}
+
+fn sort_delta<R>(delta: &mut TableDelta<R>) {
+    delta.0.sort_unstable_by_key(|entry| entry.0);
+    delta.0.dedup_by_key(|entry| entry.0);
+}
+
+fn build_confirmation(slot: Slot, result: &BlockResult, root: &BlockResult) -> Confirmation {
+    let (result_hash, root_result_hash) = (result.compute_hash(), root.compute_hash());
+    let data = SignatureData::Ed25519(vec![Signature([1; 64]); 27]);
+    Confirmation {
+        vote: Vote { slot, block_id: result.block_id, result_hash, root_id: root.block_id, root_result_hash },
+        signature: QuorumSignature { signers: SignerSet::new(40), data },
+    }
+}
+
+/// Returns the CPU time of each storage thread.
+fn read_thread_times() -> BTreeMap<String, Duration> {
+    let read_thread = |path: &Path| {
+        let name =
+            std::fs::read_to_string(path.join("comm")).ok().filter(|name| name.starts_with("storage-"))?;
+        let nanoseconds =
+            std::fs::read_to_string(path.join("schedstat")).ok()?.split(' ').next()?.parse().ok()?;
+        Some((name.trim().to_owned(), Duration::from_nanos(nanoseconds)))
+    };
+    let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    threads.filter_map(|thread| read_thread(&thread.path())).collect()
+}
+
+fn write_genesis_snapshot(path: &Path) -> Result<()> {
+    let zero = Hash::ZERO;
+    let result = BlockResult {
+        parent_result_hash: zero,
+        block_id: BlockId(CHAIN_ID.0),
+        state_hash: zero,
+        receipts_hash: zero,
+    };
+    let wallets = vec![Wallet::default(); WALLET_COUNT as usize];
+    let tables = StateTables {
+        wallets,
+        accounts: vec![Account::default(); ACCOUNT_COUNT as usize],
+        ..StateTables::default()
+    };
+    Snapshot { header: SnapshotHeader::new(CHAIN_ID, Slot::GENESIS, 0, &result), tables }.write(path)
+}
+
+/// Appends and confirms blocks in real time. Returns one transaction id of each block.
+fn run_writer(
+    log: &mut BlockLog,
+    store: Option<&ChainStore>,
+    genesis: BlockResult,
+    rate: u64,
+    seconds: u64,
+) -> Result<Vec<TransactionId>> {
+    let (sender, blocks) = crossbeam_channel::bounded(8);
+    std::thread::spawn(move || {
+        let mut results = vec![genesis];
+        for height in 1..=seconds * 50 {
+            let executed = build_block(
+                &results[results.len() - 1],
+                results[results.len().saturating_sub(2)].block_id,
+                height,
+                rate / 50,
+            );
+            results.push(executed.result);
+            let confirmation = build_confirmation(
+                Slot(3 + height),
+                &executed.result,
+                &results[results.len().saturating_sub(ROOT_DEPTH)],
+            );
+            let _ = sender.send((Arc::new(executed), confirmation));
+        }
+    });
+    let (mut block_appends, mut state_appends, mut commits): (Samples, Samples, Samples) = Default::default();
+    let (start, mut ids) = (Instant::now(), Vec::new());
+    let state = LogRecord::SafetyState(vec![1; 2500].into());
+    for (executed, confirmation) in blocks {
+        let (block, height) = (&executed.block, executed.block.header().height);
+        std::thread::sleep((BLOCK_INTERVAL * height as u32).saturating_sub(start.elapsed()));
+        let proposal = LogRecord::Proposal { block_id: block.id(), height, bytes: block.payload().clone() };
+        block_appends.record(|| log.append(&[proposal, state.clone()]))?;
+        state_appends.record(|| log.append(std::slice::from_ref(&state)))?;
+        ids.extend(
+            executed
+                .receipts
+                .get(height as usize % executed.receipts.len().saturating_sub(1).max(1))
+                .map(|receipt| receipt.id()),
+        );
+        if let Some(store) = store {
+            commits.record(|| {
+                store.confirm(executed.clone())?;
+                store.record_confirmation(&confirmation);
+                store.finalize(&confirmation.vote.root_id)
+            })?;
+        }
+    }
+    println!("{} transactions in {:.1?}", rate * seconds, start.elapsed());
+    block_appends.print("append of a block");
+    state_appends.print("append of a safety state");
+    commits.print("confirm and finalize");
+    Ok(ids)
+}
+
+fn run_reader(store: &ChainStore, is_finished: &AtomicBool) -> Samples {
+    let mut samples = Samples::default();
+    while !is_finished.load(Ordering::Relaxed) {
+        for id in (0..READS_PER_MILLISECOND).map(|_| AccountId(draw_index(ACCOUNT_COUNT))) {
+            assert!(samples.record(|| store.read_state(ReadLevel::Confirmed).get_account(id)).is_some());
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    samples
+}
+
+fn measure_history(store: &ChainStore, ids: &[TransactionId]) -> Result<()> {
+    let (mut hits, mut misses, mut pages): (Samples, Samples, Samples) = Default::default();
+    let request = PageRequest {
+        level: ReadLevel::Confirmed,
+        heights: 0..=u64::MAX,
+        cursor: None,
+        is_descending: true,
+        limit: 100,
+    };
+    for id in ids.iter().step_by(ids.len().div_ceil(1000)) {
+        assert_eq!(
+            hits.record(|| store.find_transaction(id))?.map(|record| record.get_receipt().id()),
+            Some(*id)
+        );
+        assert_eq!(misses.record(|| store.find_transaction(&TransactionId(rand::random())))?, None);
+        pages.record(|| store.list_by_account(AccountId(draw_index(ACCOUNT_COUNT)), &request))?;
+    }
+    hits.print("lookup by id");
+    misses.print("lookup of an absent id");
+    pages.print("account page of up to 100");
+    Ok(())
+}
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [path, rate, seconds, mode @ ..] = arguments.as_slice() else {
+        return Err("expected DIRECTORY RATE SECONDS [log-only | no-snapshots]".into());
+    };
+    let (path, rate, seconds): (_, u64, u64) = (Path::new(path), rate.parse()?, seconds.parse()?);
+    std::fs::create_dir(path)?;
+    let directory = DataDirectory::open(path, CHAIN_ID)?;
+    write_genesis_snapshot(&path.join("genesis.snapshot"))?;
+    let start = Instant::now();
+    let snapshot = Snapshot::read(&path.join("genesis.snapshot"))?;
+    println!("snapshot read in {:.1?}", start.elapsed());
+    let genesis = snapshot.header.get_result();
+    let (mut log, _) = BlockLog::open(&directory, 0)?;
+    if mode == ["log-only"] {
+        run_writer(&mut log, None, genesis, rate, seconds)?;
+        return Ok(std::fs::remove_dir_all(path)?);
+    }
+    let snapshot_period_slots =
+        if mode == ["no-snapshots"] { u64::MAX / 2 } else { StoreConfig::default().snapshot_period_slots };
+    let config = StoreConfig { snapshot_period_slots, ..StoreConfig::default() };
+    let hooks = StoreHooks {
+        verify_snapshot: Box::new(|_| Ok(())),
+        handle_event: Box::new(|event| println!("{event:.1?}")),
+    };
+    let store = ChainStore::open(&directory, log.get_reader(), snapshot, None, config, hooks)?;
+    let is_finished = AtomicBool::new(false);
+    let ids = std::thread::scope(|scope| {
+        let reader = scope.spawn(|| run_reader(&store, &is_finished));
+        let ids = run_writer(&mut log, Some(&store), genesis, rate, seconds);
+        is_finished.store(true, Ordering::Relaxed);
+        reader.join().expect("the reader does not panic").print("confirmed account read");
+        ids
+    })?;
+    for (name, time) in read_thread_times() {
+        println!("{name:28} {} ns of CPU per transaction", time.as_nanos() as u64 / (rate * seconds).max(1));
+    }
+    measure_history(&store, &ids)?;
+    let snapshot_height = directory.list_snapshot_heights()?.first().copied().unwrap_or(0);
+    drop((store, log));
+    let start = Instant::now();
+    let record_count = BlockLog::open(&directory, snapshot_height)?.1.records.len();
+    println!("log opened in {:.1?}, with {record_count} records above the snapshot", start.elapsed());
+    Ok(std::fs::remove_dir_all(path)?)
+}
