@@ -38,6 +38,8 @@ enum Command {
     Validator(commands::validator::Arguments),
     /// Sends an operator request to a validator on this machine.
     Admin(commands::admin::Arguments),
+    /// Restarts the ledger after a loss of disks, or ends a halt.
+    Recover(commands::recover::Arguments),
     // Wallets
     /// Create a key file.
     Keygen(commands::keygen::Arguments),
@@ -84,6 +86,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Genesis(arguments) => commands::genesis::run(arguments, output),
         Command::Audit(arguments) => commands::audit::run(arguments, output),
         Command::Validator(arguments) => commands::validator::run(arguments, output),
+        Command::Recover(arguments) => commands::recover::run(arguments, output),
         Command::Admin(arguments) => commands::admin::run(arguments, output),
         // Wallets
         Command::Keygen(arguments) => commands::keygen::run(arguments, output),

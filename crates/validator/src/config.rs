@@ -50,7 +50,7 @@ pub struct Tuning {
     pub snapshot_interval_transactions: u64,
     /// A snapshot is written after this many blocks, however few transactions they hold.
     pub snapshot_interval_blocks: u64,
-    /// The minimum time between two snapshots.
+    /// A due snapshot waits for the next multiple of this interval, at an offset that staggers the validators.
     pub snapshot_min_interval_s: u64,
     /// History older than this many blocks is deleted. All history is kept if this is absent.
     pub history_retention_blocks: Option<u64>,
@@ -69,9 +69,10 @@ impl Default for Tuning {
             mempool_capacity: 131_072,
             forward_interval_ms: 3,
             block_cost_target: 3_500_000,
-            snapshot_interval_transactions: 1_500_000,
+            snapshot_interval_transactions: 1_000_000,
             snapshot_interval_blocks: 30_000,
             snapshot_min_interval_s: 30,
+
             history_retention_blocks: None,
             execution_strategy: Strategy::Auto,
             transport: TransportOptions::default(),

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow};
 use crossbeam_channel::Sender;
 use mesa_consensus::{Core, Input, Output, Proposal, SettledBlock};
-use mesa_storage::LogRecord;
+use mesa_storage::{LogRecord, LogReplay};
 use mesa_types::{ChainId, ValidatorId};
 
 use crate::block_timer::BlockTimer;
@@ -20,6 +20,7 @@ use crate::log_writer::{LogBatch, LogWrite};
 use crate::mempool_service::MempoolHandle;
 use crate::metrics::Stage;
 use crate::routing::Router;
+use crate::state_sync::SyncHandle;
 
 /// The longest time for which the published status may be out of date.
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
@@ -31,11 +32,12 @@ pub(crate) struct Driver {
     /// The origin of the core's clock.
     pub start: Instant,
     /// The log records that the core has yet to replay, or `None` once it has.
-    pub stored_records: Option<std::vec::IntoIter<LogRecord>>,
+    pub stored_records: Option<LogReplay>,
     pub inbox: Inbox,
     pub router: Router,
     pub execution: Execution,
     pub mempool: MempoolHandle,
+    pub sync: SyncHandle,
     pub health: Arc<Health>,
     pub timer: BlockTimer,
     pub log_batch: LogBatch,
@@ -98,7 +100,7 @@ impl Driver {
         while self.core.can_accept_stored()
             && let Some(records) = &mut self.stored_records
         {
-            let input = match records.next() {
+            let input = match records.next().transpose()? {
                 Some(LogRecord::Proposal { bytes, height, .. }) => Input::StoredProposal(
                     Proposal::decode(&self.chain_id, bytes)
                         .with_context(|| format!("stored block {height} is invalid"))?,
@@ -157,7 +159,7 @@ impl Driver {
             Output::ReadFailed { request } => {
                 self.post_commit(Commit::ReadBarrier { request, is_ready: false })?
             }
-            Output::NeedSnapshot { peer } => tracing::warn!(%peer, "too far behind; a snapshot is needed"),
+            Output::NeedSnapshot { .. } => self.sync.report_lag(),
             Output::Halted(reason) => {
                 tracing::error!(%reason, "halted");
                 self.health.update_status(self.core.get_status());

@@ -28,13 +28,16 @@ mod mempool_service;
 mod metrics;
 mod monitoring;
 mod node;
+pub mod operator_recovery;
 mod read_barrier;
 mod restore;
 mod routing;
 mod startup;
+mod state_sync;
 mod status;
 mod threads;
 
 pub use config::{Config, Tuning};
 pub use identity::initialize_data_directory;
 pub use startup::run_validator;
+pub use state_sync::RestartRequired;

@@ -2,15 +2,14 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use mesa_consensus::{Input, Protocol, Restore, SafetyState};
 use mesa_storage::{
-    BlockLog, ChainStore, DataDirectory, LogRecord, Snapshot, SnapshotHeader, StorageEvent, StoreConfig,
-    StoreHooks, StoredSafetyState,
+    BlockLog, ChainStore, DataDirectory, LogReplay, Snapshot, SnapshotHeader, StorageEvent, StoreConfig,
+    StoreHooks, StoredSafetyState, StoredSnapshot,
 };
-use mesa_types::Slot;
+use mesa_types::{ChainId, Slot};
 
 use crate::Config;
 use crate::execution::Execution;
@@ -20,6 +19,10 @@ use crate::threads::Supervisor;
 
 /// The leader schedule reads the current epoch and the two before it (rule S2).
 const SCHEDULE_EPOCH_COUNT: u64 = 3;
+/// Validators write snapshots in groups of this size, so a state sync has several sources for one file.
+const SNAPSHOT_GROUP_SIZE: u64 = 4;
+/// A small network has smaller groups, so that under a third of it writes at any time.
+const MIN_SNAPSHOT_GROUP_COUNT: u64 = 4;
 
 /// Everything that the disk held.
 pub(crate) struct RestoredState {
@@ -28,7 +31,7 @@ pub(crate) struct RestoredState {
     pub execution: Execution,
     pub restore: Restore,
     /// The proposals and confirmations above the snapshot.
-    pub records: Vec<LogRecord>,
+    pub records: LogReplay,
 }
 
 pub(crate) fn restore_state(
@@ -39,29 +42,14 @@ pub(crate) fn restore_state(
     inbox: &Inbox,
     supervisor: &Supervisor,
 ) -> anyhow::Result<RestoredState> {
-    let stored = directory.list_snapshots()?.into_iter().next();
-    let path = stored.as_ref().map_or(config.genesis_snapshot_file.as_path(), |stored| &stored.path);
-    let snapshot = Snapshot::read(path)?;
-    ensure!(
-        stored.is_some() || snapshot.header == SnapshotHeader::from_genesis(&identity.genesis),
-        "{} does not belong to {}",
-        path.display(),
-        config.genesis_file.display()
-    );
-    let execution = Execution::start(config, &snapshot, path, inbox.clone())?;
+    let (snapshot, stored, execution) = load_newest_snapshot(config, identity, directory, inbox)?;
     let (log, recovered) = BlockLog::open(directory, snapshot.header.height)?;
-    let safety_state = match recovered.safety_state {
-        StoredSafetyState::Genesis => Some(SafetyState::for_genesis(&identity.chain_id)),
-        StoredSafetyState::Intact(bytes) => {
-            Some(SafetyState::decode(&bytes).context("cannot read the signer state")?)
-        }
-        StoredSafetyState::Lost { reason } => {
-            tracing::warn!(reason, "the signer state is lost; recovering from peers before signing");
-            None
-        }
-    };
+    if let StoredSafetyState::Lost { reason } = &recovered.safety_state {
+        tracing::warn!(reason, "the signer state is lost; recovering from peers before signing");
+    }
+    let safety_state = decode_safety_state(recovered.safety_state, &identity.chain_id)?;
     let sidecar = stored.as_ref().map(|stored| &stored.sidecar);
-    let restore = Restore {
+    let mut restore = Restore {
         base_id: snapshot.header.block_id,
         base_result_hash: snapshot.header.get_result().compute_hash(),
         headers: sidecar
@@ -85,16 +73,68 @@ pub(crate) fn restore_state(
         build_store_config(config, identity),
         hooks,
     )?;
+    restore.first_stored_height = store.get_first_proposal_height();
     Ok(RestoredState { log, store, execution, restore, records: recovered.records })
+}
+
+/// Starts the executors from the newest undamaged snapshot, or from genesis.
+fn load_newest_snapshot(
+    config: &Config,
+    identity: &Identity,
+    directory: &DataDirectory,
+    inbox: &Inbox,
+) -> anyhow::Result<(Snapshot, Option<StoredSnapshot>, Execution)> {
+    for stored in directory.list_snapshots()? {
+        let load_snapshot = || {
+            let snapshot = Snapshot::read(&stored.path)?;
+            let execution = Execution::start(config, &snapshot, &stored.path, inbox.clone())?;
+            anyhow::Ok((snapshot, execution))
+        };
+        match load_snapshot() {
+            Ok((snapshot, execution)) => return Ok((snapshot, Some(stored), execution)),
+            // The file is valid, so an older one would not help.
+            Err(error) if verify_snapshot_file(&stored.path).is_ok() => return Err(error),
+            Err(error) => {
+                tracing::warn!(height = stored.header.height, "withdrawing a damaged snapshot: {error:#}");
+                directory.quarantine_snapshot(stored.header.height)?;
+            }
+        }
+    }
+    let path = &config.genesis_snapshot_file;
+    let snapshot = Snapshot::read(path)?;
+    ensure!(
+        snapshot.header == SnapshotHeader::from_genesis(&identity.genesis),
+        "{} does not belong to {}",
+        path.display(),
+        config.genesis_file.display()
+    );
+    let execution = Execution::start(config, &snapshot, path, inbox.clone())?;
+    Ok((snapshot, None, execution))
+}
+
+/// Returns `None` if the state is lost.
+pub(crate) fn decode_safety_state(
+    stored: StoredSafetyState,
+    chain_id: &ChainId,
+) -> anyhow::Result<Option<SafetyState>> {
+    Ok(match stored {
+        StoredSafetyState::Genesis => Some(SafetyState::for_genesis(chain_id)),
+        StoredSafetyState::Intact(bytes) => {
+            Some(SafetyState::decode(&bytes).context("cannot read the signer state")?)
+        }
+        StoredSafetyState::Lost { .. } => None,
+    })
 }
 
 fn build_store_config(config: &Config, identity: &Identity) -> StoreConfig {
     let (tuning, genesis) = (&config.tuning, &identity.genesis);
+    let period_slots = tuning.snapshot_min_interval_s.saturating_mul(1000) / genesis.slot_duration_ms;
+    let group_count = (genesis.validators.len() as u64 / SNAPSHOT_GROUP_SIZE).max(MIN_SNAPSHOT_GROUP_COUNT);
     StoreConfig {
         snapshot_interval_transactions: tuning.snapshot_interval_transactions,
         snapshot_interval_blocks: tuning.snapshot_interval_blocks,
-        snapshot_min_interval: Duration::from_secs(tuning.snapshot_min_interval_s),
-        snapshot_stagger: f64::from(identity.validator.0) / genesis.validators.len() as f64,
+        snapshot_period_slots: period_slots,
+        snapshot_phase_slots: period_slots / group_count * (u64::from(identity.validator.0) % group_count),
         ancestor_slot_span: SCHEDULE_EPOCH_COUNT * genesis.epoch_length_windows * Slot::PER_WINDOW,
         history_retention_blocks: tuning.history_retention_blocks,
         ..StoreConfig::default()

@@ -24,10 +24,11 @@ use crate::metrics::Metrics;
 use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode};
 use crate::restore::{RestoredState, restore_state};
 use crate::routing::Router;
+use crate::state_sync::{self, StateSync, SyncHandle};
 use crate::threads::Supervisor;
 use crate::{Config, block_server, committer, log_writer, monitoring};
 
-/// Runs a validator in this process. It returns only with a fatal error.
+/// Runs a validator in this process. It returns only with a fatal error or [`crate::RestartRequired`].
 pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let core_count = config.tuning.get_core_count();
     rayon::ThreadPoolBuilder::new()
@@ -45,7 +46,9 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let RestoredState { log, store, execution, restore, records } =
         restore_state(config, &identity, &protocol, &directory, &inbox, &supervisor)?;
     let (mempool, mempool_queues) = MempoolHandle::new(&identity, &config.tuning);
-    let mut core_config = mesa_consensus::Config::new(protocol, validator, rand::random());
+    let (sync, sync_queues) = SyncHandle::new(identity.committee.validator_count());
+    let mut core_config = mesa_consensus::Config::new(protocol.clone(), validator, rand::random());
+    core_config.snapshot_lag_blocks = state_sync::LAG_BLOCKS;
     let authenticator = CommitteeAuthenticator::new(identity.committee.clone(), identity.keys.clone());
     let authenticator = Arc::new(CachingAuthenticator::new(authenticator));
     let (router, transport) = Router::start(
@@ -55,6 +58,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         authenticator.clone(),
         inbox.clone(),
         mempool.clone(),
+        sync.clone(),
     )?;
     let core = Core::new(core_config, authenticator, restore, Duration::ZERO)?;
     let node = Arc::new(ValidatorNode {
@@ -99,11 +103,12 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         chain_id,
         validator,
         start: Instant::now(),
-        stored_records: Some(records.into_iter()),
+        stored_records: Some(records),
         inbox: inbox.clone(),
         router: router.clone(),
         execution,
         mempool,
+        sync,
         health: node.health.clone(),
         timer: BlockTimer::new(metrics.clone()),
         log_batch: Default::default(),
@@ -113,6 +118,16 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         #[cfg(feature = "fault-injection")]
         scheduled_faults: Vec::new(),
     };
+    let state_sync = StateSync {
+        directory: directory.clone(),
+        store: store.clone(),
+        committee: identity.committee.clone(),
+        protocol,
+        network: router.network.clone(),
+        health: node.health.clone(),
+        inbox: inbox.clone(),
+    };
+    state_sync.start(sync_queues, &supervisor)?;
     supervisor.spawn_thread("log-writer", || log_writer::run_log_writer(log, log_queue, inbox, metrics))?;
     supervisor
         .spawn_thread("block-server", || block_server::run_block_server(store, router, request_queue))?;

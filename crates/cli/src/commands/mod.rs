@@ -16,6 +16,7 @@ pub mod keygen;
 pub mod market;
 pub mod order;
 pub mod payout;
+pub mod recover;
 pub mod settle;
 pub mod statement;
 pub mod status;

@@ -1,9 +1,12 @@
 //! `mesa validator`: runs one validator until it is killed or fails.
 
 use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 
-use mesa_validator::Config;
+use anyhow::Context;
+use mesa_validator::{Config, RestartRequired};
 use tracing_subscriber::EnvFilter;
 
 use crate::output::OutputFormat;
@@ -34,5 +37,13 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         OutputFormat::Text => logger.init(),
         OutputFormat::Json => logger.json().init(),
     }
-    mesa_validator::run_validator(&config)
+    match mesa_validator::run_validator(&config) {
+        Err(error) if error.is::<RestartRequired>() => {
+            tracing::info!("{}", error.root_cause());
+            // The process id stays the same, so a service manager notices nothing.
+            let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+            Err(error).context("cannot restart after a state sync; start the validator again")
+        }
+        result => result,
+    }
 }

@@ -17,6 +17,7 @@ use crate::Config;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::mempool_service::MempoolHandle;
+use crate::state_sync::SyncHandle;
 use mesh::Mesh;
 use overlay::OverlayHandle;
 
@@ -70,6 +71,7 @@ impl Router {
         authenticator: Arc<dyn Authenticator>,
         inbox: Inbox,
         mempool: MempoolHandle,
+        sync: SyncHandle,
     ) -> anyhow::Result<(Self, RunningTransport)> {
         let (chain_id, validator_count) = (identity.chain_id, identity.genesis.validators.len());
         let grid = (validator_count > MAX_FULL_MESH_VALIDATORS).then(|| Grid::new(validator_count));
@@ -85,7 +87,7 @@ impl Router {
         let router = Self { network, topology: topology.clone() };
         let running = transport.start(move |from, channel, frame| match (channel, &topology) {
             (Channel::Repair, _) => deliver_proposal(&inbox, &chain_id, from, frame),
-            (Channel::Sync, _) => {}
+            (Channel::Sync, _) => sync.handle_frame(from, &frame),
             (_, Topology::Mesh(mesh)) => mesh.handle_frame(from, channel, frame),
             (_, Topology::Overlay(overlay)) => overlay.post_frame(from, frame),
         })?;

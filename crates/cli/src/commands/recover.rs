@@ -1,0 +1,77 @@
+//! `mesa recover`: changes the signer state of a stopped validator, after a loss of disks or a halt.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use mesa_types::ValidatorId;
+use mesa_validator::Config;
+use mesa_validator::operator_recovery::{
+    RestartExport, apply_restart_points, clear_halt, export_restart_point,
+};
+
+use crate::output::OutputFormat;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// On each stopped validator whose disk survived: write its highest certificates to a file.
+    Export {
+        /// The validator's TOML configuration.
+        #[arg(long)]
+        config: PathBuf,
+        /// The file to write.
+        file: PathBuf,
+    },
+    /// On every stopped validator: resume from the highest certificate of all survivors.
+    Apply {
+        /// The validator's TOML configuration.
+        #[arg(long)]
+        config: PathBuf,
+        /// The genesis indexes of the validators that lost their disks.
+        #[arg(long, required = true, value_name = "INDEX", value_delimiter = ',')]
+        lost: Vec<ValidatorId>,
+        /// The export of every survivor.
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+    /// On a stopped validator: end a halt whose cause has been found and corrected.
+    ClearHalt {
+        /// The validator's TOML configuration.
+        #[arg(long)]
+        config: PathBuf,
+    },
+}
+
+fn read_export(path: &PathBuf) -> anyhow::Result<RestartExport> {
+    let context = || format!("cannot read {}", path.display());
+    serde_json::from_slice(&std::fs::read(path).with_context(context)?).with_context(context)
+}
+
+pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    match arguments.step {
+        Step::ClearHalt { config } => {
+            let reason = clear_halt(&Config::load(&config)?)?;
+            output.print(&serde_json::json!({ "cleared": reason }), || format!("cleared: {reason}"))
+        }
+        Step::Export { config, file } => {
+            let export = export_restart_point(&Config::load(&config)?)?;
+            std::fs::write(&file, serde_json::to_vec_pretty(&export)?)
+                .with_context(|| format!("cannot write {}", file.display()))?;
+            output.print(&export, || {
+                format!("validator {} has a certificate for slot {}", export.validator, export.certified_slot)
+            })
+        }
+        Step::Apply { config, lost, files } => {
+            let exports = files.iter().map(read_export).collect::<anyhow::Result<Vec<_>>>()?;
+            let slot = apply_restart_points(&Config::load(&config)?, &exports, &lost)?;
+            output.print(&serde_json::json!({ "certified_slot": slot }), || {
+                format!("the validator will resume from slot {slot}")
+            })
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Crashes and disk faults on clusters of real validator processes (rules R1 to R4).
+
+mod support;
+
+use std::process::Command;
+
+use mesa_validator::Tuning;
+
+use self::support::*;
+
+#[test]
+fn killing_every_validator_loses_no_confirmed_payment() {
+    let mut network = PaymentCluster::start(build_tuning());
+    for index in 0..3 {
+        network.confirm_payments(index);
+        network.cluster.kill_all().unwrap();
+        network.cluster.start_stopped().unwrap();
+        (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
+    }
+}
+
+#[test]
+fn a_wiped_validator_replays_the_chain_and_votes() {
+    let mut network = PaymentCluster::start(Tuning { core_count: Some(1), ..Tuning::default() });
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 1);
+    network.cluster.wipe(3).unwrap();
+    network.cluster.restart(3).unwrap();
+    network.wait_for_log_line(3, "the signer state is lost");
+    network.assert_votes(3);
+}
+
+#[test]
+fn a_wiped_validator_syncs_a_snapshot_when_peers_have_pruned() {
+    let mut network = PaymentCluster::start(Tuning { history_retention_blocks: Some(400), ..build_tuning() });
+    network.cluster.wipe(3).unwrap();
+    let first_volume = network.get_data_path(0).join("history/0000000000000001");
+    network.cluster.wait_until_status(0, |_| !first_volume.exists()).unwrap();
+    network.wait_for_blocks(0, 100);
+    network.cluster.restart(3).unwrap();
+    network.wait_for_log_line(3, "a restart is required");
+    network.cluster.wait_until_ready().unwrap();
+    network.cluster.kill(0).unwrap();
+    network.confirm_payments(3);
+}
+
+#[test]
+fn missing_history_is_backfilled() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.confirm_payments(0);
+    network.wait_for_blocks(3, 300);
+    network.wait_for_log_line(3, "snapshot published");
+    network.cluster.kill(3).unwrap();
+    std::fs::remove_dir_all(network.get_data_path(3).join("history")).unwrap();
+    network.cluster.restart(3).unwrap();
+    network.wait_for_log_line(3, "history backfilled");
+    network.assert_votes(3);
+}
+
+#[test]
+fn a_corrupt_log_and_snapshot_are_repaired_from_peers() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.confirm_payments(0);
+    network.wait_for_blocks(3, 100);
+    network.confirm_payments(3);
+    network.cluster.kill(3).unwrap();
+    let data_path = network.get_data_path(3);
+    let last_payment = network.get_last_transaction();
+    let find_payment =
+        |bytes: &[u8]| bytes.windows(last_payment.len()).position(|window| window == last_payment);
+    corrupt_file(&list_files(&data_path.join("log"), "segment")[0], |bytes| {
+        find_payment(bytes).unwrap_or(600)
+    });
+    corrupt_file(list_files(&data_path.join("snapshots"), "snapshot").last().unwrap(), |_| 300);
+    network.cluster.restart(3).unwrap();
+    network.wait_for_log_line(3, "withdrawing a damaged snapshot");
+    network.wait_for_log_line(3, "is corrupt");
+    network.assert_votes(3);
+}
+
+#[test]
+fn a_stale_disk_catches_up_and_votes() {
+    let mut network = PaymentCluster::start(build_tuning());
+    let (data_path, backup) = (network.get_data_path(3), tempfile::tempdir().unwrap());
+    network.cluster.kill(3).unwrap();
+    copy_directory(&data_path, backup.path());
+    network.cluster.restart(3).unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    network.confirm_payments(3);
+    network.cluster.wipe(3).unwrap();
+    copy_directory(backup.path(), &data_path);
+    network.cluster.restart(3).unwrap();
+    network.assert_votes(3);
+}
+
+#[test]
+fn a_failed_log_write_stops_the_validator_and_a_restart_resumes_it() {
+    let mut network = PaymentCluster::start(Tuning { core_count: Some(1), ..Tuning::default() });
+    network.confirm_payments(3);
+    network.cluster.kill(3).unwrap();
+    // A file size limit makes writes fail as a full disk does, without privileges. The unit is 512 bytes.
+    let segment = &list_files(&network.get_data_path(3).join("log"), "segment")[0];
+    let script =
+        format!("trap '' XFSZ; ulimit -f {}; exec \"$@\"", segment.metadata().unwrap().len() / 512 + 100);
+    let mut command = Command::new("sh");
+    command.args(["-c", &script, "sh", PROGRAM, "validator", "--config"]);
+    let output = command.arg(network.cluster.directory().get_config_path(3)).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{message}");
+    assert!(message.contains("cannot write the block log, so the validator signs nothing more"), "{message}");
+
+    network.confirm_payments(0);
+    network.cluster.restart(3).unwrap();
+    network.assert_votes(3);
+    assert!(
+        !std::fs::read_to_string(network.cluster.get_log_path(3))
+            .unwrap()
+            .contains("the signer state is lost")
+    );
+}
+
+#[test]
+fn operators_restart_the_ledger_after_half_of_the_disks_are_lost() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.confirm_payments(0);
+    let expect_error = |output: std::process::Output, text: &str| {
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains(text), "{message}");
+    };
+    expect_error(network.run_recover(0, "export", &["0.json"]), "stop the validator first");
+    network.cluster.kill_all().unwrap();
+    for index in [2, 3] {
+        network.cluster.wipe(index).unwrap();
+    }
+    expect_error(network.run_recover(2, "export", &["2.json"]), "lost its signer state");
+    expect_error(network.run_recover(0, "clear-halt", &[]), "not halted");
+    for (index, file) in [(0, "0.json"), (1, "1.json")] {
+        assert!(network.run_recover(index, "export", &[file]).status.success());
+    }
+    expect_error(network.run_recover(0, "apply", &["--lost", "2,3", "0.json"]), "validator 1 has no export");
+    let arguments = ["--lost", "2,3", "0.json", "1.json"];
+    for index in 0..VALIDATOR_COUNT {
+        assert!(network.run_recover(index, "apply", &arguments).status.success());
+    }
+    network.cluster.start_stopped().unwrap();
+    (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
+    network.assert_votes(2);
+    expect_error(network.run_recover(3, "apply", &arguments), "the exports are out of date");
+}

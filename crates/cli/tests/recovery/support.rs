@@ -1,0 +1,158 @@
+//! A cluster of real validator processes that remembers every confirmed payment.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+
+use mesa_client::api::methods::{GetBalance, GetTransaction};
+use mesa_client::api::{Commitment, ReadOptions, TransactionRecord};
+use mesa_client::{Client, ClientOptions, Connection, Wallet};
+use mesa_testnet::{LocalCluster, TestNetwork};
+use mesa_types::{AccountId, Instruction, Leg, Reference, TransactionId};
+use mesa_validator::Tuning;
+use tokio::runtime::Runtime;
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_mesa");
+pub const VALIDATOR_COUNT: usize = 4;
+const PAYMENTS_PER_BATCH: usize = 20;
+const ALICE_USD: AccountId = AccountId(3);
+const BOB_USD: AccountId = AccountId(6);
+/// 1,000,000 USD in cents.
+const INITIAL_BALANCE: u64 = 100_000_000;
+
+/// Settings that write a snapshot every second.
+pub fn build_tuning() -> Tuning {
+    Tuning {
+        core_count: Some(1),
+        snapshot_interval_blocks: 1,
+        snapshot_min_interval_s: 1,
+        ..Tuning::default()
+    }
+}
+
+pub struct PaymentCluster {
+    pub cluster: LocalCluster,
+    runtime: Runtime,
+    payments: Vec<(TransactionId, TransactionRecord)>,
+}
+
+impl PaymentCluster {
+    pub fn start(tuning: Tuning) -> Self {
+        let network = TestNetwork { tuning, ..TestNetwork::new_local(VALIDATOR_COUNT) };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let mut cluster = LocalCluster::start(PROGRAM, network).unwrap();
+        cluster.set_wait_timeout(std::time::Duration::from_secs(90));
+        Self { cluster, runtime, payments: Vec::new() }
+    }
+
+    /// Sends a batch of payments of one cent through validator `index` and waits for their confirmation.
+    pub fn confirm_payments(&mut self, index: usize) {
+        let key_file = self.cluster.directory().read_wallet("alice").unwrap();
+        let transfer = Instruction::Transfer {
+            leg: Leg { from: ALICE_USD, to: BOB_USD, amount: 1 },
+            reference: Reference::default(),
+        };
+        self.runtime.block_on(async {
+            let client = Client::connect(&[self.cluster.get_rpc_address(index)], ClientOptions::default())
+                .await
+                .unwrap();
+            let wallet = Wallet::open(client, key_file.wallet.unwrap(), key_file.key).await.unwrap();
+            let transactions = wallet.sign_instructions(vec![transfer; PAYMENTS_PER_BATCH]).await.unwrap();
+            let outcomes = wallet.submit_transactions(&transactions, Commitment::Confirmed).await.unwrap();
+            for (transaction, outcome) in transactions.iter().zip(outcomes) {
+                self.payments
+                    .push((transaction.id, outcome.get_applied().expect("the payment applies").clone()));
+            }
+        });
+    }
+
+    /// Waits until validator `index` has finalized `block_count` blocks beyond its confirmed one.
+    pub fn wait_for_blocks(&mut self, index: usize, block_count: u64) {
+        let height = self.cluster.wait_until_status(index, |_| true).unwrap().confirmed_height + block_count;
+        self.cluster.wait_until_status(index, |status| status.finalized_height >= height).unwrap();
+    }
+
+    /// Checks that validator `index` has every confirmed payment, once and at its original position.
+    pub fn assert_has_payments(&mut self, index: usize) {
+        let height = self.payments.last().unwrap().1.height;
+        self.cluster.wait_until_ready().unwrap();
+        self.cluster.wait_until_status(index, |status| status.finalized_height >= height).unwrap();
+        self.runtime.block_on(async {
+            let connection = Connection::connect(&self.cluster.get_rpc_address(index)).await.unwrap();
+            let account = connection
+                .read(&GetBalance { account: BOB_USD }, ReadOptions::CONFIRMED)
+                .await
+                .unwrap()
+                .value;
+            assert_eq!(account.balance, INITIAL_BALANCE + self.payments.len() as u64);
+            for (id, expected) in &self.payments {
+                let record =
+                    connection.read(&GetTransaction { id: *id }, ReadOptions::CONFIRMED).await.unwrap().value;
+                assert_eq!(
+                    record,
+                    Some(TransactionRecord { commitment: Commitment::Finalized, ..expected.clone() })
+                );
+            }
+        });
+    }
+
+    /// Checks that validator `index` votes: with another one stopped, no quorum exists without it.
+    pub fn assert_votes(&mut self, index: usize) {
+        self.cluster.wait_until_ready().unwrap();
+        self.cluster.kill((index + 1) % VALIDATOR_COUNT).unwrap();
+        self.confirm_payments(index);
+        self.assert_has_payments(index);
+    }
+
+    pub fn wait_for_log_line(&mut self, index: usize, text: &str) {
+        let path = self.cluster.get_log_path(index);
+        self.cluster
+            .wait_until_status(index, |_| std::fs::read_to_string(&path).unwrap().contains(text))
+            .unwrap();
+    }
+
+    /// Returns the signed bytes of the last confirmed payment.
+    pub fn get_last_transaction(&self) -> Vec<u8> {
+        self.payments.last().unwrap().1.transaction.0.to_vec()
+    }
+
+    pub fn get_data_path(&self, index: usize) -> PathBuf {
+        self.cluster.get_config(index).data_directory.clone()
+    }
+
+    /// Runs `mesa recover STEP` for validator `index`.
+    pub fn run_recover(&self, index: usize, step: &str, arguments: &[&str]) -> Output {
+        let mut command = Command::new(PROGRAM);
+        command.args(["recover", step, "--config"]).arg(self.cluster.directory().get_config_path(index));
+        command.args(arguments).current_dir(self.cluster.directory().path()).output().unwrap()
+    }
+}
+
+/// Returns the files in `directory` with `extension`, sorted.
+pub fn list_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let mut paths: Vec<_> =
+        paths.filter(|path| path.extension().is_some_and(|actual| actual == extension)).collect();
+    paths.sort();
+    paths
+}
+
+/// Copies the regular files under `source`.
+pub fn copy_directory(source: &Path, target: &Path) {
+    std::fs::create_dir_all(target).unwrap();
+    for entry in std::fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let (file_type, target) = (entry.file_type().unwrap(), target.join(entry.file_name()));
+        if file_type.is_dir() {
+            copy_directory(&entry.path(), &target);
+        } else if file_type.is_file() {
+            std::fs::copy(entry.path(), target).unwrap();
+        }
+    }
+}
+
+/// Inverts the byte of the file at `path` that `select_offset` chooses from its content.
+pub fn corrupt_file(path: &Path, select_offset: impl Fn(&[u8]) -> usize) {
+    let mut bytes = std::fs::read(path).unwrap();
+    let offset = select_offset(&bytes);
+    bytes[offset] ^= 0xFF;
+    std::fs::write(path, bytes).unwrap();
+}

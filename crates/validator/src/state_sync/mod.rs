@@ -1,0 +1,144 @@
+//! State sync: replaces the state with a peer's verified snapshot when that is faster than replaying blocks, and
+//! then backfills the skipped history. `docs/storage.md` describes the protocol.
+
+mod backfill;
+mod fetcher;
+mod link;
+mod protocol;
+mod server;
+mod snapshot_download;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+use mesa_consensus::{Input, Protocol};
+use mesa_crypto::Committee;
+use mesa_network::{Channel, NetworkHandle};
+use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
+use mesa_types::ValidatorId;
+
+use self::backfill::Backfill;
+use self::fetcher::Fetcher;
+use self::link::SendFrame;
+pub(crate) use self::link::{SyncHandle, SyncQueues};
+use self::protocol::SnapshotOffer;
+use self::server::SyncServer;
+use self::snapshot_download::{SnapshotDownload, collect_offers};
+use crate::health::Health;
+use crate::inbox::Inbox;
+use crate::restore::verify_snapshot_file;
+use crate::threads::Supervisor;
+
+/// The lag at which replay is compared with a download.
+pub(crate) const LAG_BLOCKS: u64 = 500;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The time over which the speed of replay is measured.
+const REPLAY_SAMPLE_DURATION: Duration = Duration::from_secs(1);
+/// The estimated time to download, verify and load a snapshot is a fixed part plus a part per byte.
+const RESTART_SECONDS: f64 = 2.0;
+const INSTALL_BYTES_PER_SECOND: f64 = 50e6;
+
+/// Ends [`crate::run_validator`] once a downloaded snapshot is published. The caller starts the process again.
+#[derive(Debug)]
+pub struct RestartRequired {
+    /// The height of the snapshot that the next start loads.
+    pub height: u64,
+}
+
+impl std::fmt::Display for RestartRequired {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "a restart is required to load the snapshot at height {}", self.height)
+    }
+}
+
+impl std::error::Error for RestartRequired {}
+
+pub(crate) struct StateSync {
+    pub directory: DataDirectory,
+    pub store: Arc<ChainStore>,
+    pub committee: Arc<Committee>,
+    pub protocol: Arc<Protocol>,
+    pub network: NetworkHandle,
+    pub health: Arc<Health>,
+    pub inbox: Inbox,
+}
+
+impl StateSync {
+    /// Starts the server thread and the client thread.
+    pub fn start(self, queues: SyncQueues, supervisor: &Supervisor) -> std::io::Result<()> {
+        let network = self.network.clone();
+        let send_frame: SendFrame = Arc::new(move |peer, frame| network.send(peer, Channel::Sync, frame));
+        let server = SyncServer::new(self.directory.clone(), self.store.clone());
+        let fetcher = Fetcher::new(send_frame.clone(), queues.replies, REQUEST_TIMEOUT);
+        supervisor.spawn_thread("sync-server", || {
+            server.run(queues.requests, send_frame);
+            Ok(())
+        })?;
+        supervisor.spawn_thread("sync-client", || self.run_client(fetcher, queues.lag_reports))
+    }
+
+    fn run_client(self, mut fetcher: Fetcher, lag_reports: Receiver<()>) -> anyhow::Result<()> {
+        let mut backfill = Backfill::new();
+        let (mut next_backfill, mut first_stored_height) = (Instant::now() + POLL_INTERVAL, 0);
+        loop {
+            match lag_reports.recv_deadline(next_backfill.min(Instant::now() + POLL_INTERVAL)) {
+                // A halted validator must replay the disputed block, not skip it.
+                Ok(()) if self.health.get_status().halt.is_none() => self.consider_snapshot(&mut fetcher)?,
+                Ok(()) | Err(RecvTimeoutError::Timeout) => fetcher.discard_replies(),
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+            let height = self.store.get_first_proposal_height();
+            if std::mem::replace(&mut first_stored_height, height) != height {
+                self.inbox.post_local(Input::StoredRangeChanged { first_stored_height });
+            }
+            if Instant::now() >= next_backfill {
+                let delay = match self.health.get_status().is_catching_up {
+                    true => POLL_INTERVAL,
+                    false => {
+                        backfill.run_step(&self.store, &mut fetcher, &self.committee, &self.list_peers())?
+                    }
+                };
+                next_backfill = Instant::now() + delay;
+            }
+        }
+    }
+
+    fn list_peers(&self) -> Vec<ValidatorId> {
+        let validators = (0..self.committee.validator_count()).map(|index| ValidatorId(index as u16));
+        validators.filter(|peer| self.network.is_connected(*peer)).collect()
+    }
+
+    /// Installs a snapshot if one is worth it, and then fails with [`RestartRequired`]. Replay continues meanwhile.
+    fn consider_snapshot(&self, fetcher: &mut Fetcher) -> anyhow::Result<()> {
+        let get_height = || self.store.get_position(ReadLevel::Confirmed).height;
+        let start_height = get_height();
+        std::thread::sleep(REPLAY_SAMPLE_DURATION);
+        let blocks_per_second = (get_height() - start_height) as f64 / REPLAY_SAMPLE_DURATION.as_secs_f64();
+        let mut offers = collect_offers(fetcher, &self.list_peers());
+        let height = get_height();
+        offers.retain(|offer, _| is_worth_installing(offer, height, blocks_per_second));
+        if offers.is_empty() {
+            return Ok(());
+        }
+        let (directory, committee, protocol) = (&self.directory, &*self.committee, &*self.protocol);
+        let mut download =
+            SnapshotDownload { fetcher, directory, committee, protocol, verify_file: &verify_snapshot_file };
+        match download.install_newest(offers)? {
+            Some(height) if height > get_height() => return Err(RestartRequired { height }.into()),
+            Some(height) => tracing::info!(height, "replay has overtaken the downloaded snapshot"),
+            None => fetcher.raise_timeouts(),
+        }
+        Ok(())
+    }
+}
+
+/// Whether installing `offer` is faster than replaying from `height` at `blocks_per_second`.
+fn is_worth_installing(offer: &SnapshotOffer, height: u64, blocks_per_second: f64) -> bool {
+    let block_count = offer.height.saturating_sub(height);
+    let install_seconds = RESTART_SECONDS + offer.length as f64 / INSTALL_BYTES_PER_SECOND;
+    block_count as f64 > blocks_per_second * install_seconds
+}

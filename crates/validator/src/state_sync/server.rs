@@ -1,0 +1,162 @@
+//! Serves snapshots and history to other validators.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use crossbeam_channel::RecvTimeoutError;
+use mesa_storage::{BlockSummary, ChainStore, ConfirmationProof, DataDirectory, StorageError, StoredBlock};
+
+use super::link::{RequestQueue, SendFrame};
+use super::protocol::{
+    BatchBlock, BlockBatch, CHUNK_BYTES, Chunk, Object, Reply, Request, SnapshotOffer, SyncMessage, encode,
+};
+
+/// The limit on the rate of all replies together, which bounds the cost of serving.
+const SERVED_BYTES_PER_SECOND: f64 = 128e6;
+const MAX_BATCH_BLOCKS: usize = 256;
+/// A batch ends with the block that takes it past this size.
+const TARGET_BATCH_BYTES: usize = 3 << 20;
+const CACHED_OBJECT_COUNT: usize = 8;
+/// An unused object is dropped after this time, which also frees the disk space of a replaced snapshot.
+const CACHE_TIMEOUT: Duration = Duration::from_secs(10);
+
+enum Content {
+    /// The open file stays readable after a newer snapshot replaces it.
+    File(File),
+    Encoded(Vec<u8>),
+}
+
+struct CachedObject {
+    object: Object,
+    content: Content,
+    last_use: Instant,
+}
+
+pub(super) struct SyncServer {
+    directory: DataDirectory,
+    store: Arc<ChainStore>,
+    /// The least recently used comes first.
+    cache: VecDeque<CachedObject>,
+}
+
+impl SyncServer {
+    pub fn new(directory: DataDirectory, store: Arc<ChainStore>) -> Self {
+        Self { directory, store, cache: VecDeque::new() }
+    }
+
+    pub fn run(mut self, requests: RequestQueue, send_frame: SendFrame) {
+        loop {
+            match requests.receive_request(CACHE_TIMEOUT) {
+                Ok((peer, request)) => {
+                    let start = Instant::now();
+                    let frame = SyncMessage::Reply(self.answer_request(&request)).encode();
+                    let duration = Duration::from_secs_f64(frame.len() as f64 / SERVED_BYTES_PER_SECOND);
+                    send_frame(peer, frame);
+                    std::thread::sleep(duration.saturating_sub(start.elapsed()));
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            self.cache.retain(|cached| cached.last_use.elapsed() < CACHE_TIMEOUT);
+        }
+    }
+
+    fn answer_request(&mut self, request: &Request) -> Reply {
+        let chunk = self.read_chunk(&request.object, request.offset).inspect_err(|error| {
+            tracing::debug!(object = ?request.object, "cannot serve a sync request: {error:#}");
+        });
+        Reply { id: request.id, chunk: chunk.ok() }
+    }
+
+    fn read_chunk(&mut self, object: &Object, offset: u64) -> anyhow::Result<Chunk> {
+        let index = self.cache.iter().position(|cached| cached.object == *object);
+        let content = match index.and_then(|index| self.cache.remove(index)) {
+            Some(cached) => cached.content,
+            None => self.load_object(object)?,
+        };
+        let object_length = match &content {
+            Content::File(file) => file.metadata()?.len(),
+            Content::Encoded(bytes) => bytes.len() as u64,
+        };
+        let remaining_length =
+            object_length.checked_sub(offset).context("the offset is beyond the object")?;
+        let chunk_length = remaining_length.min(CHUNK_BYTES) as usize;
+        let mut bytes = vec![0; chunk_length];
+        match &content {
+            Content::File(file) => file.read_exact_at(&mut bytes, offset)?,
+            Content::Encoded(encoded) => bytes.copy_from_slice(&encoded[offset as usize..][..chunk_length]),
+        }
+        if object_length > CHUNK_BYTES {
+            if self.cache.len() == CACHED_OBJECT_COUNT {
+                self.cache.pop_front();
+            }
+            self.cache.push_back(CachedObject { object: object.clone(), content, last_use: Instant::now() });
+        }
+        Ok(Chunk { object_length, bytes })
+    }
+
+    fn load_object(&self, object: &Object) -> anyhow::Result<Content> {
+        Ok(Content::Encoded(match object {
+            Object::Snapshot { height } => {
+                return Ok(Content::File(File::open(self.directory.get_snapshot_path(*height))?));
+            }
+            Object::Sidecar { height } => encode(&self.directory.read_stored_snapshot(*height)?.sidecar),
+            Object::Blocks { heights } => encode(&self.read_batch(heights.clone())?),
+            Object::Offers => {
+                let build_offer = |height| {
+                    Some(SnapshotOffer {
+                        height,
+                        length: self.directory.get_snapshot_path(height).metadata().ok()?.len(),
+                    })
+                };
+                encode(
+                    &self
+                        .directory
+                        .list_snapshot_heights()?
+                        .into_iter()
+                        .filter_map(build_offer)
+                        .collect::<Vec<_>>(),
+                )
+            }
+        }))
+    }
+
+    fn read_batch(&self, heights: Range<u64>) -> anyhow::Result<BlockBatch> {
+        let (mut blocks, mut byte_count) = (Vec::new(), 0);
+        for height in heights.take(MAX_BATCH_BLOCKS) {
+            let StoredBlock { block, result, receipts, confirmation } = match self.store.read_block(height) {
+                Ok(Some(stored)) => stored,
+                Err(StorageError::HistoryUnavailable { last_height, .. }) if blocks.is_empty() => {
+                    return Ok(BlockBatch::Gap { next_height: last_height + 1 });
+                }
+                _ => break,
+            };
+            let (payload, receipts) = (block.payload().to_vec(), receipts.as_bytes().to_vec());
+            byte_count += payload.len() + receipts.len();
+            blocks.push(BatchBlock {
+                summary: BlockSummary { header: *block.header(), result },
+                payload,
+                receipts,
+                confirmation,
+            });
+            if byte_count >= TARGET_BATCH_BYTES {
+                break;
+            }
+        }
+        // The blocks just below a gap or damage may have no covering confirmation.
+        while let Some(last) = blocks.last() {
+            if let Ok(Some(ConfirmationProof { results, confirmation })) =
+                self.store.read_confirmation_proof(last.summary.header.height)
+            {
+                return Ok(BlockBatch::Blocks { blocks, results, confirmation });
+            }
+            blocks.pop();
+        }
+        anyhow::bail!("the first block is not readable with a confirmation")
+    }
+}
