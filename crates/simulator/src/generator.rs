@@ -40,7 +40,8 @@ pub fn generate_scenario(seed: u64, size: Size) -> Scenario {
     }
     let twin_count = scenario.byzantine.iter().filter(|(_, kind)| *kind == BehaviorKind::Twin).count();
     let process_count = validator_count + twin_count;
-    let period_ms = choose(random, &[600, 2_000, 2_000, 5_000]);
+    let period_ms =
+        if random.random_bool(0.03) { 20_000 } else { choose(random, &[600, 2_000, 2_000, 5_000]) };
     for _ in 0..random.random_range(1..=12) {
         let start = Duration::from_micros(random.random_range(0..period_ms * 1_000));
         let max_length_ms = choose(random, &[30, 300, period_ms]);
@@ -50,6 +51,13 @@ pub fn generate_scenario(seed: u64, size: Size) -> Scenario {
         scenario.faults.extend(repair.map(|repair| (start + length, repair)));
     }
     scenario.faults.sort_by_key(|(time, _)| *time);
+    // Once the liars stop for good, every quorum needs nearly all honest validators.
+    if random.random_bool(0.4) {
+        let liars =
+            scenario.byzantine.iter().map(|(validator, _)| *validator).chain(validator_count..process_count);
+        let end = scenario.faults.last().map_or(Duration::ZERO, |(time, _)| *time);
+        scenario.faults.push((end, Fault::Kill(liars.collect())));
+    }
     scenario
 }
 

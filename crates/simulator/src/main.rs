@@ -46,7 +46,7 @@ fn run_seeds(seeds: std::ops::Range<u64>, size: Size) -> bool {
         }
         None
     };
-    let outcomes: Vec<_> = seeds.into_par_iter().map(run_seed).collect();
+    let outcomes: Vec<_> = seeds.clone().into_par_iter().map(run_seed).collect();
     let reports = || outcomes.iter().flatten();
     println!(
         "{} of {} seeds passed: {:.0} s of virtual time, {} events, {} disk losses, {} state syncs, at most {} blocks in memory",
@@ -57,6 +57,14 @@ fn run_seeds(seeds: std::ops::Range<u64>, size: Size) -> bool {
         reports().map(|report| report.wipe_count).sum::<u64>(),
         reports().map(|report| report.state_sync_count).sum::<u64>(),
         reports().map(|report| report.peak_usage.block_count).max().unwrap_or(0),
+    );
+    let recovery_times =
+        seeds.zip(&outcomes).filter_map(|(seed, report)| Some((report.as_ref()?.recovery_time, seed)));
+    let mut recovery_times: Vec<_> = recovery_times.collect();
+    recovery_times.sort_unstable();
+    println!(
+        "slowest recoveries and their seeds: {:?}",
+        &recovery_times[recovery_times.len().saturating_sub(5)..]
     );
     reports().count() == outcomes.len()
 }

@@ -45,6 +45,8 @@ pub(crate) enum LocalEvent {
 pub struct Report {
     /// The virtual time that has passed.
     pub duration: Duration,
+    /// The time from the end of the last fault until every validator had finalized a new block.
+    pub recovery_time: Duration,
     /// The number of processed events.
     pub event_count: u64,
     /// A hash of every event's time and order. Equal runs have equal digests.

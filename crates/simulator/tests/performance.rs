@@ -72,6 +72,19 @@ fn thirteen_of_forty_down_stay_fast_and_fourteen_stop_finalization() {
     simulation.check_liveness().unwrap();
 }
 
+/// With a dead leader in the rotation, a validator that is catching up signs TIMEOUTs, so it is not silent.
+#[test]
+fn a_leader_that_is_catching_up_hands_over_its_window_at_once() {
+    let mut simulation = start_network(Scenario::new(5, 7));
+    simulation.inject_fault(Fault::Kill(vec![0])).unwrap();
+    simulation.inject_fault(Fault::Stall(vec![1], StallScope::Executor, millis(10_000))).unwrap();
+    simulation.run_for(millis(9_000)).unwrap();
+    assert!(simulation.get_status(1).unwrap().is_catching_up);
+    let height = simulation.list_confirmed_headers().len();
+    simulation.run_for(millis(1_000)).unwrap();
+    assert!(simulation.list_confirmed_headers().len() >= height + 45);
+}
+
 #[test]
 fn reputation_removes_a_dead_leader_until_it_returns() {
     let scenario = Scenario { epoch_length_windows: 28, skips_silent_leaders: false, ..Scenario::new(3, 7) };

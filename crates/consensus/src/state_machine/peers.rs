@@ -53,6 +53,12 @@ impl Peers {
         self.records.get(&peer)?.last_participation
     }
 
+    /// Whether the latest TIMEOUT of `peer` is for `window`.
+    pub fn has_abandoned(&self, peer: ValidatorId, window: Window) -> bool {
+        let timeout = self.records.get(&peer).and_then(|record| record.history.timeout.as_ref());
+        timeout.is_some_and(|signed| signed.statement.window == window)
+    }
+
     /// Records a proposal whose signature is valid.
     pub fn record_proposal(&mut self, proposal: &Proposal) {
         let latest = &mut self.records.entry(proposal.leader).or_default().history.proposal;

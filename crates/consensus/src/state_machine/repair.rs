@@ -63,7 +63,7 @@ impl Core {
         let mut fetch =
             fetch.unwrap_or(Fetch { block_id: gap.block_id, attempt_count: 0, next_attempt_at: start_at });
         let is_exhausted = fetch.attempt_count >= MAX_ATTEMPTS && fetch.next_attempt_at <= self.now;
-        let is_distant = gap.slot_bound.0 > self.get_anchor().slot.0 + MAX_SLOT_GAP;
+        let is_distant = self.is_distant(gap.slot_bound);
         if gap.is_certified && (is_distant || is_exhausted || self.catch_up.has_requests()) {
             return if start_at > self.now && !self.catch_up.is_active() {
                 Some(start_at)
@@ -87,6 +87,11 @@ impl Core {
         }
         self.repair.fetch = Some(fetch);
         Some(fetch.next_attempt_at)
+    }
+
+    /// Whether `slot` is too far above our highest certified block to reach it one block at a time.
+    pub(super) fn is_distant(&self, slot: Slot) -> bool {
+        slot.0 > self.get_anchor().slot.0 + MAX_SLOT_GAP
     }
 
     /// Looks below the highest certificate, then below the newest orphan of the current window, whose certificate

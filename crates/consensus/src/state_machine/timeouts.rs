@@ -112,7 +112,7 @@ impl Core {
         self.get_skip_time(self.predict_leader(window), window).map_or(expiry, |time| time.min(expiry))
     }
 
-    /// Returns the time from which `leader` counts as silent, so that its `window` is abandoned without waiting.
+    /// Returns the time from which `window` is abandoned without waiting, because `leader` is silent or cannot lead.
     ///
     /// An early TIMEOUT never affects safety. After more consecutive TIMEOUTs than faulty leaders can explain,
     /// every leader gets the full timeout again, which preserves the liveness argument.
@@ -122,7 +122,13 @@ impl Core {
             return None;
         }
         if leader == self.config.validator {
-            return self.leader.has_forfeited(window).then_some(Duration::ZERO);
+            let cannot_lead = self.leader.has_forfeited(window)
+                || self.is_backlogged()
+                || self.is_distant(self.state.highest_certificate.get_slot());
+            return cannot_lead.then_some(Duration::ZERO);
+        }
+        if self.peers.has_abandoned(leader, window) {
+            return Some(Duration::ZERO);
         }
         let (heard_at, heard_window) = self.peers.get_last_participation(leader).unwrap_or_default();
         let is_behind = heard_window.saturating_add(SILENT_WINDOWS) < self.state.get_window();
@@ -137,6 +143,9 @@ impl Core {
     ) {
         let Timeout { window, high_slot } = signed.statement;
         self.absorb_certificate(certificate);
+        self.needs_advance |= self.config.skips_silent_leaders
+            && window == self.state.get_window()
+            && from == self.predict_leader(window);
         let is_backed = high_slot <= self.state.highest_certificate.get_slot();
         if is_backed
             && !self.timer.switch_slots.contains_key(&window)

@@ -37,6 +37,7 @@ impl Simulation {
             } else if self.list_read_latencies().len() == read_count {
                 "no read barrier has passed".to_owned()
             } else {
+                self.report.recovery_time = self.now - start;
                 return Ok(());
             };
             if self.now >= start + RECOVERY_TIMEOUT {
