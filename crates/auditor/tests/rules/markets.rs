@@ -1,6 +1,6 @@
 //! Deposits, matching and cancellation in market 0, whose `tick_size` is 5 and `lot_size` 10.
 
-use mesa_auditor::Table;
+use mesa_auditor::{Auditor, Table};
 
 use crate::support::instructions::*;
 use crate::support::*;
@@ -211,4 +211,18 @@ fn scheduled_cancels_run_earliest_first_within_the_event_limit() {
     }
     chain.apply_instruction(1, encode_order((1, SELL, 5, 1), GTC));
     assert_eq!(get_seat_funds(&chain, 0)[1], 10);
+}
+
+#[test]
+fn market_holds_at_most_250000_orders() {
+    let snapshot = build_snapshot(&(0..13).map(derive_key).collect::<Vec<_>>(), 3, u64::MAX);
+    let mut chain = Chain { auditor: Auditor::load_snapshot(&snapshot[..]).unwrap(), ..Chain::new() };
+    for wallet in (0..13).rev() {
+        let orders =
+            (0..if wallet == 0 { 9_999 } else { 20_000 }).map(|id| encode_order((id, SELL, 5, 1), GTC));
+        chain.run_instructions(wallet, [encode_deposit(3 * wallet + 1, DEPOSIT)].into_iter().chain(orders));
+    }
+    chain.apply_instruction(0, encode_order((9_999, SELL, 5, 1), GTC));
+    chain.assert_failures(0, [(encode_order((10_000, SELL, 5, 1), GTC), 112)]);
+    chain.apply_instruction(0, encode_replace_quotes(&[(1, SELL, 5, 1)]));
 }

@@ -1,0 +1,59 @@
+//! Runs `mesa audit` against validator processes.
+
+use std::path::Path;
+use std::process::Command;
+
+use mesa_testnet::{LocalCluster, TestNetwork};
+use serde_json::Value;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_mesa");
+
+/// Returns the exit code and the report.
+fn run_audit(
+    cluster: &LocalCluster,
+    genesis_path: &Path,
+    snapshot_path: Option<&Path>,
+) -> (Option<i32>, Value) {
+    let mut command = Command::new(PROGRAM);
+    command
+        .args(["audit", "--output", "json", "--rpc", &cluster.get_rpc_address(0), "--genesis"])
+        .arg(genesis_path);
+    if let Some(path) = snapshot_path {
+        command.arg("--snapshot").arg(path);
+    }
+    let output = command.output().unwrap();
+    let report = serde_json::from_slice(&output.stdout);
+    (output.status.code(), report.unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr))))
+}
+
+/// Copies one of the validator's snapshots, before it is replaced by a later one.
+fn copy_snapshot(snapshot_directory: &Path, destination: &Path) -> bool {
+    let paths = std::fs::read_dir(snapshot_directory).unwrap().map(|entry| entry.unwrap().path());
+    paths
+        .filter(|path| path.extension() == Some("snapshot".as_ref()))
+        .any(|path| std::fs::copy(path, destination).is_ok())
+}
+
+#[test]
+fn audit_verifies_a_cluster_and_refuses_another_chain() {
+    let mut network = TestNetwork::new_local(4);
+    (network.tuning.snapshot_interval_blocks, network.tuning.snapshot_min_interval_s) = (40, 0);
+    let mut cluster = LocalCluster::start(PROGRAM, network).unwrap();
+    let genesis_path = cluster.directory().get_genesis_path();
+    let snapshot_path = cluster.directory().path().join("copy.snapshot");
+    let snapshot_directory = cluster.directory().get_validator_path(0).join("data/snapshots");
+    cluster.wait_until_status(0, |_| copy_snapshot(&snapshot_directory, &snapshot_path)).unwrap();
+    let confirmed_height = cluster.fetch_status(0).unwrap().confirmed_height;
+
+    for snapshot_path in [None, Some(snapshot_path.as_path())] {
+        let (exit_code, report) = run_audit(&cluster, &genesis_path, snapshot_path);
+        assert_eq!(exit_code, Some(0), "{report}");
+        assert_eq!(report["start_height"] == 0, snapshot_path.is_none(), "{report}");
+        assert!(report["confirmed_height"].as_u64().unwrap() >= confirmed_height, "{report}");
+    }
+
+    let other_cluster = LocalCluster::create(PROGRAM, TestNetwork::new_local(4)).unwrap();
+    let (exit_code, report) = run_audit(&cluster, &other_cluster.directory().get_genesis_path(), None);
+    assert_eq!((exit_code, report["finding"]["height"].as_u64()), (Some(1), Some(1)), "{report}");
+    assert!(report["error"].as_str().unwrap().contains("another genesis"), "{report}");
+}
