@@ -12,6 +12,10 @@ use clap::Parser;
 
 use crate::output::OutputFormat;
 
+/// Reuses block-sized buffers. The system allocator unmaps them, and each page fault is costly in a virtual machine.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Mesa Clearing: a payments and trading ledger that audits every block before it votes.
 #[derive(Parser)]
 #[command(name = "mesa", version)]

@@ -10,7 +10,7 @@ use mesa_consensus::{BlockTemplate, Input, LeaderView};
 use mesa_mempool::{LeaderPool, Outbox, PackingLimits, UnconfirmedChain, select_target_windows};
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::block::Entries;
-use mesa_types::{Block, ChainId, ExecutedBlock, PayloadBuilder, Slot, ValidatorId};
+use mesa_types::{Block, ChainId, ExecutedBlock, PayloadBuilder, Slot, ValidatorId, WalletId};
 use parking_lot::Mutex;
 
 use crate::Tuning;
@@ -117,11 +117,40 @@ pub(crate) struct MempoolService {
     pub state: MempoolState,
 }
 
-#[derive(Default)]
 pub(crate) struct MempoolState {
+    /// Each wallet's nonce below `chain`. Packing reads it with one cache miss and no lock.
+    confirmed_nonces: Vec<u64>,
+    block_cost_limit: u64,
     chain: UnconfirmedChain,
     pool: LeaderPool,
     view: LeaderView,
+}
+
+impl MempoolState {
+    /// Call before the first block is confirmed in `store`.
+    pub fn new(store: &ChainStore) -> Self {
+        let state = store.read_state(ReadLevel::Confirmed);
+        Self {
+            confirmed_nonces: (0..)
+                .map_while(|index| Some(state.get_wallet(WalletId(index))?.nonce))
+                .collect(),
+            block_cost_limit: state.get_global().block_cost_limit,
+            chain: UnconfirmedChain::default(),
+            pool: LeaderPool::default(),
+            view: LeaderView::default(),
+        }
+    }
+
+    fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
+        for (index, wallet) in &executed.delta.wallets.0 {
+            match self.confirmed_nonces.get_mut(*index as usize) {
+                Some(nonce) => *nonce = wallet.nonce,
+                None => self.confirmed_nonces.push(wallet.nonce),
+            }
+        }
+        self.pool.handle_confirmed(executed);
+        self.chain.handle_confirmed(&executed.block);
+    }
 }
 
 impl MempoolService {
@@ -153,8 +182,7 @@ impl MempoolService {
             Event::BuildPayload(template) => self.build_block(&template)?,
             Event::Confirmed(executed) => {
                 self.handle.outbox.lock().handle_confirmed(&executed);
-                self.state.pool.handle_confirmed(&executed);
-                self.state.chain.handle_confirmed(&executed.block);
+                self.state.handle_confirmed(&executed);
             }
         }
         Ok(())
@@ -207,12 +235,10 @@ impl MempoolService {
         self.forward_transactions();
         template.pending_ancestors.iter().for_each(|block| self.state.chain.insert(block.clone()));
         let unconfirmed_blocks = self.state.chain.list_ancestors(template.parent_id);
-        let state = self.store.read_state(ReadLevel::Confirmed);
-        let static_cost = self.tuning.block_cost_target.min(state.get_global().block_cost_limit / 2);
+        let static_cost = self.tuning.block_cost_target.min(self.state.block_cost_limit / 2);
         let limits = PackingLimits { byte_count: template.max_payload_bytes, static_cost };
-        let get_nonce = |wallet| state.get_wallet(wallet).map(|record| record.nonce);
+        let get_nonce = |wallet: WalletId| self.state.confirmed_nonces.get(wallet.to_index()).copied();
         let payload = self.state.pool.pack_block(template.slot, &unconfirmed_blocks, limits, get_nonce);
-        drop(state);
         let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.inbox.post_local(Input::PayloadReady(template.build_block(
             &self.chain_id,

@@ -19,22 +19,19 @@ use crate::driver::Driver;
 use crate::health::Health;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
-use crate::mempool_service::{MempoolHandle, MempoolService};
+use crate::mempool_service::{MempoolHandle, MempoolService, MempoolState};
 use crate::metrics::Metrics;
 use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode};
 use crate::restore::{RestoredState, restore_state};
 use crate::routing::Router;
 use crate::state_sync::{self, StateSync, SyncHandle};
-use crate::threads::Supervisor;
+use crate::threads::{Supervisor, start_worker_pool};
 use crate::{Config, block_server, committer, log_writer, monitoring};
 
 /// Runs a validator in this process. It returns only with a fatal error or [`crate::RestartRequired`].
 pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let core_count = config.tuning.get_core_count();
-    rayon::ThreadPoolBuilder::new()
-        .num_threads(core_count)
-        .thread_name(|index| format!("worker-{index}"))
-        .build_global()?;
+    start_worker_pool(core_count)?;
     let identity = Identity::load(config)?;
     let (chain_id, validator) = (identity.chain_id, identity.validator);
     tracing::info!(%chain_id, %validator, core_count, signature_backend = mesa_crypto::get_backend_name(), "starting");
@@ -96,7 +93,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         router: router.clone(),
         inbox: inbox.clone(),
         metrics: metrics.clone(),
-        state: Default::default(),
+        state: MempoolState::new(&store),
     };
     let driver = Driver {
         core,

@@ -2,6 +2,20 @@
 
 use crossbeam_channel::{Receiver, Sender};
 
+/// The nice value of the worker pool. Its long jobs then yield to consensus, packing and network threads.
+const WORKER_NICE_VALUE: i32 = 10;
+
+/// Starts the global pool on which both executors check signatures and hash.
+pub(crate) fn start_worker_pool(core_count: usize) -> Result<(), rayon::ThreadPoolBuildError> {
+    let lower_priority = |_| {
+        if let Err(error) = rustix::process::nice(WORKER_NICE_VALUE) {
+            tracing::warn!(%error, "cannot lower a worker's priority");
+        }
+    };
+    let builder = rayon::ThreadPoolBuilder::new().num_threads(core_count).start_handler(lower_priority);
+    builder.thread_name(|index| format!("worker-{index}")).build_global()
+}
+
 /// Reports errors that end the process. The validator is crash-only: its disk is valid at every instant,
 /// so it has no shutdown sequence.
 #[derive(Clone)]
