@@ -88,7 +88,10 @@ pub(crate) struct Measurements {
 impl Measurements {
     pub fn from_record(record: &LoadRecord, duration_us: u64, timeouts: Timeouts) -> Self {
         let mut total = Self { duration_us, ..Self::default() };
-        total.longest_confirmation_gap_us = find_longest_gap(&list_confirmation_times(record), 0);
+        let mut times_us = list_confirmation_times(record);
+        // Confirmations that stop before the schedule ends leave a last gap.
+        times_us.push(times_us.last().map_or(0, |last_us| duration_us.max(*last_us)));
+        total.longest_confirmation_gap_us = find_longest_gap(&times_us, 0);
         let parts: Vec<_> =
             record.senders.par_iter().map(|sender| Self::from_sender(sender, timeouts)).collect();
         parts.iter().for_each(|part| total.merge(part));

@@ -14,6 +14,7 @@ use crate::routing::{Purpose, select_index};
 use crate::schedule::Schedule;
 
 const PROBE_INTERVAL_US: u64 = 250_000;
+const MAX_BATCH_LENGTH: usize = 2048;
 
 /// The limits that a sender applies.
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +38,7 @@ struct Endpoint {
     probes: VecDeque<(u32, u64)>,
     next_probe_us: u64,
     highest_confirmed_slot: Slot,
-    outbox: Vec<u32>,
+    outbox: VecDeque<u32>,
 }
 
 pub(super) struct Dispatcher {
@@ -102,9 +103,10 @@ impl Dispatcher {
         !self.endpoints[endpoint].outbox.is_empty()
     }
 
-    /// Removes and returns the indexes to write to `endpoint`.
+    /// Removes and returns the next indexes to write to `endpoint`.
     pub fn take_outbox(&mut self, endpoint: usize) -> Vec<u32> {
-        std::mem::take(&mut self.endpoints[endpoint].outbox)
+        let outbox = &mut self.endpoints[endpoint].outbox;
+        outbox.drain(..outbox.len().min(MAX_BATCH_LENGTH)).collect()
     }
 
     pub fn handle_outcome(&mut self, endpoint: usize, index: u32, outcome: Outcome, now_us: u64) {
@@ -159,9 +161,11 @@ impl Dispatcher {
         self.record.earliest_finality_log.record(slot, now_us);
     }
 
-    /// Moves the wallets and unanswered transactions of `endpoint` to the other endpoints.
-    pub fn handle_failure(&mut self, endpoint: usize, now_us: u64) {
-        self.record.failover_count += u64::from(!self.endpoints[endpoint].is_excluded);
+    /// Moves the wallets and unanswered transactions of `endpoint` to the other endpoints. Returns whether
+    /// the endpoint was in use until now.
+    pub fn handle_failure(&mut self, endpoint: usize, now_us: u64) -> bool {
+        let was_in_use = !self.endpoints[endpoint].is_excluded;
+        self.record.failover_count += u64::from(was_in_use);
         self.set_excluded(endpoint, true);
         let state = &mut self.endpoints[endpoint];
         state.silent_since_us = None;
@@ -172,6 +176,7 @@ impl Dispatcher {
         indexes.dedup();
         self.record.resubmitted_after_failover += indexes.len() as u64;
         indexes.into_iter().for_each(|index| self.send(index, now_us));
+        was_in_use
     }
 
     /// Whether every transaction is finalized or abandoned, or the last one has timed out.
@@ -204,7 +209,7 @@ impl Dispatcher {
         self.record.observations[index as usize].set_in_flight(endpoint);
         let state = &mut self.endpoints[endpoint];
         state.in_flight.push_back((index, now_us));
-        state.outbox.push(index);
+        state.outbox.push_back(index);
         state.silent_since_us.get_or_insert_with(|| self.progress.get_time_us());
     }
 
@@ -230,10 +235,12 @@ impl Dispatcher {
 
     /// Resubmits what `endpoint` has left unanswered for half the timeout, and fails over if it is stalled.
     fn check_endpoint(&mut self, endpoint: usize, now_us: u64) {
+        // While the connection is congested, the unanswered transactions may not have been written yet.
+        let is_congested = self.has_outbox(endpoint);
         while let Some(&(index, sent_us)) = self.endpoints[endpoint].in_flight.front() {
             let observation = &self.record.observations[index as usize];
             let is_unanswered = observation.is_in_flight_at(endpoint);
-            if is_unanswered && now_us - sent_us <= self.timeouts.transaction_us / 2 {
+            if is_unanswered && (is_congested || now_us - sent_us <= self.timeouts.transaction_us / 2) {
                 break;
             }
             self.endpoints[endpoint].in_flight.pop_front();

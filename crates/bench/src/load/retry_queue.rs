@@ -8,6 +8,7 @@ use mesa_types::WalletId;
 use rustc_hash::FxHashMap;
 
 const ROUND_INTERVAL_US: u64 = 10_000;
+const MAX_BACKOFF_US: u64 = 40_000;
 const MAX_RETRY_DELAY_US: u64 = 100_000;
 const MIN_ROUND_LENGTH: usize = 512;
 const MAX_ROUND_LENGTH: usize = 16_384;
@@ -20,6 +21,8 @@ pub(super) struct RetryQueue {
     counts_by_wallet: FxHashMap<WalletId, u32>,
     round_length: usize,
     next_round_us: u64,
+    /// The least delay after a refusal. It doubles while consecutive rounds are refused.
+    backoff_us: u64,
     has_refusal_since_round: bool,
 }
 
@@ -38,7 +41,8 @@ impl RetryQueue {
     /// stream of refusals would delay it indefinitely.
     pub fn record_refusal(&mut self, now_us: u64, retry_after_us: u64) {
         if !std::mem::replace(&mut self.has_refusal_since_round, true) {
-            self.next_round_us = now_us + retry_after_us.clamp(ROUND_INTERVAL_US, MAX_RETRY_DELAY_US);
+            self.backoff_us = (2 * self.backoff_us).clamp(ROUND_INTERVAL_US, MAX_BACKOFF_US);
+            self.next_round_us = now_us + retry_after_us.clamp(self.backoff_us, MAX_RETRY_DELAY_US);
         }
     }
 
@@ -49,6 +53,7 @@ impl RetryQueue {
         }
         let has_refusal = std::mem::take(&mut self.has_refusal_since_round);
         let length = if has_refusal { self.round_length / 2 } else { self.round_length * 2 };
+        self.backoff_us = if has_refusal { self.backoff_us } else { 0 };
         self.round_length = length.clamp(MIN_ROUND_LENGTH, MAX_ROUND_LENGTH);
         self.next_round_us = now_us + ROUND_INTERVAL_US;
         (0..self.round_length).map_while(|_| self.pop()).collect()

@@ -44,10 +44,7 @@ pub(super) fn run_sender(
     let sender = Rc::new(Sender { context, schedule, dispatcher: dispatcher.into(), outbox_signals });
     let tasks = LocalSet::new();
     for endpoint in 0..endpoint_count {
-        if is_home(endpoint) {
-            sender.outbox_signals[endpoint].notify_one();
-        }
-        tasks.spawn_local(sender.clone().maintain_connection(endpoint));
+        tasks.spawn_local(sender.clone().maintain_connection(endpoint, is_home(endpoint)));
     }
     runtime
         .block_on(tasks.run_until(async { while ticks.changed().await.is_ok() && sender.handle_tick() {} }));
@@ -68,15 +65,16 @@ impl Sender {
         !dispatcher.is_finished(now_us)
     }
 
-    async fn maintain_connection(self: Rc<Self>, endpoint: usize) {
-        let mut last_message = String::new();
+    async fn maintain_connection(self: Rc<Self>, endpoint: usize, is_home: bool) {
+        if is_home {
+            self.outbox_signals[endpoint].notify_one();
+        }
         loop {
             self.outbox_signals[endpoint].notified().await;
             let Err(error) = self.run_connection(endpoint).await;
             let now_us = self.context.get_time_us();
-            self.dispatcher.borrow_mut().handle_failure(endpoint, now_us);
-            if std::mem::replace(&mut last_message, error.to_string()) != last_message {
-                eprintln!("{:.3} s: {last_message}", now_us as f64 / 1e6);
+            if self.dispatcher.borrow_mut().handle_failure(endpoint, now_us) && is_home {
+                eprintln!("{:.3} s: {error}", now_us as f64 / 1e6);
             }
             tokio::time::sleep(RECONNECT_DELAY).await;
         }
@@ -89,11 +87,18 @@ impl Sender {
         let write_batches = async {
             loop {
                 let batch = self.dispatcher.borrow_mut().take_outbox(endpoint);
+                if batch.is_empty() {
+                    self.outbox_signals[endpoint].notified().await;
+                    continue;
+                }
                 let first_sequence = indexes.borrow().len() as u64;
                 indexes.borrow_mut().extend_from_slice(&batch);
                 let transactions = batch.iter().map(|index| self.schedule.get_bytes(*index as usize));
                 writer.send_transactions(first_sequence, transactions).await?;
-                self.outbox_signals[endpoint].notified().await;
+                if self.dispatcher.borrow().has_outbox(endpoint) {
+                    // A backlog must not delay the ticks or the replies.
+                    tokio::task::yield_now().await;
+                }
             }
         };
         let read_events = async {

@@ -60,8 +60,9 @@ impl Workload {
         ensure!(self.rate > 0, "rate is 0, expected at least 1");
         ensure!(layout.wallet_count >= 8, "wallet_count is {}, expected at least 8", layout.wallet_count);
         let mut random = Random::seed_from_u64(self.seed);
-        // The last wallet is reserved as the hot account's owner and as the single sender.
-        let wallets = layout.market_maker_count..layout.wallet_count - 1;
+        // The last two wallets are reserved: one owns the hot account and is the single sender, and the very last
+        // funds other clients that run beside the benchmark.
+        let wallets = layout.market_maker_count..layout.wallet_count - 2;
         let is_uniform = self.name == WorkloadName::Uniform;
         Ok(Generator {
             workload: self,
@@ -116,7 +117,7 @@ impl Generator {
     fn draw_operation(&mut self, time_us: u64) -> Operation {
         use WorkloadName::{DeepBook, HotAccount, OneSender};
         let name = self.workload.name;
-        let reserved_wallet = WalletId(self.layout.wallet_count - 1);
+        let reserved_wallet = WalletId(self.layout.wallet_count - 2);
         let payer = self.payers.draw_wallet(&mut self.random);
         let ((wallet, action), unaffected) =
             if name == HotAccount && self.random.random_bool(HOT_ACCOUNT_SHARE) {
@@ -193,10 +194,10 @@ mod tests {
     fn stress_patterns_have_the_stated_shares() {
         let operations = generate(WorkloadName::HotAccount, 1);
         assert_share(&operations, 0.5, |operation| {
-            matches!(operation.action, Action::Transfer { to: WalletId(9_999), .. })
+            matches!(operation.action, Action::Transfer { to: WalletId(9_998), .. })
         });
         assert_share(&operations, 0.5, |operation| operation.unaffected);
-        assert_share(&generate(WorkloadName::OneSender, 1), 0.95, |operation| operation.wallet.0 == 9_999);
+        assert_share(&generate(WorkloadName::OneSender, 1), 0.95, |operation| operation.wallet.0 == 9_998);
         assert_share(&generate(WorkloadName::Bursts, 1), 0.25, |operation| {
             BURST_RANGE_US.contains(&operation.time_us)
         });

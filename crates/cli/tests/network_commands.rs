@@ -1,0 +1,203 @@
+//! Runs `mesa demo`, `genesis`, `cluster` and `bench` as a user would.
+
+use std::io::{BufRead, BufReader};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use mesa_crypto::{KeyFile, SigningKey};
+use mesa_testnet::{InitialState, LocalCluster, NetworkDirectory, PortReservation, StateLayout, TestNetwork};
+use serde_json::Value;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_mesa");
+/// Long enough that a busy machine causes no miss.
+const SMALL_LOAD: &str = "--wallets 300 --rate 500 --seconds 1 --timeout-ms 120000";
+
+fn build_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.current_dir(directory).args(arguments.split_whitespace()).args(["--output", "json"]);
+    command
+}
+
+fn run_successfully(directory: &Path, arguments: &str) -> Value {
+    let output = build_command(directory, arguments).output().unwrap();
+    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "mesa {arguments} failed:\n{stderr}\n{stdout}");
+    serde_json::from_str(&stdout).unwrap()
+}
+
+fn assert_failure(directory: &Path, arguments: &str, expected: &str) {
+    let output = build_command(directory, arguments).output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && stderr.contains(expected),
+        "stderr is {stderr:?}, expected {expected:?}"
+    );
+}
+
+fn assert_complete_and_checked(report: &Value) {
+    let submitted = &report["submitted"];
+    assert!(submitted.as_u64().unwrap() > 0, "{report}");
+    assert_eq!(
+        [&report["confirmed"], &report["finalized"], &report["check"]["outcomes"]],
+        [submitted; 3],
+        "{report}"
+    );
+    assert_eq!(report["violations"], serde_json::json!([]));
+}
+
+#[test]
+fn demo_settles_payments_and_a_trade() {
+    let result = run_successfully(Path::new("."), "demo");
+    let amounts: Vec<_> =
+        result["balances"].as_array().unwrap().iter().map(|balance| &balance["amount"]).collect();
+    assert_eq!(amounts, ["998874.48", "10040", "1000085.47", "1000040.00", "1000025.00"]);
+}
+
+#[test]
+fn local_benchmark_reports_every_documented_field() {
+    let report = run_successfully(Path::new("."), &format!("bench --local 4 {SMALL_LOAD} --read-rate 20"));
+    assert_complete_and_checked(&report);
+    for field in ["refused", "timed_out", "vetoes"] {
+        assert_eq!(report[field], 0, "{field}");
+    }
+    for field in ["confirmed_per_second", "worst_second_p99_ms", "cpu_us_per_transaction"] {
+        assert!(report[field].as_f64().unwrap() > 0.0, "{field}");
+    }
+    for group in [&report, &report["by_class"]["payment"], &report["by_class"]["market"]] {
+        for latency in [&group["confirm_ms"], &group["finalize_ms"]] {
+            let values = ["p50", "p99", "p999", "max"].map(|name| latency[name].as_f64().unwrap());
+            assert!(values[0] > 0.0 && values.is_sorted(), "{latency}");
+        }
+    }
+    assert!(report["failed"].is_u64() && report["check"]["balances"].as_u64().unwrap() > 100);
+    assert_eq!((&report["check"]["validators"], &report["reads"]["submitted"]), (&4.into(), &80.into()));
+}
+
+#[test]
+fn trace_runs_and_a_malformed_line_stops_the_command() {
+    let directory = tempfile::tempdir().unwrap();
+    let written =
+        run_successfully(directory.path(), &format!("bench {SMALL_LOAD} --write-trace trace.jsonl"));
+    let report =
+        run_successfully(directory.path(), "bench --local 1 --trace trace.jsonl --timeout-ms 120000");
+    assert_complete_and_checked(&report);
+    assert_eq!(report["submitted"], written["operation_count"]);
+    let path = directory.path().join("trace.jsonl");
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + "{\"time_us\":0}\n").unwrap();
+    let expected = format!("line {}: missing field", written["operation_count"].as_u64().unwrap() + 2);
+    assert_failure(directory.path(), "bench --local 1 --trace trace.jsonl", &expected);
+}
+
+#[test]
+fn shards_and_repeated_runs_share_a_running_cluster_and_a_forged_history_is_reported() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let state = InitialState::Workload(StateLayout::new(300, 2000).unwrap());
+    let mut cluster =
+        LocalCluster::start(PROGRAM, TestNetwork { state, ..TestNetwork::new_local(4) }).unwrap();
+    let rpc = format!("--rpc {}", cluster.list_rpc_addresses().join(" "));
+    for index in 0..2 {
+        let arguments =
+            format!("bench {rpc} {SMALL_LOAD} --shard {index}/2 --check skip --history {index}.jsonl");
+        std::fs::write(
+            directory.join(format!("{index}.json")),
+            run_successfully(directory, &arguments).to_string(),
+        )
+        .unwrap();
+    }
+    let merged = run_successfully(directory, "bench-merge 0.json 1.json");
+    assert_eq!(merged["check"], Value::Null);
+    cluster.kill(3).unwrap();
+    let repeated = run_successfully(directory, &format!("bench {rpc} {SMALL_LOAD}"));
+    assert_complete_and_checked(&repeated);
+    assert_eq!(merged["confirmed"], repeated["submitted"]);
+    let checked = run_successfully(directory, &format!("bench-check {rpc} --history 0.jsonl 1.jsonl"));
+    assert_eq!(checked["check"]["outcomes"], merged["confirmed"]);
+
+    let history = std::fs::read_to_string(directory.join("0.jsonl")).unwrap();
+    std::fs::write(directory.join("0.jsonl"), history.replacen("\"slot\":", "\"slot\":99999", 1)).unwrap();
+    assert_failure(directory, &format!("bench-check {rpc} --history 0.jsonl"), "has 1 violations");
+    assert_failure(directory, &format!("bench {rpc} --wallets 400"), "does not have the benchmark state");
+}
+
+#[test]
+fn hosts_build_the_same_genesis_and_only_their_own_validators() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_genesis = |arguments| {
+        let common =
+            "genesis --hosts a.invalid,b.invalid --validators-per-host 2 --seed example --wallets 100";
+        run_successfully(directory.path(), &format!("{common} {arguments}"))
+    };
+    let first = run_genesis("--data-dir a --host-index 0");
+    let shared = run_genesis("--data-dir b --public-only");
+    let second = run_genesis("--data-dir b --host-index 1 --reuse-genesis");
+    assert_eq!([&shared["chain_id"], &second["chain_id"]], [&first["chain_id"]; 2]);
+    assert_eq!(
+        second["configs"],
+        serde_json::json!(["b/validator-2/config.toml", "b/validator-3/config.toml"])
+    );
+    assert_failure(directory.path(), "genesis --data-dir a", "already exists");
+    assert_failure(
+        directory.path(),
+        "genesis --chain slot_duration_ms=0",
+        "slot_duration_ms is 0, expected 1 to",
+    );
+}
+
+#[test]
+fn production_network_starts_from_public_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    let ports = PortReservation::reserve(3).unwrap();
+    let (validator_key, operator_key) = (SigningKey::generate(), SigningKey::generate());
+    let description = format!(
+        "operator_key = '{}'\nfee_asset = {{ symbol = 'USD', decimals = 2, initial_supply = 100 }}\n\
+         [[validators]]\naddress = '127.0.0.1:{}'\nstake = 5\nkey = '{}'\n",
+        operator_key.public_key(),
+        ports.base_port + 2,
+        validator_key.public_key(),
+    );
+    std::fs::write(directory.path().join("network.toml"), description).unwrap();
+    let result = run_successfully(
+        directory.path(),
+        &format!("genesis --description network.toml --base-port {}", ports.base_port),
+    );
+    let network = NetworkDirectory::new(directory.path().join("mesa-data"));
+    KeyFile { key: validator_key, wallet: None }
+        .write(&network.get_validator_path(0).join("key.json"))
+        .unwrap();
+    let arguments = "validator --config mesa-data/validator-0/config.toml --initialize";
+    assert!(build_command(directory.path(), arguments).status().unwrap().success());
+    let mut cluster = LocalCluster::open(PROGRAM, network).unwrap();
+    cluster.start_stopped().unwrap();
+    let status = cluster.wait_until_status(0, |status| status.finalized_height > 0).unwrap();
+    assert_eq!(result["chain_id"], status.chain_id.to_string());
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn cluster_resumes_its_directory_and_its_validators_die_with_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let ports = PortReservation::reserve(6).unwrap();
+    let run_and_kill_cluster = |arguments: &str| {
+        let mut child = build_command(directory.path(), arguments).stdout(Stdio::piped()).spawn().unwrap();
+        let line = BufReader::new(child.stdout.take().unwrap()).lines().next();
+        child.kill().unwrap();
+        child.wait().unwrap();
+        let start_time = Instant::now();
+        while (0..6).any(|offset| TcpStream::connect(("127.0.0.1", ports.base_port + offset)).is_ok()) {
+            assert!(
+                start_time.elapsed() < Duration::from_secs(60),
+                "a validator outlived the cluster command"
+            );
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        serde_json::from_str::<Value>(&line.unwrap().unwrap()).unwrap()
+    };
+    let created = run_and_kill_cluster(&format!("cluster --validators 2 --base-port {}", ports.base_port));
+    assert_eq!(created["validators"][0]["rpc"], format!("http://127.0.0.1:{}", ports.base_port));
+    assert_eq!(created["wallets"][1], "mesa-data/wallets/alice.json");
+    assert_eq!(run_and_kill_cluster("cluster")["chain_id"], created["chain_id"]);
+    assert_failure(directory.path(), "cluster --validators 3", "--validators is 3, expected 2");
+}
