@@ -1,5 +1,6 @@
 //! The messages that wait for one WebSocket, and the memory of all unsent responses.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -72,9 +73,9 @@ impl ResponseBudget {
 
 #[derive(Default)]
 struct Backlog {
-    messages: std::collections::VecDeque<Bytes>,
+    messages: VecDeque<Bytes>,
     byte_count: usize,
-    has_overflowed: bool,
+    is_closed: bool,
 }
 
 /// A bounded queue of messages to one client. Pushing never blocks.
@@ -83,23 +84,26 @@ pub(crate) struct Outbox {
     backlog: Mutex<Backlog>,
     has_messages: Notify,
     has_capacity: Notify,
+    has_closed: Notify,
 }
 
 impl Outbox {
     pub fn new(budget: ResponseBudget) -> Self {
-        Self { budget, backlog: Mutex::default(), has_messages: Notify::new(), has_capacity: Notify::new() }
+        let [has_messages, has_capacity, has_closed] = Default::default();
+        Self { budget, backlog: Mutex::default(), has_messages, has_capacity, has_closed }
     }
 
+    /// Queues `message`, or closes the outbox if the backlog is over its limit.
     pub fn push_message(&self, message: Bytes) {
         let limit =
             if self.budget.is_exhausted() { MAX_BACKLOG_BYTES_UNDER_PRESSURE } else { MAX_BACKLOG_BYTES };
         let mut backlog = self.backlog.lock();
-        if backlog.has_overflowed || backlog.byte_count > limit {
-            *backlog = Backlog { has_overflowed: true, ..Backlog::default() };
-        } else {
-            backlog.byte_count += message.len();
-            backlog.messages.push_back(message);
+        if backlog.is_closed || backlog.byte_count > limit {
+            *backlog = Backlog { is_closed: true, ..Backlog::default() };
+            return self.has_closed.notify_one();
         }
+        backlog.byte_count += message.len();
+        backlog.messages.push_back(message);
         drop(backlog);
         self.has_messages.notify_one();
     }
@@ -109,8 +113,12 @@ impl Outbox {
     }
 
     /// Drops the backlog and every later message.
-    pub fn discard_messages(&self) {
-        *self.backlog.lock() = Backlog { has_overflowed: true, ..Backlog::default() };
+    pub fn close(&self) {
+        *self.backlog.lock() = Backlog { is_closed: true, ..Backlog::default() };
+    }
+
+    pub async fn wait_for_overflow(&self) {
+        self.has_closed.notified().await;
     }
 
     /// Waits until the client has taken most of the backlog.
@@ -124,14 +132,11 @@ impl Outbox {
         }
     }
 
-    /// Waits for messages and returns one write's worth, or `None` if the backlog overflowed.
-    pub async fn take_messages(&self) -> Option<Vec<Bytes>> {
+    /// Waits for messages and returns one write's worth.
+    pub async fn take_messages(&self) -> Vec<Bytes> {
         loop {
             {
                 let mut backlog = self.backlog.lock();
-                if backlog.has_overflowed {
-                    return None;
-                }
                 let (mut messages, mut byte_count) = (Vec::new(), 0);
                 while byte_count < PAUSE_BYTES
                     && let Some(message) = backlog.messages.pop_front()
@@ -142,7 +147,7 @@ impl Outbox {
                 if !messages.is_empty() {
                     backlog.byte_count -= byte_count;
                     self.has_capacity.notify_waiters();
-                    return Some(messages);
+                    return messages;
                 }
             }
             self.has_messages.notified().await;

@@ -47,8 +47,9 @@ pub(crate) async fn run_session(backend: Arc<Backend>, socket: WebSocket) {
     let error = tokio::select! {
         error = session.read_requests(reader) => error,
         error = write_outbox(&backend, &outbox, &mut writer) => error,
+        () = outbox.wait_for_overflow() => Some(build_slow_consumer_error("its backlog exceeded the limit")),
     };
-    outbox.discard_messages();
+    outbox.close();
     let close = async {
         if let Some(error) = error {
             let termination = ServerMessage::Termination(Termination { subscription: None, error });
@@ -71,17 +72,20 @@ async fn write_outbox(
     writer: &mut SplitSink<WebSocket, Frame>,
 ) -> Option<RpcError> {
     let write_timeout = backend.config.write_timeout;
-    let cause = loop {
-        let Some(messages) = outbox.take_messages().await else {
-            break "its backlog exceeded the limit".to_owned();
-        };
+    loop {
+        let messages = outbox.take_messages().await;
         let mut frames = futures_util::stream::iter(messages.into_iter().map(|json| Ok(to_frame(json))));
         match timeout(write_timeout, writer.send_all(&mut frames)).await {
             Ok(result) => result.ok()?,
-            Err(_) => break format!("a write took over {write_timeout:?}"),
+            Err(_) => {
+                return Some(build_slow_consumer_error(&format!("a write took over {write_timeout:?}")));
+            }
         }
-    };
-    Some(RpcError::new(ErrorCode::SlowConsumer, format!("the client reads too slowly: {cause}")))
+    }
+}
+
+fn build_slow_consumer_error(cause: &str) -> RpcError {
+    RpcError::new(ErrorCode::SlowConsumer, format!("the client reads too slowly: {cause}"))
 }
 
 impl Session {

@@ -1,0 +1,334 @@
+//! A one-validator chain with the real executor and store, and no consensus. It verifies no transaction signature.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use mesa_api::NodeStatus;
+use mesa_crypto::{Committee, SigningKey, ValidatorKeys};
+use mesa_executor::{Executor, PreparedBlock, Strategy};
+use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, RpcConfig, RpcServer, Unavailable};
+use mesa_storage::{
+    BlockLog, ChainStore, DataDirectory, ReadLevel, Snapshot, SnapshotHeader, StoreConfig, StoreHooks,
+};
+use mesa_types::state::{
+    Account, AccountProof, Asset, Global, Market, MarketTables, Seat, StateTables, Wallet,
+};
+use mesa_types::*;
+use parking_lot::Mutex;
+
+/// The number of blocks from the finalized block to the confirmed one.
+pub const ROOT_DEPTH: u64 = 3;
+pub const INITIAL_BALANCE: u64 = 1_000_000_000;
+const SEAT_COUNT: u32 = 4;
+
+/// Runs inside `Node::submit`, after admission.
+pub type SubmitHook = Arc<dyn Fn(&TestChain, &[Bytes]) + Send + Sync>;
+
+/// What a test changes about the node's behavior.
+#[derive(Default)]
+pub struct Controls {
+    pub submit_hook: Option<SubmitHook>,
+    pub refusal: Option<Refusal>,
+    /// Receives one sender per read barrier, which resolves when the test uses it. Without this, barriers resolve at once.
+    pub barriers: Option<tokio::sync::mpsc::UnboundedSender<tokio::sync::oneshot::Sender<()>>>,
+    /// The next account proof is made on a block with these entries, which is then abandoned.
+    pub abandoned_entries: Option<Vec<Bytes>>,
+    pub is_catching_up: bool,
+}
+
+pub struct TestChain {
+    pub genesis: Genesis,
+    pub chain_id: ChainId,
+    pub store: Arc<ChainStore>,
+    pub controls: Mutex<Controls>,
+    pub pending: Mutex<BTreeMap<(WalletId, u64), (Admission, Bytes)>>,
+    pub servers: Mutex<Vec<RpcServer>>,
+    executor: Mutex<Executor>,
+    committee: Committee,
+    _directory: tempfile::TempDir,
+}
+
+pub fn derive_key(wallet: u32) -> SigningKey {
+    SigningKey::from_seed(Hash::digest(&[&wallet.to_le_bytes()]).0)
+}
+
+/// Wallet `w` owns the accounts `2 * w` and `2 * w + 1`, in assets 0 and 1. The first four have seats in market 0.
+fn build_tables(wallet_count: u32) -> StateTables {
+    let global =
+        Global { operator: WalletId(0), treasury: AccountId(0), min_fee: 1, block_cost_limit: u64::MAX };
+    let asset = Asset {
+        supply: u64::from(wallet_count + SEAT_COUNT) * INITIAL_BALANCE,
+        symbol: [b'A'; 16],
+        ..Asset::default()
+    };
+    let build_seat = |index| Seat {
+        wallet: WalletId(index),
+        base_free: INITIAL_BALANCE,
+        quote_free: INITIAL_BALANCE,
+        ..Seat::default()
+    };
+    let market = Market {
+        base_asset: AssetId(1),
+        quote_asset: AssetId(0),
+        tick_size: 1,
+        lot_size: 1,
+        next_sequence: 0,
+    };
+    let markets =
+        vec![MarketTables { market, seats: (0..SEAT_COUNT).map(build_seat).collect(), orders: Vec::new() }];
+    let mut tables = StateTables { global, assets: vec![asset; 2], markets, ..StateTables::default() };
+    for index in 0..wallet_count {
+        tables.accounts.push(Account::new(WalletId(index), AssetId(0), INITIAL_BALANCE, AccountId::NONE));
+        tables.accounts.push(Account::new(
+            WalletId(index),
+            AssetId(1),
+            INITIAL_BALANCE,
+            AccountId(2 * index),
+        ));
+        tables.wallets.push(Wallet {
+            key: derive_key(index).public_key(),
+            last_account: AccountId(2 * index + 1),
+            ..Wallet::default()
+        });
+    }
+    tables
+}
+
+fn derive_validator_keys() -> ValidatorKeys {
+    ValidatorKeys::from_seed([1; 32])
+}
+
+impl TestChain {
+    pub fn new(name: &str, wallet_count: u32) -> Arc<Self> {
+        let tables = build_tables(wallet_count);
+        let genesis = Genesis {
+            version: 1,
+            name: name.into(),
+            state_hash: mesa_ledger::compute_state_hash(&tables),
+            scheme: SignatureScheme::Ed25519,
+            slot_duration_ms: 1,
+            window_timeout_ms: 100,
+            epoch_length_windows: 100,
+            max_block_bytes: 4 << 20,
+            validators: vec![derive_validator_keys().to_validator_info(1, SignatureScheme::Ed25519)],
+        };
+        let (chain_id, temporary_directory) = (genesis.compute_chain_id(), tempfile::tempdir().unwrap());
+        let executor = Executor::new(mesa_ledger::State::new(&tables).unwrap(), genesis.compute_result());
+        let directory = DataDirectory::open(temporary_directory.path(), chain_id).unwrap();
+        let (log, _) = BlockLog::open(&directory, 0).unwrap();
+        let snapshot = Snapshot { header: SnapshotHeader::from_genesis(&genesis), tables };
+        let hooks = StoreHooks { verify_snapshot: Box::new(|_| Ok(())), handle_event: Box::new(drop) };
+        Arc::new(Self {
+            store: ChainStore::open(
+                &directory,
+                log.get_reader(),
+                snapshot,
+                None,
+                StoreConfig::default(),
+                hooks,
+            )
+            .unwrap(),
+            committee: Committee::new(&genesis).unwrap(),
+            genesis,
+            chain_id,
+            controls: Mutex::default(),
+            pending: Mutex::default(),
+            servers: Mutex::default(),
+            executor: executor.into(),
+            _directory: temporary_directory,
+        })
+    }
+
+    /// Serves the chain on a free port, on a runtime of its own whose threads are named `rpc`.
+    pub fn start_server(self: &Arc<Self>, config: RpcConfig) -> TestServer {
+        let server = RpcServer::new(config, self.genesis.clone(), self.store.clone(), self.clone());
+        self.servers.lock().push(server.clone());
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(2)
+            .thread_name("rpc")
+            .enable_all()
+            .build()
+            .unwrap();
+        runtime.spawn(async { server.serve(listener.try_into().unwrap(), Default::default()).await });
+        TestServer { address, runtime: Some(runtime) }
+    }
+
+    /// Executes a child of the confirmed block. Its slot is two above its parent's.
+    fn execute_block(&self, executor: &mut Executor, entries: &[Bytes]) -> ExecutedBlock {
+        let parent = self.store.get_position(ReadLevel::Confirmed);
+        let mut builder = PayloadBuilder::default();
+        entries.iter().for_each(|entry| builder.push(entry));
+        let payload = builder.finish();
+        let header = BlockHeader {
+            version: 1,
+            slot: Slot(parent.slot.0 + 2),
+            height: parent.height + 1,
+            parent_id: parent.block_id,
+            confirmed_id: parent.block_id,
+            timestamp_ms: 1000 * (parent.height + 1),
+            payload_hash: Hash::digest(&[&payload]),
+        };
+        let block = Block::new(&self.chain_id, header, payload).unwrap();
+        let prepared = PreparedBlock::with_verifier(&self.chain_id, block, Strategy::Serial, |checks| {
+            vec![true; checks.len()]
+        });
+        executor.execute(&prepared, true).0
+    }
+
+    /// Confirms a block of `entries` in the store, and finalizes its ancestor at `ROOT_DEPTH`, without telling the servers.
+    pub fn store_block(&self, entries: &[Bytes]) -> Arc<ExecutedBlock> {
+        let mut executor = self.executor.lock();
+        let executed = Arc::new(self.execute_block(&mut executor, entries));
+        let header = *executed.block.header();
+        self.store.confirm(executed.clone()).unwrap();
+        let root = self.store.get_recent_block(header.height.saturating_sub(ROOT_DEPTH));
+        let root = root.map_or(self.genesis.compute_result(), |block| block.result);
+        let vote = Vote {
+            slot: header.slot,
+            block_id: executed.block.id(),
+            result_hash: executed.result.compute_hash(),
+            root_id: root.block_id,
+            root_result_hash: root.compute_hash(),
+        };
+        let share = derive_validator_keys().sign_share(
+            self.genesis.scheme,
+            SigningDomain::Vote,
+            &vote.compute_digest(&self.chain_id),
+        );
+        let signature = self.committee.aggregate_shares(&[(ValidatorId(0), share)]).unwrap();
+        self.store.record_confirmation(&Confirmation { vote, signature });
+        self.store.finalize(&root.block_id).unwrap();
+        executor.finalize(root.block_id);
+        executed
+    }
+
+    pub fn notify_servers(&self, block: &Arc<ExecutedBlock>) {
+        for server in self.servers.lock().iter() {
+            server.notify_confirmed(block.clone());
+            server.notify_finalized();
+        }
+    }
+
+    /// Confirms a block of `entries` and returns its height.
+    pub fn confirm_block(&self, entries: &[Bytes]) -> u64 {
+        let block = self.store_block(entries);
+        self.notify_servers(&block);
+        block.block.header().height
+    }
+
+    /// Removes and returns the pending transactions that follow their wallets' nonces without a gap.
+    pub fn take_ready_transactions(&self) -> Vec<Bytes> {
+        let (mut pending, view) = (self.pending.lock(), self.store.read_state(ReadLevel::Confirmed));
+        let (mut entries, mut next) = (Vec::new(), None);
+        pending.retain(|&(wallet, nonce), (_, bytes)| {
+            let expected = next
+                .filter(|(previous, _)| *previous == wallet)
+                .map_or(view.get_wallet(wallet).unwrap().nonce, |next| next.1);
+            if nonce == expected {
+                entries.push(bytes.clone());
+                next = Some((wallet, nonce + 1));
+            }
+            nonce > expected
+        });
+        entries
+    }
+}
+
+impl Node for TestChain {
+    fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
+        let (refusal, hook) = {
+            let controls = self.controls.lock();
+            (controls.refusal.clone(), controls.submit_hook.clone())
+        };
+        let (mut pending, view) = (self.pending.lock(), self.store.read_state(ReadLevel::Confirmed));
+        let admit = |bytes: &Bytes| {
+            refusal.clone().map_or(Ok(()), Err)?;
+            let transaction = Transaction::decode(bytes)
+                .map_err(|error| Refusal::Malformed { reason: error.to_string() })?;
+            let admission =
+                Admission { id: transaction.compute_id(&self.chain_id), envelope: transaction.body.envelope };
+            let Envelope { wallet, nonce, fee, .. } = admission.envelope;
+            let next_nonce = view.get_wallet(wallet).ok_or(Refusal::UnknownSigner { wallet })?.nonce;
+            if nonce < next_nonce {
+                return Err(Refusal::NonceConsumed { nonce, next_nonce });
+            }
+            if fee == 0 {
+                return Err(Refusal::FeeTooLow { fee, min_fee: 1 });
+            }
+            let pending_id = pending.entry((wallet, nonce)).or_insert((admission, bytes.clone())).0.id;
+            if pending_id == admission.id {
+                Ok(admission)
+            } else {
+                Err(Refusal::NonceConflict { nonce, pending_id })
+            }
+        };
+        let results = transactions.iter().map(admit).collect();
+        drop((view, pending));
+        hook.inspect(|hook| hook(self, transactions));
+        results
+    }
+
+    fn find_pending(&self, id: &TransactionId) -> Option<PendingTransaction> {
+        let pending = self.pending.lock();
+        let (&(wallet, nonce), _) = pending.iter().find(|(_, (admission, _))| admission.id == *id)?;
+        let next_nonce = self.store.read_state(ReadLevel::Confirmed).get_wallet(wallet)?.nonce;
+        Some(PendingTransaction {
+            missing_nonce: (next_nonce..nonce).find(|earlier| !pending.contains_key(&(wallet, *earlier))),
+        })
+    }
+
+    fn wait_for_read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        match &self.controls.lock().barriers {
+            Some(barriers) => barriers.send(sender).unwrap(),
+            None => sender.send(()).unwrap(),
+        }
+        Box::pin(async { receiver.await.map_err(|_| Unavailable::QuorumUnavailable) })
+    }
+
+    fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
+        let mut executor = self.executor.lock();
+        let confirmed_id = executor.get_tip().block_id;
+        if let Some(entries) = self.controls.lock().abandoned_entries.take() {
+            self.execute_block(&mut executor, &entries);
+        }
+        let proof = executor.as_state().prove_account(account, *executor.get_tip());
+        executor.roll_back_to(confirmed_id);
+        Box::pin(async { Ok(proof) })
+    }
+
+    fn check_readable(&self) -> Result<(), Unavailable> {
+        if self.controls.lock().is_catching_up { Err(Unavailable::CatchingUp) } else { Ok(()) }
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        NodeStatus::default()
+    }
+}
+
+/// Dropping it closes the listener and every connection.
+pub struct TestServer {
+    pub address: String,
+    runtime: Option<tokio::runtime::Runtime>,
+}
+
+impl Drop for TestServer {
+    fn drop(&mut self) {
+        let runtime = self.runtime.take();
+        // A runtime cannot be dropped inside another.
+        std::thread::spawn(|| drop(runtime)).join().unwrap();
+    }
+}
+
+impl TestChain {
+    /// Stops the store's threads and breaks the reference cycle with the servers, which frees the directory.
+    pub fn close(&self) {
+        self.servers.lock().clear();
+        self.store.close();
+    }
+}

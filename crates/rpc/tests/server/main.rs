@@ -1,0 +1,9 @@
+//! The server and the client, over real sockets, on a chain whose blocks each test confirms itself.
+
+mod chain;
+mod clients;
+mod protocol;
+mod reads;
+mod submissions;
+mod subscriptions;
+mod support;

@@ -1,0 +1,223 @@
+//! Consistency of reads, pagination and proofs.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use mesa_api::encoding::Base64;
+use mesa_api::methods::*;
+use mesa_api::{AccountProofInfo, Commitment, ErrorCode, ReadOptions};
+use mesa_client::{ClientError, verify_account_proof, verify_receipt_proof};
+use mesa_rpc::RpcConfig;
+use mesa_types::{AccountId, Block, Code, Instruction, Leg, ReceiptList, Reference, SignerSet, Slot};
+
+use crate::chain::{INITIAL_BALANCE, ROOT_DEPTH};
+use crate::support::*;
+
+const PAYEE: GetBalance = GetBalance { account: AccountId(7) };
+
+#[tokio::test]
+async fn finalized_read_waits_for_a_round_that_began_after_it() {
+    let fixture = Fixture::start().await;
+    let (sender, mut barriers) = tokio::sync::mpsc::unbounded_channel();
+    fixture.chain.controls.lock().barriers = Some(sender);
+    let early_read = fixture.connection.call(&PAYEE);
+    let later_reads = async {
+        let first_round = barriers.recv().await.unwrap();
+        let reads = join_all((0..50).map(|_| fixture.connection.call(&PAYEE)));
+        let resolve_rounds = async {
+            fixture.connection.read(&PAYEE, ReadOptions::CONFIRMED).await.unwrap();
+            first_round.send(()).unwrap();
+            let second_round = barriers.recv().await.unwrap();
+            fixture.chain.confirm_block(&[fixture.sign_transfer(1, 0, 5)]);
+            fixture.confirm_empty_blocks(ROOT_DEPTH);
+            fixture.chain.controls.lock().barriers = None;
+            second_round.send(()).unwrap();
+            barriers.recv().await.map(|round| round.send(()));
+        };
+        tokio::join!(reads, resolve_rounds).0
+    };
+    let (early, later) = tokio::join!(early_read, later_reads);
+    assert_eq!(early.unwrap().context.commitment, Commitment::Finalized);
+    assert!(later.into_iter().all(|response| response.unwrap().value.balance == INITIAL_BALANCE + 5));
+}
+
+#[tokio::test]
+async fn unavailable_quorum_or_slot_is_an_error_and_never_a_stale_answer() {
+    let fixture =
+        Fixture::start_with(RpcConfig { read_timeout: Duration::from_millis(20), ..build_config() }).await;
+    let (sender, _barriers) = tokio::sync::mpsc::unbounded_channel();
+    fixture.chain.controls.lock().barriers = Some(sender);
+    let read_error = async |options| {
+        fixture.connection.read(&PAYEE, options).await.err().and_then(|error| error.get_code())
+    };
+    assert_eq!(read_error(ReadOptions::FINALIZED).await, Some(ErrorCode::QuorumUnavailable));
+    assert_eq!(read_error(ReadOptions::FINALIZED.with_min_slot(Slot(3))).await, None);
+    assert_eq!(read_error(ReadOptions::FINALIZED.with_min_slot(Slot(4))).await, Some(ErrorCode::Timeout));
+    fixture.chain.controls.lock().is_catching_up = true;
+    assert_eq!(read_error(ReadOptions::CONFIRMED).await, Some(ErrorCode::CatchingUp));
+}
+
+#[tokio::test]
+async fn min_context_slot_waits_for_the_block() {
+    let fixture = Fixture::start().await;
+    fixture.chain.confirm_block(&[fixture.sign_transfer(1, 0, 5)]);
+    assert_eq!(fixture.connection.call(&PAYEE).await.unwrap().value.balance, INITIAL_BALANCE);
+    let read = fixture.connection.read(&PAYEE, ReadOptions::FINALIZED.with_min_slot(Slot(5)));
+    assert_eq!(fixture.run_with_blocks(read).await.unwrap().value.balance, INITIAL_BALANCE + 5);
+}
+
+#[tokio::test]
+async fn pages_cover_the_finalized_history_once() {
+    let fixture = Fixture::start().await;
+    for first_nonce in (0..30).step_by(3) {
+        fixture
+            .chain
+            .confirm_block(&[0, 1, 2].map(|offset| fixture.sign_transfer(1, first_nonce + offset, 1)));
+    }
+    let finalized_count = 30 - 3 * ROOT_DEPTH;
+    for oldest_first in [true, false] {
+        let mut request = GetHistory {
+            account: PAYEE.account,
+            min_height: None,
+            max_height: None,
+            oldest_first,
+            cursor: None,
+            limit: Some(4),
+        };
+        let mut nonces = Vec::new();
+        while nonces.is_empty() || request.cursor.is_some() {
+            let page = fixture.connection.call(&request).await.unwrap().value;
+            nonces.extend(page.items.iter().map(|record| record.nonce.unwrap()));
+            request.cursor = page.next_cursor;
+        }
+        assert!(if oldest_first {
+            nonces.into_iter().eq(0..finalized_count)
+        } else {
+            nonces.into_iter().rev().eq(0..finalized_count)
+        });
+    }
+    let request = FindTransactions { reference: "invoice".into(), cursor: None, limit: None };
+    assert_eq!(fixture.connection.call(&request).await.unwrap().value.items.len() as u64, finalized_count);
+    let unfinalized = GetTransaction { id: fixture.compute_key(&fixture.sign_transfer(1, 29, 1)).id };
+    assert_eq!(fixture.connection.call(&unfinalized).await.unwrap().value, None);
+    assert_eq!(
+        fixture.connection.read(&unfinalized, ReadOptions::CONFIRMED).await.unwrap().value.unwrap().height,
+        10
+    );
+}
+
+#[tokio::test]
+async fn holds_are_paginated() {
+    let fixture = Fixture::start().await;
+    let leg = Leg { from: AccountId(3), to: PAYEE.account, amount: 1 };
+    let hold = Instruction::PlaceHold { leg, expiry_slot: Slot(1000), reference: Reference::default() };
+    fixture.chain.confirm_block(&Vec::from_iter(
+        (0..1001).map(|nonce| fixture.sign_instruction(1, nonce, hold.clone())),
+    ));
+    let read_page = async |cursor| {
+        fixture
+            .connection
+            .read(&GetHolds { account: leg.to, cursor }, ReadOptions::CONFIRMED)
+            .await
+            .unwrap()
+            .value
+    };
+    let first_page = read_page(None).await;
+    let second_page = read_page(first_page.next_cursor).await;
+    assert!(first_page.items.iter().chain(&second_page.items).map(|hold| hold.hold_id).eq(0..1001));
+    assert_eq!(second_page.next_cursor, None);
+}
+
+#[tokio::test]
+async fn raw_blocks_decode_to_the_confirmed_chain() {
+    let fixture = Fixture::start().await;
+    let executed = fixture.chain.store_block(&[fixture.sign_transfer(1, 0, 5), "junk".into()]);
+    fixture.confirm_empty_blocks(ROOT_DEPTH + 1);
+    let blocks = fixture
+        .connection
+        .call(&GetRawBlocks { first_height: 1, limit: None, omit_receipts: false })
+        .await
+        .unwrap()
+        .value;
+    assert_eq!(blocks.len(), 2);
+    let raw = blocks[0].clone();
+    assert_eq!(Block::new(&fixture.chain.chain_id, raw.header, raw.payload.0).unwrap(), executed.block);
+    assert_eq!(ReceiptList::decode(raw.receipts.0.to_vec()).unwrap(), executed.receipts);
+    assert_eq!(
+        (raw.result, raw.confirmation.unwrap().0.vote.result_hash),
+        (executed.result, executed.result.compute_hash())
+    );
+}
+
+#[tokio::test]
+async fn account_proof_from_an_abandoned_block_is_replaced() {
+    let fixture = Fixture::start().await;
+    fixture.chain.confirm_block(&[fixture.sign_transfer(1, 0, 5)]);
+    let client = fixture.connect_client().await;
+    for commitment in [Commitment::Confirmed, Commitment::Finalized] {
+        fixture.chain.controls.lock().abandoned_entries = Some(vec![fixture.sign_transfer(1, 1, 100)]);
+        let proven = fixture
+            .run_with_blocks(client.get_verified_balance(PAYEE.account, commitment.into()))
+            .await
+            .unwrap();
+        assert_eq!((proven.value.balance, proven.context.commitment), (INITIAL_BALANCE + 5, commitment));
+    }
+}
+
+fn flip_bit(bytes: &mut Base64, index: usize) {
+    let mut changed = bytes.0.to_vec();
+    changed[index] ^= 1;
+    bytes.0 = changed.into();
+}
+
+#[tokio::test]
+async fn every_altered_account_proof_is_refused() {
+    let fixture = Fixture::start().await;
+    fixture.chain.confirm_block(&[fixture.sign_transfer(1, 0, 5)]);
+    let (client, account) = (fixture.connect_client().await, PAYEE.account);
+    let proof = client.read(&GetAccountProof { account }, ReadOptions::CONFIRMED).await.unwrap().value;
+    let is_refused = |account, proof: &AccountProofInfo, options| {
+        matches!(
+            verify_account_proof(client.committee(), account, proof, options),
+            Err(ClientError::InvalidProof(_))
+        )
+    };
+    assert!(!is_refused(account, &proof, ReadOptions::CONFIRMED));
+    assert!(is_refused(AccountId(5), &proof, ReadOptions::CONFIRMED));
+    assert!(is_refused(account, &proof, ReadOptions::FINALIZED));
+    assert!(is_refused(account, &proof, ReadOptions::CONFIRMED.with_min_slot(Slot(6))));
+    let alterations: [fn(&mut AccountProofInfo); 9] = [
+        |proof| flip_bit(&mut proof.record, 8),
+        |proof| flip_bit(&mut proof.state, 0),
+        |proof| proof.state.0.truncate(100),
+        |proof| proof.path.0[15][2].0[0] ^= 1,
+        |proof| proof.block.header.slot.0 += 1,
+        |proof| proof.block.results.clear(),
+        |proof| proof.block.results.push(proof.block.results[0]),
+        |proof| proof.block.confirmation.vote.root_result_hash = proof.block.confirmation.vote.result_hash,
+        |proof| proof.block.confirmation.signature.signers = SignerSet::new(1),
+    ];
+    for (index, alter) in alterations.into_iter().enumerate() {
+        let mut altered = proof.clone();
+        alter(&mut altered);
+        assert!(is_refused(account, &altered, ReadOptions::CONFIRMED), "alteration {index}");
+    }
+}
+
+#[tokio::test]
+async fn receipt_proof_binds_the_id_and_the_code() {
+    let fixture = Fixture::start().await;
+    let batch = [fixture.sign_transfer(1, 0, 5), fixture.sign_transfer(1, 1, INITIAL_BALANCE)];
+    // The first block rejects the second transaction, and the proof must be of the receipt that consumed its nonce.
+    fixture.chain.confirm_block(&batch[1..]);
+    fixture.chain.confirm_block(&batch);
+    fixture.confirm_empty_blocks(300);
+    let (client, [other_id, id]) =
+        (fixture.connect_client().await, batch.map(|bytes| fixture.compute_key(&bytes).id));
+    let proven = client.get_verified_receipt(id, ReadOptions::FINALIZED).await.unwrap();
+    assert_eq!((proven.value.code, proven.context.height), (Code::InsufficientFunds, 2));
+    let mut proof = client.call(&GetReceiptProof { id }).await.unwrap().value;
+    assert!(verify_receipt_proof(client.committee(), other_id, &proof, Commitment::Finalized).is_err());
+    flip_bit(&mut proof.receipt, 32);
+    assert!(verify_receipt_proof(client.committee(), id, &proof, Commitment::Finalized).is_err());
+}

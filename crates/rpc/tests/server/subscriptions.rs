@@ -1,0 +1,159 @@
+//! Subscriptions deliver each block's changes once, across reconnections.
+
+use std::time::Duration;
+
+use futures_util::{SinkExt, StreamExt};
+use mesa_api::methods::GetBook;
+use mesa_api::{Commitment, ErrorCode, Notification, ReadOptions, Topic, Update};
+use mesa_client::{Client, LocalBook, Subscription};
+use mesa_rpc::RpcConfig;
+use mesa_types::{AccountId, Instruction, MarketId, Side, WalletId};
+use serde_json::{Value, json};
+
+use crate::chain::ROOT_DEPTH;
+use crate::support::*;
+
+const MARKET: MarketId = MarketId(0);
+
+/// Returns the next notification that is not a heartbeat.
+async fn receive_change(subscription: &mut Subscription) -> Notification {
+    loop {
+        let notification = subscription.receive_notification().await.unwrap();
+        if notification.update != Update::Slot {
+            return notification;
+        }
+    }
+}
+
+#[tokio::test]
+async fn book_deltas_reproduce_the_book_across_a_failover() {
+    let fixture = Fixture::start().await;
+    let mut first_server = Some(fixture.chain.start_server(build_config()));
+    let client =
+        Client::connect(&[&first_server.as_ref().unwrap().address, &fixture.server.address], build_options())
+            .await
+            .unwrap();
+    let mut random = 1u64;
+    let mut confirm_orders = |nonce: u64| {
+        fixture.chain.confirm_block(&[0, 1, 2].map(|wallet| {
+            random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+            let side = if random >> 63 == 0 { Side::Buy } else { Side::Sell };
+            let instruction = match (random >> 40) % 5 {
+                0 => Instruction::CancelOrder { market: MARKET, client_order_id: nonce.saturating_sub(2) },
+                _ => build_order(nonce, side, 100 + (random >> 32) % 8, 1 + (random >> 48) % 9),
+            };
+            fixture.sign_instruction(wallet, nonce, instruction)
+        }))
+    };
+    (0..10).for_each(|nonce| _ = confirm_orders(nonce));
+    let mut subscription =
+        client.subscribe(Topic::Book { market: MARKET }, Commitment::Confirmed, None).await.unwrap();
+    let mut book = LocalBook::default();
+    book.apply_update(&receive_change(&mut subscription).await.update).unwrap();
+    for nonce in 10..400 {
+        confirm_orders(nonce);
+        // The subscription resumes from blocks that are no longer in memory.
+        first_server.take_if(|_| nonce == 30);
+    }
+    let last_height =
+        fixture.chain.confirm_block(&[fixture.sign_instruction(3, 0, build_order(1, Side::Buy, 1, 1))]);
+    while subscription.get_cursor() < Some(last_height) {
+        book.apply_update(&receive_change(&mut subscription).await.update).unwrap();
+    }
+    let expected =
+        client.read(&GetBook { market: MARKET, depth: None }, ReadOptions::CONFIRMED).await.unwrap().value;
+    assert!(expected.bids.len() > 1 && !expected.asks.is_empty());
+    assert_eq!(book.get_levels(100), expected);
+}
+
+#[tokio::test]
+async fn topics_select_their_own_events() {
+    let fixture = Fixture::start().await;
+    let client = fixture.connect_client().await;
+    fixture.chain.confirm_block(&[fixture.sign_instruction(1, 0, build_order(11, Side::Sell, 100, 5))]);
+    fixture.chain.confirm_block(&[fixture.sign_instruction(2, 0, build_order(22, Side::Buy, 101, 2))]);
+    fixture.chain.confirm_block(&[
+        fixture.sign_transfer(2, 1, 9),
+        fixture.sign_instruction(3, 0, build_order(33, Side::Buy, 100, 3)),
+    ]);
+    fixture.confirm_empty_blocks(ROOT_DEPTH);
+    let read_first_update = async |topic| {
+        let notification =
+            receive_change(&mut client.subscribe(topic, Commitment::Finalized, Some(0)).await.unwrap()).await;
+        (notification.context.height, notification.update)
+    };
+    for (topic, expected) in [
+        (Topic::Trades { market: MARKET }, (2, 22, 2, 3)),
+        (Topic::Fills { wallet: WalletId(1) }, (2, 22, 2, 3)),
+        (Topic::Fills { wallet: WalletId(3) }, (3, 33, 3, 0)),
+    ] {
+        let (height, Update::Trades { trades }) = read_first_update(topic).await else {
+            panic!("expected trades")
+        };
+        let [trade] = trades[..] else { panic!("expected one trade") };
+        assert_eq!((height, trade.taker_order_id, trade.quantity, trade.maker_remaining), expected);
+        assert_eq!((trade.price, trade.maker_order_id, trade.maker_side), (100, 11, Side::Sell));
+    }
+    // Account 0 is the treasury, which only block receipts credit.
+    for (accounts, expected) in [(vec![7, 5], (3, Some(WalletId(2)))), (vec![0], (1, None))] {
+        let topic = Topic::Accounts { accounts: accounts.into_iter().map(AccountId).collect() };
+        let (height, Update::Transactions { transactions }) = read_first_update(topic).await else {
+            panic!("expected transactions")
+        };
+        assert_eq!(((height, transactions[0].wallet), transactions.len()), (expected, 1));
+    }
+    assert!(
+        matches!(read_first_update(Topic::Blocks).await, (1, Update::Block(block)) if block.timestamp_ms == 1000)
+    );
+    let unknown_market =
+        client.subscribe(Topic::Book { market: MarketId(9) }, Commitment::Confirmed, None).await;
+    assert_eq!(unknown_market.err().unwrap().get_code(), Some(ErrorCode::NotFound));
+}
+
+/// Takes all 64 subscriptions of a server, reads nothing while they produce about 90 MB, and waits until the
+/// server has ended them. Returns the last message that the client then finds on its socket.
+async fn stall_consumer(config: RpcConfig) -> Value {
+    let fixture = Fixture::start_with(RpcConfig { max_subscriptions: 64, ..config }).await;
+    let (mut socket, _) =
+        tokio_tungstenite::connect_async(format!("ws://{}", fixture.server.address)).await.unwrap();
+    for subscription in 0..65 {
+        let params = json!({ "subscription": subscription, "topic": { "type": "accounts", "accounts": [7] }, "commitment": "confirmed" });
+        socket
+            .send(
+                json!({ "jsonrpc": "2.0", "id": 1, "method": "subscribe", "params": params })
+                    .to_string()
+                    .into(),
+            )
+            .await
+            .unwrap();
+        let response: Value =
+            serde_json::from_slice(&socket.next().await.unwrap().unwrap().into_data()).unwrap();
+        assert_eq!(
+            response["error"]["data"]["name"].as_str(),
+            (subscription == 64).then_some("limit_exceeded")
+        );
+    }
+    fixture.chain.confirm_block(&Vec::from_iter((0..2000).map(|nonce| fixture.sign_transfer(1, nonce, 1))));
+    let options = mesa_client::ClientOptions { retry_timeout: TEST_TIMEOUT, ..build_options() };
+    let client = Client::connect(&[&fixture.server.address], options).await.unwrap();
+    // This is refused as overloaded until the server has ended the stalled subscriptions.
+    client.subscribe(Topic::Slots, Commitment::Confirmed, None).await.unwrap();
+    let mut last_message = Value::Null;
+    while let Some(Ok(frame)) = socket.next().await {
+        last_message = serde_json::from_slice(&frame.into_data()).unwrap_or(last_message);
+    }
+    last_message
+}
+
+#[tokio::test]
+async fn consumer_that_accepts_no_write_is_disconnected() {
+    let last_message =
+        stall_consumer(RpcConfig { write_timeout: Duration::from_millis(500), ..build_config() }).await;
+    assert_ne!(last_message["method"], Value::Null);
+}
+
+#[tokio::test]
+async fn consumer_with_an_overflowing_backlog_is_told_why() {
+    let last_message = stall_consumer(RpcConfig { response_memory_bytes: 1 << 20, ..build_config() }).await;
+    assert_eq!(last_message["params"]["error"]["data"]["name"], "slow_consumer");
+}
