@@ -1,1 +1,294 @@
+//! The client side of state sync against scripted peers that lie or stay silent.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use mesa_consensus::Protocol;
+use mesa_crypto::{Committee, SigningKey, ValidatorKeys};
+use mesa_storage::{BlockSummary, DataDirectory, Snapshot, SnapshotHeader, SnapshotSidecar};
+use mesa_types::state::{Account, StateTables};
+use mesa_types::*;
+use parking_lot::Mutex;
+
+use super::backfill::verify_batch;
+use super::fetcher::Fetcher;
+use super::protocol::*;
+use super::snapshot_download::{SnapshotDownload, collect_offers};
+use super::{SyncHandle, is_worth_installing};
+
+const HEIGHT: u64 = 3;
+
+/// A chain of empty blocks with one validator.
+struct Chain {
+    genesis: Genesis,
+    committee: Committee,
+    keys: ValidatorKeys,
+    blocks: Vec<BatchBlock>,
+}
+
+impl Chain {
+    fn new() -> Self {
+        let keys = ValidatorKeys::new(SigningKey::from_seed([1; 32]));
+        let genesis = Genesis {
+            version: 1,
+            name: "sync".into(),
+            state_hash: Hash::ZERO,
+            scheme: SignatureScheme::Ed25519,
+            slot_duration_ms: 20,
+            window_timeout_ms: 200,
+            epoch_length_windows: 100,
+            max_block_bytes: 1 << 20,
+            validators: vec![keys.to_validator_info(1, SignatureScheme::Ed25519)],
+        };
+        let (chain_id, mut result) = (genesis.compute_chain_id(), genesis.compute_result());
+        let build_block = |height| {
+            let header = BlockHeader {
+                version: 1,
+                slot: Slot(3 + height),
+                height,
+                parent_id: result.block_id,
+                confirmed_id: BlockId(chain_id.0),
+                timestamp_ms: 0,
+                payload_hash: Hash::digest(&[]),
+            };
+            let (block_id, mut receipts) = (header.compute_id(&chain_id), ReceiptList::default());
+            receipts.push(TransactionId(block_id.0), Code::Applied, 0, &[]);
+            let receipts_hash = mesa_ledger::compute_receipts_hash(&receipts);
+            result =
+                BlockResult { parent_result_hash: result.compute_hash(), block_id, receipts_hash, ..result };
+            let summary = BlockSummary { header, result };
+            BatchBlock {
+                summary,
+                payload: Vec::new(),
+                receipts: receipts.as_bytes().to_vec(),
+                confirmation: None,
+            }
+        };
+        let blocks = (1..=HEIGHT).map(build_block).collect();
+        Self { committee: Committee::new(&genesis).unwrap(), genesis, keys, blocks }
+    }
+
+    /// Confirms and finalizes the last block.
+    fn build_confirmation(&self) -> Confirmation {
+        let BlockSummary { header, result } = self.blocks.last().unwrap().summary;
+        let (block_id, result_hash) = (result.block_id, result.compute_hash());
+        let vote = Vote {
+            slot: header.slot,
+            block_id,
+            result_hash,
+            root_id: block_id,
+            root_result_hash: result_hash,
+        };
+        let digest = vote.compute_digest(&self.committee.chain_id());
+        let share = self.keys.sign_share(SignatureScheme::Ed25519, SigningDomain::Vote, &digest);
+        Confirmation { vote, signature: self.committee.aggregate_shares(&[(ValidatorId(0), share)]).unwrap() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Behavior {
+    Honest,
+    /// Offers the snapshot, and then answers no request for it.
+    Silent,
+    ShortChunks,
+    WrongTables,
+    /// Serves the state of another block, which the auditor accepts.
+    WrongHeader,
+    ForgedFinality,
+    MissingAncestors,
+    HugeOffer,
+}
+
+/// Runs a download from peers with `behaviors`. Returns whether it published the right file, and the peers that
+/// were asked for the file's chunks.
+fn download_from(behaviors: &[Behavior]) -> (bool, Vec<Behavior>) {
+    let (chain, temporary) = (Chain::new(), tempfile::tempdir().unwrap());
+    let directory = DataDirectory::open(temporary.path(), chain.committee.chain_id()).unwrap();
+    let last = chain.blocks.last().unwrap().summary;
+    let header = SnapshotHeader::new(chain.committee.chain_id(), last.header.slot, HEIGHT, &last.result);
+    let accounts = (0..300_000).map(|balance| Account { balance, ..Account::default() }).collect();
+    let source_path = temporary.path().join("source");
+    Snapshot { header, tables: StateTables { accounts, ..StateTables::default() } }
+        .write(&source_path)
+        .unwrap();
+    let file = Arc::new(std::fs::read(source_path).unwrap());
+    let ancestors = chain.blocks.iter().map(|block| block.summary).collect();
+    let sidecar = SnapshotSidecar { finality: chain.build_confirmation(), ancestors };
+
+    let (handle, queues) = SyncHandle::new(behaviors.len());
+    let sources = Arc::new(Mutex::new(Vec::new()));
+    let (peer_behaviors, peer_file, peer_sources) = (behaviors.to_vec(), file.clone(), sources.clone());
+    let answer_request = move |peer: ValidatorId, frame: bytes::Bytes| {
+        let SyncMessage::Request(request) = SyncMessage::decode(&frame).unwrap() else {
+            panic!("expected a request")
+        };
+        let (behavior, mut sidecar) = (peer_behaviors[peer.to_index()], sidecar.clone());
+        let object = match request.object {
+            Object::Offers if behavior == Behavior::HugeOffer => {
+                encode(&vec![SnapshotOffer { height: 9, length: 1 << 40 }])
+            }
+            Object::Offers => encode(&vec![SnapshotOffer { height: HEIGHT, length: peer_file.len() as u64 }]),
+            Object::Sidecar { .. } => {
+                match behavior {
+                    Behavior::ForgedFinality => sidecar.finality.vote.slot.0 += 1,
+                    Behavior::MissingAncestors => drop(sidecar.ancestors.remove(0)),
+                    _ => {}
+                }
+                encode(&sidecar)
+            }
+            _ => {
+                peer_sources.lock().push(behavior);
+                let mut file = peer_file.to_vec();
+                match behavior {
+                    Behavior::Silent => return,
+                    Behavior::WrongTables => {
+                        file.iter_mut().skip(1000).step_by(1000).for_each(|byte| *byte ^= 1)
+                    }
+                    Behavior::WrongHeader => file[130] ^= 1,
+                    _ => {}
+                }
+                file
+            }
+        };
+        let is_short = behavior == Behavior::ShortChunks && matches!(request.object, Object::Snapshot { .. });
+        let bytes = object[request.offset as usize..].iter().copied().take(if is_short {
+            10
+        } else {
+            CHUNK_BYTES as usize
+        });
+        let chunk = Some(Chunk { object_length: object.len() as u64, bytes: bytes.collect() });
+        handle.handle_frame(peer, &SyncMessage::Reply(Reply { id: request.id, chunk }).encode());
+    };
+    // Replies are queued before the fetcher waits, so only a silent peer reaches the timeout.
+    let timeout = Duration::from_secs(if behaviors.contains(&Behavior::Silent) { 5 } else { 60 });
+    let mut fetcher = Fetcher::new(Arc::new(answer_request), queues.replies, timeout);
+    let peers: Vec<_> = (0..behaviors.len() as u16).map(ValidatorId).collect();
+    let offers = collect_offers(&mut fetcher, &peers);
+    let verify_file = |path: &std::path::Path| match std::fs::read(path).unwrap()[200..] == file[200..] {
+        true => Ok(()),
+        false => Err("the tables differ".to_owned()),
+    };
+    let (committee, protocol) = (&chain.committee, &Protocol::new(&chain.genesis));
+    let mut download = SnapshotDownload {
+        fetcher: &mut fetcher,
+        directory: &directory,
+        committee,
+        protocol,
+        verify_file: &verify_file,
+    };
+    let is_published = download.install_newest(offers).unwrap() == Some(HEIGHT);
+    let published: Vec<_> = directory
+        .list_snapshots()
+        .unwrap()
+        .iter()
+        .map(|stored| std::fs::read(&stored.path).unwrap())
+        .collect();
+    assert!(published == if is_published { vec![file.to_vec()] } else { vec![] });
+    assert!(!directory.get_download_path().exists());
+    (is_published, sources.lock().clone())
+}
+
+#[test]
+fn a_download_fails_over_to_an_honest_peer() {
+    use Behavior::*;
+    for behavior in
+        [Silent, ShortChunks, WrongTables, WrongHeader, ForgedFinality, MissingAncestors, HugeOffer]
+    {
+        assert!(download_from(&[behavior, Honest]).0, "{behavior:?}");
+    }
+    let (_, sources) = download_from(&[ShortChunks, Honest]);
+    assert_eq!(
+        sources.iter().filter(|source| **source == Honest).count(),
+        10,
+        "no chunk is downloaded twice"
+    );
+    assert!(!download_from(&[HugeOffer, Honest]).1.contains(&HugeOffer));
+}
+
+#[test]
+fn nothing_from_a_lying_peer_is_published() {
+    use Behavior::*;
+    for behavior in [ShortChunks, WrongTables, WrongHeader] {
+        assert!(!download_from(&[behavior]).0, "{behavior:?}");
+    }
+    for behavior in [ForgedFinality, MissingAncestors] {
+        assert_eq!(
+            download_from(&[behavior]),
+            (false, vec![]),
+            "the sidecar is checked before the file is fetched"
+        );
+    }
+}
+
+#[test]
+fn a_batch_is_accepted_only_if_every_part_is_confirmed() {
+    let chain = Chain::new();
+    let verify = |tamper: &dyn Fn(&mut Vec<BatchBlock>, &mut Vec<BlockResult>, &mut Confirmation)| {
+        let (mut blocks, mut confirmation) = (chain.blocks[..2].to_vec(), chain.build_confirmation());
+        let mut results = chain.blocks[1..].iter().map(|block| block.summary.result).collect();
+        tamper(&mut blocks, &mut results, &mut confirmation);
+        verify_batch(&chain.committee, &(1..3), blocks, &results, &confirmation).map(|blocks| blocks.len())
+    };
+    assert_eq!(verify(&|_, _, _| {}).unwrap(), 2);
+    assert!(verify(&|blocks, _, _| blocks.clear()).is_err());
+    assert!(verify(&|blocks, _, _| drop(blocks.remove(0))).is_err());
+    assert!(verify(&|blocks, _, _| blocks[0].payload = vec![0, 0]).is_err());
+    assert!(verify(&|blocks, _, _| blocks[0].receipts[0] ^= 1).is_err());
+    assert!(verify(&|blocks, _, _| blocks[0].summary.header.timestamp_ms = 1).is_err());
+    assert!(verify(&|blocks, _, _| blocks[0].summary.result.state_hash.0[0] = 1).is_err());
+    assert!(verify(&|blocks, _, confirmation| blocks[0].confirmation = Some(confirmation.clone())).is_err());
+    assert!(verify(&|_, results, _| results.truncate(1)).is_err());
+    assert!(verify(&|_, _, confirmation| confirmation.vote.slot.0 += 1).is_err());
+}
+
+#[test]
+fn a_snapshot_is_installed_only_if_replay_is_slower() {
+    let offer = SnapshotOffer { height: 10_000, length: 900_000_000 };
+    assert!(is_worth_installing(&offer, 0, 300.0));
+    assert!(!is_worth_installing(&offer, 8_000, 300.0));
+    assert!(is_worth_installing(&offer, 9_999, 0.0));
+    assert!(!is_worth_installing(&offer, 10_000, 0.0));
+}
+
+#[test]
+fn a_flooding_peer_does_not_crowd_out_another() {
+    let (handle, queues) = SyncHandle::new(2);
+    let frame = SyncMessage::Request(Request { id: 1, object: Object::Offers, offset: 0 }).encode();
+    (0..100).for_each(|_| handle.handle_frame(ValidatorId(0), &frame));
+    handle.handle_frame(ValidatorId(1), &frame);
+    let peers: Vec<_> = std::iter::from_fn(|| queues.requests.receive_request(Duration::ZERO).ok())
+        .map(|(peer, _)| peer.0)
+        .collect();
+    assert_eq!(peers, [[0; 16].as_slice(), &[1]].concat());
+}
+
+#[test]
+fn encodings_match_fixtures() {
+    let request =
+        SyncMessage::Request(Request { id: 2, object: Object::Blocks { heights: 3..4 }, offset: 5 });
+    let reply = SyncMessage::Reply(Reply { id: 2, chunk: Some(Chunk { object_length: 3, bytes: vec![4] }) });
+    let fixtures = [
+        (request, "0100020000000000000003030000000000000004000000000000000500000000000000"),
+        (reply, "010102000000000000000103000000000000000100000004"),
+    ];
+    for (message, expected) in fixtures {
+        assert_eq!(hex::encode(message.encode()), expected);
+        assert_eq!(SyncMessage::decode(&message.encode()).unwrap(), message);
+    }
+    assert_eq!(
+        SyncMessage::decode(&[2]).unwrap_err().to_string(),
+        "sync message version is Some(2), expected 1"
+    );
+    let chain = Chain::new();
+    let batch = BlockBatch::Blocks {
+        confirmation: chain.build_confirmation(),
+        blocks: chain.blocks,
+        results: vec![],
+    };
+    let objects =
+        encode(&(batch, BlockBatch::Gap { next_height: 1 }, SnapshotOffer { height: 2, length: 3 }));
+    assert_eq!(
+        Hash::digest(&[&objects]).to_string(),
+        "ef62afa919afbc6110eb8b6ef637046071d78858d3bdd7b9f4948b7ce085c878"
+    );
+}
