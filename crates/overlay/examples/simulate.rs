@@ -25,6 +25,9 @@ struct Arguments {
     /// partitioned in halves, then healed.
     #[arg(long)]
     loss_percent: Option<u32>,
+    /// Multiplies every CPU cost.
+    #[arg(long, default_value_t = 1.0)]
+    cpu_slowdown: f64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -50,8 +53,9 @@ fn measure_phase(network: &mut Network, name: &str, slot_count: u32) {
 }
 
 fn main() {
-    let Arguments { validator_count, slots, rate, loss_percent, seed } = Arguments::parse();
+    let Arguments { validator_count, slots, rate, loss_percent, cpu_slowdown, seed } = Arguments::parse();
     let mut network = Network::new(validator_count, seed, |_| Behavior::Honest);
+    network.cpu_slowdown = cpu_slowdown;
     network.payload_bytes = (network.slot_duration * rate * 150).as_secs() as usize;
     println!("{validator_count} validators, {slots} slots of {:?} per phase", network.slot_duration);
     measure_phase(&mut network, "start", 5);

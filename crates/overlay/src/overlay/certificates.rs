@@ -127,6 +127,7 @@ impl Overlay {
         if !self.certificates.is_new(certificate) {
             return;
         }
+        self.postpone_retries(certificate);
         if let BlockCertificate::Votes(confirmation) = &**certificate {
             self.certificates.highest_confirmation = certificate.clone();
             self.shortcuts.stalled_since = self.now;

@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use mesa_consensus::{PartialSignature, SignatureShare};
+use mesa_consensus::{BlockCertificate, PartialSignature, SignatureShare};
 use mesa_types::ValidatorId;
 use rand::Rng;
 
@@ -86,6 +86,23 @@ impl Overlay {
         if collection.retry.as_ref().is_none_or(|retry| retry.round >= SPREAD_ROUND_COUNT) {
             collection.retry = Some(Retry { share, round: 0, due_at: now });
             collection.expires_at = now + lifetime;
+        }
+    }
+
+    /// Restarts the retry timers of the votes, or of the ACKs, because one of their kind has been certified.
+    /// While certificates keep arriving, a long delay means overload, which retries would make worse.
+    pub(super) fn postpone_retries(&mut self, certificate: &BlockCertificate) {
+        let (slot, is_vote) = (certificate.get_slot(), matches!(certificate, BlockCertificate::Votes(_)));
+        for (topic, collection) in &mut self.collections {
+            let is_same_kind = match topic {
+                Topic::Ack(_) => !is_vote,
+                // A vote at or below the confirmed slot is dissent, which must spread.
+                Topic::Vote(vote) => is_vote && vote.slot > slot,
+                Topic::Timeout(_) | Topic::Veto(_) => false,
+            };
+            if let Some(retry) = collection.retry.as_mut().filter(|retry| is_same_kind && retry.round > 0) {
+                retry.due_at = self.now + self.config.slot_duration * 3 / 2;
+            }
         }
     }
 

@@ -78,6 +78,8 @@ pub struct Network {
     pub now: Duration,
     pub slot_duration: Duration,
     pub payload_bytes: usize,
+    /// Multiplies every CPU cost.
+    pub cpu_slowdown: f64,
     pub measurements: Measurements,
     genesis: Genesis,
     protocol: Arc<Protocol>,
@@ -125,6 +127,7 @@ impl Network {
             now: Duration::ZERO,
             slot_duration: Duration::from_millis(parameters.slot_duration_ms),
             payload_bytes: 0,
+            cpu_slowdown: 1.0,
             measurements: Measurements::default(),
             protocol: Arc::new(Protocol::new(&genesis)),
             committee: Arc::new(Committee::new(&genesis).unwrap()),
@@ -264,6 +267,7 @@ impl Network {
     /// Charges the host of validator `index` for `cost` and any new verifications, and returns its clock.
     fn charge_host(&mut self, index: usize, cost: Duration) -> Duration {
         let cost = cost + VERIFICATION_COST * self.verification_count.swap(0, Ordering::Relaxed) as u32;
+        let cost = cost.mul_f64(self.cpu_slowdown);
         self.measurements.cpu_time += cost;
         let clock = &mut self.host_clocks[index / VALIDATORS_PER_HOST];
         *clock = self.now.max(*clock) + cost;
