@@ -237,6 +237,12 @@ impl Simulation {
     /// Schedules the arrival of `transmission` at every process of its recipients.
     pub(crate) fn route(&mut self, sender: usize, transmission: Transmission) {
         let from = self.processes[sender].get_validator();
+        let mut sent_at = self.now + transmission.delay;
+        // A disseminated block travels as shards, which other validators relay.
+        if matches!(transmission.packet, Packet::Proposal(_)) && transmission.to.is_none() {
+            sent_at +=
+                self.network.quality.delay + draw_duration(&mut self.random, self.network.quality.jitter);
+        }
         for process in 0..self.processes.len() {
             let validator = self.processes[process].get_validator();
             if validator == from || transmission.to.is_some_and(|to| to != validator) {
@@ -244,7 +250,7 @@ impl Simulation {
             }
             for delay in self.network.draw_delays(&mut self.random, sender, process).into_iter().flatten() {
                 let event = Event::Arrival { from, process, packet: transmission.packet.clone() };
-                self.schedule(self.now + transmission.delay + delay, event);
+                self.schedule(sent_at + delay, event);
             }
         }
     }

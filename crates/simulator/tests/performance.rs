@@ -61,6 +61,7 @@ fn thirteen_of_forty_down_stay_fast_and_fourteen_stop_finalization() {
     let mut simulation = start_network(Scenario::new(2, 40));
     simulation.inject_fault(Fault::Kill((0..13).collect())).unwrap();
     simulation.run_for(millis(4_000)).unwrap();
+    assert!(get_percentile(&simulation.list_latencies(WARM_UP), 100) < millis(400));
     assert!(get_percentile(&simulation.list_latencies(WARM_UP + millis(600)), 99) < millis(150));
 
     simulation.inject_fault(Fault::Kill(vec![13])).unwrap();

@@ -10,7 +10,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 const DEFAULT_BLOCK_COST_LIMIT: u64 = 8_000_000;
-const ROTATIONS_PER_EPOCH: u64 = 3;
+/// An excluded leader still leads in the first rotation of each epoch (rule S2), so that should be a small share.
+const ROTATIONS_PER_EPOCH: u64 = 8;
 const MIN_EPOCH_WINDOWS: u64 = 128;
 
 /// Overrides of the chain's parameters. Each absent one gets a default that suits the validator count.

@@ -1,4 +1,4 @@
-//! The window timer, TIMEOUTs and timeout certificates (W1 to W3).
+//! The window timer, TIMEOUTs and timeout certificates (W1 to W4).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,8 +18,8 @@ use crate::window::Window;
 const MAX_BACKOFF_STEPS: u32 = 13;
 /// Timeout certificates are kept for this many windows below the current one.
 const RETAINED_WINDOWS: u64 = 4;
-/// A leader that signed within this many windows is not silent, however long ago that was. A stall of the whole
-/// network therefore makes nobody silent.
+/// A leader's window is skipped outright only if the leader also signed nothing in this many windows, so a stall of
+/// the whole network skips nobody.
 const SILENT_WINDOWS: u64 = 2;
 
 #[derive(Clone, Default)]
@@ -105,14 +105,17 @@ impl Core {
         self.sign(Timeout { window, high_slot })
     }
 
-    fn compute_expiry(&self, window: Window) -> Duration {
+    fn compute_timeout(&self) -> Duration {
         let steps = self.timer.backoff_steps.min(MAX_BACKOFF_STEPS);
-        let expiry = self.timer.started_at
-            + (0..steps).fold(self.protocol.window_timeout, |timeout, _| timeout * 5 / 4);
+        (0..steps).fold(self.protocol.window_timeout, |timeout, _| timeout * 5 / 4)
+    }
+
+    fn compute_expiry(&self, window: Window) -> Duration {
+        let expiry = self.timer.started_at + self.compute_timeout();
         self.get_skip_time(self.predict_leader(window), window).map_or(expiry, |time| time.min(expiry))
     }
 
-    /// Returns the time from which `window` is abandoned without waiting, because `leader` is silent or cannot lead.
+    /// Returns the time from which `window` is abandoned without waiting, because `leader` is silent or cannot lead (W4).
     ///
     /// An early TIMEOUT never affects safety. After more consecutive TIMEOUTs than faulty leaders can explain,
     /// every leader gets the full timeout again, which preserves the liveness argument.
@@ -131,8 +134,14 @@ impl Core {
             return Some(Duration::ZERO);
         }
         let (heard_at, heard_window) = self.peers.get_last_participation(leader).unwrap_or_default();
-        let is_behind = heard_window.saturating_add(SILENT_WINDOWS) < self.state.get_window();
-        is_behind.then(|| heard_at.max(self.timer.listening_since) + self.protocol.window_timeout)
+        let heard_at = heard_at.max(self.timer.listening_since);
+        if heard_window.saturating_add(SILENT_WINDOWS) < self.state.get_window() {
+            return Some(heard_at + self.protocol.window_timeout);
+        }
+        // It may have been silent only because the whole network was, so it gets a part of the timeout to show up.
+        let timeout = self.compute_timeout();
+        (window == self.state.get_window())
+            .then(|| (heard_at + timeout).max(self.timer.started_at + timeout / 4))
     }
 
     pub(super) fn handle_timeout(
