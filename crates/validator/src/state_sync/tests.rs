@@ -223,22 +223,22 @@ fn nothing_from_a_lying_peer_is_published() {
 #[test]
 fn a_batch_is_accepted_only_if_every_part_is_confirmed() {
     let chain = Chain::new();
-    let verify = |tamper: &dyn Fn(&mut Vec<BatchBlock>, &mut Vec<BlockResult>, &mut Confirmation)| {
+    let verify = |tamper: fn(&mut Vec<BatchBlock>, &mut Vec<BlockResult>, &mut Confirmation)| {
         let (mut blocks, mut confirmation) = (chain.blocks[..2].to_vec(), chain.build_confirmation());
         let mut results = chain.blocks[1..].iter().map(|block| block.summary.result).collect();
         tamper(&mut blocks, &mut results, &mut confirmation);
         verify_batch(&chain.committee, &(1..3), blocks, &results, &confirmation).map(|blocks| blocks.len())
     };
-    assert_eq!(verify(&|_, _, _| {}).unwrap(), 2);
-    assert!(verify(&|blocks, _, _| blocks.clear()).is_err());
-    assert!(verify(&|blocks, _, _| drop(blocks.remove(0))).is_err());
-    assert!(verify(&|blocks, _, _| blocks[0].payload = vec![0, 0]).is_err());
-    assert!(verify(&|blocks, _, _| blocks[0].receipts[0] ^= 1).is_err());
-    assert!(verify(&|blocks, _, _| blocks[0].summary.header.timestamp_ms = 1).is_err());
-    assert!(verify(&|blocks, _, _| blocks[0].summary.result.state_hash.0[0] = 1).is_err());
-    assert!(verify(&|blocks, _, confirmation| blocks[0].confirmation = Some(confirmation.clone())).is_err());
-    assert!(verify(&|_, results, _| results.truncate(1)).is_err());
-    assert!(verify(&|_, _, confirmation| confirmation.vote.slot.0 += 1).is_err());
+    assert_eq!(verify(|_, _, _| {}).unwrap(), 2);
+    assert!(verify(|blocks, _, _| blocks.clear()).is_err());
+    assert!(verify(|blocks, _, _| drop(blocks.remove(0))).is_err());
+    assert!(verify(|blocks, _, _| blocks[0].payload = vec![0, 0]).is_err());
+    assert!(verify(|blocks, _, _| blocks[0].receipts[0] ^= 1).is_err());
+    assert!(verify(|blocks, _, _| blocks[0].summary.header.timestamp_ms = 1).is_err());
+    assert!(verify(|blocks, _, _| blocks[0].summary.result.state_hash.0[0] = 1).is_err());
+    assert!(verify(|blocks, _, confirmation| blocks[0].confirmation = Some(confirmation.clone())).is_err());
+    assert!(verify(|_, results, _| results.truncate(1)).is_err());
+    assert!(verify(|_, _, confirmation| confirmation.vote.slot.0 += 1).is_err());
 }
 
 #[test]
