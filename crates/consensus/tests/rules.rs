@@ -164,6 +164,18 @@ fn a_resent_timeout_carries_the_current_entry_proof() {
 }
 
 #[test]
+fn only_the_leaders_own_timeout_ends_the_wait_for_its_window() {
+    let mut harness = start();
+    let leader = harness.protocol.get_base_leader(1).0;
+    let certificate = Arc::new(BlockCertificate::Genesis(harness.get_genesis_id()));
+    for (signer, expected_count) in [(leader % 3 + 1, 0), (leader, 1)] {
+        let timeout = harness.sign(signer, Timeout { window: 1, high_slot: Slot::GENESIS });
+        harness.receive(signer, Message::Timeout(timeout, certificate.clone()));
+        assert_eq!(harness.core.get_status().counters.timeout_count, expected_count);
+    }
+}
+
+#[test]
 fn an_intact_disk_needs_only_its_overlay_neighbors() {
     let neighbors = [1, 2].map(ValidatorId).to_vec();
     let mut harness =

@@ -80,7 +80,9 @@ fn a_certificate_below_the_quorum_is_refused_and_mutes_its_sender() {
 #[test]
 fn timeouts_with_different_high_slots_form_one_certificate() {
     for scheme in SCHEMES {
-        let mut harness = Harness::start(scheme, 4);
+        // Without W4, the core signs no TIMEOUT of its own, so all three peers are needed.
+        let mut harness =
+            Harness::new(scheme, 4, |config| config.skips_silent_leaders = false).finish_start();
         let certificate = harness.build_certificate(&harness.sign_block(&harness.build_template(4, None), 0));
         let genesis = Arc::new(BlockCertificate::Genesis(harness.get_genesis_id()));
         let mut send_timeout = |signer, high_slot, certificate: &Arc<BlockCertificate>| {

@@ -61,7 +61,11 @@ impl Harness {
 
     /// Creates a core that is ready to sign.
     pub fn start(scheme: SignatureScheme, validator_count: usize) -> Self {
-        let mut harness = Self::new(scheme, validator_count, |_| ());
+        Self::new(scheme, validator_count, |_| ()).finish_start()
+    }
+
+    pub fn finish_start(self) -> Self {
+        let (validator_count, mut harness) = (self.committee.validator_count(), self);
         harness.handle(Input::ReplayFinished);
         (1..validator_count as u16).for_each(|peer| harness.reply_to_restart(peer));
         assert_eq!(harness.core.get_status().recovery, RecoveryPhase::Active);
