@@ -15,7 +15,7 @@ use tokio::runtime::Runtime;
 use crate::checker::{Checker, ViolationKind, Violations};
 use crate::endpoints::Endpoints;
 use crate::history::{HISTORY_VERSION, HistoryHeader};
-use crate::load::{LoadContext, LoadRecord, LoadSettings, run_load};
+use crate::load::{LoadContext, LoadRecord, LoadSettings, SenderRecord, run_load};
 use crate::measurements::Measurements;
 use crate::report::FaultReport;
 use crate::routing::{Purpose, select_index};
@@ -105,8 +105,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     let (mut cluster, addresses, snapshot_path) = open_target(&target, state)?;
     let genesis = runtime.block_on(fetch_genesis(&addresses, &layout))?;
     let context = SigningContext { chain_id: genesis.chain_id, layout, fee: genesis.min_fee };
-    let (schedules, duration_us) =
-        sign_workload(&runtime, &addresses, &context, operations, shard, settings)?;
+    let (records, duration_us) = sign_workload(&runtime, &addresses, &context, operations, shard, settings)?;
     let create_checker = || {
         run_step("Loading the genesis state into the checker", || {
             Checker::new(&addresses, &genesis, layout, snapshot_path.as_deref())
@@ -125,7 +124,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         finalized_slot: 0.into(),
     });
     let (record, faults) = run_step(&format!("Sending for {:.0} s", duration_us as f64 / 1e6), || {
-        run_timed_phase(&runtime, load_context, schedules, checker.as_mut(), &target, cluster.as_mut())
+        run_timed_phase(&runtime, load_context, records, checker.as_mut(), &target, cluster.as_mut())
     })?;
     let mut violations = Violations::default();
     record.reads.iter().for_each(|reads| violations.merge(&reads.violations));
@@ -215,7 +214,7 @@ async fn fetch_genesis(addresses: &[String], layout: &StateLayout) -> anyhow::Re
     Ok(genesis)
 }
 
-/// Returns one schedule per sender thread, and the length of the whole workload.
+/// Returns each sender thread's schedule in a record whose memory is already touched, and the length of the whole workload.
 fn sign_workload(
     runtime: &Runtime,
     addresses: &[String],
@@ -223,7 +222,7 @@ fn sign_workload(
     operations: impl Iterator<Item = Operation>,
     shard: Option<Shard>,
     settings: LoadSettings,
-) -> anyhow::Result<(Vec<Schedule>, u64)> {
+) -> anyhow::Result<(Vec<SenderRecord>, u64)> {
     let thread_count = settings.sender_thread_count.clamp(1, addresses.len());
     let mut groups = vec![Vec::new(); thread_count];
     let mut is_sender = vec![false; context.layout.wallet_count as usize];
@@ -244,7 +243,9 @@ fn sign_workload(
         })
     })?;
     let description = format!("Signing {} transactions", groups.iter().map(Vec::len).sum::<usize>());
-    let sign_group = |operations: Vec<Operation>| Schedule::sign(context, &operations, &mut nonces);
+    let sign_group = |operations: Vec<Operation>| {
+        Ok(SenderRecord::new(Arc::new(Schedule::sign(context, &operations, &mut nonces)?), addresses.len()))
+    };
     Ok((run_step(&description, || groups.into_iter().map(sign_group).collect())?, duration_us))
 }
 
@@ -286,7 +287,7 @@ fn wait_for_start(start_time: Option<SystemTime>) -> anyhow::Result<Instant> {
 fn run_timed_phase(
     runtime: &Runtime,
     context: Arc<LoadContext>,
-    schedules: Vec<Schedule>,
+    records: Vec<SenderRecord>,
     live_checker: Option<&mut Checker>,
     target: &Target,
     cluster: Option<&mut LocalCluster>,
@@ -315,7 +316,7 @@ fn run_timed_phase(
                     .inspect_err(|error| eprintln!("the run will fail: {error:#}"))
             })
         });
-        let record = run_load(runtime.handle(), context.clone(), schedules);
+        let record = run_load(runtime.handle(), context.clone(), records);
         is_finished.store(true, Ordering::Relaxed);
         let record = record?;
         #[cfg(feature = "fault-injection")]

@@ -11,7 +11,6 @@ use super::record::{FinalityLog, SenderRecord, Status};
 use super::retry_queue::RetryQueue;
 use crate::history::Outcome;
 use crate::routing::{Purpose, select_index};
-use crate::schedule::Schedule;
 
 const PROBE_INTERVAL_US: u64 = 250_000;
 const MAX_BATCH_LENGTH: usize = 2048;
@@ -54,12 +53,8 @@ pub(super) struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub fn new(
-        schedule: Arc<Schedule>,
-        endpoint_count: usize,
-        timeouts: Timeouts,
-        progress: Arc<ProgressClock>,
-    ) -> Self {
+    pub fn new(record: SenderRecord, timeouts: Timeouts, progress: Arc<ProgressClock>) -> Self {
+        let endpoint_count = record.finality_logs.len();
         Self {
             timeouts,
             progress,
@@ -67,8 +62,8 @@ impl Dispatcher {
             available_endpoints: (0..endpoint_count).collect(),
             retry_queue: RetryQueue::default(),
             next_index: 0,
-            unresolved_count: schedule.len(),
-            record: SenderRecord::new(schedule, endpoint_count),
+            unresolved_count: record.schedule.len(),
+            record,
         }
     }
 

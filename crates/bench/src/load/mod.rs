@@ -10,6 +10,7 @@ mod reads;
 mod record;
 mod retry_queue;
 mod sender;
+mod sequences;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -25,19 +26,19 @@ pub(crate) use self::monitor::{ValidatorRecord, ValidatorUsage};
 use self::progress::ProgressClock;
 pub(crate) use self::reads::ReadRecord;
 pub(crate) use self::record::SenderRecord;
-use crate::schedule::Schedule;
 
-const MIN_DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Four times the depth of finalization.
-const DEFAULT_TIMEOUT_SLOTS: u64 = 128;
+/// Each default is the longer of a number of milliseconds and a number of slots.
+const DEFAULT_TIMEOUT: (u64, u64) = (10_000, 128);
+const DEFAULT_FAILOVER_TIMEOUT: (u64, u64) = (200, 10);
 
 /// How the load is sent.
 #[derive(Clone, Copy, Debug)]
 pub struct LoadSettings {
     /// A transaction that takes longer is a miss. The default is 10 s or 128 slots, whichever is longer.
     pub timeout: Option<Duration>,
-    /// A validator that confirms nothing for this long, while others do, loses its wallets.
-    pub failover_timeout: Duration,
+    /// A validator that confirms nothing for this long, while others do, loses its wallets. The default is
+    /// 200 ms or 10 slots, whichever is longer.
+    pub failover_timeout: Option<Duration>,
     /// The transactions that fall due within this interval share one message per validator.
     pub send_interval: Duration,
     /// The number of sender threads. At most one per validator is used.
@@ -48,11 +49,14 @@ pub struct LoadSettings {
 
 impl LoadSettings {
     pub(crate) fn get_timeouts(&self, slot_duration_ms: u64) -> Timeouts {
-        let default =
-            Duration::from_millis(slot_duration_ms * DEFAULT_TIMEOUT_SLOTS).max(MIN_DEFAULT_TIMEOUT);
+        let resolve = |timeout: Option<Duration>, (min_ms, slot_count): (u64, u64)| {
+            timeout.map_or(1000 * min_ms.max(slot_count * slot_duration_ms), |timeout| {
+                timeout.as_micros() as u64
+            })
+        };
         Timeouts {
-            transaction_us: self.timeout.unwrap_or(default).as_micros() as u64,
-            failover_us: self.failover_timeout.as_micros() as u64,
+            transaction_us: resolve(self.timeout, DEFAULT_TIMEOUT),
+            failover_us: resolve(self.failover_timeout, DEFAULT_FAILOVER_TIMEOUT),
         }
     }
 }
@@ -84,12 +88,12 @@ pub(crate) struct LoadRecord {
     pub validators: Vec<ValidatorRecord>,
 }
 
-/// Sends each of `schedules` from its own thread. Schedule `i` holds the wallets whose home endpoint is `i`
+/// Sends the schedule of each of `records` from its own thread. Schedule `i` holds the wallets whose home endpoint is `i`
 /// modulo the number of schedules.
 pub(crate) fn run_load(
     runtime: &Handle,
     context: Arc<LoadContext>,
-    schedules: Vec<Schedule>,
+    records: Vec<SenderRecord>,
 ) -> anyhow::Result<LoadRecord> {
     let (ticker, ticks) = watch::channel(());
     let (stop_monitors, stop_signal) = watch::channel(());
@@ -102,19 +106,14 @@ pub(crate) fn run_load(
     let readers: Vec<_> = (endpoints.filter(|_| context.settings.read_rate > 0))
         .map(|endpoint| runtime.spawn(reads::run_reader(context.clone(), endpoint, ticks.clone())))
         .collect();
-    let thread_count = schedules.len();
-    let spawn_sender = |(thread_index, schedule)| {
+    let thread_count = records.len();
+    let spawn_sender = |(thread_index, record)| {
         let (context, ticks) = (context.clone(), ticks.clone());
         std::thread::Builder::new().name(format!("sender-{thread_index}")).spawn(move || {
-            sender::run_sender(
-                context,
-                Arc::new(schedule),
-                |endpoint| endpoint % thread_count == thread_index,
-                ticks,
-            )
+            sender::run_sender(context, record, |endpoint| endpoint % thread_count == thread_index, ticks)
         })
     };
-    let senders = schedules.into_iter().enumerate().map(spawn_sender).collect::<Result<Vec<_>, _>>()?;
+    let senders = records.into_iter().enumerate().map(spawn_sender).collect::<Result<Vec<_>, _>>()?;
     drop(ticks);
     // The senders and readers drop their receivers when they finish.
     let mut tick_time = context.start_time;

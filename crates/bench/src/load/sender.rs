@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use mesa_client::api::ErrorCode;
 use mesa_client::{StreamEvent, open_stream};
 use tokio::sync::{Notify, watch};
 use tokio::task::LocalSet;
 
 use super::dispatcher::Dispatcher;
+use super::sequences::SequenceTable;
 use super::{LoadContext, SenderRecord};
 use crate::history::Outcome;
 use crate::schedule::Schedule;
@@ -28,18 +29,18 @@ struct Sender {
     outbox_signals: Vec<Notify>,
 }
 
-/// Sends `schedule` and returns once it has finished. Endpoints for which `is_home` is false are connected
+/// Sends the schedule of `record` and returns once it has finished. Endpoints for which `is_home` is false are connected
 /// only after a failover.
 pub(super) fn run_sender(
     context: Arc<LoadContext>,
-    schedule: Arc<Schedule>,
+    record: SenderRecord,
     is_home: impl Fn(usize) -> bool,
     mut ticks: watch::Receiver<()>,
 ) -> std::io::Result<SenderRecord> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let schedule = record.schedule.clone();
     let endpoint_count = context.addresses.len();
-    let dispatcher =
-        Dispatcher::new(schedule.clone(), endpoint_count, context.timeouts, context.progress.clone());
+    let dispatcher = Dispatcher::new(record, context.timeouts, context.progress.clone());
     let outbox_signals = (0..endpoint_count).map(|_| Notify::new()).collect();
     let sender = Rc::new(Sender { context, schedule, dispatcher: dispatcher.into(), outbox_signals });
     let tasks = LocalSet::new();
@@ -82,8 +83,7 @@ impl Sender {
 
     async fn run_connection(&self, endpoint: usize) -> anyhow::Result<Infallible> {
         let (mut writer, mut reader) = open_stream(&self.context.addresses[endpoint]).await?;
-        // The schedule index of each sequence number of this connection.
-        let indexes = RefCell::new(Vec::new());
+        let sequences = RefCell::new(SequenceTable::default());
         let write_batches = async {
             loop {
                 let batch = self.dispatcher.borrow_mut().take_outbox(endpoint);
@@ -91,8 +91,7 @@ impl Sender {
                     self.outbox_signals[endpoint].notified().await;
                     continue;
                 }
-                let first_sequence = indexes.borrow().len() as u64;
-                indexes.borrow_mut().extend_from_slice(&batch);
+                let first_sequence = sequences.borrow_mut().append(&batch);
                 let transactions = batch.iter().map(|index| self.schedule.get_bytes(*index as usize));
                 writer.send_transactions(first_sequence, transactions).await?;
                 if self.dispatcher.borrow().has_outbox(endpoint) {
@@ -104,7 +103,7 @@ impl Sender {
         let read_events = async {
             loop {
                 let event = reader.receive_event().await?;
-                self.handle_event(endpoint, event, &indexes.borrow())?;
+                self.handle_event(endpoint, event, &mut sequences.borrow_mut())?;
             }
         };
         tokio::select! {
@@ -113,19 +112,19 @@ impl Sender {
         }
     }
 
-    fn handle_event(&self, endpoint: usize, event: StreamEvent, indexes: &[u32]) -> anyhow::Result<()> {
+    fn handle_event(
+        &self,
+        endpoint: usize,
+        event: StreamEvent,
+        sequences: &mut SequenceTable,
+    ) -> anyhow::Result<()> {
         let (mut dispatcher, now_us) = (self.dispatcher.borrow_mut(), self.context.get_time_us());
-        let get_index = |sequence: u64| {
-            let describe =
-                || format!("reported sequence is {sequence}, expected less than {}", indexes.len());
-            indexes.get(sequence as usize).copied().with_context(describe)
-        };
-        let mut handle_refusals = |sequences: &[u64], reason: &dyn ToString, retry_after_us| {
-            if !sequences.is_empty() {
-                dispatcher.count_refusals(reason.to_string(), sequences.len());
+        let mut handle_refusals = |refused: &[u64], reason: &dyn ToString, retry_after_us| {
+            if !refused.is_empty() {
+                dispatcher.count_refusals(reason.to_string(), refused.len());
             }
-            for sequence in sequences {
-                dispatcher.handle_refusal(endpoint, get_index(*sequence)?, retry_after_us, now_us);
+            for sequence in refused {
+                dispatcher.handle_refusal(endpoint, sequences.remove(*sequence)?, retry_after_us, now_us);
             }
             anyhow::Ok(())
         };
@@ -142,7 +141,7 @@ impl Sender {
                     block.sequences.into_iter().zip(block.codes).zip(block.entry_indexes)
                 {
                     let outcome = Outcome { slot: block.slot, entry_index, code };
-                    dispatcher.handle_outcome(endpoint, get_index(sequence)?, outcome, now_us);
+                    dispatcher.handle_outcome(endpoint, sequences.remove(sequence)?, outcome, now_us);
                 }
             }
             StreamEvent::Refusals(refusals) => {

@@ -65,9 +65,10 @@ pub struct Arguments {
     /// A transaction that is not confirmed within this time is a miss [default: 10000, or 128 slots if longer].
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(1..), help_heading = "Sending")]
     timeout_ms: Option<u32>,
-    /// A validator that confirms nothing for this long, while others do, loses its wallets.
-    #[arg(long, value_name = "MS", default_value_t = 200, help_heading = "Sending")]
-    failover_ms: u32,
+    /// A validator that confirms nothing for this long, while others do, loses its wallets [default: 200, or 10
+    /// slots if longer].
+    #[arg(long, value_name = "MS", help_heading = "Sending")]
+    failover_ms: Option<u32>,
     /// Transactions that fall due within this interval share one message per validator.
     #[arg(long, value_name = "US", default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(50..), help_heading = "Sending")]
     send_interval_us: u32,
@@ -129,7 +130,9 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         start_time: arguments.start_at.map(parse_start_time).transpose()?,
         settings: LoadSettings {
             timeout: arguments.timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into())),
-            failover_timeout: Duration::from_millis(arguments.failover_ms.into()),
+            failover_timeout: arguments
+                .failover_ms
+                .map(|timeout_ms| Duration::from_millis(timeout_ms.into())),
             send_interval: Duration::from_micros(arguments.send_interval_us.into()),
             sender_thread_count: arguments
                 .sender_threads

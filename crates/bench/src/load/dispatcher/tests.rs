@@ -7,7 +7,7 @@ use mesa_types::ChainId;
 
 use super::*;
 use crate::measurements::Measurements;
-use crate::schedule::SigningContext;
+use crate::schedule::{Schedule, SigningContext};
 use crate::{Report, Shard, Workload, WorkloadName, merge_reports};
 
 const ENDPOINT_COUNT: usize = 3;
@@ -33,7 +33,8 @@ fn simulate(shard: Shard, get_behavior: impl Fn(usize, u64) -> Behavior) -> Send
     let context = SigningContext { chain_id: ChainId::ZERO, layout, fee: 0 };
     let schedule =
         Arc::new(Schedule::sign(&context, &operations.collect::<Vec<_>>(), &mut [0; 200]).unwrap());
-    let mut dispatcher = Dispatcher::new(schedule.clone(), ENDPOINT_COUNT, TIMEOUTS, Arc::default());
+    let mut dispatcher =
+        Dispatcher::new(SenderRecord::new(schedule.clone(), ENDPOINT_COUNT), TIMEOUTS, Arc::default());
     let mut nonces = [0; 200];
     let mut outcomes = BTreeMap::new();
     let mut pending: Vec<(u32, usize)> = Vec::new();
