@@ -38,6 +38,8 @@ enum Command {
     Genesis(commands::genesis::Arguments),
     /// Verifies a validator's confirmations and replays its history with the auditor alone.
     Audit(commands::audit::Arguments),
+    /// Replays an incident bundle and names the first differing transaction.
+    Incident(commands::incident::Arguments),
     /// Runs one validator.
     Validator(commands::validator::Arguments),
     /// Sends an operator request to a validator on this machine.
@@ -89,6 +91,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Cluster(arguments) => commands::cluster::run(arguments, output),
         Command::Genesis(arguments) => commands::genesis::run(arguments, output),
         Command::Audit(arguments) => commands::audit::run(arguments, output),
+        Command::Incident(arguments) => commands::incident::run(arguments, output),
         Command::Validator(arguments) => commands::validator::run(arguments, output),
         Command::Recover(arguments) => commands::recover::run(arguments, output),
         Command::Admin(arguments) => commands::admin::run(arguments, output),

@@ -210,3 +210,11 @@ impl Chain {
             (executed.result, executed.block.header().slot, self.height + 1);
     }
 }
+
+/// The number of wallets in the genesis of `docs/execution-vectors.json`.
+pub const VECTOR_WALLET_COUNT: u32 = 4;
+
+/// Completes that genesis with a cost limit that a block of three entries can reach.
+pub fn configure_vector_genesis(tables: &mut StateTables) {
+    tables.global.block_cost_limit = 2_500;
+}

@@ -9,7 +9,10 @@ mod generator;
 mod pair;
 mod scenario;
 
-pub use chain::{CHAIN_ID, Chain, INITIAL_BALANCE, Signing, get_account, get_key};
+pub use chain::{
+    CHAIN_ID, Chain, INITIAL_BALANCE, Signing, VECTOR_WALLET_COUNT, configure_vector_genesis, get_account,
+    get_key,
+};
 pub use generator::{Generator, Profile};
 pub use pair::ExecutorPair;
 pub use scenario::{CodeCounts, run_scenario};

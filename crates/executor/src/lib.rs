@@ -10,6 +10,8 @@ mod locks;
 mod pool;
 mod prepare;
 mod schedule;
+#[cfg(test)]
+mod scheduler_tests;
 
 pub use executor::{ExecutionReport, Executor};
 pub use prepare::PreparedBlock;

@@ -12,6 +12,7 @@ pub mod demo;
 pub mod genesis;
 pub mod history;
 pub mod hold;
+pub mod incident;
 pub mod keygen;
 pub mod market;
 pub mod order;

@@ -1,0 +1,40 @@
+//! Both executors reproduce `docs/execution-vectors.json`, which `examples/generate_vectors.rs` writes.
+
+use std::collections::HashSet;
+
+use mesa_differential::{
+    CHAIN_ID, Chain, ExecutorPair, Signing, VECTOR_WALLET_COUNT, configure_vector_genesis,
+};
+use mesa_executor::Strategy;
+use mesa_types::{Block, BlockHeader, Code};
+use serde_json::Value;
+
+fn decode_hex(value: &Value) -> Vec<u8> {
+    hex::decode(value.as_str().unwrap()).unwrap()
+}
+
+#[test]
+fn both_executors_reproduce_the_specification_vectors() {
+    let vectors: Value = serde_json::from_str(include_str!("../../../docs/execution-vectors.json")).unwrap();
+    let mut pair =
+        ExecutorPair::new(Chain::new(VECTOR_WALLET_COUNT, configure_vector_genesis), Signing::Real);
+    assert_eq!(pair.chain.encode_snapshot(), decode_hex(&vectors["snapshot"]));
+    let mut codes = HashSet::new();
+    for vector in vectors["blocks"].as_array().unwrap() {
+        let header: BlockHeader = borsh::from_slice(&decode_hex(&vector["header"])).unwrap();
+        let block = Block::new(&CHAIN_ID, header, decode_hex(&vector["payload"]).into()).unwrap();
+        let executed = pair.execute(block, Strategy::Parallel);
+        let receipts: Vec<_> =
+            executed.receipts.iter().map(|receipt| hex::encode(receipt.as_bytes())).collect();
+        assert_eq!(Value::from(receipts), vector["receipts"]);
+        assert_eq!(executed.block.id().to_string(), vector["block_id"]);
+        assert_eq!(executed.result.state_hash.to_string(), vector["state_hash"]);
+        assert_eq!(executed.result.receipts_hash.to_string(), vector["receipts_hash"]);
+        assert_eq!(executed.result.compute_hash().to_string(), vector["result_hash"]);
+        codes.extend(executed.receipts.iter().map(|receipt| receipt.code()));
+    }
+    assert_eq!(pair.chain.encode_snapshot(), decode_hex(&vectors["final_snapshot"]));
+    let missing: Vec<Code> =
+        (0..256).filter_map(Code::from_number).filter(|code| !codes.contains(code)).collect();
+    assert_eq!(missing, [Code::LimitExceeded]);
+}

@@ -1,0 +1,207 @@
+//! Each injected bug is vetoed before a result is released.
+
+use mesa_differential::{Chain, Signing, get_account};
+use mesa_guard::incident::{Incident, RecordKey, ReplayReport};
+use mesa_guard::{Fault, FaultKind, GuardEvent};
+use mesa_types::{
+    ExecutedBlock, Funding, Hash, Instruction, Leg, MarketId, Quote, Reference, SelfTrade, Side, Slot,
+    TimeInForce,
+};
+
+use crate::support::{TestGuard, append_block, append_random_block, assert_same_result, build_genesis};
+
+const LEDGER_FAULTS: [&str; 5] =
+    ["stale-read", "lost-write", "wrong-merkle-node", "program-bug", "wrong-receipt"];
+
+/// Appends a block in which every fault has an opportunity. Entry 5 has an invalid signature.
+fn append_target_block(chain: &mut Chain) -> ExecutedBlock {
+    let transfer = |from, to| {
+        let leg = Leg { from: get_account(from, 1), to: get_account(to, 1), amount: 50 };
+        (from, Instruction::Transfer { leg, reference: Reference::default() })
+    };
+    let order = Instruction::PlaceOrder {
+        market: MarketId(0),
+        quote: Quote { client_order_id: chain.height, side: Side::Buy, price: 1, quantity: 10 },
+        time_in_force: TimeInForce::Gtc,
+        self_trade: SelfTrade::CancelResting,
+        funding: Funding::Seat,
+    };
+    let deposit = Instruction::Deposit { market: MarketId(0), account: get_account(4, 0), amount: 100 };
+    let instructions =
+        [(5, Instruction::Noop), transfer(1, 2), transfer(3, 1), (4, deposit), (4, order), transfer(6, 7)];
+    let mut entries = chain.sign_all(Signing::Real, instructions);
+    *entries[5].last_mut().unwrap() ^= 1;
+    append_block(chain, &entries)
+}
+
+fn inject_fault(test: &TestGuard, kind: &str, from_slot: Slot, repeat_interval_transactions: Option<u64>) {
+    test.guard
+        .inject_fault(Fault { kind: kind.parse().unwrap(), from_slot, repeat_interval_transactions })
+        .unwrap();
+}
+
+/// Starts a guard whose fault begins after one block, and runs that block.
+fn start_with_fault(kind: &str) -> (TestGuard, Chain) {
+    let mut chain = build_genesis();
+    let test = TestGuard::start(&chain);
+    inject_fault(&test, kind, Slot(chain.slot.0 + 2), None);
+    test.assert_executes(&append_target_block(&mut chain));
+    (test, chain)
+}
+
+fn replay_incident(test: &TestGuard, slot: Slot) -> ReplayReport {
+    let bytes = std::fs::read(test.directory.path().join(format!("incidents/slot-{slot}.incident"))).unwrap();
+    Incident::decode(&bytes).unwrap().replay().unwrap()
+}
+
+#[track_caller]
+fn assert_veto_settles(test: &TestGuard, expected: &ExecutedBlock) {
+    let events = test.execute(expected);
+    let [
+        GuardEvent::Veto { auditor_result_hash, .. },
+        GuardEvent::Settled { result_hash, .. },
+        GuardEvent::Executed(actual),
+    ] = &events[..]
+    else {
+        panic!("events are {events:?}, expected Veto, Settled and Executed");
+    };
+    assert_eq!([*auditor_result_hash, *result_hash], [expected.result.compute_hash(); 2]);
+    assert_same_result(actual, expected);
+}
+
+#[test]
+fn a_scheduler_race_is_settled_and_execution_resumes_serially() {
+    let (test, mut chain) = start_with_fault("scheduler-race");
+    assert_veto_settles(&test, &append_target_block(&mut chain));
+    let report = replay_incident(&test, chain.slot);
+    assert_eq!(report.first_differing_transaction.unwrap().index, 1);
+    assert!(report.replay_matches_auditor && !report.replay_matches_primary);
+
+    test.assert_executes(&append_target_block(&mut chain));
+    let status = test.guard.get_status();
+    assert_eq!((status.is_serial, status.parallel_block_count, status.veto_count), (true, 1, 1));
+    test.guard.enable_parallel().unwrap();
+    test.assert_executes(&append_target_block(&mut chain));
+    assert_eq!(test.guard.get_status().parallel_block_count, 2);
+}
+
+#[test]
+fn a_race_gives_every_validator_the_same_wrong_result_and_recurs() {
+    let wrong_hashes = [(); 3].map(|()| {
+        let mut chain = build_genesis();
+        let test = TestGuard::start(&chain);
+        inject_fault(&test, "scheduler-race", Slot(0), Some(200));
+        let mut wrong_hashes = Vec::new();
+        for seed in 0..12 {
+            let expected = append_random_block(&mut chain, seed);
+            let events = test.execute(&expected);
+            let Some(GuardEvent::Executed(actual)) = events.last() else { panic!("events are {events:?}") };
+            assert_same_result(actual, &expected);
+            if events.len() > 1 {
+                let report = replay_incident(&test, chain.slot);
+                assert!(report.replay_matches_auditor);
+                wrong_hashes.push(report.primary_result_hash);
+            }
+        }
+        wrong_hashes
+    });
+    assert!(wrong_hashes[0].len() >= 3, "{wrong_hashes:?}");
+    assert!(wrong_hashes.iter().all(|hashes| *hashes == wrong_hashes[0]));
+}
+
+#[test]
+fn a_transient_fault_is_settled() {
+    for kind in LEDGER_FAULTS {
+        let (test, mut chain) = start_with_fault(&format!("transient-{kind}"));
+        assert_veto_settles(&test, &append_target_block(&mut chain));
+        test.assert_executes(&append_target_block(&mut chain));
+        test.assert_tip(&chain);
+    }
+}
+
+#[test]
+fn a_persistent_bug_halts_and_its_bundle_names_the_first_differing_transaction() {
+    // The fault, the expected index, and whether a correct build replays to the auditor's result.
+    for (kind, expected_index, is_auditor_correct) in [
+        ("stale-read", Some(2), true),
+        ("lost-write", Some(1), true),
+        ("wrong-merkle-node", None, true),
+        ("program-bug", Some(4), true),
+        ("wrong-receipt", Some(1), true),
+        ("forged-signature", Some(5), true),
+        ("auditor-bug", Some(0), false),
+        ("create-value", Some(1), false),
+    ] {
+        let (test, mut chain) = start_with_fault(kind);
+        let (parent, expected) = (chain.clone(), append_target_block(&mut chain));
+        let events = test.execute(&expected);
+        let [GuardEvent::Veto { auditor_result_hash, .. }, GuardEvent::Halted(reason)] = &events[..] else {
+            panic!("{kind}: events are {events:?}, expected Veto and Halted");
+        };
+        assert_eq!(*auditor_result_hash == expected.result.compute_hash(), is_auditor_correct, "{kind}");
+        assert_eq!(test.guard.get_status().halt_reason.as_ref(), Some(reason));
+
+        let report = replay_incident(&test, chain.slot);
+        assert_eq!(
+            report.first_differing_transaction.map(|difference| difference.index),
+            expected_index,
+            "{kind}"
+        );
+        assert_eq!(report.replay_matches_auditor, is_auditor_correct, "{kind}");
+        assert_eq!(report.auditor_refusal.is_some(), kind == "create-value", "{kind}");
+        assert_eq!(*auditor_result_hash == Hash::ZERO, kind == "create-value", "{kind}");
+        if kind == "lost-write" {
+            let keys: Vec<_> = report.record_differences.iter().map(|difference| difference.key).collect();
+            assert_eq!(keys, [RecordKey::Account(get_account(2, 1).0)]);
+        }
+
+        assert!(test.execute(&expected).is_empty(), "{kind}: a halted guard executes nothing");
+        test.assert_tip(&parent);
+        TestGuard::start(&parent).assert_executes(&expected);
+    }
+}
+
+#[test]
+fn without_the_gate_a_race_releases_a_wrong_result() {
+    let (test, mut chain) = start_with_fault("scheduler-race");
+    inject_fault(&test, "remove-gate", Slot(0), None);
+    let expected = append_target_block(&mut chain);
+    let events = test.execute(&expected);
+    let [GuardEvent::Executed(actual)] = &events[..] else {
+        panic!("events are {events:?}, expected Executed")
+    };
+    assert_ne!(actual.result, expected.result);
+}
+
+#[test]
+fn a_recheck_that_finds_another_result_halts() {
+    let mut chain = build_genesis();
+    let test = TestGuard::start(&chain);
+    let executed = append_target_block(&mut chain);
+    test.assert_executes(&executed);
+    inject_fault(&test, "program-bug", Slot(0), None);
+    test.guard.recheck(executed.block.id()).unwrap();
+    assert!(matches!(test.take_events()[..], [GuardEvent::Veto { .. }, GuardEvent::Halted(_)]));
+}
+
+#[test]
+fn a_stall_changes_no_result() {
+    let (test, mut chain) = start_with_fault("stall:20");
+    test.assert_executes(&append_target_block(&mut chain));
+    assert!(test.guard.get_status().stage_times.total_us >= 20_000);
+}
+
+#[test]
+fn an_unknown_fault_name_is_refused() {
+    for name in ["", "stall", "stall:x", "transient-scheduler-race"] {
+        assert!(name.parse::<FaultKind>().unwrap_err().to_string().contains("expected scheduler-race"));
+    }
+}
+
+#[test]
+fn the_bundle_format_matches_its_fixture() {
+    let (test, mut chain) = start_with_fault("lost-write");
+    test.execute(&append_target_block(&mut chain));
+    let bytes = std::fs::read(test.directory.path().join("incidents/slot-5.incident")).unwrap();
+    assert!(bytes == crate::incidents::FIXTURE);
+}

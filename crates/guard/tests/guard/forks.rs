@@ -1,0 +1,96 @@
+//! Execution, fork switches, finalization, rechecks and proofs without faults.
+
+use mesa_guard::{CommandError, GuardEvent, StartError};
+use mesa_types::AccountId;
+
+use crate::support::{TestGuard, append_block, append_random_block, assert_same_result, build_genesis};
+
+#[test]
+fn queued_blocks_execute_in_order() {
+    let mut chain = build_genesis();
+    let test = TestGuard::start(&chain);
+    let mut expected: Vec<_> = (0..12).map(|seed| append_random_block(&mut chain, seed)).collect();
+    expected.push(append_block(&mut chain, &[]));
+    expected.iter().for_each(|executed| test.guard.execute(executed.block.clone()).unwrap());
+    let events = test.take_events();
+    assert_eq!(events.len(), expected.len());
+    for (event, expected) in events.iter().zip(&expected) {
+        let GuardEvent::Executed(actual) = event else { panic!("event is {event:?}, expected Executed") };
+        assert_same_result(actual, expected);
+    }
+    let status = test.guard.get_status();
+    assert_eq!((status.executed_slot, status.transaction_count), (chain.slot, 1_200));
+    assert_eq!((status.parallel_block_count, status.veto_count), (12, 0));
+    test.assert_tip(&chain);
+    assert_eq!(test.prove_account(AccountId(chain.tables.accounts.len() as u32)), None);
+}
+
+#[test]
+fn forks_alternate_until_one_is_finalized() {
+    let genesis = build_genesis();
+    let test = TestGuard::start(&genesis);
+    let (mut kept, mut abandoned) = (genesis.clone(), genesis);
+    for round in 0..3 {
+        test.assert_executes(&append_random_block(&mut kept, round));
+        test.assert_executes(&append_random_block(&mut abandoned, 100 + round));
+    }
+    test.assert_executes(&append_random_block(&mut abandoned, 200));
+    test.guard.finalize(kept.result.block_id).unwrap();
+    test.assert_tip(&kept);
+
+    let orphan = append_random_block(&mut abandoned, 201);
+    assert!(
+        matches!(test.execute(&orphan)[..], [GuardEvent::Discarded { block_id }] if block_id == orphan.block.id())
+    );
+    let child = append_random_block(&mut kept, 3);
+    test.assert_executes(&child);
+    test.assert_executes(&child);
+    test.assert_tip(&kept);
+}
+
+#[test]
+fn one_recheck_settles_a_block_and_keeps_the_tip() {
+    let mut chain = build_genesis();
+    let test = TestGuard::start(&chain);
+    let blocks: Vec<_> = (0..4).map(|seed| append_random_block(&mut chain, seed)).collect();
+    blocks.iter().for_each(|executed| test.assert_executes(executed));
+    test.guard.finalize(blocks[0].block.id()).unwrap();
+    for _ in 0..2 {
+        test.guard.recheck(blocks[1].block.id()).unwrap();
+        let expected = (blocks[1].block.id(), blocks[1].result.compute_hash());
+        assert!(matches!(test.take_events()[..],
+            [GuardEvent::Settled { block_id, result_hash }] if (block_id, result_hash) == expected));
+    }
+    let status = test.guard.get_status();
+    assert_eq!((status.recheck_count, status.is_serial), (1, false));
+    test.assert_tip(&chain);
+    test.guard.recheck(blocks[0].block.id()).unwrap();
+    assert!(matches!(test.take_events()[..], [GuardEvent::Discarded { .. }]));
+}
+
+#[test]
+fn start_refuses_a_state_that_the_result_does_not_commit_to() {
+    let (genesis, mut other) = (build_genesis(), build_genesis());
+    let mut snapshot = genesis.encode_snapshot();
+    other.tables.accounts[1].balance += 1;
+    let get_error = |chain, snapshot: &[u8]| TestGuard::try_start(chain, snapshot).err().unwrap();
+    assert!(matches!(get_error(&other, &snapshot), StartError::Mismatch { field: "state_hash", .. }));
+    let mut child = build_genesis();
+    append_block(&mut child, &[]);
+    assert!(matches!(get_error(&child, &snapshot), StartError::Mismatch { field: "result_hash", .. }));
+    snapshot[300] ^= 1;
+    assert!(matches!(get_error(&genesis, &snapshot), StartError::Snapshot(_)));
+    assert!(!TestGuard::start(&genesis).directory.path().join("incidents").exists());
+}
+
+#[test]
+fn proof_requests_cannot_fill_the_queue_for_blocks() {
+    let mut chain = build_genesis();
+    let test = TestGuard::start(&chain);
+    let (release, blocked) = crossbeam_channel::bounded::<()>(0);
+    test.guard.prove_account(AccountId(0), move |_| assert!(blocked.recv().is_err())).unwrap();
+    let refusal = (0..4_096).find_map(|_| test.guard.prove_account(AccountId(0), drop).err());
+    assert_eq!(refusal, Some(CommandError::QueueFull));
+    assert_eq!(test.guard.execute(append_block(&mut chain, &[]).block), Ok(()));
+    drop(release);
+}
