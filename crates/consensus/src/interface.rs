@@ -226,7 +226,7 @@ pub struct Counters {
     pub recheck_count: u64,
 }
 
-/// Buffer sizes. Each has a bound that does not depend on uptime.
+/// Buffer sizes. `docs/consensus.md` lists their bounds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MemoryUsage {
     /// Unfinalized blocks, including those whose parent is missing.
