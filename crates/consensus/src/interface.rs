@@ -16,7 +16,10 @@ use crate::window::Window;
 pub enum Input {
     /// A message from the authenticated peer `from`.
     Message { from: ValidatorId, message: Message },
-    /// A disseminated proposal (`from` is its leader), or one that `from` sent directly.
+    /// A [`Message::Certificate`] or [`Message::TimeoutCertificate`] from the local overlay. It is verified like a
+    /// peer's, but never dropped because of who relayed it.
+    Certificate(Message),
+    /// A proposal that `from` disseminated, relayed or served.
     Proposal { from: ValidatorId, proposal: Proposal },
     /// [`Core::next_deadline`](crate::Core::next_deadline) has passed.
     Tick,

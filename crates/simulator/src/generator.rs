@@ -16,6 +16,8 @@ pub enum Size {
     Small,
     /// Exactly this many.
     Exactly(usize),
+    /// Exactly this many, connected by the overlay.
+    Overlay(usize),
 }
 
 /// Builds the scenario of `seed`. Lying stake stays under 1/3, and every fault ends, so all checkers must pass.
@@ -23,9 +25,10 @@ pub fn generate_scenario(seed: u64, size: Size) -> Scenario {
     let random = &mut Random::seed_from_u64(!seed);
     let validator_count = match size {
         Size::Small => choose(random, &[1, 2, 3, 4, 4, 4, 4, 4, 4, 5, 6, 7, 7, 7, 10]),
-        Size::Exactly(count) => count,
+        Size::Exactly(count) | Size::Overlay(count) => count,
     };
     let mut scenario = Scenario::new(seed, validator_count);
+    scenario.uses_overlay = matches!(size, Size::Overlay(_));
     let max_stake = choose(random, &[1, 1, 3, 1_000]);
     scenario.stakes.fill_with(|| random.random_range(1..=max_stake));
     scenario.epoch_length_windows = choose(random, &[12, 16, 24, 1_000]);

@@ -13,6 +13,7 @@ mod guard;
 mod mempool;
 pub mod model;
 mod network;
+mod overlay;
 mod process;
 mod scenario;
 mod signatures;

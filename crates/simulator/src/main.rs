@@ -17,22 +17,32 @@ enum Command {
         first: u64,
         #[arg(long, default_value_t = 1_000)]
         count: u64,
-        /// The number of validators. By default each seed picks 1 to 10.
-        #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
-        validators: Option<u16>,
+        #[command(flatten)]
+        network: NetworkArguments,
     },
     /// Explores every interleaving of four validators, one of them lying, on every forked block tree.
     Model(Bounds),
     /// Prints the scenario of one seed, runs it, and prints every process's final status.
     Replay {
         seed: u64,
-        #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
-        validators: Option<u16>,
+        #[command(flatten)]
+        network: NetworkArguments,
     },
 }
 
-fn get_size(validators: Option<u16>) -> Size {
-    validators.map_or(Size::Small, |count| Size::Exactly(count.into()))
+#[derive(clap::Args)]
+struct NetworkArguments {
+    /// The number of validators. By default each seed picks 1 to 10.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    validators: Option<u16>,
+    /// Connects them through the grid overlay, whatever their number.
+    #[arg(long, requires = "validators")]
+    overlay: bool,
+}
+
+fn get_size(network: NetworkArguments) -> Size {
+    let build_size = if network.overlay { Size::Overlay } else { Size::Exactly };
+    network.validators.map_or(Size::Small, |count| build_size(count.into()))
 }
 
 fn run_seeds(seeds: std::ops::Range<u64>, size: Size) -> bool {
@@ -83,15 +93,15 @@ fn replay_seed(seed: u64, size: Size) -> bool {
 
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Seeds { first, count, validators } => {
-            run_seeds(first..first.saturating_add(count), get_size(validators))
+        Command::Seeds { first, count, network } => {
+            run_seeds(first..first.saturating_add(count), get_size(network))
         }
         Command::Model(bounds) => {
             let outcome = check_model(&bounds);
             println!("{outcome:?}");
             outcome.is_ok()
         }
-        Command::Replay { seed, validators } => replay_seed(seed, get_size(validators)),
+        Command::Replay { seed, network } => replay_seed(seed, get_size(network)),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -15,7 +15,12 @@ use crate::scenario::LinkQuality;
 pub(crate) enum Packet {
     Messages(Rc<Vec<Message>>),
     Proposal(Rc<Proposal>),
-    Transactions { window: u64, payload: Bytes },
+    /// A frame between two overlays.
+    Frame(Bytes),
+    Transactions {
+        window: u64,
+        payload: Bytes,
+    },
 }
 
 pub(crate) struct Network {

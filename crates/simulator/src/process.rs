@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_consensus::{Config, Core, Faults, Input, Message, Output, Restore, SettledBlock};
+use mesa_overlay::Overlay;
 use mesa_types::{BlockHeader, ValidatorId};
 use rand::Rng;
 
@@ -46,6 +47,7 @@ pub(crate) struct Process {
 /// What a crash destroys.
 pub(crate) struct Running {
     pub core: Core,
+    pub overlay: Option<Overlay>,
     pub guard: Guard,
     pub mempool: Mempool,
     pub paused_until: Duration,
@@ -56,6 +58,17 @@ pub(crate) struct Running {
     replay: Option<VecDeque<Record>>,
     /// The finalized headers that a snapshot needs, oldest first.
     headers: VecDeque<BlockHeader>,
+}
+
+impl Running {
+    /// Returns the clock reading at which the core or the overlay needs a tick.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.core
+            .next_deadline()
+            .into_iter()
+            .chain(self.overlay.as_ref().and_then(Overlay::next_deadline))
+            .min()
+    }
 }
 
 impl Process {
@@ -75,13 +88,15 @@ impl Process {
 
 impl Simulation {
     pub(crate) fn start_process(&mut self, index: usize) -> Result<(), Violation> {
-        let process = &mut self.processes[index];
+        let process = &self.processes[index];
         if process.running.is_some() {
             return Ok(());
         }
         let mut config = Config::new(self.protocol.clone(), process.get_validator(), self.random.random());
         config.skips_silent_leaders &= self.scenario.skips_silent_leaders;
         config.snapshot_lag_blocks = SNAPSHOT_LAG_BLOCKS;
+        let overlay = self.start_overlay(index, &mut config);
+        let process = &mut self.processes[index];
         let Snapshot { state, headers } = process.disk.snapshot.clone();
         let restore = Restore {
             safety_state: process.disk.safety_state.clone(),
@@ -97,6 +112,7 @@ impl Simulation {
         process.incarnation += 1;
         process.running = Some(Running {
             core,
+            overlay,
             guard: Guard::new(state),
             mempool: Mempool::new(),
             paused_until: Duration::ZERO,
@@ -122,6 +138,8 @@ impl Simulation {
         while let Some(running) = &mut self.processes[index].running {
             if let Some(output) = running.core.poll_output() {
                 self.handle_output(index, output)?;
+            } else if let Some(action) = running.overlay.as_mut().and_then(Overlay::poll_action) {
+                self.handle_overlay_action(index, action);
             } else if running.replay.is_some() && running.core.can_accept_stored() {
                 let input = match running.replay.as_mut().and_then(VecDeque::pop_front) {
                     Some(Record::Proposal(proposal)) => Input::StoredProposal(proposal),
@@ -143,8 +161,7 @@ impl Simulation {
     fn schedule_tick(&mut self, index: usize) {
         let process = &self.processes[index];
         let Some(running) = &process.running else { return };
-        let Some(time) =
-            running.core.next_deadline().map(|reading| process.convert_reading(reading).max(self.now))
+        let Some(time) = running.get_deadline().map(|reading| process.convert_reading(reading).max(self.now))
         else {
             return;
         };
@@ -228,7 +245,8 @@ impl Simulation {
             Output::Confirmed(settled) => self.commit_confirmed(index, settled)?,
             Output::Finalized(settled) => self.commit_finalized(index, &settled)?,
             Output::ViewChanged(view) => {
-                running.mempool.change_view(view);
+                running.mempool.change_view(view.clone());
+                self.feed_overlay(index, mesa_overlay::Event::ViewChanged(view));
                 self.forward_transactions(index);
             }
             Output::ReadReady { request } if process.is_honest => {
@@ -309,6 +327,6 @@ impl Simulation {
             transmissions =
                 transmissions.into_iter().flat_map(|item| behavior.rewrite(&mut context, item)).collect();
         }
-        transmissions.into_iter().for_each(|transmission| self.route(index, transmission));
+        transmissions.into_iter().for_each(|transmission| self.route_outgoing(index, transmission));
     }
 }

@@ -3,12 +3,20 @@
 use std::time::Duration;
 
 use mesa_consensus::SafetyRule;
+use mesa_crypto::SigningKey;
 use mesa_types::genesis::GENESIS_VERSION;
 use mesa_types::transaction::MAX_TRANSACTION_BYTES;
-use mesa_types::{Genesis, Hash, PublicKey, SignatureScheme, ValidatorInfo};
+use mesa_types::{Genesis, Hash, SignatureScheme, ValidatorInfo};
 
 use crate::byzantine::BehaviorKind;
 use crate::millis;
+
+pub(crate) const SLOT_DURATION: Duration = millis(20);
+
+/// Returns a validator's genesis key. Only the overlay signs with it.
+pub(crate) fn derive_key(validator: usize) -> SigningKey {
+    SigningKey::from_seed(Hash::digest(&[&(validator as u64).to_le_bytes()]).0)
+}
 
 /// A network, its load and its faults. Processes are numbered like validators; twins follow the last validator.
 #[derive(Clone, Debug)]
@@ -29,6 +37,8 @@ pub struct Scenario {
     pub prunes_history: bool,
     /// Whether validators abandon the windows of silent leaders early.
     pub skips_silent_leaders: bool,
+    /// Whether messages travel through the grid overlay instead of a full mesh.
+    pub uses_overlay: bool,
     /// The lying validators. One may have several behaviors.
     pub byzantine: Vec<(usize, BehaviorKind)>,
     /// Rules that no validator enforces.
@@ -114,6 +124,7 @@ impl Scenario {
             transaction_interval: millis(10),
             prunes_history: false,
             skips_silent_leaders: true,
+            uses_overlay: false,
             byzantine: Vec::new(),
             removed_rules: Vec::new(),
             faults: Vec::new(),
@@ -128,7 +139,7 @@ impl Scenario {
     pub(crate) fn build_genesis(&self) -> Genesis {
         let build_validator = |(index, stake): (usize, &u64)| ValidatorInfo {
             stake: *stake,
-            key: PublicKey(Hash::digest(&[&(index as u64).to_le_bytes()]).0),
+            key: derive_key(index).public_key(),
             bls: None,
         };
         Genesis {
@@ -136,7 +147,7 @@ impl Scenario {
             name: "simulation".to_owned(),
             state_hash: Hash::ZERO,
             scheme: SignatureScheme::Ed25519,
-            slot_duration_ms: 20,
+            slot_duration_ms: SLOT_DURATION.as_millis() as u64,
             window_timeout_ms: 200,
             epoch_length_windows: self.epoch_length_windows,
             max_block_bytes: 2 * MAX_TRANSACTION_BYTES as u32,

@@ -17,7 +17,8 @@ use crate::clients::Clients;
 use crate::disk::Disk;
 use crate::guard::{LedgerState, WALLET_COUNT};
 use crate::network::{Network, Packet, draw_duration};
-use crate::process::Process;
+use crate::overlay::OverlayContext;
+use crate::process::{Process, Running};
 use crate::scenario::{Fault, Scenario};
 use crate::signatures::FakeAuthenticator;
 use crate::{Random, millis};
@@ -74,6 +75,7 @@ pub struct Simulation {
     pub(crate) random: Random,
     pub(crate) processes: Vec<Process>,
     pub(crate) network: Network,
+    pub(crate) overlay_context: Option<OverlayContext>,
     pub(crate) clients: Clients,
     pub(crate) checkers: Checkers,
     pub(crate) report: Report,
@@ -103,6 +105,7 @@ impl Simulation {
             random: Random::seed_from_u64(scenario.seed),
             processes: Vec::new(),
             network: Network { quality: scenario.links, partition: None },
+            overlay_context: scenario.uses_overlay.then(|| OverlayContext::new(&scenario)),
             clients: Clients::default(),
             checkers: Checkers::new(genesis_state),
             report: Report::default(),
@@ -274,10 +277,7 @@ impl Simulation {
             Event::Arrival { from, process, packet } => self.deliver_packet(from, process, packet),
             Event::Local { process, event, .. } => self.handle_local_event(process, event),
             Event::Fault(fault) => self.inject_fault(*fault),
-            Event::SubmitTransaction => {
-                self.submit_transaction();
-                Ok(())
-            }
+            Event::SubmitTransaction => self.submit_transaction(),
             Event::SubmitRead => self.submit_read(),
             Event::Inspect => self.inspect_memory(),
         }
@@ -291,6 +291,7 @@ impl Simulation {
             Packet::Proposal(proposal) => {
                 self.feed_input(process, Input::Proposal { from, proposal: (*proposal).clone() })
             }
+            Packet::Frame(frame) => self.feed_overlay(process, mesa_overlay::Event::Frame { from, frame }),
             Packet::Transactions { window, payload } => {
                 self.get_running(process).mempool.pool.insert(from, window, payload)
             }
@@ -309,9 +310,15 @@ impl Simulation {
                 let (now, reading) = (self.now, self.processes[process].read_clock(self.now));
                 let running = self.get_running(process);
                 running.tick_at.take_if(|time| *time <= now);
-                if running.core.next_deadline().is_some_and(|deadline| deadline <= reading) {
+                let is_due =
+                    |running: &Running| running.get_deadline().is_some_and(|deadline| deadline <= reading);
+                if is_due(running) {
                     running.core.handle(reading, Input::Tick);
-                    if running.core.next_deadline().is_some_and(|deadline| deadline <= reading) {
+                    running
+                        .overlay
+                        .iter_mut()
+                        .for_each(|overlay| overlay.handle(reading, mesa_overlay::Event::Tick));
+                    if is_due(running) {
                         return Err(Violation::BusyLoop { process });
                     }
                 }
@@ -330,11 +337,11 @@ impl Simulation {
         })
     }
 
-    fn submit_transaction(&mut self) {
+    fn submit_transaction(&mut self) -> Result<(), Violation> {
         let interval = draw_duration(&mut self.random, self.scenario.transaction_interval * 2);
         self.schedule(self.now + interval, Event::SubmitTransaction);
         let wallet = self.random.random_range(0..WALLET_COUNT);
-        let Some(fallback) = self.choose_available_process() else { return };
+        let Some(fallback) = self.choose_available_process() else { return Ok(()) };
         let is_running = |index: usize| self.processes[index].running.is_some();
         let (process, transactions) = self.clients.submit(wallet, self.now, fallback, is_running);
         let running = self.get_running(process);
@@ -347,6 +354,7 @@ impl Simulation {
         self.report.refused_count += refused_count as u64;
         self.clients.observe_confirmed(process, &state, self.now);
         self.forward_transactions(process);
+        self.drain_outputs(process)
     }
 
     fn submit_read(&mut self) -> Result<(), Violation> {
@@ -361,6 +369,7 @@ impl Simulation {
 
     fn inspect_memory(&mut self) -> Result<(), Violation> {
         self.schedule(self.now + INSPECTION_INTERVAL, Event::Inspect);
+        self.update_connections();
         for (index, process) in self.processes.iter().enumerate().filter(|(_, process)| process.is_honest) {
             if let Some(running) = &process.running {
                 let (usage, occupancy) =

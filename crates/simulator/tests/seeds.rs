@@ -22,7 +22,13 @@ fn forty_validators_keep_every_property() {
 }
 
 #[test]
+fn overlay_networks_keep_every_property() {
+    (0..8).into_par_iter().for_each(|seed| assert!(run_seed(seed, Size::Overlay(16)).event_count > 0));
+}
+
+#[test]
 fn a_seed_determines_its_run() {
+    assert_eq!(run_seed(0, Size::Overlay(9)), run_seed(0, Size::Overlay(9)));
     for seed in 0..10 {
         assert_eq!(run_seed(seed, Size::Small), run_seed(seed, Size::Small));
     }

@@ -129,7 +129,10 @@ impl Core {
             Input::Proposal { from, proposal } if self.protocol.stakes.contains(from) => {
                 self.handle_proposal(from, proposal)
             }
-            Input::Message { .. } | Input::Proposal { .. } | Input::Tick => {}
+            Input::Certificate(message @ (Message::Certificate(_) | Message::TimeoutCertificate(_))) => {
+                self.handle_message(self.config.validator, message)
+            }
+            Input::Message { .. } | Input::Proposal { .. } | Input::Certificate(_) | Input::Tick => {}
             Input::PayloadReady(block) => self.handle_payload(block),
             Input::Durable { sequence } => self.handle_durable(sequence),
             Input::Executed { block_id, result_hash } => self.handle_executed(block_id, result_hash),

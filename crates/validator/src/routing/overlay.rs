@@ -146,9 +146,7 @@ impl OverlayService {
             Action::ReceiveTransactions { origin, payload } => {
                 self.mempool.receive_forwarded(origin, payload)
             }
-            Action::DeliverCertificate { from, message } => {
-                self.inbox.post_local(Input::Message { from, message })
-            }
+            Action::DeliverCertificate { message, .. } => self.inbox.post_local(Input::Certificate(message)),
             Action::DeliverMessage { from, message } => {
                 self.inbox.post_from_peer(from, [Input::Message { from, message }])
             }
