@@ -103,6 +103,44 @@ pub(crate) fn write_back(file: &NamedFile, _offset: u64, _length: usize) -> Resu
     file.sync_data()
 }
 
+/// Evicts the pages of an append-only file behind its writer, so that the kernel reuses them. On a virtual machine,
+/// a page that was never used costs several times as much to write to (`journal/block-log.md`).
+#[derive(Default)]
+pub(crate) struct CacheEvictor {
+    evicted_length: u64,
+}
+
+impl CacheEvictor {
+    /// A multiple of the largest folio, because the kernel skips a folio that a range covers only in part.
+    const STEP_BYTES: u64 = 2 << 20;
+
+    /// Whether [`Self::evict_before`] has work for `offset`.
+    pub fn is_due(&self, offset: u64) -> bool {
+        offset >= self.evicted_length + Self::STEP_BYTES
+    }
+
+    /// Evicts the whole steps before `offset`. Dirty pages stay.
+    #[allow(unsafe_code, reason = "the standard library has no posix_fadvise")]
+    pub fn evict_before(&mut self, file: &NamedFile, offset: u64) {
+        if !self.is_due(offset) {
+            return;
+        }
+        let end = offset / Self::STEP_BYTES * Self::STEP_BYTES;
+        let start = std::mem::replace(&mut self.evicted_length, end);
+        #[cfg(target_os = "linux")]
+        // SAFETY: the call takes no pointers, and `file` keeps the descriptor open. A failure only keeps the pages.
+        unsafe {
+            use std::os::fd::AsRawFd;
+            libc::posix_fadvise(
+                file.file.as_raw_fd(),
+                start as i64,
+                (end - start) as i64,
+                libc::POSIX_FADV_DONTNEED,
+            );
+        }
+    }
+}
+
 /// Lowers the scheduling priority of the calling thread and of the threads that it starts.
 #[allow(unsafe_code, reason = "the standard library has no setpriority")]
 pub(crate) fn lower_thread_priority() {

@@ -125,6 +125,7 @@ impl Shared {
     }
 
     pub fn run_history_thread(&self, queue: Receiver<Task>) {
+        let mut evictor = Default::default();
         self.consume_queue(queue, |entry| {
             let executed = &*entry.executed;
             let parts = BlockParts {
@@ -140,6 +141,7 @@ impl Shared {
             )?;
             let height = executed.block.header().height;
             self.history_height.store(height, Ordering::Release);
+            self.log.evict_pages_before(&executed.block.id(), &mut evictor);
             self.log.evict_below(height.saturating_sub(INDEXED_FINALIZED_PROPOSALS));
             Ok(())
         });

@@ -16,7 +16,7 @@ use super::block_file::{BlockFiles, BlockParts, Row};
 use super::keys::{IndexScan, compute_index_entries};
 use super::memory::MemoryIndex;
 use super::run::{Run, RunInfo};
-use crate::background::{StopSignal, WRITE_PIECE_BYTES, write_back};
+use crate::background::{CacheEvictor, StopSignal, WRITE_PIECE_BYTES, write_back};
 use crate::error::{Result, StorageError};
 use crate::files::{self, Metadata, TEMPORARY_SUFFIX};
 use crate::{DataDirectory, LogReader, ReceiptLocation, TransactionRecord};
@@ -25,6 +25,8 @@ const MANIFEST_FILE: &str = "manifest";
 const MERGE_RUN_COUNT: usize = 8;
 const MERGE_BYTES_PER_SECOND: u64 = 64 << 20;
 const FLUSH_BYTES_PER_SECOND: u64 = 256 << 20;
+/// The newest receipts stay in the page cache, because most lookups are for them.
+const CACHED_DATA_BYTES: u64 = 64 << 20;
 const MAX_DAMAGED_HEIGHT_COUNT: usize = 4096;
 
 /// The version of the manifest is also the version of the volume's other files.
@@ -47,6 +49,7 @@ struct WriterState {
     manifest: Manifest,
     data_length: u64,
     written_back_length: u64,
+    evictor: CacheEvictor,
 }
 
 /// What readers see, including blocks that are not durable yet.
@@ -99,7 +102,12 @@ impl Volume {
             }),
             files: BlockFiles::open(path, chain_id, log.clone(), heights, data_length)?,
             damaged_heights: Mutex::default(),
-            writer: Mutex::new(WriterState { manifest, data_length, written_back_length: data_length }),
+            writer: Mutex::new(WriterState {
+                manifest,
+                data_length,
+                written_back_length: data_length,
+                evictor: CacheEvictor::default(),
+            }),
         })
     }
 
@@ -132,6 +140,8 @@ impl Volume {
             write_back(&self.files.data, writer.written_back_length, WRITE_PIECE_BYTES)?;
             writer.written_back_length += WRITE_PIECE_BYTES as u64;
         }
+        let uncached_length = writer.written_back_length.saturating_sub(CACHED_DATA_BYTES);
+        writer.evictor.evict_before(&self.files.data, uncached_length);
         let mut visible = self.visible.write();
         visible.memory.insert(index_entries, first_ordinal, memory_entry_limit);
         visible.receipt_count += row.receipt_count;

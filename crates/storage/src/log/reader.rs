@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use super::LogRecord;
 use super::format::{DecodedRecord, PROPOSAL_PREFIX_BYTES, SegmentName, decode_record};
 use crate::DataDirectory;
+use crate::background::CacheEvictor;
 use crate::error::{Result, StorageError};
 use crate::files::{self, NamedFile};
 
@@ -116,6 +117,21 @@ impl LogReader {
     fn describe_damage(&self, location: &RecordLocation) -> StorageError {
         let path = location.segment.get_path(&self.directory.get_log_path());
         StorageError::corrupt(&path, format!("the record at offset {} is invalid", location.offset))
+    }
+
+    /// Evicts the cached pages that precede the proposal of the finalized `block_id` in its segment. `evictor` holds
+    /// the progress in the newest such segment.
+    pub(crate) fn evict_pages_before(&self, block_id: &BlockId, evictor: &mut (u64, CacheEvictor)) {
+        let Some(location) = self.get_location(block_id) else { return };
+        if location.segment.sequence > evictor.0 {
+            *evictor = (location.segment.sequence, CacheEvictor::default());
+        }
+        if location.segment.sequence == evictor.0
+            && evictor.1.is_due(location.offset)
+            && let Ok(segment) = self.open_segment(&location)
+        {
+            evictor.1.evict_before(&segment, location.offset);
+        }
     }
 
     /// Removes the proposals below `height` from the in-memory index.

@@ -4,6 +4,8 @@
 //! of the file). An invalid batch is therefore a torn tail only if it has an absent sector and nothing shows that
 //! its fdatasync returned: no later batch, no later segment and no watermark beyond it.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -30,6 +32,8 @@ pub(super) struct LogScan {
     pub next_sequence: u64,
     /// Each defect, with the sequence of the segment that has it.
     defects: Vec<(u64, String)>,
+    /// The segment being scanned. The next one reuses its allocation.
+    buffer: Bytes,
 }
 
 impl LogScan {
@@ -81,7 +85,11 @@ impl LogScan {
         reader: &LogReader,
     ) -> Result<()> {
         let path = name.get_path(&directory.get_log_path());
-        let segment = Bytes::from(std::fs::read(&path).add_context("read", &path)?);
+        let mut buffer = Vec::from(std::mem::take(&mut self.buffer));
+        buffer.clear();
+        File::open(&path).and_then(|mut file| file.read_to_end(&mut buffer)).add_context("read", &path)?;
+        self.buffer = buffer.into();
+        let segment = self.buffer.clone();
         self.max_height = self.max_height.max(name.prior_height);
         let header = match SegmentHeader::decode(&segment, &path) {
             Err(error) if error.is_damage() => {
