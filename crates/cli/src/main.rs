@@ -82,6 +82,8 @@ enum Command {
     BenchMerge(commands::bench_merge::Arguments),
     /// Checks the histories of earlier benchmark runs against the chain.
     BenchCheck(commands::bench_check::Arguments),
+    /// Records what clients see while validators fail, and checks it against the documented promises.
+    CheckPromises(commands::check_promises::Arguments),
 }
 
 fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
@@ -114,6 +116,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Bench(arguments) => commands::bench::run(arguments, output),
         Command::BenchMerge(arguments) => commands::bench_merge::run(arguments, output),
         Command::BenchCheck(arguments) => commands::bench_check::run(arguments, output),
+        Command::CheckPromises(arguments) => commands::check_promises::run(arguments, output),
     }
 }
 

@@ -7,6 +7,7 @@ pub mod balance;
 pub mod bench;
 pub mod bench_check;
 pub mod bench_merge;
+pub mod check_promises;
 pub mod cluster;
 pub mod demo;
 pub mod genesis;

@@ -1,0 +1,46 @@
+//! There is one chain: no confirmed or finalized block reverts, and all validators report the same ones.
+
+use std::collections::{BTreeMap, HashMap};
+
+use mesa_types::Hash;
+
+use crate::observations::Observations;
+use crate::replay::Replay;
+use crate::report::CheckReport;
+
+/// Every statement about a height names the same slot, block and result.
+pub fn check_block_agreement(observations: &Observations, _: &Replay<'_>, report: &mut CheckReport) {
+    let (mut slots, mut blocks) = (HashMap::new(), HashMap::new());
+    for (source, context) in observations.list_contexts() {
+        if let Some((other_source, other_slot)) = slots.insert(context.height, (source, context.slot)) {
+            report.require(context.slot == other_slot, || {
+                let (height, slot) = (context.height, context.slot);
+                format!("{source}: height {height} has slot {slot}, but {other_slot} at {other_source}")
+            });
+        }
+    }
+    for (source, block) in observations.list_blocks() {
+        if let Some((other_source, other)) = blocks.insert(block.height, (source, block)) {
+            report
+                .require(block == other, || format!("{source}: {block:?}, but {other:?} at {other_source}"));
+        }
+    }
+}
+
+/// Each block extends the one below it, in a later slot, and its result hash covers its parent's.
+pub fn check_block_chain(observations: &Observations, _: &Replay<'_>, report: &mut CheckReport) {
+    let blocks = observations.list_blocks();
+    let blocks: BTreeMap<_, _> =
+        blocks.into_iter().map(|(source, block)| (block.height, (source, block))).collect();
+    for (height, (source, block)) in &blocks {
+        let Some((_, parent)) = height.checked_sub(1).and_then(|height| blocks.get(&height)) else {
+            continue;
+        };
+        let (state, receipts) = (&block.state_hash.0, &block.receipts_hash.0);
+        let result_hash =
+            Hash::digest(&[b"mesa-result", &parent.result_hash.0, &block.id.0, state, receipts]);
+        let is_child =
+            block.parent_id == parent.id && block.slot > parent.slot && block.result_hash == result_hash;
+        report.require(is_child, || format!("{source}: {block:?} does not extend {parent:?}"));
+    }
+}

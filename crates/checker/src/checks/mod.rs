@@ -1,0 +1,47 @@
+//! One named check per promise. `docs/promises.md` maps the promises to these names.
+
+mod chain;
+mod proofs;
+mod reads;
+mod responses;
+mod streams;
+mod subscriptions;
+mod transactions;
+
+use crate::observations::Observations;
+use crate::replay::Replay;
+use crate::report::CheckReport;
+
+type Check = fn(&Observations, &Replay<'_>, &mut CheckReport);
+
+const CHECKS: &[(&str, Check)] = &[
+    ("confirmed_durability", transactions::check_confirmed_durability),
+    ("block_agreement", chain::check_block_agreement),
+    ("block_chain", chain::check_block_chain),
+    ("serial_execution", transactions::check_serial_execution),
+    ("nonce_order", transactions::check_nonce_order),
+    ("final_statuses", transactions::check_final_statuses),
+    ("invalid_transactions", transactions::check_invalid_transactions),
+    ("idempotent_retries", transactions::check_idempotent_retries),
+    ("linearizable_reads", reads::check_linearizable_reads),
+    ("read_context", reads::check_read_context),
+    ("snapshot_reads", reads::check_snapshot_reads),
+    ("transaction_lookups", reads::check_transaction_lookups),
+    ("history_pages", reads::check_history_pages),
+    ("proofs", proofs::check_proofs),
+    ("subscription_continuity", subscriptions::check_subscription_continuity),
+    ("subscription_content", subscriptions::check_subscription_content),
+    ("stream_outcomes", streams::check_stream_outcomes),
+    ("valid_responses", responses::check_valid_responses),
+    ("recovery", responses::check_recovery),
+];
+
+pub fn run_checks(observations: &Observations) -> Vec<CheckReport> {
+    let replay = Replay::new(observations);
+    let run_check = |&(name, check): &(&'static str, Check)| {
+        let mut report = CheckReport::new(name);
+        check(observations, &replay, &mut report);
+        report
+    };
+    CHECKS.iter().map(run_check).collect()
+}

@@ -1,0 +1,213 @@
+//! A read is as recent as it promises, and shows the state after exactly one block.
+
+use std::collections::HashMap;
+
+use mesa_api::{
+    Commitment, EventInfo, HoldInfo, ReadOptions, TransactionKey, TransactionRecord, TransactionStatus,
+    WalletInfo,
+};
+use mesa_types::{AccountId, TransactionId};
+
+use crate::model::State;
+use crate::observations::{Answer, Call, Observations};
+use crate::replay::Replay;
+use crate::report::CheckReport;
+
+/// A finalized read reflects every block that any response had shown as finalized before it was sent.
+pub fn check_linearizable_reads(observations: &Observations, _: &Replay<'_>, report: &mut CheckReport) {
+    let mut contexts = observations.list_contexts();
+    contexts.retain(|(_, context)| context.commitment == Commitment::Finalized);
+    contexts.sort_by_key(|(source, _)| source.time_us);
+    contexts.dedup_by(|(_, later), (_, earlier)| later.height <= earlier.height);
+    for call in observations.calls.iter().filter(|call| call.options == Some(ReadOptions::FINALIZED)) {
+        let earlier_count = contexts.partition_point(|(source, _)| source.time_us < call.invoked_us);
+        let Some((source, context)) = contexts[..earlier_count].last() else { continue };
+        report.require(call.context.height >= context.height, || {
+            format!(
+                "{}: a read sent at {} us has height {}, expected at least {} of {source}",
+                call.source, call.invoked_us, call.context.height, context.height
+            )
+        });
+    }
+}
+
+/// A read's context has the requested commitment and `minContextSlot`, and describes the value.
+pub fn check_read_context(observations: &Observations, _: &Replay<'_>, report: &mut CheckReport) {
+    for Call { source, options, context, answer, .. } in &observations.calls {
+        let Some(options) = options else { continue };
+        let is_value_consistent = match answer {
+            Answer::GetSlot(_, slot) => **slot == context.slot,
+            Answer::GetBlock(method, block) => {
+                block.height == method.height.unwrap_or(context.height) && block.height <= context.height
+            }
+            _ => true,
+        };
+        let is_requested =
+            context.commitment >= options.commitment && Some(context.slot) >= options.min_context_slot;
+        report.require(is_requested && is_value_consistent, || {
+            format!("{source}: {context:?} does not match the value or {options:?}")
+        });
+    }
+}
+
+/// Iterates over the calls whose context has a known state.
+fn iter_reads<'a>(
+    observations: &'a Observations,
+    replay: &'a Replay<'_>,
+) -> impl Iterator<Item = (&'a Call, &'a State)> {
+    observations.calls.iter().filter_map(|call| Some((call, replay.get_state(call.context.height)?)))
+}
+
+/// Balances, nonces, holds, orders and price levels equal the model's at the height of the context.
+pub fn check_snapshot_reads(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
+    for (&Call { source, ref answer, .. }, state) in iter_reads(observations, replay) {
+        match answer {
+            Answer::GetBalances(method, accounts) => {
+                let expected: Vec<_> =
+                    method.accounts.iter().map(|id| state.find_account(*id).copied()).collect();
+                let difference = accounts.iter().zip(&expected).find(|(actual, expected)| actual != expected);
+                match difference {
+                    Some((actual, expected)) => report.require_equal(source, "account", actual, expected),
+                    None => report.require_equal(source, "account count", &accounts.len(), &expected.len()),
+                }
+            }
+            Answer::GetNonces(method, nonces) => {
+                let expected: Vec<_> =
+                    method.wallets.iter().map(|id| state.nonces.get(id).copied()).collect();
+                report.require_equal(source, "nonces", &**nonces, &expected);
+            }
+            Answer::GetWallet(method, wallet) => {
+                let initial = observations.header.wallets.iter().find(|wallet| wallet.id == method.wallet);
+                let expected = initial.map(|initial| WalletInfo {
+                    nonce: state.nonces[&initial.id],
+                    accounts: state
+                        .accounts
+                        .iter()
+                        .filter(|account| account.wallet == initial.id)
+                        .copied()
+                        .collect(),
+                    ..*initial
+                });
+                report.require_equal(source, "wallet", &Some(&**wallet), &expected.as_ref());
+            }
+            Answer::GetBook(_, book) => {
+                report.require_equal(source, "book", &**book, &state.book.list_levels())
+            }
+            Answer::GetOrders(method, seat) => {
+                report.require_equal(source, "seat", &**seat, &state.book.describe_seat(method.wallet));
+            }
+            Answer::GetHolds(method, page) => {
+                let mut expected = state.holds.clone();
+                expected.retain(|hold| hold.from == method.account || hold.to == method.account);
+                // A page may end early, and the order of its items is not documented.
+                expected.retain(|hold| page.next_cursor.is_none() || page.items.contains(hold));
+                report.require_equal(source, "holds", &sort_holds(page.items.clone()), &sort_holds(expected));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn sort_holds(mut holds: Vec<HoldInfo>) -> Vec<HoldInfo> {
+    holds.sort_by_key(|hold| (hold.from, hold.hold_id));
+    holds
+}
+
+/// A lookup by id or reference finds a transaction exactly if it executed at or below the context.
+pub fn check_transaction_lookups(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
+    let ids_by_reference: HashMap<_, _> = (observations.transactions.iter())
+        .map(|(id, signed)| (signed.body.instruction.get_reference(), *id))
+        .collect();
+    for (call, state) in iter_reads(observations, replay) {
+        let is_executed = |id: &TransactionId| {
+            replay.find_record(id).is_some_and(|record| record.height <= call.context.height)
+        };
+        match &call.answer {
+            Answer::GetTransaction(method, record) => {
+                let actual = record.iter().map(|record| record.receipt.id).next();
+                report.require_equal(
+                    call.source,
+                    "transaction",
+                    &actual,
+                    &Some(method.id).filter(is_executed),
+                );
+            }
+            Answer::FindTransactions(method, page) => {
+                let actual: Vec<_> = page.items.iter().map(|record| record.receipt.id).collect();
+                let expected = ids_by_reference.get(method.reference.as_bytes()).copied().filter(is_executed);
+                report.require_equal(call.source, "transactions", &actual.as_slice(), &expected.as_slice());
+            }
+            Answer::GetTransactionStatuses(method, statuses) => {
+                for (key, status) in method.transactions.iter().zip(statuses.iter()) {
+                    let is_valid = is_status_valid(call, state, key, is_executed(&key.id), status);
+                    report.require(is_valid, || {
+                        let execution_height = replay.find_record(&key.id).map(|record| record.height);
+                        format!(
+                            "{}: {key:?} is {status:?} at {:?}, but its execution height is {execution_height:?}",
+                            call.source, call.context
+                        )
+                    });
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn is_status_valid(
+    call: &Call,
+    state: &State,
+    key: &TransactionKey,
+    is_executed: bool,
+    status: &TransactionStatus,
+) -> bool {
+    let is_consumed = state.nonces.get(&key.wallet).is_some_and(|next_nonce| key.nonce < *next_nonce);
+    match status {
+        TransactionStatus::Executed(record) => is_executed && record.receipt.id == key.id,
+        TransactionStatus::Superseded => is_consumed && !is_executed,
+        TransactionStatus::Expired => !is_executed && call.context.slot >= key.expiry_slot,
+        _ => !is_consumed && call.context.slot <= key.expiry_slot,
+    }
+}
+
+/// The pages of an account's history, each from any validator, list exactly the records that changed its balance.
+pub fn check_history_pages(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
+    let get_position = |record: &TransactionRecord| (record.height, record.entry_index);
+    let mut histories = HashMap::<AccountId, Vec<_>>::new();
+    for (_, record) in replay.list_ordered_records() {
+        for event in &record.receipt.events {
+            if let EventInfo::Fee(change) | EventInfo::Debit(change) | EventInfo::Credit(change) = event {
+                histories.entry(change.account).or_default().push(get_position(record));
+            }
+        }
+    }
+    histories.values_mut().for_each(Vec::dedup);
+    // The position of the last record before each cursor.
+    let mut cursors = HashMap::new();
+    for (call, _) in iter_reads(observations, replay) {
+        let Answer::GetHistory(method, page) = &call.answer else { continue };
+        let build_key = |cursor: &String| (method.account, method.oldest_first, cursor.clone());
+        let previous_position = method.cursor.as_ref().map(|cursor| cursors.get(&build_key(cursor)).copied());
+        let previous_position = match previous_position {
+            Some(None) => continue,
+            known_position => known_position.flatten(),
+        };
+        let actual: Vec<_> = page.items.iter().map(get_position).collect();
+        let heights = method.min_height.unwrap_or(0)..=call.context.height;
+        let mut expected = histories.get(&method.account).cloned().unwrap_or_default();
+        expected.retain(|position| {
+            let follows = |previous| *position != previous && (*position > previous) == method.oldest_first;
+            heights.contains(&position.0) && previous_position.is_none_or(follows)
+        });
+        if !method.oldest_first {
+            expected.reverse();
+        }
+        if let Some(cursor) = &page.next_cursor {
+            expected.truncate(actual.len());
+            cursors.extend(
+                actual.last().copied().or(previous_position).map(|position| (build_key(cursor), position)),
+            );
+        }
+        report.require_equal(call.source, "page of (height, entry index)", &actual, &expected);
+    }
+}

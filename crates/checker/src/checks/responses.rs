@@ -1,0 +1,89 @@
+//! Validators answer valid requests validly, and all of them recover.
+
+use std::collections::HashSet;
+
+use mesa_api::{ErrorCode, TransactionStatus};
+
+use crate::observations::{Answer, Call, FailedCall, Observations};
+use crate::replay::Replay;
+use crate::report::CheckReport;
+
+/// Responses match the schema, and no valid request or transaction gets an error that blames it.
+pub fn check_valid_responses(observations: &Observations, _: &Replay<'_>, report: &mut CheckReport) {
+    for (source, cause) in &observations.malformed_responses {
+        report.require(false, || format!("{source}: {cause}"));
+    }
+    for FailedCall { source, method, error } in &observations.failed_calls {
+        // A validator that lags may not have the block, the transaction or the clients' wallets yet.
+        let is_permitted = error.name().is_retryable() || error.name() == ErrorCode::NotFound;
+        report.require(is_permitted && error.code == error.name() as i32, || {
+            format!("{source}: {method} failed with {error}")
+        });
+    }
+    for call in &observations.calls {
+        report
+            .require_none(find_defect(observations, call).map(|defect| format!("{}: {defect}", call.source)));
+    }
+}
+
+fn find_defect(observations: &Observations, call: &Call) -> Option<String> {
+    let statuses = call.list_statuses();
+    let (actual_count, expected_count) = match &call.answer {
+        Answer::Submission(ids, results) => {
+            if let Some((id, result)) = ids.iter().zip(results).find(|(id, result)| result.id != Some(**id)) {
+                return Some(format!("id is {:?}, expected {id}", result.id));
+            }
+            (results.len(), ids.len())
+        }
+        Answer::GetTransactionStatuses(method, statuses) => (statuses.len(), method.transactions.len()),
+        _ => return None,
+    };
+    if actual_count != expected_count {
+        return Some(format!("result count is {actual_count}, expected {expected_count}"));
+    }
+    statuses.into_iter().find_map(|(id, status)| match status {
+        TransactionStatus::Executed(record) if record.receipt.id != id => {
+            Some(format!("receipt id is {}, expected {id}", record.receipt.id))
+        }
+        TransactionStatus::Refused { error } if observations.transactions.get(&id)?.defect.is_none() => {
+            use ErrorCode::{FeeTooLow, InvalidSignature, Malformed, UnauthorizedKey};
+            let blames_transaction =
+                matches!(error.name(), Malformed | InvalidSignature | FeeTooLow | UnauthorizedKey);
+            blames_transaction.then(|| format!("valid transaction {id} was refused with {error}"))
+        }
+        _ => None,
+    })
+}
+
+/// After the faults, every transaction reaches a final status, and every validator is ready and serves the final state.
+pub fn check_recovery(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
+    if observations.audit_start_us.is_none() {
+        let cause =
+            "the audit did not start: a transaction got no final status, or no validator served the blocks";
+        return report.require(false, || cause.to_owned());
+    }
+    let audit_calls = observations.calls.iter().filter(|call| call.is_audit);
+    let statuses = audit_calls.clone().flat_map(Call::list_statuses);
+    let audited_ids: HashSet<_> = statuses.map(|(id, _)| id).collect();
+    let missing_count = observations.transactions.keys().filter(|id| !audited_ids.contains(id)).count();
+    report.require(missing_count == 0, || {
+        format!("no validator returned the status of {missing_count} transactions")
+    });
+    report.require(replay.complete_height == u64::MAX, || {
+        format!(
+            "a block or the transaction that consumed a nonce is missing above height {}",
+            replay.complete_height
+        )
+    });
+    // The audit of a validator ends with its balances, and stops earlier if it is not ready.
+    let balance_reads = audit_calls.filter(|call| matches!(call.answer, Answer::GetBalances(..)));
+    let recovered: HashSet<_> = balance_reads.map(|call| call.source.validator).collect();
+    let addresses = &observations.header.addresses;
+    let is_tolerated =
+        addresses.len().saturating_sub(recovered.len()) <= observations.header.max_unreachable_count;
+    for (validator, address) in addresses.iter().enumerate() {
+        report.require(is_tolerated || recovered.contains(&validator), || {
+            format!("validator {validator} at {address} was not ready or did not serve the final state")
+        });
+    }
+}

@@ -1,0 +1,149 @@
+//! The history file: gzip-compressed JSON Lines, a [`Header`] and then one [`Entry`] per line.
+//! Times are microseconds on the recorder's monotonic clock. A `validator` is an index into `Header::addresses`.
+#![allow(missing_docs, reason = "the names describe the fields")]
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use mesa_api::encoding::Base64;
+use mesa_api::{GenesisInfo, MarketInfo, WalletInfo};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+/// The format version.
+pub const HISTORY_VERSION: u32 = 1;
+
+/// The network, and the clients' part of the state before the workload.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub promise_history_version: u32,
+    pub seed: u64,
+    pub start_unix_ms: u64,
+    pub addresses: Vec<String>,
+    pub genesis: GenesisInfo,
+    /// The number of validators that may miss the final audit.
+    pub max_unreachable_count: usize,
+    /// The finalized height at which `wallets` holds.
+    pub initial_height: u64,
+    /// Each wallet has accounts in asset 0 and in the two assets of `market`.
+    pub wallets: Vec<WalletInfo>,
+    pub market: MarketInfo,
+}
+
+/// A defect because of which a transaction must never execute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Defect {
+    CorruptSignature,
+    ForeignKey,
+    FeeTooLow,
+}
+
+/// How an HTTP call ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply {
+    /// The body of an HTTP 200 response.
+    Body(Value),
+    /// A connection error, a timeout or another HTTP status. The call may still take effect.
+    TransportError(String),
+}
+
+/// One line after the header.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    /// Written before any request carries the transaction.
+    Signed {
+        transaction: Base64,
+        defect: Option<Defect>,
+    },
+    Call {
+        validator: usize,
+        invoked_us: u64,
+        completed_us: u64,
+        method: String,
+        params: Value,
+        reply: Reply,
+    },
+    /// The only request of a WebSocket connection.
+    SocketOpened {
+        connection: u64,
+        validator: usize,
+        time_us: u64,
+        method: String,
+        params: Value,
+    },
+    SocketMessage {
+        connection: u64,
+        time_us: u64,
+        message: Value,
+    },
+    SocketClosed {
+        connection: u64,
+        time_us: u64,
+        cause: String,
+    },
+    /// The workload has ended, and the clients drive their last transactions to a final status.
+    WorkloadEnded {
+        time_us: u64,
+    },
+    /// No transaction, hold or scheduled cancellation is outstanding, and the calls that follow read the final state.
+    AuditStarted {
+        time_us: u64,
+    },
+}
+
+/// Writes a history file.
+pub struct HistoryWriter(BufWriter<GzEncoder<File>>);
+
+impl HistoryWriter {
+    /// Writes `header` to the empty `file`.
+    pub fn new(file: File, header: &Header) -> anyhow::Result<Self> {
+        let mut writer = Self(BufWriter::new(GzEncoder::new(file, Compression::new(3))));
+        writer.write_line(header)?;
+        Ok(writer)
+    }
+
+    pub fn write_entry(&mut self, entry: &Entry) -> anyhow::Result<()> {
+        self.write_line(entry)
+    }
+
+    /// Writes the buffered entries and the gzip trailer.
+    pub fn finish(self) -> anyhow::Result<()> {
+        self.0.into_inner().map_err(|error| error.into_error())?.finish()?;
+        Ok(())
+    }
+
+    fn write_line(&mut self, value: &impl Serialize) -> anyhow::Result<()> {
+        serde_json::to_writer(&mut self.0, value)?;
+        Ok(self.0.write_all(b"\n")?)
+    }
+}
+
+/// Reads the header of the file at `path`, and returns an iterator over its entries.
+pub fn read_history(
+    path: &Path,
+) -> anyhow::Result<(Header, impl Iterator<Item = anyhow::Result<Entry>> + use<>)> {
+    let name = path.display().to_string();
+    let file = File::open(path).with_context(|| format!("cannot open {name}"))?;
+    let mut lines = BufReader::new(GzDecoder::new(file)).lines();
+    let header = parse_header(lines.next()).with_context(|| format!("{name}, line 1"))?;
+    let entries = lines.zip(2u64..).map(move |(line, number)| {
+        let parse_entry = || anyhow::Ok(serde_json::from_str(&line?)?);
+        parse_entry().with_context(|| format!("{name}, line {number}"))
+    });
+    Ok((header, entries))
+}
+
+fn parse_header(line: Option<std::io::Result<String>>) -> anyhow::Result<Header> {
+    let header: Value = serde_json::from_str(&line.context("the file is empty, expected a header")??)?;
+    let version = &header["promise_history_version"];
+    ensure!(*version == HISTORY_VERSION, "promise_history_version is {version}, expected {HISTORY_VERSION}");
+    Ok(serde_json::from_value(header)?)
+}

@@ -1,0 +1,35 @@
+//! A black-box checker of the promises in `docs/promises.md`.
+//!
+//! - [`record_history`] runs concurrent clients against the public API and writes every request and response.
+//! - [`check_history`] compares such a file with one model per promise and returns a [`Report`].
+//!
+//! The clients open their own wallets, assets and market, so the history holds every transaction that can
+//! change them, whatever other load the network carries. The crate uses no validator, executor or client code.
+
+mod checks;
+pub mod history;
+mod model;
+mod observations;
+mod recorder;
+mod replay;
+mod report;
+
+use std::path::Path;
+
+pub use recorder::{RecorderOptions, record_history};
+pub use report::{CheckReport, Report};
+
+/// Checks the history file at `path`.
+pub fn check_history(path: &Path) -> anyhow::Result<Report> {
+    let (header, entries) = history::read_history(path)?;
+    check_entries(header, entries)
+}
+
+/// Checks a history whose `entries` are in file order.
+pub fn check_entries(
+    header: history::Header,
+    entries: impl IntoIterator<Item = anyhow::Result<history::Entry>>,
+) -> anyhow::Result<Report> {
+    let observations = observations::Observations::collect(header, entries)?;
+    Ok(Report::new(&observations, checks::run_checks(&observations)))
+}

@@ -1,0 +1,133 @@
+//! A serial model of the clients' wallets, accounts, holds and market, written from `docs/specification.md`.
+//! It omits the rules that the workload cannot reach, such as overflows and table limits.
+
+mod market;
+mod payments;
+
+use std::collections::BTreeMap;
+
+use mesa_api::{AccountInfo, BalanceEvent, EventInfo, HoldInfo, MarketInfo, Receipt};
+use mesa_types::instruction::Access;
+use mesa_types::receipt::HoldCloseReason;
+use mesa_types::{AccountId, Code, Instruction, Resource, Slot, TransactionBody, TransactionId, WalletId};
+
+pub use self::market::OrderBook;
+use crate::history::Header;
+
+/// A failure code and the index of the failing leg or quote.
+struct Failure(Code, u16);
+
+impl From<Code> for Failure {
+    fn from(code: Code) -> Self {
+        Self(code, 0)
+    }
+}
+
+fn require_condition(condition: bool, code: Code) -> Result<(), Code> {
+    if condition { Ok(()) } else { Err(code) }
+}
+
+/// The clients' part of the state.
+#[derive(Clone)]
+pub struct State {
+    /// Ordered by id.
+    pub accounts: Vec<AccountInfo>,
+    pub nonces: BTreeMap<WalletId, u64>,
+    pub holds: Vec<HoldInfo>,
+    pub book: OrderBook,
+    market: MarketInfo,
+    /// The events of the receipt under construction.
+    events: Vec<EventInfo>,
+}
+
+impl State {
+    pub fn new(header: &Header) -> Self {
+        let mut accounts: Vec<_> = header.wallets.iter().flat_map(|wallet| wallet.accounts.clone()).collect();
+        accounts.sort_by_key(|account| account.id);
+        let nonces = header.wallets.iter().map(|wallet| (wallet.id, wallet.nonce)).collect();
+        let (book, market) = (OrderBook::default(), header.market);
+        Self { accounts, nonces, holds: Vec::new(), book, market, events: Vec::new() }
+    }
+
+    pub fn find_account(&self, id: AccountId) -> Option<&AccountInfo> {
+        self.accounts.iter().find(|account| account.id == id)
+    }
+
+    /// Runs a transaction that consumes its nonce in the block at `slot`.
+    pub fn execute_transaction(&mut self, id: TransactionId, body: &TransactionBody, slot: Slot) -> Receipt {
+        *self.nonces.entry(body.envelope.wallet).or_default() += 1;
+        let result = self.charge_fee(body).map_err(Failure::from).and_then(|()| {
+            let prior_state = self.clone();
+            self.run_instruction(body, slot).inspect_err(|_| *self = prior_state)
+        });
+        let Failure(code, index) = result.err().unwrap_or(Code::Applied.into());
+        Receipt { id, code, index, events: std::mem::take(&mut self.events) }
+    }
+
+    /// Returns the lowest slot whose block expires a hold or runs a scheduled cancellation.
+    pub fn find_next_due_slot(&self) -> Option<Slot> {
+        self.holds.iter().map(|hold| hold.expiry_slot).chain(self.book.find_next_cancel_slot()).min()
+    }
+
+    /// Runs the end of the block at `slot`, and returns the clients' events of the block receipt.
+    /// The order of holds with one expiry slot depends on other wallets' holds, so callers ignore the order.
+    pub fn end_block(&mut self, slot: Slot) -> Vec<EventInfo> {
+        while let Some(index) = self.holds.iter().position(|hold| hold.expiry_slot <= slot) {
+            self.close_hold(index, HoldCloseReason::Expired);
+        }
+        self.run_scheduled_cancellations(slot);
+        std::mem::take(&mut self.events)
+    }
+
+    fn charge_fee(&mut self, body: &TransactionBody) -> Result<(), Code> {
+        let account = self.get_account(body.envelope.fee_account).map_err(|_| Code::InvalidFeeAccount)?;
+        let amount = body.envelope.fee.min(account.balance - account.held);
+        account.balance -= amount;
+        let event = BalanceEvent { account: account.id, amount, balance: account.balance };
+        self.events.extend((amount > 0).then_some(EventInfo::Fee(event)));
+        require_condition(amount == body.envelope.fee, Code::InsufficientFeeFunds)
+    }
+
+    fn run_instruction(&mut self, body: &TransactionBody, slot: Slot) -> Result<(), Failure> {
+        let mut is_declared = true;
+        body.instruction.visit_required_resources(|resource, access| {
+            is_declared &= resource == Resource::Account(body.envelope.fee_account)
+                || body.writes.contains(&resource)
+                || access == Access::Read && body.reads.contains(&resource);
+        });
+        require_condition(is_declared, Code::UndeclaredResource)?;
+        let sender = body.envelope.wallet;
+        match body.instruction {
+            Instruction::Transfer { leg, .. } => self.transfer_funds(body, leg)?,
+            Instruction::Settle { ref legs, .. } => {
+                for (index, leg) in (0..).zip(legs.iter()) {
+                    self.transfer_funds(body, *leg).map_err(|code| Failure(code, index))?;
+                }
+            }
+            Instruction::PlaceHold { leg, expiry_slot, .. } => {
+                self.place_hold(body, leg, expiry_slot, slot)?
+            }
+            Instruction::CaptureHold { from, to, hold_id, amount } => {
+                let index = self.find_authorized_hold(body, (from, to, hold_id))?;
+                self.capture_hold(index, amount, slot)?;
+            }
+            Instruction::VoidHold { from, to, hold_id } => {
+                let index = self.find_authorized_hold(body, (from, to, hold_id))?;
+                self.close_hold(index, HoldCloseReason::Voided);
+            }
+            Instruction::Deposit { account, amount, .. } => self.deposit_funds(sender, account, amount)?,
+            Instruction::Withdraw { account, amount, .. } => self.withdraw_funds(sender, account, amount)?,
+            Instruction::PlaceOrder { quote, time_in_force, self_trade, funding, .. } => {
+                self.place_order(sender, quote, time_in_force, self_trade, funding)?;
+            }
+            Instruction::CancelOrder { client_order_id, .. } => self.cancel_order(sender, client_order_id)?,
+            Instruction::ReplaceQuotes { ref quotes, .. } => self.replace_quotes(sender, quotes)?,
+            Instruction::ScheduleCancel { cancel_at_slot, .. } => {
+                self.schedule_cancel(sender, cancel_at_slot)?
+            }
+            // The workload sends no other instruction with an effect.
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,89 @@
+//! Transfers and holds.
+
+use mesa_api::{AccountInfo, BalanceEvent, EventInfo, HoldInfo};
+use mesa_types::receipt::HoldCloseReason;
+use mesa_types::{AccountId, Code, Leg, Slot, TransactionBody};
+
+use super::{State, require_condition};
+
+impl State {
+    pub(super) fn get_account(&mut self, id: AccountId) -> Result<&mut AccountInfo, Code> {
+        self.accounts.iter_mut().find(|account| account.id == id).ok_or(Code::UnknownAccount)
+    }
+
+    pub(super) fn debit_account(&mut self, id: AccountId, amount: u64) -> Result<(), Code> {
+        let account = self.get_account(id)?;
+        require_condition(account.balance - account.held >= amount, Code::InsufficientFunds)?;
+        account.balance -= amount;
+        let balance = account.balance;
+        self.events.push(EventInfo::Debit(BalanceEvent { account: id, amount, balance }));
+        Ok(())
+    }
+
+    pub(super) fn credit_account(&mut self, id: AccountId, amount: u64) -> Result<(), Code> {
+        let account = self.get_account(id)?;
+        account.balance += amount;
+        let balance = account.balance;
+        self.events.push(EventInfo::Credit(BalanceEvent { account: id, amount, balance }));
+        Ok(())
+    }
+
+    fn check_route(&mut self, body: &TransactionBody, leg: Leg) -> Result<(), Code> {
+        require_condition(leg.amount > 0, Code::InvalidAmount)?;
+        let (from, to) = (*self.get_account(leg.from)?, *self.get_account(leg.to)?);
+        require_condition(from.asset == to.asset, Code::AssetMismatch)?;
+        require_condition(body.iter_signers().any(|signer| signer == from.wallet), Code::NotAuthorized)?;
+        require_condition(from.balance - from.held >= leg.amount, Code::InsufficientFunds)
+    }
+
+    pub(super) fn transfer_funds(&mut self, body: &TransactionBody, leg: Leg) -> Result<(), Code> {
+        self.check_route(body, leg)?;
+        self.debit_account(leg.from, leg.amount)?;
+        self.credit_account(leg.to, leg.amount)
+    }
+
+    pub(super) fn place_hold(
+        &mut self,
+        body: &TransactionBody,
+        leg: Leg,
+        expiry_slot: Slot,
+        slot: Slot,
+    ) -> Result<(), Code> {
+        self.check_route(body, leg)?;
+        require_condition(expiry_slot >= slot, Code::HoldExpired)?;
+        let (Leg { from, to, amount }, hold_id) = (leg, body.envelope.nonce);
+        let account = self.get_account(from)?;
+        require_condition(account.wallet == body.envelope.wallet, Code::NotAuthorized)?;
+        account.held += amount;
+        self.holds.push(HoldInfo { from, to, hold_id, amount, expiry_slot });
+        self.events.push(EventInfo::HoldPlaced { from, to, hold_id, amount, expiry_slot });
+        Ok(())
+    }
+
+    /// Returns the index of the hold whose `from`, `to` and `hold_id` equal `key`.
+    pub(super) fn find_authorized_hold(
+        &mut self,
+        body: &TransactionBody,
+        key: (AccountId, AccountId, u64),
+    ) -> Result<usize, Code> {
+        let index = self.holds.iter().position(|hold| (hold.from, hold.to, hold.hold_id) == key);
+        let (index, payee) = (index.ok_or(Code::UnknownHold)?, self.get_account(key.1)?.wallet);
+        require_condition(body.iter_signers().any(|signer| signer == payee), Code::NotAuthorized)?;
+        Ok(index)
+    }
+
+    pub(super) fn capture_hold(&mut self, index: usize, amount: u64, slot: Slot) -> Result<(), Code> {
+        let hold = self.holds[index];
+        require_condition(hold.expiry_slot >= slot, Code::HoldExpired)?;
+        require_condition((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
+        self.close_hold(index, HoldCloseReason::Captured);
+        self.debit_account(hold.from, amount)?;
+        self.credit_account(hold.to, amount)
+    }
+
+    pub(super) fn close_hold(&mut self, index: usize, reason: HoldCloseReason) {
+        let HoldInfo { from, to, hold_id, amount, .. } = self.holds.remove(index);
+        self.get_account(from).expect("place_hold found the account").held -= amount;
+        self.events.push(EventInfo::HoldClosed { from, to, hold_id, amount, reason });
+    }
+}

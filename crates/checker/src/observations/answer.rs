@@ -1,0 +1,58 @@
+//! Decodes the parameters and the value of a successful call.
+
+use anyhow::bail;
+use mesa_api::encoding::Base64;
+use mesa_api::methods::{
+    FindTransactions, GetAccountProof, GetBalances, GetBlock, GetBook, GetHistory, GetHolds, GetNonces,
+    GetOrders, GetReceiptProof, GetSlot, GetStatus, GetTransaction, GetTransactionStatuses, GetWallet,
+    Submit, SubmitAndWait,
+};
+use mesa_api::{Method, SubmitResult};
+use mesa_types::{ChainId, Transaction, TransactionId};
+use serde::Deserialize;
+use serde_json::Value;
+
+macro_rules! define_answers {
+    ($($method:ident),*) => {
+        /// A method's parameters with its output.
+        pub enum Answer {
+            /// For `submit` and `submitAndWait`: the ids of the submitted transactions, and the results.
+            Submission(Vec<TransactionId>, Vec<SubmitResult>),
+            $(#[allow(dead_code, reason = "some methods have no parameter")] $method($method, Box<<$method as Method>::Output>),)*
+        }
+
+        /// Decodes a call. `params` holds no field of `ReadOptions`.
+        pub fn decode_answer(chain_id: &ChainId, method: &str, params: &Value, value: &Value) -> anyhow::Result<Answer> {
+            Ok(match method {
+                Submit::NAME | SubmitAndWait::NAME => {
+                    let transactions = Vec::deserialize(&params["transactions"])?;
+                    Answer::Submission(compute_ids(chain_id, &transactions)?, Deserialize::deserialize(value)?)
+                }
+                $($method::NAME => Answer::$method(Deserialize::deserialize(params)?, Deserialize::deserialize(value)?),)*
+                _ => bail!("method {method} is unknown"),
+            })
+        }
+    };
+}
+
+define_answers!(
+    FindTransactions,
+    GetAccountProof,
+    GetBalances,
+    GetBlock,
+    GetBook,
+    GetHistory,
+    GetHolds,
+    GetNonces,
+    GetOrders,
+    GetReceiptProof,
+    GetSlot,
+    GetStatus,
+    GetTransaction,
+    GetTransactionStatuses,
+    GetWallet
+);
+
+pub fn compute_ids(chain_id: &ChainId, transactions: &[Base64]) -> anyhow::Result<Vec<TransactionId>> {
+    transactions.iter().map(|bytes| Ok(Transaction::decode(&bytes.0)?.compute_id(chain_id))).collect()
+}

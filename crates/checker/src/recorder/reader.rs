@@ -1,0 +1,117 @@
+//! Reads from random validators, open loop, so that a paused validator does not lower the rate on the others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mesa_api::methods::{
+    FindTransactions, GetAccountProof, GetBalances, GetBlock, GetBook, GetHistory, GetHolds, GetNonces,
+    GetOrders, GetReceiptProof, GetSlot, GetStatus, GetTransaction, GetTransactionStatuses, GetWallet,
+};
+use mesa_api::{Commitment, ReadMethod, ReadOptions, Response};
+use mesa_types::Transaction;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tokio::task::JoinSet;
+
+use super::Session;
+
+const MAX_CONCURRENT_READS: usize = 400;
+const MAX_HISTORY_PAGE_COUNT: usize = 3;
+
+/// Starts one random read per `interval` until the workload ends.
+pub async fn run_reads(session: Arc<Session>, mut rng: StdRng, interval: Duration) {
+    let mut reads = JoinSet::new();
+    while session.is_running() {
+        while reads.try_join_next().is_some() {}
+        if reads.len() < MAX_CONCURRENT_READS {
+            let mut reader = Reader { session: session.clone(), rng: StdRng::from_rng(&mut rng) };
+            reads.spawn(async move { reader.run_random_read().await });
+        }
+        tokio::time::sleep(interval).await;
+    }
+    reads.join_all().await;
+}
+
+struct Reader {
+    session: Arc<Session>,
+    rng: StdRng,
+}
+
+impl Reader {
+    /// Returns `None` as soon as a call fails.
+    async fn run_random_read(&mut self) -> Option<()> {
+        let session = self.session.clone();
+        let (setup, market) = (&session.setup, session.setup.market.id);
+        let wallet = setup.wallets.choose(&mut self.rng)?;
+        let account = wallet.accounts.choose(&mut self.rng)?.id;
+        let transactions = session.sample_transactions(&mut self.rng, 4);
+        let height =
+            session.transport.get_highest_height().saturating_sub(self.rng.random_range(0..200)).max(1);
+        match self.rng.random_range(0..100) {
+            0..15 => self.read_finalized_sequence().await?,
+            15..30 => drop(self.read_value(&GetBalances { accounts: session.list_accounts() }).await?),
+            30..38 => drop(self.read_value(&GetNonces { wallets: session.list_wallets() }).await?),
+            38..44 => drop(self.read_value(&GetWallet { wallet: wallet.id }).await?),
+            44..50 => drop(self.read_value(&GetBook { market, depth: None }).await?),
+            50..56 => drop(self.read_value(&GetOrders { market, wallet: wallet.id }).await?),
+            56..60 => drop(self.read_value(&GetHolds { account, cursor: None }).await?),
+            60..70 => {
+                let transactions = transactions.iter().map(|transaction| transaction.key).collect();
+                self.read_value(&GetTransactionStatuses { transactions }).await?;
+            }
+            70..76 => drop(self.read_value(&GetTransaction { id: transactions.first()?.key.id }).await?),
+            76..80 => {
+                let body = Transaction::decode(&transactions.first()?.bytes.0).ok()?.body;
+                let reference = String::from_utf8(body.instruction.get_reference().to_vec()).ok();
+                let reference = reference.filter(|text| !text.is_empty())?;
+                self.read_value(&FindTransactions { reference, cursor: None, limit: None }).await?;
+            }
+            80..84 => {
+                let oldest_first = self.rng.random();
+                let min_height = Some(height.max(setup.initial_height + 1));
+                let (max_height, cursor, limit) = (None, None, Some(3));
+                self.read_pages(GetHistory { account, min_height, max_height, oldest_first, cursor, limit })
+                    .await?;
+            }
+            84..92 => {
+                let height = self.rng.random_bool(0.5).then_some(height);
+                self.read_value(&GetBlock { height }).await?;
+            }
+            92..94 => drop(self.read_value(&GetAccountProof { account }).await?),
+            94..96 => drop(self.read_value(&GetReceiptProof { id: transactions.first()?.key.id }).await?),
+            _ => {
+                let validator = session.transport.select_validator(&mut self.rng);
+                session.transport.call_method(validator, &GetStatus {}, Duration::from_secs(5)).await.ok()?;
+            }
+        }
+        Some(())
+    }
+
+    /// Reads from several validators without a pause, which gives a stale one the least time to catch up.
+    async fn read_finalized_sequence(&mut self) -> Option<()> {
+        for _ in 0..3 {
+            let transport = &self.session.transport;
+            let validator = transport.select_validator(&mut self.rng);
+            transport.call_read(validator, &GetSlot {}, ReadOptions::FINALIZED).await.ok()?;
+        }
+        Some(())
+    }
+
+    /// Reads each page from another validator, because cursors are the same on all.
+    async fn read_pages(&mut self, mut method: GetHistory) -> Option<()> {
+        for _ in 0..MAX_HISTORY_PAGE_COUNT {
+            method.cursor = Some(self.read_value(&method).await?.value.next_cursor?);
+        }
+        Some(())
+    }
+
+    async fn read_value<M: ReadMethod>(&mut self, method: &M) -> Option<Response<M::Output>> {
+        let transport = &self.session.transport;
+        let commitment =
+            if self.rng.random_ratio(3, 5) { Commitment::Finalized } else { Commitment::Confirmed };
+        let min_context_slot = self.rng.random_ratio(1, 5).then(|| transport.get_highest_slot());
+        let validator = transport.select_validator(&mut self.rng);
+        transport.call_read(validator, method, ReadOptions { commitment, min_context_slot }).await.ok()
+    }
+}

@@ -1,0 +1,97 @@
+//! Signs one wallet's transactions and resubmits them, as `docs/api.md` prescribes, until each is final.
+
+use std::time::Duration;
+
+use mesa_api::encoding::Base64;
+use mesa_api::methods::SubmitAndWait;
+use mesa_api::{Commitment, ErrorCode, TransactionKey, TransactionStatus};
+use mesa_crypto::SigningKey;
+use mesa_types::{ChainId, TransactionBody, WalletId};
+use rand::rngs::StdRng;
+
+use super::transport::Transport;
+use crate::history::{Defect, Entry};
+
+/// The pause after a call that made no progress.
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+
+/// A transaction that the history contains.
+#[derive(Clone)]
+pub struct SignedTransaction {
+    pub key: TransactionKey,
+    pub bytes: Base64,
+}
+
+/// Signs for a set of wallets.
+pub struct Signer {
+    pub chain_id: ChainId,
+    pub keys: Vec<(WalletId, SigningKey)>,
+}
+
+impl Signer {
+    /// Signs `body`, applies a signature `defect`, and records the transaction.
+    pub async fn sign_transaction(
+        &self,
+        transport: &Transport,
+        body: &TransactionBody,
+        defect: Option<Defect>,
+    ) -> SignedTransaction {
+        let (id, bytes) = body.encode_signed(&self.chain_id, |signer, id| {
+            let is_foreign = defect == Some(Defect::ForeignKey);
+            let (_, key) = (self.keys.iter().find(|(wallet, _)| (*wallet == signer) != is_foreign))
+                .expect("every signer has a key, and there are at least two wallets");
+            let mut authorization = key.authorize(id);
+            authorization.signature.0[40] ^= u8::from(defect == Some(Defect::CorruptSignature));
+            authorization
+        });
+        let (envelope, bytes) = (body.envelope, Base64(bytes.into()));
+        transport.record_entry(Entry::Signed { transaction: bytes.clone(), defect }).await;
+        let (wallet, nonce, expiry_slot) = (envelope.wallet, envelope.nonce, envelope.expiry_slot);
+        SignedTransaction { key: TransactionKey { id, wallet, nonce, expiry_slot }, bytes }
+    }
+}
+
+pub fn list_encodings<'a>(transactions: impl IntoIterator<Item = &'a SignedTransaction>) -> Vec<Base64> {
+    transactions.into_iter().map(|transaction| transaction.bytes.clone()).collect()
+}
+
+/// Calls `submitAndWait` once, and returns one status per transaction, or none if the call fails.
+pub async fn submit_and_wait(
+    transport: &Transport,
+    validator: usize,
+    transactions: Vec<Base64>,
+    commitment: Commitment,
+) -> Vec<TransactionStatus> {
+    let timeout_ms = if commitment == Commitment::Confirmed { 1_000 } else { 3_000 };
+    let method = SubmitAndWait { transactions, commitment, timeout_ms: Some(timeout_ms) };
+    let response = transport.call_method(validator, &method, Duration::from_millis(timeout_ms + 1_000)).await;
+    response
+        .map(|response| response.value.into_iter().map(|result| result.status).collect())
+        .unwrap_or_default()
+}
+
+/// Resubmits `transactions` to random validators until at least one has a final status.
+/// Returns the final status of each, if it has one. A refusal because of expiry counts as `expired`.
+pub async fn wait_for_final_status(
+    transport: &Transport,
+    rng: &mut StdRng,
+    transactions: &[SignedTransaction],
+    commitment: Commitment,
+) -> Vec<Option<TransactionStatus>> {
+    let select_final = |status| match status {
+        TransactionStatus::Refused { error } if error.name() == ErrorCode::Expired => {
+            Some(TransactionStatus::Expired)
+        }
+        TransactionStatus::Executed(record) if record.commitment < commitment => None,
+        status => status.is_final().then_some(status),
+    };
+    loop {
+        let validator = transport.select_validator(rng);
+        let statuses = submit_and_wait(transport, validator, list_encodings(transactions), commitment).await;
+        let statuses: Vec<_> = statuses.into_iter().map(select_final).collect();
+        if statuses.len() == transactions.len() && statuses.iter().any(Option::is_some) {
+            return statuses;
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}

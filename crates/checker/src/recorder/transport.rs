@@ -1,0 +1,211 @@
+//! HTTP and WebSocket calls. Each uses a new connection, is sent once, and is recorded whatever its result.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use futures_util::{SinkExt, StreamExt};
+use http_body_util::{BodyExt, Full};
+use hyper_util::rt::TokioIo;
+use mesa_api::{Method, ReadMethod, ReadOptions, Response};
+use mesa_types::Slot;
+use rand::Rng;
+use serde_json::{Value, json};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Message;
+
+use crate::history::{Entry, Reply};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longer than the server's own waits, so that a read which spans a pause or a partition is answered.
+const READ_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The validators' addresses, the clock and the destination of entries.
+pub struct Transport {
+    pub addresses: Vec<String>,
+    start_time: Instant,
+    /// Unset during the setup, which is not recorded.
+    entries: OnceLock<mpsc::WeakSender<Entry>>,
+    highest_slot: AtomicU64,
+    highest_height: AtomicU64,
+    connection_count: AtomicU64,
+}
+
+impl Transport {
+    pub fn new(addresses: Vec<String>) -> Self {
+        Self {
+            addresses,
+            start_time: Instant::now(),
+            entries: OnceLock::new(),
+            highest_slot: AtomicU64::new(0),
+            highest_height: AtomicU64::new(0),
+            connection_count: AtomicU64::new(0),
+        }
+    }
+
+    /// Sends later entries to `sender` for as long as the caller keeps it.
+    pub fn start_recording(&self, sender: &mpsc::Sender<Entry>) {
+        self.entries.get_or_init(|| sender.downgrade());
+    }
+
+    pub async fn record_entry(&self, entry: Entry) {
+        if let Some(sender) = self.entries.get().and_then(mpsc::WeakSender::upgrade) {
+            // The channel closes only if the writer fails, and the writer's result reports that.
+            let _ = sender.send(entry).await;
+        }
+    }
+
+    pub fn get_time_us(&self) -> u64 {
+        self.start_time.elapsed().as_micros() as u64
+    }
+
+    /// Returns the highest slot in the context of any response so far.
+    pub fn get_highest_slot(&self) -> Slot {
+        Slot(self.highest_slot.load(Ordering::Relaxed))
+    }
+
+    /// Returns the highest height in the context of any response so far.
+    pub fn get_highest_height(&self) -> u64 {
+        self.highest_height.load(Ordering::Relaxed)
+    }
+
+    pub fn select_validator(&self, rng: &mut impl Rng) -> usize {
+        rng.random_range(0..self.addresses.len())
+    }
+
+    /// Calls a read method with `options`.
+    pub async fn call_read<M: ReadMethod>(
+        &self,
+        validator: usize,
+        method: &M,
+        options: ReadOptions,
+    ) -> anyhow::Result<Response<M::Output>> {
+        let (mut params, options) = (json!(method), json!(options));
+        for (name, value) in options.as_object().into_iter().flatten() {
+            params[name] = value.clone();
+        }
+        self.send_request::<M>(validator, params, READ_TIMEOUT).await
+    }
+
+    pub async fn call_method<M: Method>(
+        &self,
+        validator: usize,
+        method: &M,
+        call_timeout: Duration,
+    ) -> anyhow::Result<Response<M::Output>> {
+        self.send_request::<M>(validator, json!(method), call_timeout).await
+    }
+
+    async fn send_request<M: Method>(
+        &self,
+        validator: usize,
+        params: Value,
+        call_timeout: Duration,
+    ) -> anyhow::Result<Response<M::Output>> {
+        let address = &self.addresses[validator];
+        let request = encode_request(M::NAME, &params);
+        let invoked_us = self.get_time_us();
+        let result = timeout(call_timeout, post_request(address, request)).await;
+        let completed_us = self.get_time_us();
+        let reply = match result {
+            Ok(Ok(body)) => Reply::Body(body),
+            Ok(Err(error)) => Reply::TransportError(format!("{error:#}")),
+            Err(_) => Reply::TransportError("response timeout".into()),
+        };
+        let response = parse_reply::<M>(&reply).with_context(|| format!("{} on {address}", M::NAME));
+        let method = M::NAME.to_owned();
+        self.record_entry(Entry::Call { validator, invoked_us, completed_us, method, params, reply }).await;
+        if let Ok(Response { context, .. }) = &response {
+            self.highest_slot.fetch_max(context.slot.0, Ordering::Relaxed);
+            self.highest_height.fetch_max(context.height, Ordering::Relaxed);
+        }
+        response
+    }
+
+    /// Sends `method` on a new WebSocket, and passes each message to `handle_message` until that returns
+    /// false, the connection fails or `lifetime` has passed.
+    pub async fn run_socket<M: Method>(
+        &self,
+        validator: usize,
+        method: &M,
+        lifetime: Duration,
+        mut handle_message: impl FnMut(&Value) -> bool,
+    ) {
+        let connection = self.connection_count.fetch_add(1, Ordering::Relaxed);
+        let (time_us, params) = (self.get_time_us(), json!(method));
+        let request = encode_request(M::NAME, &params);
+        let method = M::NAME.to_owned();
+        self.record_entry(Entry::SocketOpened { connection, validator, time_us, method, params }).await;
+        let deadline = tokio::time::Instant::now() + lifetime;
+        let exchange = async {
+            let opening = open_socket(&self.addresses[validator], request);
+            let mut socket = timeout(CONNECT_TIMEOUT, opening).await.context("handshake timeout")??;
+            loop {
+                let frame =
+                    tokio::time::timeout_at(deadline, socket.next()).await.context("lifetime ended")?;
+                let Message::Text(text) = frame.context("closed by the server")?? else { continue };
+                let (time_us, message) = (self.get_time_us(), parse_body(text.as_bytes()));
+                let should_continue = handle_message(&message);
+                self.record_entry(Entry::SocketMessage { connection, time_us, message }).await;
+                if !should_continue {
+                    return anyhow::Ok(());
+                }
+            }
+        };
+        let cause = exchange.await.map_or_else(|error| format!("{error:#}"), |()| "completed".into());
+        self.record_entry(Entry::SocketClosed { connection, time_us: self.get_time_us(), cause }).await;
+    }
+}
+
+fn encode_request(method: &str, params: &Value) -> String {
+    json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params }).to_string()
+}
+
+/// Keeps a body that is not JSON as a string, which the schema check then reports.
+fn parse_body(bytes: &[u8]) -> Value {
+    serde_json::from_slice(bytes).unwrap_or_else(|_| String::from_utf8_lossy(bytes).into())
+}
+
+fn parse_reply<M: Method>(reply: &Reply) -> anyhow::Result<Response<M::Output>> {
+    match reply {
+        Reply::TransportError(cause) => bail!("{cause}"),
+        Reply::Body(body) => match body.get("result") {
+            Some(result) => Ok(serde::Deserialize::deserialize(result)?),
+            None => bail!("{}", body.get("error").unwrap_or(body)),
+        },
+    }
+}
+
+async fn connect_stream(address: &str) -> anyhow::Result<TcpStream> {
+    let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.context("connect timeout")??;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+async fn post_request(address: &str, body: String) -> anyhow::Result<Value> {
+    let stream = TokioIo::new(connect_stream(address).await?);
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
+    let request = hyper::Request::post("/")
+        .header("host", address)
+        .header("content-type", "application/json")
+        .header("connection", "close")
+        .body(Full::new(Bytes::from(body)))?;
+    let exchange = async move {
+        let response = sender.send_request(request).await?;
+        ensure!(response.status() == 200, "HTTP status is {}, expected 200", response.status());
+        Ok(parse_body(&response.into_body().collect().await?.to_bytes()))
+    };
+    tokio::join!(exchange, connection).0
+}
+
+async fn open_socket(address: &str, request: String) -> anyhow::Result<WebSocketStream<TcpStream>> {
+    let stream = connect_stream(address).await?;
+    let (mut socket, _) = tokio_tungstenite::client_async(format!("ws://{address}/"), stream).await?;
+    socket.send(Message::text(request)).await?;
+    Ok(socket)
+}

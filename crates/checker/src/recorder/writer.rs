@@ -1,0 +1,223 @@
+//! One wallet's client. Each round submits transactions in an unusual way, and then drives them to a final status.
+
+use std::time::Duration;
+
+use mesa_api::methods::{StreamTransactions, Submit};
+use mesa_api::{Commitment, ServerMessage, TransactionStatus};
+use mesa_types::{Envelope, Instruction, ShortList, Slot, TransactionBody};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde::Deserialize;
+
+use super::Session;
+use super::instructions::InstructionGenerator;
+use super::sender::{SignedTransaction, list_encodings, submit_and_wait, wait_for_final_status};
+use crate::history::Defect;
+
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(1);
+const STREAM_LIFETIME: Duration = Duration::from_secs(2);
+const DEFAULT_EXPIRY_SLOT_COUNT: u64 = 1_500;
+
+pub struct Writer<'a> {
+    session: &'a Session,
+    wallet_index: usize,
+    generator: InstructionGenerator<'a>,
+    rng: StdRng,
+    next_nonce: u64,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(session: &'a Session, wallet_index: usize, mut rng: StdRng) -> Self {
+        let generator = InstructionGenerator::new(&session.setup, wallet_index, StdRng::from_rng(&mut rng));
+        Self { session, wallet_index, generator, rng, next_nonce: 0 }
+    }
+
+    /// Runs rounds until the workload ends. On return, every signed nonce is consumed in a finalized block.
+    pub async fn run_rounds(&mut self) {
+        while self.session.is_running() {
+            let transactions = match self.rng.random_range(0..100) {
+                0..30 => self.sign_batch(1, DEFAULT_EXPIRY_SLOT_COUNT).await,
+                30..45 => self.submit_duplicates().await,
+                45..60 => self.submit_conflicts().await,
+                60..70 => self.submit_in_reverse_order().await,
+                70..80 => self.submit_with_short_expiry().await,
+                80..90 => self.stream_batch().await,
+                90..95 => self.submit_defective().await,
+                _ => self.retry_old_transaction().await,
+            };
+            let commitment = self.draw_commitment();
+            self.resolve_transactions(transactions, commitment).await;
+            tokio::time::sleep(self.session.round_interval.mul_f64(self.rng.random_range(0.0..2.0))).await;
+        }
+        let envelope = self.take_envelope(u64::MAX);
+        let last_transaction = self.sign_noop(envelope).await;
+        self.resolve_transactions(vec![last_transaction], Commitment::Finalized).await;
+    }
+
+    /// Resubmits until every transaction is final, and fills the nonce of an expired one with a `noop`.
+    async fn resolve_transactions(
+        &mut self,
+        mut outstanding: Vec<SignedTransaction>,
+        commitment: Commitment,
+    ) {
+        while !outstanding.is_empty() {
+            let transport = &self.session.transport;
+            let statuses = wait_for_final_status(transport, &mut self.rng, &outstanding, commitment).await;
+            for (transaction, status) in std::mem::take(&mut outstanding).into_iter().zip(statuses) {
+                match status {
+                    None => outstanding.push(transaction),
+                    Some(TransactionStatus::Expired) => {
+                        let envelope = self.build_envelope(transaction.key.nonce, u64::MAX);
+                        outstanding.push(self.sign_noop(envelope).await);
+                    }
+                    Some(_) => {}
+                }
+            }
+            outstanding.dedup_by_key(|transaction| transaction.key.id);
+        }
+    }
+
+    async fn submit_duplicates(&mut self) -> Vec<SignedTransaction> {
+        let transactions = self.sign_batch(1, DEFAULT_EXPIRY_SLOT_COUNT).await;
+        self.submit_concurrently(
+            &[transactions.clone(), transactions.clone(), transactions.clone()].concat(),
+        )
+        .await;
+        transactions
+    }
+
+    async fn submit_conflicts(&mut self) -> Vec<SignedTransaction> {
+        let mut transactions = self.sign_batch(1, DEFAULT_EXPIRY_SLOT_COUNT).await;
+        let envelope = self.build_envelope(transactions[0].key.nonce, DEFAULT_EXPIRY_SLOT_COUNT);
+        let body = self.generator.draw_unique_transfer(envelope);
+        transactions.push(self.session.sign_transaction(&body, None).await);
+        self.submit_concurrently(&transactions).await;
+        transactions
+    }
+
+    async fn submit_in_reverse_order(&mut self) -> Vec<SignedTransaction> {
+        let transaction_count = self.rng.random_range(2..=5);
+        let transactions = self.sign_batch(transaction_count, DEFAULT_EXPIRY_SLOT_COUNT).await;
+        for transaction in transactions.iter().rev() {
+            self.submit_without_waiting(transaction).await;
+        }
+        transactions
+    }
+
+    /// Submits transactions that expire at about the slot in which they can first execute.
+    async fn submit_with_short_expiry(&mut self) -> Vec<SignedTransaction> {
+        let expiry_slot_count = self.rng.random_range(0..8);
+        let transactions = self.sign_batch(2, expiry_slot_count).await;
+        self.submit_concurrently(&transactions).await;
+        transactions
+    }
+
+    async fn submit_defective(&mut self) -> Vec<SignedTransaction> {
+        let mut envelope = self.build_envelope(self.next_nonce, DEFAULT_EXPIRY_SLOT_COUNT);
+        let defect = match (self.rng.random_range(0..3), self.session.setup.genesis.min_fee.checked_sub(1)) {
+            (0, Some(fee)) => {
+                envelope.fee = fee;
+                Defect::FeeTooLow
+            }
+            (1, _) => Defect::ForeignKey,
+            _ => Defect::CorruptSignature,
+        };
+        let body = self.generator.draw_unique_transfer(envelope);
+        let transaction = self.session.sign_transaction(&body, Some(defect)).await;
+        self.submit_without_waiting(&transaction).await;
+        Vec::new()
+    }
+
+    async fn retry_old_transaction(&mut self) -> Vec<SignedTransaction> {
+        let transactions = self.session.sample_transactions(&mut self.rng, 1);
+        self.submit_concurrently(&transactions).await;
+        Vec::new()
+    }
+
+    /// Streams new transactions and an old one, and sometimes waits for their `finalized` notification.
+    async fn stream_batch(&mut self) -> Vec<SignedTransaction> {
+        let old_transactions = self.session.sample_transactions(&mut self.rng, 1);
+        let expiry_slot_count = if self.rng.random_ratio(1, 5) { 3 } else { DEFAULT_EXPIRY_SLOT_COUNT };
+        let transactions = self.sign_batch(3, expiry_slot_count).await;
+        let method = StreamTransactions {
+            first_sequence: self.rng.random_range(0..1_000),
+            transactions: list_encodings(old_transactions.iter().chain(&transactions)),
+        };
+        let (validator, commitment) = (self.select_validator(), self.draw_commitment());
+        let (mut unreported_count, mut outcome_height, mut finalized_height) =
+            (method.transactions.len(), 0, 0);
+        let handle_message = |message: &serde_json::Value| {
+            let reported_count = match ServerMessage::deserialize(message) {
+                Ok(ServerMessage::Outcomes(outcomes)) => {
+                    outcome_height = outcome_height.max(outcomes.height);
+                    outcomes.sequences.len() + outcomes.superseded.len() + outcomes.expired.len()
+                }
+                Ok(ServerMessage::Refusals(refusals)) => refusals.sequences.len(),
+                Ok(ServerMessage::Finalized(watermark)) => {
+                    finalized_height = watermark.height;
+                    0
+                }
+                _ => 0,
+            };
+            unreported_count = unreported_count.saturating_sub(reported_count);
+            unreported_count > 0 || commitment == Commitment::Finalized && finalized_height < outcome_height
+        };
+        self.session.transport.run_socket(validator, &method, STREAM_LIFETIME, handle_message).await;
+        transactions
+    }
+
+    /// Sends each transaction to its own random validator, all at once.
+    async fn submit_concurrently(&mut self, transactions: &[SignedTransaction]) {
+        let session = self.session;
+        let calls = transactions.iter().map(|transaction| {
+            let (validator, encodings) = (self.select_validator(), list_encodings([transaction]));
+            submit_and_wait(&session.transport, validator, encodings, Commitment::Confirmed)
+        });
+        futures_util::future::join_all(calls.collect::<Vec<_>>()).await;
+    }
+
+    async fn submit_without_waiting(&mut self, transaction: &SignedTransaction) {
+        let (validator, method) =
+            (self.select_validator(), Submit { transactions: list_encodings([transaction]) });
+        let _recorded_result = self.session.transport.call_method(validator, &method, SUBMIT_TIMEOUT).await;
+    }
+
+    async fn sign_batch(
+        &mut self,
+        transaction_count: usize,
+        expiry_slot_count: u64,
+    ) -> Vec<SignedTransaction> {
+        let mut transactions = Vec::new();
+        for _ in 0..transaction_count {
+            let envelope = self.take_envelope(expiry_slot_count);
+            let body = self.generator.draw_body(envelope, self.session.transport.get_highest_slot());
+            transactions.push(self.session.sign_transaction(&body, None).await);
+        }
+        transactions
+    }
+
+    async fn sign_noop(&mut self, envelope: Envelope) -> SignedTransaction {
+        let body = TransactionBody::new(envelope, ShortList::default(), Instruction::Noop);
+        self.session.sign_transaction(&body, None).await
+    }
+
+    fn take_envelope(&mut self, expiry_slot_count: u64) -> Envelope {
+        self.next_nonce += 1;
+        self.build_envelope(self.next_nonce - 1, expiry_slot_count)
+    }
+
+    fn build_envelope(&self, nonce: u64, expiry_slot_count: u64) -> Envelope {
+        let wallet = &self.session.setup.wallets[self.wallet_index];
+        let expiry_slot = Slot(self.session.transport.get_highest_slot().0.saturating_add(expiry_slot_count));
+        let fee = self.session.setup.get_fee();
+        Envelope { wallet: wallet.id, nonce, expiry_slot, fee, fee_account: wallet.accounts[0].id }
+    }
+
+    fn draw_commitment(&mut self) -> Commitment {
+        if self.rng.random_ratio(1, 10) { Commitment::Finalized } else { Commitment::Confirmed }
+    }
+
+    fn select_validator(&mut self) -> usize {
+        self.session.transport.select_validator(&mut self.rng)
+    }
+}
