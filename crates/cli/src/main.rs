@@ -1,5 +1,6 @@
 //! The `mesa` binary: parses the command line and runs one subcommand.
 
+mod allocator;
 mod commands;
 mod network_arguments;
 mod output;
@@ -11,10 +12,6 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::output::OutputFormat;
-
-/// Reuses block-sized buffers. The system allocator unmaps them, and each page fault is costly in a virtual machine.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Mesa Clearing: a payments and trading ledger that audits every block before it votes.
 #[derive(Parser)]

@@ -1,12 +1,13 @@
 //! Collects forwarded transactions for our leader windows and packs them into blocks.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::{Buf, Bytes};
+use foldhash::HashMap;
 use mesa_types::block::{Entries, MAX_BLOCK_ENTRIES};
 use mesa_types::transaction::MAX_TRANSACTION_BYTES;
 use mesa_types::{
-    Block, Code, Envelope, ExecutedBlock, Hash, PayloadBuilder, Slot, Transaction, ValidatorId, WalletId,
+    Block, Code, Envelope, ExecutedBlock, PayloadBuilder, Slot, Transaction, ValidatorId, WalletId,
 };
 
 use crate::NoncePrediction;
@@ -23,6 +24,8 @@ const SUSPICION_SLOTS: u64 = 100_000;
 const MAX_UNCONFIRMED_FULL_BLOCKS: usize = 5;
 /// Origins target a window this far ahead only if every leader before it is silent.
 const MAX_WINDOW_LEAD: u64 = 64;
+/// A prediction is rebuilt at this size, which drops the runs of confirmed blocks.
+const MAX_PREDICTED_WALLETS: usize = 100_000;
 /// The maximum number of own unconfirmed blocks whose origins are remembered.
 const MAX_PACKED_BLOCKS: usize = 64;
 
@@ -43,19 +46,28 @@ struct OriginQueue {
 }
 
 impl OriginQueue {
-    /// Removes the next entry that was forwarded for `window` or an earlier one.
-    fn pop_entry(&mut self, window: u64) -> Option<Bytes> {
-        loop {
-            let (_, frames) = self.batches.front_mut().filter(|(batch_window, _)| *batch_window <= window)?;
-            if let Some(entry) = Entries::new(frames).next() {
-                let entry = frames.slice_ref(entry);
-                frames.advance(PayloadBuilder::FRAME_OVERHEAD_BYTES + entry.len());
-                self.byte_count -= PayloadBuilder::FRAME_OVERHEAD_BYTES + entry.len();
-                return Some(entry);
+    /// Passes the entries that were forwarded for `window` or an earlier one to `consume`, with their batch,
+    /// and removes them. Returns `true` if `consume` declined one, which stays queued.
+    fn consume_while(&mut self, window: u64, mut consume: impl FnMut(&Bytes, &[u8]) -> bool) -> bool {
+        while let Some((_, frames)) =
+            self.batches.front_mut().filter(|(batch_window, _)| *batch_window <= window)
+        {
+            let mut consumed_bytes = 0;
+            let has_declined = !Entries::new(frames).all(|entry| {
+                let is_consumed = consume(frames, entry);
+                consumed_bytes +=
+                    if is_consumed { PayloadBuilder::FRAME_OVERHEAD_BYTES + entry.len() } else { 0 };
+                is_consumed
+            });
+            if has_declined {
+                frames.advance(consumed_bytes);
+                self.byte_count -= consumed_bytes;
+                return true;
             }
             self.byte_count -= frames.len();
             self.batches.pop_front();
         }
+        false
     }
 }
 
@@ -68,8 +80,11 @@ pub struct LeaderPool {
     origins: BTreeMap<ValidatorId, OriginQueue>,
     byte_count: usize,
     waiting: HashMap<(WalletId, u64), (ValidatorId, Bytes)>,
-    /// The payload hash and each entry's origin, by the slot of our block.
-    packed_blocks: BTreeMap<Slot, (Hash, Vec<ValidatorId>)>,
+    prediction: NoncePrediction,
+    /// The slot and payload of the last block that `prediction` covers.
+    predicted_tip: Option<(Slot, Bytes)>,
+    /// The payload and each entry's origin, by the slot of our block.
+    packed_blocks: BTreeMap<Slot, (Bytes, Vec<ValidatorId>)>,
     suspect_until: BTreeMap<ValidatorId, Slot>,
 }
 
@@ -105,6 +120,38 @@ impl LeaderPool {
         self.byte_count = self.origins.values().map(|queue| queue.byte_count).sum();
     }
 
+    /// Does ahead of time what [`Self::pack_block`] would do first: predicts nonces after `unconfirmed_blocks`,
+    /// and drops the transactions at the front of each queue that those blocks already contain.
+    pub fn prepare_packing(
+        &mut self,
+        unconfirmed_blocks: &[Block],
+        get_confirmed_nonce: impl Fn(WalletId) -> Option<u64>,
+    ) {
+        self.update_prediction(unconfirmed_blocks);
+        let is_included = |envelope: Envelope| {
+            let confirmed_nonce = get_confirmed_nonce(envelope.wallet).unwrap_or(0);
+            envelope.nonce < self.prediction.predict_nonce(envelope.wallet, confirmed_nonce)
+        };
+        for queue in self.origins.values_mut() {
+            queue.consume_while(u64::MAX, |_, entry| Envelope::peek(entry).is_none_or(is_included));
+        }
+        self.update_byte_count();
+    }
+
+    /// Extends the prediction if its tip is among `unconfirmed_blocks`, and rebuilds it otherwise.
+    fn update_prediction(&mut self, unconfirmed_blocks: &[Block]) {
+        let known_count = self.predicted_tip.as_ref().and_then(|(slot, payload)| {
+            let is_tip = |block: &Block| block.header().slot == *slot && block.payload() == payload;
+            Some(unconfirmed_blocks.iter().position(is_tip)? + 1)
+        });
+        let known_count = known_count.filter(|_| self.prediction.get_wallet_count() < MAX_PREDICTED_WALLETS);
+        if known_count.is_none() {
+            self.prediction.clear();
+        }
+        self.prediction.record_blocks(&unconfirmed_blocks[known_count.unwrap_or(0)..], |_| true);
+        self.predicted_tip = unconfirmed_blocks.last().map(|tip| (tip.header().slot, tip.payload().clone()));
+    }
+
     /// Packs the payload of `slot`. `unconfirmed_blocks` ends with the parent; `get_confirmed_nonce` returns
     /// `None` for an unknown wallet.
     pub fn pack_block(
@@ -123,37 +170,40 @@ impl LeaderPool {
         let allowed_bytes =
             (MAX_UNCONFIRMED_FULL_BLOCKS * full_block_bytes).saturating_sub(unconfirmed_bytes);
         let frame_bytes = MAX_TRANSACTION_BYTES + PayloadBuilder::FRAME_OVERHEAD_BYTES;
+        self.update_prediction(unconfirmed_blocks);
         let mut packer = Packer {
             slot,
             limits: PackingLimits {
                 byte_count: allowed_bytes.min(limits.byte_count.saturating_sub(frame_bytes)),
                 ..limits
             },
-            prediction: NoncePrediction::from_blocks(
-                if self.byte_count > 0 { unconfirmed_blocks } else { &[] },
-                |_| true,
-            ),
-            payload: PayloadBuilder::default(),
+            prediction: &mut self.prediction,
+            waiting: &mut self.waiting,
+            payload: PayloadBuilder::with_capacity(self.byte_count.min(limits.byte_count)),
             origins: Vec::new(),
             static_cost: 0,
         };
         let mut turns: VecDeque<_> = self.origins.iter_mut().collect();
         let first_turn = slot.to_index() % turns.len().max(1);
         turns.rotate_left(first_turn);
-        'turns: while let Some((origin, queue)) = turns.pop_front() {
-            for _ in 0..TRANSACTIONS_PER_TURN {
-                if packer.is_full() {
-                    break 'turns;
+        while !packer.is_full()
+            && let Some((origin, queue)) = turns.pop_front()
+        {
+            let mut turn = 0..TRANSACTIONS_PER_TURN;
+            let has_more = queue.consume_while(slot.0 / Slot::PER_WINDOW, |frames, entry| {
+                let has_room = turn.next().is_some() && !packer.is_full();
+                if has_room {
+                    packer.offer_entry(*origin, frames, entry, &get_confirmed_nonce);
                 }
-                let Some(entry) = queue.pop_entry(slot.0 / Slot::PER_WINDOW) else { continue 'turns };
-                packer.offer_entry(*origin, entry, &mut self.waiting, &get_confirmed_nonce);
-            }
-            turns.push_back((origin, queue));
+                has_room
+            });
+            turns.extend(has_more.then_some((origin, queue)));
         }
+        let (payload, origins) = (packer.payload.finish(), packer.origins);
+        self.predicted_tip = Some((slot, payload.clone()));
         self.update_byte_count();
-        let payload = packer.payload.finish();
         if !payload.is_empty() {
-            self.packed_blocks.insert(slot, (Hash::digest(&[&payload]), packer.origins));
+            self.packed_blocks.insert(slot, (payload.clone(), origins));
             if self.packed_blocks.len() > MAX_PACKED_BLOCKS {
                 self.packed_blocks.pop_first();
             }
@@ -165,13 +215,13 @@ impl LeaderPool {
     pub fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
         let header = executed.block.header();
         self.suspect_until.retain(|_, until| *until > header.slot);
-        let Some((payload_hash, origins)) = self.packed_blocks.remove(&header.slot) else { return };
+        let Some((payload, origins)) = self.packed_blocks.remove(&header.slot) else { return };
         for (origin, receipt) in origins.into_iter().zip(executed.receipts.iter()) {
             let is_forged = matches!(
                 receipt.code(),
                 Code::InvalidSignature | Code::FeeTooLow | Code::UnknownSigner | Code::UnauthorizedKey
             );
-            if is_forged && payload_hash == header.payload_hash {
+            if is_forged && payload == executed.block.payload() {
                 self.suspect_until.insert(origin, Slot(header.slot.0 + SUSPICION_SLOTS));
             }
         }
@@ -179,51 +229,59 @@ impl LeaderPool {
 }
 
 /// One block under construction.
-struct Packer {
+struct Packer<'a> {
     slot: Slot,
     limits: PackingLimits,
-    prediction: NoncePrediction,
+    prediction: &'a mut NoncePrediction,
+    waiting: &'a mut HashMap<(WalletId, u64), (ValidatorId, Bytes)>,
     payload: PayloadBuilder,
     origins: Vec<ValidatorId>,
     static_cost: u64,
 }
 
-impl Packer {
+impl Packer<'_> {
     fn is_full(&self) -> bool {
         self.payload.byte_count() >= self.limits.byte_count
             || self.static_cost >= self.limits.static_cost
             || self.payload.entry_count() >= MAX_BLOCK_ENTRIES
     }
 
-    /// Packs `entry` if it has its wallet's next nonce, followed by the waiting transactions that it unblocks.
+    /// Packs `entry`, a part of `frames`, if it has its wallet's next nonce, followed by the waiting
+    /// transactions that it unblocks.
     fn offer_entry(
         &mut self,
         origin: ValidatorId,
-        entry: Bytes,
-        waiting: &mut HashMap<(WalletId, u64), (ValidatorId, Bytes)>,
+        frames: &Bytes,
+        entry: &[u8],
         get_confirmed_nonce: impl Fn(WalletId) -> Option<u64>,
     ) {
-        let Some(Envelope { wallet, mut nonce, .. }) = Envelope::peek(&entry) else { return };
+        let Some(Envelope { wallet, mut nonce, .. }) = Envelope::peek(entry) else { return };
         let Some(confirmed_nonce) = get_confirmed_nonce(wallet) else { return };
         let expected_nonce = self.prediction.predict_nonce(wallet, confirmed_nonce);
-        if nonce > expected_nonce && waiting.len() < MAX_WAITING_COUNT {
-            waiting.entry((wallet, nonce)).or_insert((origin, entry));
-            return;
+        if nonce > expected_nonce && self.waiting.len() < MAX_WAITING_COUNT {
+            self.waiting.entry((wallet, nonce)).or_insert((origin, frames.slice_ref(entry)));
         }
-        let mut candidate = (nonce == expected_nonce).then_some((origin, entry));
-        while let Some((origin, entry)) = candidate.take() {
-            let Ok(transaction) = Transaction::decode(&entry) else { return };
-            if transaction.body.envelope.expiry_slot < self.slot {
-                return;
-            }
-            self.static_cost += transaction.compute_static_cost();
-            self.payload.push(&entry);
-            self.origins.push(origin);
-            self.prediction.record(wallet, nonce);
+        let mut is_packed = nonce == expected_nonce && self.append_entry(origin, entry);
+        while is_packed && !self.waiting.is_empty() && !self.is_full() {
             nonce = nonce.saturating_add(1);
-            if !waiting.is_empty() && !self.is_full() {
-                candidate = waiting.remove(&(wallet, nonce));
-            }
+            is_packed = self
+                .waiting
+                .remove(&(wallet, nonce))
+                .is_some_and(|(origin, entry)| self.append_entry(origin, &entry));
         }
+    }
+
+    /// Appends `entry` unless it is malformed or expired.
+    fn append_entry(&mut self, origin: ValidatorId, entry: &[u8]) -> bool {
+        let Ok(transaction) = Transaction::decode(entry) else { return false };
+        let Envelope { wallet, nonce, expiry_slot, .. } = transaction.body.envelope;
+        if expiry_slot < self.slot {
+            return false;
+        }
+        self.static_cost += transaction.compute_static_cost();
+        self.payload.push(entry);
+        self.origins.push(origin);
+        self.prediction.record(wallet, nonce);
+        true
     }
 }

@@ -1,8 +1,9 @@
 //! The transactions that this validator accepted and has not yet seen end.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use mesa_types::{Block, Code, Envelope, ExecutedBlock, PayloadBuilder, Slot, TransactionId, WalletId};
 
 use crate::NoncePrediction;
@@ -124,7 +125,6 @@ struct Target {
 
 /// Accepted transactions by wallet and nonce, with the forwarding state of at most two leader windows.
 pub struct Outbox {
-    // Clients choose the keys, so the map uses the standard library's keyed hasher.
     wallets: HashMap<WalletId, WalletQueue>,
     ids: IdIndex,
     targets: [Target; 2],
@@ -141,8 +141,8 @@ impl Outbox {
     /// plus a multiple of what was recently confirmed, so a backlog on every validator cannot flood it.
     pub fn new(capacity: usize, base_quota_bytes: usize) -> Self {
         Self {
-            wallets: HashMap::new(),
-            ids: HashMap::new(),
+            wallets: HashMap::default(),
+            ids: HashMap::default(),
             targets: Default::default(),
             capacity,
             unit_count: 0,
@@ -300,7 +300,8 @@ impl Outbox {
             !queue.transactions.is_empty()
         });
         let blocks = if self.wallets.is_empty() { &[] } else { unconfirmed_blocks };
-        let prediction = NoncePrediction::from_blocks(blocks, |wallet| self.wallets.contains_key(&wallet));
+        let mut prediction = NoncePrediction::default();
+        prediction.record_blocks(blocks, |wallet| self.wallets.contains_key(&wallet));
         let bytes_per_window = self.confirmed_byte_counts.iter().sum::<usize>() / 2;
         let target = &mut self.targets[target_index];
         target.window = Some(window);

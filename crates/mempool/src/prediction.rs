@@ -1,7 +1,7 @@
 //! Predicts nonces at a chain tip from the envelopes in its unconfirmed blocks.
 
+use foldhash::HashMap;
 use mesa_types::{Block, BlockId, Envelope, WalletId};
-use rustc_hash::FxHashMap;
 
 /// The maximum number of retained blocks. Rule B3 leaves blocks beyond 32 unconfirmed ones empty.
 const MAX_BLOCK_COUNT: usize = 256;
@@ -9,7 +9,7 @@ const MAX_BLOCK_COUNT: usize = 256;
 /// The known blocks above the confirmed one, on any fork.
 #[derive(Default)]
 pub struct UnconfirmedChain {
-    blocks: FxHashMap<BlockId, Block>,
+    blocks: HashMap<BlockId, Block>,
 }
 
 impl UnconfirmedChain {
@@ -41,19 +41,27 @@ impl UnconfirmedChain {
 /// Each wallet's latest run of consecutive nonces in a sequence of unconfirmed blocks.
 #[derive(Default)]
 pub struct NoncePrediction {
-    runs: FxHashMap<WalletId, std::ops::Range<u64>>,
+    runs: HashMap<WalletId, std::ops::Range<u64>>,
 }
 
 impl NoncePrediction {
-    /// Scans `blocks`, oldest first, for the wallets that `is_relevant` selects.
-    pub fn from_blocks(blocks: &[Block], is_relevant: impl Fn(WalletId) -> bool) -> Self {
-        let mut prediction = Self::default();
+    /// Records the transactions in `blocks`, oldest first, of the wallets that `is_relevant` selects.
+    pub fn record_blocks(&mut self, blocks: &[Block], is_relevant: impl Fn(WalletId) -> bool) {
         for envelope in blocks.iter().flat_map(Block::iter_entries).filter_map(Envelope::peek) {
             if is_relevant(envelope.wallet) {
-                prediction.record(envelope.wallet, envelope.nonce);
+                self.record(envelope.wallet, envelope.nonce);
             }
         }
-        prediction
+    }
+
+    /// Returns the number of wallets that have a run.
+    pub fn get_wallet_count(&self) -> usize {
+        self.runs.len()
+    }
+
+    /// Forgets every run and keeps the allocation.
+    pub fn clear(&mut self) {
+        self.runs.clear();
     }
 
     /// Records that a transaction with `nonce` follows the ones seen so far.

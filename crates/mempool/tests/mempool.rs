@@ -184,3 +184,12 @@ fn origin_of_a_forged_transaction_becomes_suspect() {
     pool.handle_confirmed(&build_executed(block, Code::InvalidSignature, &[]));
     assert!(pool.is_suspect(ORIGIN));
 }
+
+#[test]
+fn prepared_prediction_is_rebuilt_on_another_fork() {
+    let mut pool = LeaderPool::default();
+    pool.prepare_packing(&[build_block(3, build_payload(&[(7, 0)]))], |_| Some(0));
+    pool.insert(ORIGIN, 1, build_payload(&[(7, 0), (8, 0), (8, 1)]));
+    let other_parent = build_block(3, build_payload(&[(8, 0)]));
+    assert_eq!(list_keys(&pool.pack_block(Slot(4), &[other_parent], LIMITS, |_| Some(0))), [(7, 0), (8, 1)]);
+}

@@ -141,6 +141,7 @@ impl<'a> Entries<'a> {
 impl<'a> Iterator for Entries<'a> {
     type Item = &'a [u8];
 
+    #[inline]
     fn next(&mut self) -> Option<&'a [u8]> {
         let (length, frames) = self.remainder.split_first_chunk()?;
         let (entry, remainder) = frames.split_at_checked(usize::from(u16::from_le_bytes(*length)))?;
@@ -159,6 +160,11 @@ pub struct PayloadBuilder {
 impl PayloadBuilder {
     /// The bytes that framing adds to an entry.
     pub const FRAME_OVERHEAD_BYTES: usize = 2;
+
+    /// Builds an empty payload with room for `byte_count` bytes.
+    pub fn with_capacity(byte_count: usize) -> Self {
+        Self { bytes: Vec::with_capacity(byte_count), entry_count: 0 }
+    }
 
     /// Appends `entry`.
     ///

@@ -1,6 +1,7 @@
 //! Transaction encoding and decoding (specification, section 3).
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Buf;
 
 use crate::encoding::append_encoded;
 use crate::instruction::Access;
@@ -37,9 +38,16 @@ pub struct Envelope {
 
 impl Envelope {
     /// Reads the envelope of `entry` without validating the rest.
-    pub fn peek(entry: &[u8]) -> Option<Self> {
-        let (&TRANSACTION_VERSION, mut fields) = entry.split_first()? else { return None };
-        Self::deserialize(&mut fields).ok()
+    #[inline]
+    pub fn peek(mut entry: &[u8]) -> Option<Self> {
+        (entry.try_get_u8().ok()? == TRANSACTION_VERSION).then_some(())?;
+        Some(Self {
+            wallet: WalletId(entry.try_get_u32_le().ok()?),
+            nonce: entry.try_get_u64_le().ok()?,
+            expiry_slot: Slot(entry.try_get_u64_le().ok()?),
+            fee: entry.try_get_u64_le().ok()?,
+            fee_account: AccountId(entry.try_get_u32_le().ok()?),
+        })
     }
 }
 

@@ -190,14 +190,17 @@ impl MempoolService {
 
     fn change_view(&mut self, view: LeaderView) {
         let windows: Vec<u64> = view.leaders.iter().map(|(window, _)| *window).collect();
+        let targets = select_target_windows(view.next_slot, &windows);
+        let is_target = view.leaders[..targets.len()].iter().any(|(_, leader)| *leader == self.validator);
         let unconfirmed_blocks = self.state.chain.list_ancestors(view.tip_id);
-        self.handle
-            .outbox
-            .lock()
-            .set_targets(select_target_windows(view.next_slot, &windows), &unconfirmed_blocks);
+        self.handle.outbox.lock().set_targets(targets, &unconfirmed_blocks);
         self.state.pool.retain_from(view.next_slot.0 / Slot::PER_WINDOW);
         self.state.view = view;
         self.forward_transactions();
+        if is_target {
+            let get_nonce = |wallet: WalletId| self.state.confirmed_nonces.get(wallet.to_index()).copied();
+            self.state.pool.prepare_packing(&unconfirmed_blocks, get_nonce);
+        }
     }
 
     fn forward_transactions(&mut self) {
