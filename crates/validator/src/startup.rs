@@ -8,7 +8,7 @@ use anyhow::Context;
 use mesa_consensus::{CommitteeAuthenticator, Core, Protocol};
 use mesa_overlay::CachingAuthenticator;
 use mesa_rpc::{RpcConfig, RpcServer};
-use mesa_storage::DataDirectory;
+use mesa_storage::{DataDirectory, ReadLevel};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
@@ -28,6 +28,9 @@ use crate::state_sync::{self, StateSync, SyncHandle};
 use crate::threads::{Supervisor, start_worker_pool};
 use crate::{Config, block_server, committer, log_writer, monitoring};
 
+/// Sizes the prefaulted heap. The state's size stands in for the expected load: 20M accounts give 640 MB.
+const HEAP_BYTES_PER_ACCOUNT: usize = 32;
+
 /// Runs a validator in this process. It returns only with a fatal error or [`crate::RestartRequired`].
 pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let core_count = config.tuning.get_core_count();
@@ -42,6 +45,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
 
     let RestoredState { log, store, execution, restore, records } =
         restore_state(config, &identity, &protocol, &directory, &inbox, &supervisor)?;
+    prefault_heap(store.read_state(ReadLevel::Confirmed).get_account_count() * HEAP_BYTES_PER_ACCOUNT);
     let (mempool, mempool_queues) = MempoolHandle::new(&identity, &config.tuning);
     let (sync, sync_queues) = SyncHandle::new(identity.committee.validator_count());
     let mut core_config = mesa_consensus::Config::new(protocol.clone(), validator, rand::random());
@@ -140,6 +144,13 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     // The caller exits the process; joining threads that may wait for the failed one would block that.
     std::mem::forget((runtime, transport, directory));
     Err(error)
+}
+
+/// Touches and frees `byte_count` bytes, so that a rising load finds mapped memory instead of page faults.
+fn prefault_heap(byte_count: usize) {
+    const CHUNK_BYTES: usize = 16 << 20;
+    let chunks: Vec<_> = (0..byte_count / CHUNK_BYTES).map(|_| vec![1u8; CHUNK_BYTES]).collect();
+    drop(std::hint::black_box(chunks));
 }
 
 /// Starts the RPC server and, if configured, the monitoring server.

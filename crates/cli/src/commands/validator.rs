@@ -29,6 +29,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         let result = serde_json::json!({ "data_directory": config.data_directory });
         return output.print(&result, || format!("initialized {}", config.data_directory.display()));
     }
+    crate::allocator::retain_freed_memory();
     let logger = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::builder().with_default_directive(tracing::Level::INFO.into()).from_env()?)
         .with_ansi(std::io::stderr().is_terminal())
