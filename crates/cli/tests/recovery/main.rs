@@ -2,8 +2,10 @@
 
 mod support;
 
+use std::path::Path;
 use std::process::Command;
 
+use mesa_testnet::{LocalCluster, TestNetwork};
 use mesa_validator::Tuning;
 
 use self::support::*;
@@ -62,6 +64,7 @@ fn a_corrupt_log_and_snapshot_are_repaired_from_peers() {
     let mut network = PaymentCluster::start(build_tuning());
     network.confirm_payments(0);
     network.wait_for_blocks(3, 100);
+    network.wait_for_log_line(3, "snapshot published");
     network.confirm_payments(3);
     network.cluster.kill(3).unwrap();
     let data_path = network.get_data_path(3);
@@ -146,4 +149,21 @@ fn operators_restart_the_ledger_after_half_of_the_disks_are_lost() {
     (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
     network.assert_votes(2);
     expect_error(network.run_recover(3, "apply", &arguments), "the exports are out of date");
+}
+
+/// The fixture is the disk of a one-validator network that was killed after two batches of payments, the second of
+/// them above its newest snapshot. Every later release must resume it.
+#[test]
+fn a_data_directory_of_the_first_release_resumes() {
+    let network = TestNetwork { seed: "fixture".into(), tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    let mut cluster = LocalCluster::create(PROGRAM, network).unwrap();
+    cluster.wipe(0).unwrap();
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/recovery/fixtures/version-1");
+    copy_directory(&fixture.join("genesis"), cluster.directory().path());
+    copy_directory(&fixture.join("data"), &cluster.get_config(0).data_directory);
+    let payments = serde_json::from_slice(&std::fs::read(fixture.join("payments.json")).unwrap()).unwrap();
+    let mut network = PaymentCluster::resume(cluster, payments);
+    network.confirm_payments(0);
+    network.assert_has_payments(0);
+    assert!(!std::fs::read_to_string(network.cluster.get_log_path(0)).unwrap().contains("damaged"));
 }

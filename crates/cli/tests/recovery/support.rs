@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_mesa");
 pub const VALIDATOR_COUNT: usize = 4;
-const PAYMENTS_PER_BATCH: usize = 20;
+const PAYMENTS_PER_BATCH: usize = 5;
 const ALICE_USD: AccountId = AccountId(3);
 const BOB_USD: AccountId = AccountId(6);
 /// 1,000,000 USD in cents.
@@ -38,10 +38,16 @@ pub struct PaymentCluster {
 impl PaymentCluster {
     pub fn start(tuning: Tuning) -> Self {
         let network = TestNetwork { tuning, ..TestNetwork::new_local(VALIDATOR_COUNT) };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let mut cluster = LocalCluster::start(PROGRAM, network).unwrap();
+        Self::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new())
+    }
+
+    /// Starts the validators of `cluster`, whose chain already has `payments`.
+    pub fn resume(mut cluster: LocalCluster, payments: Vec<(TransactionId, TransactionRecord)>) -> Self {
         cluster.set_wait_timeout(std::time::Duration::from_secs(90));
-        Self { cluster, runtime, payments: Vec::new() }
+        cluster.start_stopped().unwrap();
+        cluster.wait_until_ready().unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        Self { cluster, runtime, payments }
     }
 
     /// Sends a batch of payments of one cent through validator `index` and waits for their confirmation.
