@@ -211,6 +211,24 @@ fn restoring_needs_an_unbroken_and_long_enough_chain_of_headers() {
 }
 
 #[test]
+fn a_snapshot_that_covers_the_vetoed_block_ends_the_halt() {
+    let (mut harness, mut chain) = (start(), Vec::new());
+    (0..3).for_each(|_| assert!(confirm_next(&mut harness, &mut chain).is_some()));
+    let mut halted = start();
+    halted.receive_proposal(&chain[0]);
+    let outputs = halted.handle(Input::TieBreakFailed { block_id: chain[0].block.id() });
+    let Some(Output::Persist { state, .. }) = outputs.last() else { panic!("{outputs:?}") };
+    let from_genesis = Restore::from_genesis(&harness.protocol, Some((**state).clone()));
+    let headers = chain.iter().rev().map(|proposal| *proposal.block.header()).collect();
+    let from_snapshot = Restore { base_id: chain[2].block.id(), headers, ..from_genesis.clone() };
+    for (restore, stays_halted) in [(from_genesis, true), (from_snapshot, false)] {
+        harness.core = harness.restore(restore).unwrap();
+        harness.handle(Input::ReplayFinished);
+        assert_eq!(harness.core.get_status().halt.is_some(), stays_halted);
+    }
+}
+
+#[test]
 fn the_base_schedule_is_proportional_to_stake() {
     for (stakes, expected) in
         [([5, 5, 5], [8, 8, 8]), ([10, 20, 30], [4, 8, 12]), ([1, 1_000_003, 2_000_000], [0, 8, 16])]

@@ -43,8 +43,9 @@ pub(super) struct CatchUp {
     chunks: VecDeque<Chunk>,
     /// The height that the last reply reported. It only decides how far to pipeline.
     peer_tip_height: u64,
-    /// Failures since a block last joined the tree.
-    failure_count: u32,
+    /// Expired requests, and restarts from the confirmed chain, since a block last joined the tree.
+    expiry_count: u32,
+    restart_count: u32,
     pruned_reply_count: usize,
     retry_at: Duration,
     next_snapshot_request_at: Duration,
@@ -84,7 +85,7 @@ impl CatchUp {
 impl Core {
     pub(super) fn advance_catch_up(&mut self) -> Option<Duration> {
         self.link_chunks();
-        let timeout = self.protocol.window_timeout * (1 << (self.catch_up.failure_count / 2).min(4));
+        let timeout = self.protocol.window_timeout * (1 << (self.catch_up.expiry_count / 2).min(4));
         for index in 0..self.catch_up.chunks.len() {
             let chunk = &self.catch_up.chunks[index];
             if let Some(height) =
@@ -92,7 +93,7 @@ impl Core {
             {
                 let (failed_peer, end_height) = (chunk.peer, chunk.heights.end);
                 self.avoid_repair_peer(failed_peer);
-                self.catch_up.failure_count += 1;
+                self.catch_up.expiry_count += 1;
                 let peer = self.request_range(height..end_height)?;
                 let chunk = &mut self.catch_up.chunks[index];
                 (chunk.peer, chunk.requested_height, chunk.last_progress_at) = (peer, height, self.now);
@@ -153,7 +154,7 @@ impl Core {
             if !self.link_fetched_proposal(proposal) {
                 return self.restart_catch_up(peer);
             }
-            self.catch_up.failure_count = 0;
+            (self.catch_up.expiry_count, self.catch_up.restart_count) = (0, 0);
         }
     }
 
@@ -164,8 +165,8 @@ impl Core {
         self.catch_up.chunks.clear();
         self.catch_up.next_height = Some(self.tree.get_trunk_tip().height + 1);
         self.catch_up.peer_tip_height = 0;
-        self.catch_up.failure_count += 1;
-        self.catch_up.retry_at = self.now + self.protocol.slot_duration * self.catch_up.failure_count.min(8);
+        self.catch_up.restart_count += 1;
+        self.catch_up.retry_at = self.now + self.protocol.slot_duration * self.catch_up.restart_count.min(8);
     }
 
     pub(super) fn handle_range_reply(&mut self, from: ValidatorId, reply: RangeReply) {
@@ -194,7 +195,10 @@ impl Core {
         let is_far_behind =
             reply.tip_height.saturating_sub(tip.height).min(slot_lag) > self.config.snapshot_lag_blocks;
         let is_unavailable = self.catch_up.pruned_reply_count >= PRUNED_REPLY_LIMIT;
-        if (is_far_behind || is_unavailable) && self.catch_up.next_snapshot_request_at <= self.now {
+        if (is_far_behind || is_unavailable)
+            && self.state.halt.is_none()
+            && self.catch_up.next_snapshot_request_at <= self.now
+        {
             self.catch_up.next_snapshot_request_at = self.now + SNAPSHOT_REQUEST_INTERVAL;
             self.outbox.push(Output::NeedSnapshot { peer });
         }

@@ -76,6 +76,20 @@ impl Core {
         }
     }
 
+    /// Ends a halt whose block cannot be replayed because a newer snapshot covers it. That snapshot is finalized and
+    /// audited, and a build that is still wrong halts again before it votes.
+    fn resume_if_superseded(&mut self) {
+        if self.disputes.awaits_replay
+            && self.recovery.is_replayed
+            && self.tree.get_base().height > self.state.halt_confirmed_height
+            && let Some(block_id) = self.state.halt.as_ref().and_then(HaltReason::get_replayable_block)
+            && self.tree.get(block_id).is_none_or(|node| node.id == self.tree.get_base().id)
+        {
+            self.resume_if_settled(block_id);
+            self.needs_advance = true;
+        }
+    }
+
     pub(super) fn handle_local_veto(&mut self, block_id: BlockId, auditor_result_hash: Hash) {
         self.counters.veto_count += 1;
         self.disputes.awaits_replay = false;
@@ -201,6 +215,7 @@ impl Core {
 
     /// Requests re-runs of disputed blocks that are on the executors' chain, and resends our veto.
     pub(super) fn advance_disputes(&mut self) -> Option<Duration> {
+        self.resume_if_superseded();
         let mut open = std::mem::take(&mut self.disputes.open);
         open.retain(|id, _| self.tree.get(*id).is_some_and(|node| node.is_viable));
         for (id, is_requested) in &mut open {

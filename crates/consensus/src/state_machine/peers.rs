@@ -14,6 +14,8 @@ use crate::window::{Window, get_window};
 
 /// A peer that failed a repair request is avoided for this many window timeouts.
 const PENALTY_TIMEOUTS: u32 = 16;
+/// A peer that is silent for this many window timeouts, more than the longest timer, is asked last.
+const DEAD_PEER_TIMEOUTS: u32 = 20;
 
 /// A peer is sent one maximum-size block from memory per this many slots, after a burst of `SERVING_BURST_BLOCKS`.
 const SERVING_SLOTS_PER_BLOCK: u32 = 2;
@@ -125,17 +127,16 @@ impl Core {
     /// Returns the next peer to ask for blocks, preferring those that are sending and have not failed us.
     pub(super) fn choose_repair_peer(&mut self) -> Option<ValidatorId> {
         let candidates = &self.config.repair_peers;
-        let silence_limit = self.protocol.window_timeout * 2;
-        let is_responsive = |offset: &usize| {
-            self.peers.records.get(&candidates[(self.peers.cursor + offset) % candidates.len()]).is_some_and(
-                |record| {
-                    record.avoided_until <= self.now
-                        && record.last_heard_at.is_some_and(|time| time + silence_limit >= self.now)
-                },
-            )
+        let rank_peer = |offset: &usize| {
+            let record = self.peers.records.get(&candidates[(self.peers.cursor + offset) % candidates.len()]);
+            let silence =
+                record.and_then(|record| record.last_heard_at).map_or(Duration::MAX, |time| self.now - time);
+            let is_avoided = record.is_some_and(|record| record.avoided_until > self.now);
+            let timeout = self.protocol.window_timeout;
+            (silence > timeout * DEAD_PEER_TIMEOUTS, is_avoided, silence > timeout * 2)
         };
-        let offset = (1..=candidates.len()).find(is_responsive).unwrap_or(1);
-        self.peers.cursor = (self.peers.cursor + offset).checked_rem(candidates.len())?;
+        let offset = (1..=candidates.len()).min_by_key(rank_peer)?;
+        self.peers.cursor = (self.peers.cursor + offset) % candidates.len();
         Some(candidates[self.peers.cursor])
     }
 
