@@ -21,6 +21,8 @@ const PROMPT_STAKE_PERCENT: u128 = 85;
 const MAX_COLLECTIONS_PER_SENDER: usize = 16;
 /// A collection is dropped this many slots after it was created or our own share was last sent.
 pub(super) const COLLECTION_LIFETIME_SLOTS: u32 = 24;
+/// A suspect is forgotten after this many slots, because an honest relay is blamed for what it passes on.
+const SUSPICION_SLOTS: u32 = 2_000;
 const MAX_DEFERRED_SHARES: usize = 256;
 const DISSENT_FORWARDER_COUNT: usize = 3;
 
@@ -51,8 +53,8 @@ impl Collection {
 
 #[derive(Default)]
 pub(super) struct Aggregation {
-    /// Peers that sent something invalid, and until when they are ignored. Afterwards their signatures are
-    /// verified on arrival, so that they spoil no further sum.
+    /// When each peer last sent something invalid. It is ignored for one slot, and then its signatures are verified
+    /// on arrival, so that they spoil no further sum. While there is no suspect, only certificates are verified.
     suspects: FxHashMap<ValidatorId, Duration>,
     /// Row peers' shares. The core needs them only to answer restarts (R2), so they wait for its next wake-up.
     deferred_shares: Vec<(ValidatorId, Topic, SignatureShare)>,
@@ -61,11 +63,21 @@ pub(super) struct Aggregation {
 impl Overlay {
     pub(super) fn record_fault(&mut self, sender: ValidatorId) {
         self.counters.invalid_item_count += 1;
-        self.aggregation.suspects.insert(sender, self.now + self.config.slot_duration);
+        if self.aggregation.suspects.is_empty() || sender == self.config.own_id {
+            // The sums that were sent unverified may be invalid too.
+            for collection in self.collections.values_mut().filter(|collection| collection.sent_stake > 0) {
+                (collection.sent_stake, collection.flush_at) =
+                    (0, Some(self.now + self.config.slot_duration));
+            }
+        }
+        self.aggregation.suspects.insert(sender, self.now);
     }
 
     pub(super) fn is_penalized(&self, sender: ValidatorId) -> bool {
-        self.aggregation.suspects.get(&sender).is_some_and(|until| *until > self.now)
+        self.aggregation
+            .suspects
+            .get(&sender)
+            .is_some_and(|time| *time + self.config.slot_duration > self.now)
     }
 
     /// Returns the collection of `topic`, creating it if the quota of `sender` allows.
@@ -183,19 +195,36 @@ impl Overlay {
         let mut faulty_senders = Vec::new();
         let parts = select_parts(self.collections.get_mut(topic)?);
         let sum = parts.aggregate_parts(&build_verifier(&self.config, topic), &mut faulty_senders);
-        faulty_senders.into_iter().for_each(|sender| self.record_fault(sender));
+        for sender in faulty_senders {
+            self.record_fault(sender);
+        }
         sum
+    }
+
+    /// Whether sums are verified before they are passed on. Dissent always is: it forms no certificate whose
+    /// verification would reveal a forgery.
+    fn is_cautious(&self, topic: &Topic) -> bool {
+        !self.aggregation.suspects.is_empty() || self.is_dissent(topic)
+    }
+
+    fn sum_shares(&mut self, topic: &Topic) -> Option<QuorumSignature> {
+        let shares: Vec<_> =
+            self.collections.get(topic)?.shares.iter_parts().map(|part| &part.signature).collect();
+        let unverified_sum =
+            if self.is_cautious(topic) { None } else { self.config.authenticator.combine_parts(&shares) };
+        unverified_sum.or_else(|| self.aggregate_parts(topic, |collection| &mut collection.shares))
     }
 
     /// Sends the sums that are due, and drops expired collections.
     pub(super) fn advance_aggregation(&mut self) {
         let now = self.now;
+        self.aggregation.suspects.retain(|_, time| *time + self.config.slot_duration * SUSPICION_SLOTS > now);
         self.collections.retain(|_, collection| collection.expires_at > now);
         let take_due = |(topic, collection): (&Topic, &mut Collection)| {
             collection.flush_at.take_if(|time| *time <= now).map(|_| *topic)
         };
         for topic in self.collections.iter_mut().filter_map(take_due).collect::<Vec<_>>() {
-            let Some(sum) = self.aggregate_parts(&topic, |collection| &mut collection.shares) else {
+            let Some(sum) = self.sum_shares(&topic) else {
                 continue;
             };
             let Some(collection) = self.collections.get_mut(&topic) else { continue };
@@ -252,12 +281,14 @@ impl Overlay {
         let Some(row) = self.find_row(&aggregate) else { return self.record_fault(sender) };
         let stake = self.config.committee.compute_stake(&aggregate.signers);
         let previous = self.collections.get(&topic).and_then(|collection| collection.rows.get_part(row));
-        if previous.is_some_and(|previous| previous.stake >= stake) {
+        let is_correction = |previous: &Part| previous.sender == sender && sender == self.config.own_id;
+        if previous.is_some_and(|previous| previous.stake >= stake && !is_correction(previous)) {
             return;
         }
         // A forged aggregate must not displace another sender's.
-        let needs_verification = previous.is_some_and(|previous| previous.sender != sender)
-            || self.aggregation.suspects.contains_key(&sender);
+        let needs_verification = (self.is_cautious(&topic)
+            && previous.is_some_and(|previous| previous.sender != sender))
+            || (sender != self.config.own_id && self.aggregation.suspects.contains_key(&sender));
         let part = Part { signature: PartialSignature::Aggregate(aggregate), stake, sender };
         if needs_verification && !self.verify_part(&topic, &part) {
             return;

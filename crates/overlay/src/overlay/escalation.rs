@@ -12,6 +12,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use mesa_consensus::window::is_last_slot;
 use mesa_consensus::{BlockCertificate, PartialSignature, SignatureShare};
 use mesa_types::ValidatorId;
 use rand::Rng;
@@ -120,9 +121,13 @@ impl Overlay {
 
     fn run_round(&mut self, topic: Topic, share: SignatureShare, round: u32) {
         let round_count = if self.is_dissent(&topic) { SPREAD_ROUND_COUNT } else { ROUND_COUNT };
+        let is_abandoned = round >= WHOLE_ROW_ROUND && self.is_superseded(&topic);
         let Some(collection) = self.collections.get_mut(&topic) else { return };
-        if round + 1 >= round_count {
+        if round + 1 >= round_count || is_abandoned {
             collection.retry = None;
+        }
+        if is_abandoned {
+            return;
         }
         if round == WHOLE_ROW_ROUND {
             // The column is sent the row's sum again, in case a partition lost it.
@@ -144,6 +149,18 @@ impl Overlay {
             self.counters.retry_count += 1;
             self.gossip_rows(topic, round);
         }
+    }
+
+    /// Whether we have signed a later statement of the same kind, whose certificate would settle `topic` too.
+    /// A window's last slot is never superseded, so that all validators pursue one statement to the end.
+    fn is_superseded(&self, topic: &Topic) -> bool {
+        let mut own_topics = self.collections.iter().filter(|(_, collection)| collection.retry.is_some());
+        !self.is_dissent(topic)
+            && own_topics.any(|(other, _)| match (topic, other) {
+                (Topic::Ack(ack), Topic::Ack(other)) => !is_last_slot(ack.slot) && other.slot > ack.slot,
+                (Topic::Vote(vote), Topic::Vote(other)) => !is_last_slot(vote.slot) && other.slot > vote.slot,
+                _ => false,
+            })
     }
 
     /// Returns our outbound shortcut, after replacing it if confirmations have stalled.
