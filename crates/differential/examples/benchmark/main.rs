@@ -1,0 +1,168 @@
+//! Measures block execution on the workloads of `mesa bench`. Every run checks its result.
+//!
+//! `executor` times the primary alone by thread count and strategy. `guard` streams blocks through both
+//! executors with the validator's thread setup; restrict its cores with `taskset`.
+
+mod workload;
+
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use mesa_differential::{CHAIN_ID, Chain};
+use mesa_executor::{Executor, PreparedBlock, Strategy};
+use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent};
+use mesa_ledger::State;
+use mesa_types::{Block, Code};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::workload::WorkloadArguments;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A block is finalized this many blocks after it executes.
+const FINALITY_DEPTH: usize = 32;
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    workload: WorkloadArguments,
+    /// How often each measurement is repeated, alternating with the others.
+    #[arg(long, default_value_t = 3)]
+    repeats: usize,
+    #[command(subcommand)]
+    mode: Mode,
+}
+
+#[derive(clap::Subcommand)]
+enum Mode {
+    Executor {
+        #[arg(long, value_delimiter = ',', default_value = "1,2,4,8,16")]
+        threads: Vec<usize>,
+    },
+    Guard {
+        /// Milliseconds between blocks. 0 submits them all at once.
+        #[arg(long, value_delimiter = ',', default_value = "20,0")]
+        interval_ms: Vec<u64>,
+    },
+}
+
+fn get_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap()
+}
+
+fn get_percentile(durations: &mut [Duration], percent: usize) -> Duration {
+    durations.sort_unstable();
+    durations[(durations.len() - 1) * percent / 100]
+}
+
+/// Prints median elapsed ns per transaction of each stage.
+fn measure_executor(genesis: &Chain, blocks: &[Block], thread_counts: &[usize], repeat_count: usize) {
+    let start_time = Instant::now();
+    let mut executor = Executor::new(State::new(&genesis.tables).unwrap(), genesis.result);
+    println!(
+        "loaded in {:.2?}\nthreads strategy  parallel decode+locks signatures     run    hash",
+        start_time.elapsed()
+    );
+    let mut expected_result = None;
+    for &thread_count in std::iter::repeat_n(thread_counts, repeat_count).flatten() {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+        for strategy in [Strategy::Serial, Strategy::Parallel, Strategy::Auto] {
+            let (mut stages, mut parallel_count) = ([const { Vec::new() }; 4], 0);
+            pool.install(|| {
+                for (index, block) in blocks.iter().enumerate() {
+                    let start_time = Instant::now();
+                    if index % 8 == 0 {
+                        PreparedBlock::new(&CHAIN_ID, block.clone(), Strategy::Serial);
+                        stages[1].push(start_time.elapsed());
+                    }
+                    let start_time = Instant::now();
+                    let accept_all = |checks: &[_]| vec![true; checks.len()];
+                    let prepared =
+                        PreparedBlock::with_verifier(&CHAIN_ID, block.clone(), strategy, accept_all);
+                    stages[0].push(start_time.elapsed());
+                    let (_, report) = executor.execute(&prepared, false);
+                    stages[2].push(report.run_duration);
+                    stages[3].push(report.hash_duration);
+                    parallel_count += usize::from(report.is_parallel);
+                }
+            });
+            assert_eq!(*expected_result.get_or_insert(*executor.get_tip()), *executor.get_tip());
+            executor.roll_back_to(genesis.result.block_id);
+            let [decode, signatures, run, hash] = stages
+                .map(|mut stage| get_percentile(&mut stage, 50).as_nanos() / blocks[0].entry_count() as u128);
+            let (name, percent) = (format!("{strategy:?}"), 100 * parallel_count / blocks.len());
+            println!("{thread_count:7} {name:9} {percent:7}% {decode:12} {signatures:10} {run:7} {hash:7}");
+        }
+    }
+}
+
+fn measure_guard(genesis: &Chain, snapshot_path: &std::path::Path, blocks: &[Block], interval: Duration) {
+    let config = GuardConfig { strategy: Strategy::Auto, incident_directory: std::env::temp_dir() };
+    let base = BaseState { tables: &genesis.tables, result: genesis.result, snapshot_path };
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let handle_event = move |event| {
+        let GuardEvent::Executed(executed) = event else { panic!("event is {event:?}, expected Executed") };
+        let applied_count =
+            executed.receipts.iter().filter(|receipt| receipt.code() == Code::Applied).count();
+        sender.send((Instant::now(), applied_count - 1)).unwrap();
+    };
+    let guard = Guard::start(config, CHAIN_ID, base, handle_event).unwrap();
+    let (start_time, start_cpu_time) = (Instant::now(), get_cpu_time());
+    let get_submit_time = |index: usize| start_time + interval * index as u32;
+    for (index, block) in blocks.iter().enumerate() {
+        std::thread::sleep(get_submit_time(index).saturating_duration_since(Instant::now()));
+        guard.execute(block.clone()).unwrap();
+        if let Some(root_index) = index.checked_sub(FINALITY_DEPTH) {
+            guard.finalize(blocks[root_index].id()).unwrap();
+        }
+    }
+    let results: Vec<(Instant, usize)> = receiver.iter().take(blocks.len()).collect();
+    let (elapsed, cpu_time, status) =
+        (start_time.elapsed(), get_cpu_time() - start_cpu_time, guard.get_status());
+    let mut latencies =
+        Vec::from_iter(results.iter().enumerate().map(|(index, (time, _))| *time - get_submit_time(index)));
+    let (count, times) = (status.transaction_count as f64, status.stage_times);
+    let stage_ms = [
+        times.primary_verify_us,
+        times.auditor_verify_us,
+        times.primary_run_us,
+        times.primary_hash_us,
+        times.auditor_execute_us,
+    ]
+    .map(|total_us| total_us as f64 / 1e3 / blocks.len() as f64);
+    println!(
+        "interval {interval:?}: {:.0} tx/s, {:.1}% applied, {:.2} us CPU/tx, p50 {:.1?}, p99 {:.1?}; mean ms of \
+         primary verify, auditor verify, primary run, primary hash, auditor execute: {stage_ms:.2?}",
+        count / elapsed.as_secs_f64(),
+        100.0 * results.iter().map(|(_, applied_count)| *applied_count as f64).sum::<f64>() / count,
+        cpu_time.as_secs_f64() * 1e6 / count,
+        get_percentile(&mut latencies, 50),
+        get_percentile(&mut latencies, 99),
+    );
+}
+
+fn main() {
+    let Arguments { workload, repeats, mode } = Arguments::parse();
+    let genesis = workload.build_genesis();
+    let snapshot = tempfile::NamedTempFile::new().unwrap();
+    if matches!(mode, Mode::Guard { .. }) {
+        std::fs::write(&snapshot, genesis.encode_snapshot()).unwrap();
+        // As in the validator, signature checks yield to execution.
+        rayon::broadcast(|_| rustix::process::nice(10).unwrap());
+    }
+    for (name, block_size) in
+        workload.workload.iter().flat_map(|name| workload.block_size.iter().map(move |size| (*name, *size)))
+    {
+        println!("{name:?}, blocks of {block_size}");
+        let blocks = workload.build_blocks(&genesis, name, block_size);
+        match &mode {
+            Mode::Executor { threads } => measure_executor(&genesis, &blocks, threads, repeats),
+            Mode::Guard { interval_ms } => {
+                std::iter::repeat_n(interval_ms, repeats).flatten().for_each(|interval_ms| {
+                    measure_guard(&genesis, snapshot.path(), &blocks, Duration::from_millis(*interval_ms));
+                })
+            }
+        }
+    }
+}
