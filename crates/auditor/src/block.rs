@@ -1,7 +1,5 @@
 //! The stateless first stage: block id, decoding, transaction ids and signature verdicts.
 
-use rayon::prelude::*;
-
 use crate::cursor::Cursor;
 use crate::signatures::{SignedDigest, verify_signatures};
 use crate::transaction::{Instruction, SIGNER_BYTES, Transaction};
@@ -125,6 +123,13 @@ pub struct CheckedBlock {
     pub(crate) entries: Vec<Entry>,
 }
 
+impl CheckedBlock {
+    /// Whether every signature of every well-formed entry is valid.
+    pub fn has_only_valid_signatures(&self) -> bool {
+        self.entries.iter().all(|entry| entry.transaction.is_none() || entry.has_valid_signatures)
+    }
+}
+
 /// The stateless first stage. It may run on any thread, for any number of blocks at once.
 #[derive(Clone, Copy, Debug)]
 pub struct BlockChecker {
@@ -143,16 +148,21 @@ impl BlockChecker {
         if batch_count <= 1 {
             self.verify_entries(&mut block.entries, &entry_bytes);
         } else {
-            split_batches(&mut block.entries, &entry_bytes, signature_count.div_ceil(batch_count))
-                .into_par_iter()
-                .with_max_len(1)
-                .for_each(|(entries, entry_bytes)| self.verify_entries(entries, entry_bytes));
+            // Unlike a parallel iterator, this makes no worker wait for another, so none of them delays this
+            // block by starting on unrelated jobs in the meantime.
+            let batches =
+                split_batches(&mut block.entries, &entry_bytes, signature_count.div_ceil(batch_count));
+            rayon::in_place_scope(|scope| {
+                for (entries, entry_bytes) in batches {
+                    scope.spawn(|_| self.verify_entries(entries, entry_bytes));
+                }
+            });
         }
         Ok(block)
     }
 
     /// Like [`check_block`](Self::check_block), but takes `verdicts[i]` as whether all signatures of entry `i` are
-    /// valid. It is meant for soak tests and fuzzing; a validator must not use it.
+    /// valid. A validator may use the result only after `check_block` has confirmed the verdicts.
     pub fn check_block_with_verdicts(
         &self,
         header: &[u8],

@@ -12,8 +12,8 @@ use crate::prepare::PreparedBlock;
 use crate::schedule::Segment;
 
 const PREFETCH_DISTANCE: usize = 8;
-/// With fewer receipts, hashing them takes less time than waking a worker.
-const PARALLEL_HASH_RECEIPT_COUNT: usize = 256;
+/// A smaller block is hashed on one thread, which still finishes before the auditor does.
+const PARALLEL_HASH_RECEIPT_COUNT: usize = 2048;
 
 /// How one block was executed.
 #[derive(Clone, Copy, Debug, Default)]

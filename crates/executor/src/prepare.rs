@@ -3,12 +3,11 @@
 use mesa_crypto::{SignatureCheck, verify_signatures};
 use mesa_ledger::{Entry, WriteSet};
 use mesa_types::{Block, ChainId, SigningDomain, Transaction};
-use rayon::prelude::*;
 
 use crate::schedule::{Schedule, Strategy};
 
 /// Each batch has a fixed cost of about 60 us, and the cost per signature stops falling at about 1,024.
-const MIN_BATCH_ENTRIES: usize = 128;
+const MIN_BATCH_ENTRIES: usize = 256;
 const MAX_BATCH_ENTRIES: usize = 1024;
 
 /// A block that is ready to execute on any state.
@@ -43,8 +42,14 @@ impl PreparedBlock {
             check_batch(chain_id, &encoded_entries, &mut entries, &verify);
         } else {
             let batch_size = entries.len().div_ceil(batch_count);
-            (encoded_entries.par_chunks(batch_size).zip(entries.par_chunks_mut(batch_size)))
-                .for_each(|(encoded, decoded)| check_batch(chain_id, encoded, decoded, &verify));
+            // Jobs queued from outside the pool run in FIFO order, and no worker waits for another.
+            rayon::in_place_scope(|scope| {
+                for (encoded, decoded) in
+                    encoded_entries.chunks(batch_size).zip(entries.chunks_mut(batch_size))
+                {
+                    scope.spawn(|_| check_batch(chain_id, encoded, decoded, &verify));
+                }
+            });
         }
         let (write_set, schedule) = (WriteSet::new(&entries), Schedule::new(&entries, strategy));
         Self { block, entries, write_set, schedule }

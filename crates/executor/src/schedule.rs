@@ -13,7 +13,7 @@ const CHUNK_WEIGHT_NS: u64 = 30_000;
 /// Waking the workers and joining them.
 const PARALLEL_FIXED_COST_NS: u64 = 150_000;
 /// Lock queues, cache-line transfers and the merge of receipts, none of which serial execution pays for.
-const PARALLEL_COST_PER_ENTRY_NS: u64 = 120;
+const PARALLEL_COST_PER_ENTRY_NS: u64 = 300;
 
 /// How a block's transactions are run. Every strategy gives the same result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,9 +107,9 @@ impl Schedule {
 fn estimate_duration_ns(entry: &Entry) -> u32 {
     let Some(transaction) = entry.as_transaction() else { return 20 };
     match &transaction.body.instruction {
-        Instruction::Settle { legs, .. } => 50 + 30 * legs.len() as u32,
-        Instruction::PlaceOrder { .. } | Instruction::CancelOrder { .. } => 300,
-        Instruction::ReplaceQuotes { quotes, .. } => 200 + 250 * quotes.len() as u32,
-        _ => 80,
+        Instruction::Settle { legs, .. } => 100 + 60 * legs.len() as u32,
+        Instruction::PlaceOrder { .. } | Instruction::CancelOrder { .. } => 600,
+        Instruction::ReplaceQuotes { quotes, .. } => 300 + 450 * quotes.len() as u32,
+        _ => 150,
     }
 }

@@ -220,10 +220,10 @@ impl Engine {
         status.transaction_count += outcome.executed.block.entry_count() as u64;
         let times = &mut status.stage_times;
         times.primary_verify_us += to_microseconds(verified.primary_duration);
-        times.auditor_verify_us += to_microseconds(verified.auditor_duration);
+        times.auditor_verify_us += to_microseconds(outcome.audit_times.verify);
         times.primary_run_us += to_microseconds(outcome.report.run_duration);
         times.primary_hash_us += to_microseconds(outcome.report.hash_duration);
-        times.auditor_execute_us += to_microseconds(outcome.audit_duration);
+        times.auditor_execute_us += to_microseconds(outcome.audit_times.execute);
         times.total_us += to_microseconds(verified.submit_time.elapsed());
     }
 }

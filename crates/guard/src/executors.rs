@@ -2,24 +2,28 @@
 
 use std::time::Duration;
 
-use mesa_auditor::Auditor;
+use mesa_auditor::{Auditor, BlockResult as AuditResult, CheckedBlock};
 use mesa_executor::{ExecutionReport, Executor};
 use mesa_ledger::State;
 use mesa_types::{BlockId, ChainId, ExecutedBlock, Hash};
 
 use crate::guard::{BaseState, StartError};
-use crate::verification::{VerifiedBlock, measure_duration, run_concurrently};
+use crate::verification::{CONCURRENT_ENTRY_COUNT, VerifiedBlock, measure_duration};
 
-/// For a smaller block, waking a second thread takes longer than the primary's share of the work.
-const CONCURRENT_ENTRY_COUNT: usize = 32;
+/// The elapsed time of the auditor's stages.
+#[derive(Default)]
+pub(crate) struct AuditTimes {
+    pub(crate) verify: Duration,
+    pub(crate) execute: Duration,
+}
 
 /// What both executors computed for one block.
 pub(crate) struct Outcome {
     pub(crate) executed: ExecutedBlock,
     pub(crate) report: ExecutionReport,
     /// The error says why the auditor refused the block; it is then still at the parent.
-    pub(crate) audit: Result<mesa_auditor::BlockResult, String>,
-    pub(crate) audit_duration: Duration,
+    pub(crate) audit: Result<AuditResult, String>,
+    pub(crate) audit_times: AuditTimes,
 }
 
 impl Outcome {
@@ -36,16 +40,19 @@ impl Outcome {
 pub(crate) struct Executors {
     pub(crate) primary: Executor,
     pub(crate) auditor: Auditor,
+    /// The primary's scheduler and hashing. On the global pool they would wait behind signature batches.
+    primary_pool: rayon::ThreadPool,
 }
 
 impl Executors {
     /// Loads both copies of the state, and checks each against `base.result`.
     pub(crate) fn load(chain_id: ChainId, base: &BaseState<'_>) -> Result<Self, StartError> {
-        let (auditor, state) = run_concurrently(
-            true,
-            || Auditor::load_snapshot_file(base.snapshot_path),
-            || State::new(base.tables),
-        );
+        let primary_pool = (rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads()))
+            .thread_name(|index| format!("executor-{index}"))
+            .build()
+            .map_err(std::io::Error::other)?;
+        let load_auditor = || Auditor::load_snapshot_file(base.snapshot_path);
+        let (auditor, state) = run_concurrently(&primary_pool, load_auditor, || State::new(base.tables));
         let (auditor, state) = (auditor?, state?);
         let head = auditor.get_head();
         for (field, expected, actual) in [
@@ -57,21 +64,19 @@ impl Executors {
                 return Err(StartError::Mismatch { field, expected: Hash(expected), actual: Hash(actual) });
             }
         }
-        Ok(Self { primary: Executor::new(state, base.result), auditor })
+        Ok(Self { primary: Executor::new(state, base.result), auditor, primary_pool })
     }
 
     /// Executes a child of the tip on both executors.
     pub(crate) fn execute(&mut self, block: &VerifiedBlock, is_serial: bool) -> Outcome {
-        let audit = || {
-            let checked = block.checked.as_ref().map_err(ToString::to_string)?;
-            self.auditor.execute(checked).map_err(|error| error.to_string())
-        };
-        let ((audit, audit_duration), (executed, report)) = run_concurrently(
-            block.prepared.as_block().entry_count() >= CONCURRENT_ENTRY_COUNT,
-            || measure_duration(audit),
-            || self.primary.execute(&block.prepared, is_serial),
-        );
-        Outcome { executed, report, audit, audit_duration }
+        let mut audit = || audit_block(&mut self.auditor, block);
+        let mut execute = || self.primary.execute(&block.prepared, is_serial);
+        let ((audit, audit_times), (executed, report)) =
+            match block.prepared.as_block().entry_count() >= CONCURRENT_ENTRY_COUNT {
+                true => run_concurrently(&self.primary_pool, audit, execute),
+                false => (audit(), execute()),
+            };
+        Outcome { executed, report, audit, audit_times }
     }
 
     // The auditor lacks a block of the primary's chain only after it refused one. The guard then has halted,
@@ -86,4 +91,49 @@ impl Executors {
         self.primary.finalize(block_id);
         self.auditor.finalize(&block_id.0).ok();
     }
+}
+
+/// Runs `local` on this thread and `other` on `pool`.
+fn run_concurrently<A, B: Send>(
+    pool: &rayon::ThreadPool,
+    local: impl FnOnce() -> A,
+    other: impl FnOnce() -> B + Send,
+) -> (A, B) {
+    let mut other_result = None;
+    let local_result = pool.in_place_scope(|scope| {
+        scope.spawn(|_| other_result = Some(other()));
+        local()
+    });
+    (local_result, other_result.expect("the scope waits for its task"))
+}
+
+/// Executes a block on the auditor.
+///
+/// To overlap execution with signature checks, the auditor may first assume that every signature is valid.
+/// That result is used only once its own checks have confirmed the assumption.
+fn audit_block(auditor: &mut Auditor, verified: &VerifiedBlock) -> (Result<AuditResult, String>, AuditTimes) {
+    let (block, mut times) = (verified.prepared.as_block(), AuditTimes::default());
+    let mut speculative_result = None;
+    if verified.may_speculate && verified.auditor_check.is_empty() {
+        (speculative_result, times.execute) = measure_duration(|| {
+            let (header, verdicts) = (block.header().encode(), vec![true; block.entry_count()]);
+            let assumed =
+                auditor.get_checker().check_block_with_verdicts(&header, block.payload(), &verdicts);
+            auditor.execute(&assumed.ok()?).ok()
+        });
+    }
+    let checked;
+    (checked, times.verify) = verified.auditor_check.recv().expect("every block is checked once");
+    if let Some(result) = speculative_result {
+        if checked.as_ref().is_ok_and(CheckedBlock::has_only_valid_signatures) {
+            return (Ok(result), times);
+        }
+        auditor.rollback_to(&block.header().parent_id.0).expect("the auditor was at the parent");
+    }
+    let (result, duration) = measure_duration(|| match &checked {
+        Ok(checked) => auditor.execute(checked).map_err(|error| error.to_string()),
+        Err(error) => Err(error.to_string()),
+    });
+    times.execute += duration;
+    (result, times)
 }

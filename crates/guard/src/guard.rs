@@ -1,4 +1,4 @@
-//! The public handle, its command queues and its two threads.
+//! The public handle, its command queues and its threads.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use crate::engine::Engine;
 use crate::executors::Executors;
 use crate::status::GuardStatus;
-use crate::verification::Verifier;
+use crate::verification::{Verifier, check_block};
 
 const COMMAND_CAPACITY: usize = 4096;
 /// Proofs are refused once this many commands are queued, so that clients cannot displace blocks.
@@ -120,14 +120,18 @@ impl Guard {
         handle_event: impl FnMut(GuardEvent) + Send + 'static,
     ) -> Result<Self, StartError> {
         let executors = Executors::load(chain_id, &base)?;
-        let (verifier, strategy) =
-            (Verifier { chain_id, checker: executors.auditor.get_checker() }, config.strategy);
-        let mut engine = Engine::new(config, verifier, executors, Box::new(handle_event));
+        let (checker, strategy) = (executors.auditor.get_checker(), config.strategy);
+        let (auditor_requests, request_receiver) = bounded(VERIFIED_CAPACITY);
+        let verifier = Verifier { chain_id, checker, auditor_requests };
+        let mut engine = Engine::new(config, verifier.clone(), executors, Box::new(handle_event));
         let (commands, command_receiver) = bounded(COMMAND_CAPACITY);
         let (operations, operation_receiver) = bounded::<Operation>(VERIFIED_CAPACITY);
         let (status, is_stopping) = (engine.status.clone(), Arc::new(AtomicBool::new(false)));
         let mut guard =
             Self { commands: Some(commands), status, is_stopping: is_stopping.clone(), threads: Vec::new() };
+        guard.spawn_thread("auditor-verify", move || {
+            request_receiver.iter().for_each(|request| check_block(&checker, request))
+        })?;
         guard.spawn_thread("guard-verify", move || {
             run_verifier(verifier, strategy, &command_receiver, &operations)
         })?;

@@ -1,8 +1,8 @@
 //! Runs every block through the primary executor and the auditor, and releases a result only if they agree
 //! (`docs/guard.md`).
 //!
-//! [`Guard`] takes commands without blocking and reports [`GuardEvent`]s. It has two threads: one checks the
-//! signatures of the next block while the other executes the current one. Both use the global rayon pool.
+//! [`Guard`] takes commands without blocking and reports [`GuardEvent`]s. Signature checks run on the global
+//! rayon pool and overlap the execution of earlier blocks, which has its own threads.
 
 mod engine;
 mod executors;

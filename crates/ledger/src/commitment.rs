@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use crate::hashing::{BATCH_SIZE, NODE_BYTES, hash_batch, hash_records};
 
 /// The depth of the subtree that one pool task hashes.
-const TASK_DEPTH: usize = 5;
+const TASK_DEPTH: usize = 6;
 const TASK_LEAF_COUNT: usize = ARITY.pow(TASK_DEPTH as u32);
 
 /// Computes `state_hash` on the global rayon pool, with little extra memory.

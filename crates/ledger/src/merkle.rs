@@ -9,8 +9,8 @@ use rayon::prelude::*;
 use crate::hashing::{BATCH_SIZE, NODE_BYTES, hash_batch, hash_records};
 use crate::memory::SharedBuffer;
 
-/// The number of changed leaves per pool task: about 100 us of work, twice the cost of a wake-up.
-const TASK_LEAF_COUNT: usize = 512;
+/// The number of changed leaves per pool task: about 500 us of work, ten times the cost of a wake-up.
+const TASK_LEAF_COUNT: usize = 2048;
 /// Levels with at most this many nodes are hashed on one thread.
 const SERIAL_LEVEL_NODE_COUNT: usize = 1024;
 

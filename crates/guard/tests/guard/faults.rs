@@ -29,7 +29,9 @@ fn append_target_block(chain: &mut Chain) -> ExecutedBlock {
     let deposit = Instruction::Deposit { market: MarketId(0), account: get_account(4, 0), amount: 100 };
     let instructions =
         [(5, Instruction::Noop), transfer(1, 2), transfer(3, 1), (4, deposit), (4, order), transfer(6, 7)];
-    let mut entries = chain.sign_all(Signing::Real, instructions);
+    // The padding makes the block large enough for concurrent and speculative execution.
+    let padding = vec![(8, Instruction::Noop); 14];
+    let mut entries = chain.sign_all(Signing::Real, instructions.into_iter().chain(padding));
     *entries[5].last_mut().unwrap() ^= 1;
     append_block(chain, &entries)
 }

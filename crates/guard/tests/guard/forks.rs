@@ -1,7 +1,8 @@
 //! Execution, fork switches, finalization, rechecks and proofs without faults.
 
+use mesa_differential::Signing;
 use mesa_guard::{CommandError, GuardEvent, StartError};
-use mesa_types::AccountId;
+use mesa_types::{AccountId, Code, Instruction};
 
 use crate::support::{TestGuard, append_block, append_random_block, assert_same_result, build_genesis};
 
@@ -93,4 +94,17 @@ fn proof_requests_cannot_fill_the_queue_for_blocks() {
     assert_eq!(refusal, Some(CommandError::QueueFull));
     assert_eq!(test.guard.execute(append_block(&mut chain, &[]).block), Ok(()));
     drop(release);
+}
+
+#[test]
+fn an_invalid_signature_is_rejected_in_blocks_of_every_size() {
+    let mut chain = build_genesis();
+    let test = TestGuard::start(&chain);
+    for entry_count in [1, 20, 600] {
+        let mut entries = chain.sign_all(Signing::Real, vec![(1, Instruction::Noop); entry_count]);
+        *entries[entry_count - 1].last_mut().unwrap() ^= 1;
+        let expected = append_block(&mut chain, &entries);
+        assert_eq!(expected.receipts.get(entry_count - 1).unwrap().code(), Code::InvalidSignature);
+        test.assert_executes(&expected);
+    }
 }
