@@ -2,11 +2,13 @@
 //!
 //! - [`record_history`] runs concurrent clients against the public API and writes every request and response.
 //! - [`check_history`] compares such a file with one model per promise and returns a [`Report`].
+//! - [`FaultInjector`] makes the validators of a local cluster fail meanwhile.
 //!
 //! The clients open their own wallets, assets and market, so the history holds every transaction that can
 //! change them, whatever other load the network carries. The crate uses no validator, executor or client code.
 
 mod checks;
+mod faults;
 pub mod history;
 mod model;
 mod observations;
@@ -16,6 +18,7 @@ mod report;
 
 use std::path::Path;
 
+pub use faults::{FaultInjector, FaultKind};
 pub use recorder::{RecorderOptions, record_history};
 pub use report::{CheckReport, Report};
 

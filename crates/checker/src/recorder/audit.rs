@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering;
 use futures_util::StreamExt;
 use futures_util::stream::iter;
 use mesa_api::methods::{
-    GetBalances, GetBlock, GetBook, GetNonces, GetStatus, GetTransactionStatuses, Subscribe,
+    GetAccountProof, GetBalances, GetBlock, GetBook, GetHistory, GetNonces, GetStatus,
+    GetTransactionStatuses, Subscribe,
 };
 use mesa_api::{Commitment, ReadOptions, Readiness, Topic};
 use rand::rngs::StdRng;
@@ -28,20 +29,19 @@ pub async fn run_audit(session: &Session, rng: &mut StdRng, max_unreachable_coun
         Subscribe { subscription: 1, topic: Topic::Blocks, commitment: Commitment::Finalized, after_height };
     follow_topic(session, rng, method, |slot| slot.0 < last_due_slot).await;
     transport.record_entry(Entry::AuditStarted { time_us: transport.get_time_us() }).await;
-    tokio::join!(audit_statuses(session), audit_validators(session, max_unreachable_count));
+    tokio::join!(audit_transactions(session, rng), audit_validators(session, max_unreachable_count));
 }
 
-async fn audit_statuses(session: &Session) {
-    let transport = &session.transport;
-    let mut validators = (0..transport.addresses.len()).cycle();
+async fn audit_transactions(session: &Session, rng: &mut StdRng) {
+    let (transport, setup) = (&session.transport, &session.setup);
+    let account = setup.wallets[0].accounts[0].id;
+    transport.read_with_retries(rng, &GetAccountProof { account }).await;
+    let (min_height, max_height) = (Some(setup.initial_height + 1), None);
+    let method =
+        GetHistory { account, min_height, max_height, oldest_first: true, cursor: None, limit: None };
+    transport.read_with_retries(rng, &method).await;
     for keys in session.list_transaction_keys().chunks(STATUSES_PER_CALL) {
-        let method = GetTransactionStatuses { transactions: keys.to_vec() };
-        for validator in validators.by_ref() {
-            if transport.call_read(validator, &method, ReadOptions::FINALIZED).await.is_ok() {
-                break;
-            }
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
+        transport.read_with_retries(rng, &GetTransactionStatuses { transactions: keys.to_vec() }).await;
     }
 }
 

@@ -105,12 +105,14 @@ impl Session {
     }
 }
 
-/// Records a history. `workload` is first polled after the setup, and the clients run until it completes.
+/// Records a history. `run_workload` is called after the setup, and the clients run until it returns.
 /// A network that does not recover is not an error here: the history shows it.
-pub async fn record_history(
-    options: RecorderOptions,
-    workload: impl Future<Output = ()>,
-) -> anyhow::Result<()> {
+pub fn record_history(options: RecorderOptions, run_workload: impl FnOnce()) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    runtime.block_on(run_session(options, run_workload))
+}
+
+async fn run_session(options: RecorderOptions, run_workload: impl FnOnce()) -> anyhow::Result<()> {
     let RecorderOptions { addresses, history_path, seed, wallet_count, recovery_timeout, .. } = options;
     ensure!(!addresses.is_empty(), "address count is 0, expected at least 1");
     ensure!(
@@ -157,7 +159,8 @@ pub async fn record_history(
     });
 
     let clients = spawn_clients(&session, &mut rng, options.read_interval);
-    workload.await;
+    // This future runs on the caller's thread, so blocking it delays no client.
+    run_workload();
     session.is_running.store(false, Ordering::Relaxed);
     let transport = &session.transport;
     transport.record_entry(Entry::WorkloadEnded { time_us: transport.get_time_us() }).await;

@@ -4,10 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use mesa_api::methods::{GetGenesis, GetNonces, GetWallet};
-use mesa_api::{
-    AccountInfo, Commitment, EventInfo, GenesisInfo, MarketInfo, ReadMethod, ReadOptions, TransactionStatus,
-    WalletInfo,
-};
+use mesa_api::{AccountInfo, Commitment, EventInfo, GenesisInfo, MarketInfo, TransactionStatus, WalletInfo};
 use mesa_crypto::SigningKey;
 use mesa_testnet::derive_wallet_key;
 use mesa_types::{
@@ -91,23 +88,14 @@ impl Funder<'_> {
     }
 }
 
-async fn read_with_retries<M: ReadMethod>(transport: &Transport, rng: &mut StdRng, method: &M) -> M::Output {
-    loop {
-        match transport.call_read(transport.select_validator(rng), method, ReadOptions::FINALIZED).await {
-            Ok(response) => return response.value,
-            Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
-        }
-    }
-}
-
 /// Finds the last wallet of a benchmark genesis, which the built-in workloads never send from.
 async fn find_last_benchmark_wallet(transport: &Transport, rng: &mut StdRng) -> anyhow::Result<WalletId> {
     let (mut lower_count, mut upper_count) = (0u32, 1 << 31);
     while lower_count < upper_count {
         let wallet = WalletId(lower_count.midpoint(upper_count));
-        let exists = read_with_retries(transport, rng, &GetNonces { wallets: vec![wallet] }).await != [None];
+        let exists = transport.read_with_retries(rng, &GetNonces { wallets: vec![wallet] }).await != [None];
         let expected_key = derive_wallet_key(wallet).public_key();
-        if exists && read_with_retries(transport, rng, &GetWallet { wallet }).await.key == expected_key {
+        if exists && transport.read_with_retries(rng, &GetWallet { wallet }).await.key == expected_key {
             lower_count = wallet.0 + 1;
         } else {
             upper_count = wallet.0;
@@ -130,7 +118,7 @@ async fn create_funder<'a>(
             .map(|wallet| (wallet, derive_wallet_key(wallet)))
             .into(),
     };
-    let wallet = read_with_retries(transport, rng, &GetWallet { wallet: keys[0].0 }).await;
+    let wallet = transport.read_with_retries(rng, &GetWallet { wallet: keys[0].0 }).await;
     let (actual, expected) = (keys[0].1.public_key(), wallet.key);
     ensure!(actual == expected, "the key of wallet {} is {actual}, expected {expected}", wallet.id);
     let envelope = Envelope {

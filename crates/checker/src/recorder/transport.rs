@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 
+use super::sender::RETRY_INTERVAL;
 use crate::history::{Entry, Reply};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -90,6 +91,16 @@ impl Transport {
             params[name] = value.clone();
         }
         self.send_request::<M>(validator, params, READ_TIMEOUT).await
+    }
+
+    /// Repeats a finalized read on random validators until one answers. Every attempt is a recorded call.
+    pub async fn read_with_retries<M: ReadMethod>(&self, rng: &mut impl Rng, method: &M) -> M::Output {
+        loop {
+            match self.call_read(self.select_validator(rng), method, ReadOptions::FINALIZED).await {
+                Ok(response) => return response.value,
+                Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+            }
+        }
     }
 
     pub async fn call_method<M: Method>(

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use mesa_api::encoding::Base64;
 use mesa_api::methods::{StreamTransactions, Submit};
 use mesa_api::{Commitment, ServerMessage, TransactionStatus};
 use mesa_types::{Envelope, Instruction, ShortList, Slot, TransactionBody};
@@ -11,7 +12,9 @@ use serde::Deserialize;
 
 use super::Session;
 use super::instructions::InstructionGenerator;
-use super::sender::{SignedTransaction, list_encodings, submit_and_wait, wait_for_final_status};
+use super::sender::{
+    RETRY_INTERVAL, SignedTransaction, list_encodings, submit_and_wait, wait_for_final_status,
+};
 use crate::history::Defect;
 
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,9 +52,18 @@ impl<'a> Writer<'a> {
             self.resolve_transactions(transactions, commitment).await;
             tokio::time::sleep(self.session.round_interval.mul_f64(self.rng.random_range(0.0..2.0))).await;
         }
-        let envelope = self.take_envelope(u64::MAX);
-        let last_transaction = self.sign_noop(envelope).await;
-        self.resolve_transactions(vec![last_transaction], Commitment::Finalized).await;
+        self.run_last_round().await;
+    }
+
+    /// Exercises every check of submissions, however few rounds the faults have left time for.
+    async fn run_last_round(&mut self) {
+        self.submit_defective().await;
+        let transactions = self.submit_conflicts().await;
+        self.resolve_transactions(transactions.clone(), Commitment::Confirmed).await;
+        while !self.stream_transactions(list_encodings(&transactions)).await {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        self.resolve_transactions(transactions, Commitment::Finalized).await;
     }
 
     /// Resubmits until every transaction is final, and fills the nonce of an expired one with a `noop`.
@@ -134,15 +146,18 @@ impl<'a> Writer<'a> {
         Vec::new()
     }
 
-    /// Streams new transactions and an old one, and sometimes waits for their `finalized` notification.
+    /// Streams new transactions and an old one.
     async fn stream_batch(&mut self) -> Vec<SignedTransaction> {
         let old_transactions = self.session.sample_transactions(&mut self.rng, 1);
         let expiry_slot_count = if self.rng.random_ratio(1, 5) { 3 } else { DEFAULT_EXPIRY_SLOT_COUNT };
         let transactions = self.sign_batch(3, expiry_slot_count).await;
-        let method = StreamTransactions {
-            first_sequence: self.rng.random_range(0..1_000),
-            transactions: list_encodings(old_transactions.iter().chain(&transactions)),
-        };
+        self.stream_transactions(list_encodings(old_transactions.iter().chain(&transactions))).await;
+        transactions
+    }
+
+    /// Streams `transactions` once, and sometimes waits for `finalized`. Returns whether an outcome arrived.
+    async fn stream_transactions(&mut self, transactions: Vec<Base64>) -> bool {
+        let method = StreamTransactions { first_sequence: self.rng.random_range(0..1_000), transactions };
         let (validator, commitment) = (self.select_validator(), self.draw_commitment());
         let (mut unreported_count, mut outcome_height, mut finalized_height) =
             (method.transactions.len(), 0, 0);
@@ -163,7 +178,7 @@ impl<'a> Writer<'a> {
             unreported_count > 0 || commitment == Commitment::Finalized && finalized_height < outcome_height
         };
         self.session.transport.run_socket(validator, &method, STREAM_LIFETIME, handle_message).await;
-        transactions
+        outcome_height > 0
     }
 
     /// Sends each transaction to its own random validator, all at once.

@@ -1,0 +1,170 @@
+//! Applies a seeded sequence of faults to a local cluster, through signals, files and `mesa admin` only.
+
+use std::ops::Range;
+use std::path::Path;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use mesa_testnet::LocalCluster;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+/// The distance from the current slot to the first slot of an injected fault.
+const INJECTION_SLOT_OFFSET: u64 = 25;
+
+/// A kind of fault. Those from `Stall` on need a build with the `fault-injection` feature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum FaultKind {
+    /// Kills any number of validators, and restarts them on their data.
+    Kill,
+    /// Kills all validators at once, and restarts them on their data.
+    KillAll,
+    /// Stops any number of validators with SIGSTOP, and continues them.
+    Pause,
+    /// Kills under 1/3 of the validators, and restarts them with empty data directories.
+    Wipe,
+    /// Stalls every executor at the same slot.
+    Stall,
+    /// Activates a scheduler bug in every validator, and later re-enables parallel execution.
+    SchedulerRace,
+    /// Activates a program bug in every validator, which halts the network, and restarts all without it.
+    ProgramBug,
+    /// Makes under 1/3 of the validators propose conflicting blocks, and restarts them.
+    Equivocate,
+    /// Makes under 1/3 of the validators vote for wrong results, and restarts them.
+    WrongHash,
+    /// Makes under 1/3 of the validators veto correct results, and restarts them.
+    FalseVeto,
+}
+
+/// Applies faults to one cluster.
+pub struct FaultInjector<'a> {
+    cluster: &'a mut LocalCluster,
+    program: &'a Path,
+    rng: StdRng,
+    duration_range_ms: Range<u64>,
+    start_time: Instant,
+}
+
+impl<'a> FaultInjector<'a> {
+    /// Each fault, and each pause between two, lasts up to `max_duration`. `program` is the `mesa` binary.
+    pub fn new(cluster: &'a mut LocalCluster, program: &'a Path, seed: u64, max_duration: Duration) -> Self {
+        let duration_range_ms = 0..max_duration.as_millis() as u64 + 1;
+        Self {
+            cluster,
+            program,
+            rng: StdRng::seed_from_u64(seed),
+            duration_range_ms,
+            start_time: Instant::now(),
+        }
+    }
+
+    /// Applies every one of `kinds` in random order, and repeats that until `duration` has passed.
+    /// Fails if a validator exits by itself or does not become ready.
+    pub fn run_faults(&mut self, kinds: &[FaultKind], duration: Duration) -> anyhow::Result<()> {
+        let mut kinds = kinds.to_vec();
+        loop {
+            kinds.shuffle(&mut self.rng);
+            for &kind in &kinds {
+                self.sleep_randomly();
+                self.run_fault(kind).with_context(|| format!("the cluster did not recover from {kind:?}"))?;
+            }
+            self.sleep_randomly();
+            if self.start_time.elapsed() >= duration {
+                return self.cluster.wait_until_ready();
+            }
+        }
+    }
+
+    fn run_fault(&mut self, kind: FaultKind) -> anyhow::Result<()> {
+        let targets = self.select_targets(kind);
+        // Kills and pauses may hit a validator that is still recovering. The other faults count against the 1/3 bound.
+        if !matches!(kind, FaultKind::Kill | FaultKind::KillAll | FaultKind::Pause) {
+            self.cluster.wait_until_ready()?;
+        }
+        self.cluster.check_processes()?;
+        eprintln!("{:8.3} s: {kind:?} on validators {targets:?}", self.start_time.elapsed().as_secs_f64());
+        match kind {
+            FaultKind::Kill | FaultKind::KillAll => {
+                self.cluster.kill_together(targets.into_iter())?;
+                self.sleep_randomly();
+            }
+            FaultKind::Pause => {
+                targets.iter().try_for_each(|&index| self.cluster.pause(index))?;
+                self.sleep_randomly();
+                targets.iter().try_for_each(|&index| self.cluster.resume(index))?;
+            }
+            FaultKind::Wipe => {
+                targets.iter().try_for_each(|&index| self.cluster.wipe(index))?;
+                self.sleep_randomly();
+            }
+            FaultKind::Stall => self.inject_fault("stall:500", &targets)?,
+            FaultKind::SchedulerRace => {
+                self.inject_fault("scheduler-race", &targets)?;
+                self.cluster.wait_until_ready()?;
+                targets.iter().try_for_each(|&index| self.run_admin_command(index, &["enable-parallel"]))?;
+            }
+            FaultKind::ProgramBug => self.inject_until_restart("program-bug", &targets)?,
+            FaultKind::Equivocate => self.inject_until_restart("equivocate", &targets)?,
+            FaultKind::WrongHash => self.inject_until_restart("wrong-hash", &targets)?,
+            FaultKind::FalseVeto => self.inject_until_restart("false-veto", &targets)?,
+        }
+        self.cluster.start_stopped()
+    }
+
+    fn select_targets(&mut self, kind: FaultKind) -> Vec<usize> {
+        let validator_count = self.cluster.validator_count();
+        let max_faulty_count = (validator_count - 1) / 3;
+        let target_count = match kind {
+            FaultKind::Kill | FaultKind::Pause => self.rng.random_range(1..=validator_count),
+            FaultKind::KillAll | FaultKind::Stall | FaultKind::SchedulerRace | FaultKind::ProgramBug => {
+                validator_count
+            }
+            _ => max_faulty_count,
+        };
+        // A wiped validator may restart from a snapshot, so validator 0 keeps the whole history for the audit.
+        let mut targets: Vec<_> = (usize::from(kind == FaultKind::Wipe)..validator_count).collect();
+        targets.shuffle(&mut self.rng);
+        targets.truncate(target_count);
+        targets.sort_unstable();
+        targets
+    }
+
+    /// Activates a fault, and waits until its slot has passed.
+    fn inject_fault(&mut self, name: &str, targets: &[usize]) -> anyhow::Result<()> {
+        let slot = self.cluster.wait_until_status(0, |_| true)?.node.current_slot.0 + INJECTION_SLOT_OFFSET;
+        for &index in targets {
+            self.run_admin_command(index, &["inject-fault", name, "--slot", &slot.to_string()])?;
+        }
+        self.cluster.wait_until_status(0, |status| {
+            status.node.current_slot.0 > slot || status.node.halt_reason.is_some()
+        })?;
+        self.sleep_randomly();
+        Ok(())
+    }
+
+    fn inject_until_restart(&mut self, name: &str, targets: &[usize]) -> anyhow::Result<()> {
+        self.inject_fault(name, targets)?;
+        self.cluster.check_processes()?;
+        self.cluster.kill_together(targets.iter().copied())
+    }
+
+    fn run_admin_command(&self, index: usize, arguments: &[&str]) -> anyhow::Result<()> {
+        let config_path = self.cluster.directory().get_config_path(index);
+        let output = Command::new(self.program)
+            .args(["admin", "--config"])
+            .arg(config_path)
+            .args(arguments)
+            .output()?;
+        let message = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "mesa admin {arguments:?} failed on validator {index}: {message}");
+        Ok(())
+    }
+
+    fn sleep_randomly(&mut self) {
+        sleep(Duration::from_millis(self.rng.random_range(self.duration_range_ms.clone())));
+    }
+}

@@ -1,0 +1,44 @@
+//! Runs the promise checker against validator processes under seeded faults.
+
+use std::process::{Command, Output};
+
+use serde_json::Value;
+
+fn run_checker(history: &std::path::Path, arguments: &str) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_mesa"));
+    command.args(["check-promises", "--output", "json", "--history"]).arg(history);
+    command.args(arguments.split_whitespace()).output().unwrap()
+}
+
+fn assert_promises_hold(faults: &str) {
+    let directory = tempfile::tempdir().unwrap();
+    let history = directory.path().join("history.jsonl.gz");
+    let settings = "--local 4 --seed 7 --seconds 0 --max-fault-ms 1200 --wallets 6 --read-interval-ms 20";
+    let output = run_checker(&history, &format!("{settings} --tuning core_count=2 --faults {faults}"));
+    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{stdout}\n{stderr}");
+    let report: Value = serde_json::from_str(&stdout).unwrap();
+    assert_eq!(report["passed"], true);
+    assert_ne!(report["errors_by_name"]["transport"], 0, "no client noticed a fault");
+    assert_eq!(run_checker(&history, "").stdout, output.stdout, "the offline report differs");
+}
+
+#[test]
+fn promises_hold_under_kills_pauses_and_a_lost_disk() {
+    assert_promises_hold("kill,kill-all,pause,wipe");
+}
+
+#[cfg(feature = "fault-injection")]
+#[test]
+fn promises_hold_under_shared_bugs_and_lying_validators() {
+    assert_promises_hold("scheduler-race,program-bug,equivocate,wrong-hash,false-veto");
+}
+
+#[test]
+fn an_existing_history_is_not_overwritten() {
+    let history = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(history.path(), "evidence").unwrap();
+    let output = run_checker(history.path(), "--local 1");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot create"), "{output:?}");
+    assert_eq!(std::fs::read(history.path()).unwrap(), b"evidence");
+}
