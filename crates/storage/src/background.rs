@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::direct_io::AppendBuffer;
 use crate::error::{Result, StorageError};
 use crate::files::NamedFile;
 
@@ -44,38 +45,41 @@ pub(crate) struct PacedWriter<'a> {
     stop: &'a StopSignal,
     piece_interval: Duration,
     next_piece_time: Instant,
-    buffer: Vec<u8>,
-    offset: u64,
+    buffer: AppendBuffer,
 }
 
 impl<'a> PacedWriter<'a> {
-    pub fn new(file: &'a NamedFile, bytes_per_second: u64, stop: &'a StopSignal) -> Self {
+    pub fn new(file: &'a NamedFile, bytes_per_second: u64, stop: &'a StopSignal) -> Result<Self> {
         let piece_interval =
             Duration::from_secs_f64(WRITE_PIECE_BYTES as f64 / bytes_per_second.max(1) as f64);
-        Self { file, stop, piece_interval, next_piece_time: Instant::now(), buffer: Vec::new(), offset: 0 }
+        let mut buffer = AppendBuffer::default();
+        buffer.attach(file, 0)?;
+        Ok(Self { file, stop, piece_interval, next_piece_time: Instant::now(), buffer })
     }
 
     pub fn append(&mut self, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
-            let (head, tail) = bytes.split_at(bytes.len().min(WRITE_PIECE_BYTES - self.buffer.len()));
-            self.buffer.extend_from_slice(head);
+            let (head, tail) =
+                bytes.split_at(bytes.len().min(WRITE_PIECE_BYTES - self.buffer.get_buffered_length()));
+            self.buffer.push(head);
             bytes = tail;
-            if self.buffer.len() == WRITE_PIECE_BYTES {
-                self.flush()?;
+            if self.buffer.get_buffered_length() == WRITE_PIECE_BYTES {
+                self.write_piece()?;
             }
         }
         Ok(())
     }
 
-    /// Writes the buffered bytes. The file still needs an fdatasync.
-    pub fn flush(&mut self) -> Result<()> {
+    fn write_piece(&mut self) -> Result<()> {
         self.stop.sleep_until(self.next_piece_time)?;
         self.next_piece_time = Instant::now() + self.piece_interval;
-        self.file.write_at(&self.buffer, self.offset)?;
-        write_back(self.file, self.offset, self.buffer.len())?;
-        self.offset += self.buffer.len() as u64;
-        self.buffer.clear();
-        Ok(())
+        self.buffer.write_to(self.file, 0).map(drop)
+    }
+
+    /// Writes the remaining bytes. The file still needs an fdatasync.
+    pub fn finish(mut self) -> Result<()> {
+        self.write_piece()?;
+        self.file.set_length(self.buffer.get_offset())
     }
 }
 
@@ -114,15 +118,10 @@ impl CacheEvictor {
     /// A multiple of the largest folio, because the kernel skips a folio that a range covers only in part.
     const STEP_BYTES: u64 = 2 << 20;
 
-    /// Whether [`Self::evict_before`] has work for `offset`.
-    pub fn is_due(&self, offset: u64) -> bool {
-        offset >= self.evicted_length + Self::STEP_BYTES
-    }
-
     /// Evicts the whole steps before `offset`. Dirty pages stay.
     #[allow(unsafe_code, reason = "the standard library has no posix_fadvise")]
     pub fn evict_before(&mut self, file: &NamedFile, offset: u64) {
-        if !self.is_due(offset) {
+        if offset < self.evicted_length + Self::STEP_BYTES {
             return;
         }
         let end = offset / Self::STEP_BYTES * Self::STEP_BYTES;

@@ -8,6 +8,7 @@
 mod background;
 mod chain;
 mod config;
+mod direct_io;
 mod directory;
 mod error;
 mod files;
@@ -20,6 +21,7 @@ mod store;
 mod workers;
 
 pub use config::{SnapshotVerifier, StorageEvent, StoreConfig, StoreHooks};
+pub use direct_io::DirectReader;
 pub use directory::{DataDirectory, StoredSnapshot};
 pub use error::{Result, StorageError};
 pub use log::{BlockLog, LogReader, LogRecord, LogReplay, RecoveredLog, StoredSafetyState};

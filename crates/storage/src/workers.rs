@@ -125,7 +125,6 @@ impl Shared {
     }
 
     pub fn run_history_thread(&self, queue: Receiver<Task>) {
-        let mut evictor = Default::default();
         self.consume_queue(queue, |entry| {
             let executed = &*entry.executed;
             let parts = BlockParts {
@@ -141,7 +140,7 @@ impl Shared {
             )?;
             let height = executed.block.header().height;
             self.history_height.store(height, Ordering::Release);
-            self.log.evict_pages_before(&executed.block.id(), &mut evictor);
+
             self.log.evict_below(height.saturating_sub(INDEXED_FINALIZED_PROPOSALS));
             Ok(())
         });
@@ -181,7 +180,9 @@ impl Shared {
         bytes_per_second: u64,
     ) -> Result<StorageEvent> {
         // The copy keeps normal priority, because a preempted holder of the state's lock would delay reads.
-        capture.write(&self.base, &mut PacedWriter::new(file, bytes_per_second, &self.stop))?;
+        let mut writer = PacedWriter::new(file, bytes_per_second, &self.stop)?;
+        capture.write(&self.base, &mut writer)?;
+        writer.finish()?;
         file.sync_data()?;
         let verify_snapshot = || {
             lower_thread_priority();

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use mesa_consensus::{Input, Protocol, Restore, SafetyState};
 use mesa_storage::{
-    BlockLog, ChainStore, DataDirectory, LogReplay, Snapshot, SnapshotHeader, StorageEvent, StoreConfig,
-    StoreHooks, StoredSafetyState, StoredSnapshot,
+    BlockLog, ChainStore, DataDirectory, DirectReader, LogReplay, Snapshot, SnapshotHeader, StorageEvent,
+    StoreConfig, StoreHooks, StoredSafetyState, StoredSnapshot,
 };
 use mesa_types::{ChainId, Slot};
 
@@ -143,7 +143,7 @@ fn build_store_config(config: &Config, identity: &Identity) -> StoreConfig {
 
 /// Has the auditor recompute the state hash, the totals and the invariants of a snapshot file.
 pub(crate) fn verify_snapshot_file(path: &Path) -> Result<(), String> {
-    let file = std::fs::File::open(path).map_err(|error| error.to_string())?;
+    let file = DirectReader::open(path).map_err(|error| error.to_string())?;
     mesa_auditor::verify_snapshot(file).map(drop).map_err(|error| error.to_string())
 }
 

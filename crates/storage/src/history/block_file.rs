@@ -100,18 +100,6 @@ impl Extent {
             checksum: crc32c::crc32c(&section[start..*offset]),
         }
     }
-
-    fn read(&self, file: &NamedFile, section_offset: u64, section_bytes: u32) -> Result<Vec<u8>> {
-        let offset = section_offset + u64::from(self.offset);
-        let bytes = file.read_at(offset, self.length.min(section_bytes) as usize)?;
-        if crc32c::crc32c(&bytes) != self.checksum {
-            return Err(StorageError::corrupt(
-                &file.path,
-                format!("the chunk at offset {offset} is invalid"),
-            ));
-        }
-        Ok(bytes)
-    }
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -177,11 +165,7 @@ impl BlockFiles {
         let probe = &block.payload()[block.payload().len().saturating_sub(PAYLOAD_PROBE_BYTES)..];
         let read_suffix = || {
             location.get_suffix_offset(block.payload().len())?;
-            self.log
-                .open_segment(&location)
-                .ok()?
-                .read_at(location.get_suffix_offset(probe.len())?, probe.len())
-                .ok()
+            self.log.read_range(&location, location.get_suffix_offset(probe.len())?, probe.len()).ok()
         };
         Some((location, !probe.is_empty() && read_suffix().is_some_and(|suffix| suffix == probe)))
     }
@@ -250,17 +234,31 @@ impl BlockFiles {
         )
     }
 
-    /// Calls `read` with the file that has the payload and the payload's offset in it.
-    fn read_payload(
-        &self,
-        row: &Row,
-        read: impl FnOnce(&NamedFile, u64) -> Result<Vec<u8>>,
-    ) -> Result<Bytes> {
+    fn read_payload(&self, row: &Row, start: u64, length: usize) -> Result<Vec<u8>> {
         match row.proposal.get_suffix_offset(row.payload_bytes as usize).filter(|_| row.is_payload_in_log) {
-            Some(offset) => read(&self.log.open_segment(&row.proposal)?, offset),
-            None => read(&self.data, row.get_receipts_offset() + u64::from(row.receipts_bytes)),
+            Some(offset) => self.log.read_range(&row.proposal, offset + start, length),
+            None => {
+                self.data.read_at(row.get_receipts_offset() + u64::from(row.receipts_bytes) + start, length)
+            }
         }
-        .map(Bytes::from)
+    }
+
+    /// Reads `extent` of a section with `section_bytes`, by calling `read` with its offset and length.
+    fn read_extent(
+        &self,
+        height: u64,
+        extent: Extent,
+        section_bytes: u32,
+        read: impl FnOnce(u64, usize) -> Result<Vec<u8>>,
+    ) -> Result<Vec<u8>> {
+        let bytes = read(extent.offset.into(), extent.length.min(section_bytes) as usize)?;
+        if crc32c::crc32c(&bytes) != extent.checksum {
+            return Err(StorageError::corrupt(
+                &self.data.path,
+                format!("block {height} has an invalid chunk"),
+            ));
+        }
+        Ok(bytes)
     }
 
     pub fn read_block(&self, row: &Row) -> Result<StoredBlock> {
@@ -275,8 +273,7 @@ impl BlockFiles {
         if crc32c::crc32c(&receipts) != receipts_checksum {
             return Err(describe_damage(&"the receipts have an invalid checksum"));
         }
-        let payload =
-            self.read_payload(row, |file, offset| file.read_at(offset, row.payload_bytes as usize))?;
+        let payload = self.read_payload(row, 0, row.payload_bytes as usize)?.into();
         Ok(StoredBlock {
             block: Block::new(&self.chain_id, summary.header, payload)
                 .map_err(|error| describe_damage(&error))?,
@@ -293,15 +290,18 @@ impl BlockFiles {
         let mut chunk = Chunk::zeroed();
         let chunk_offset = row.get_chunks_offset() + (chunk_index * size_of::<Chunk>()) as u64;
         self.data.read_into(bytemuck::bytes_of_mut(&mut chunk), chunk_offset)?;
-        let receipts = chunk.receipts.read(&self.data, row.get_receipts_offset(), row.receipts_bytes)?;
+        let receipts = self.read_extent(height, chunk.receipts, row.receipts_bytes, |start, length| {
+            self.data.read_at(row.get_receipts_offset() + start, length)
+        })?;
         let mut remainder = receipts.as_slice();
         let receipt = std::iter::from_fn(|| ReceiptView::decode_prefix(&mut remainder).ok())
             .nth(offset_in_chunk)
             .ok_or_else(|| {
                 StorageError::corrupt(&self.data.path, format!("block {height} lacks receipt {index}"))
             })?;
-        let entries =
-            self.read_payload(row, |file, offset| chunk.entries.read(file, offset, row.payload_bytes))?;
+        let entries = self.read_extent(height, chunk.entries, row.payload_bytes, |start, length| {
+            self.read_payload(row, start, length)
+        })?;
         let entry = Bytes::copy_from_slice(Entries::new(&entries).nth(offset_in_chunk).unwrap_or_default());
         Ok(TransactionRecord {
             block: row.get_position(height),

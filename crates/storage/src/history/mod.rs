@@ -173,7 +173,7 @@ impl History {
     /// Makes every stored block durable.
     pub fn checkpoint(&self, stop: &StopSignal) -> Result<()> {
         let volumes = self.volumes.read().clone();
-        volumes.iter().try_for_each(|volume| volume.checkpoint(false, stop))
+        (1..).zip(&volumes).try_for_each(|(count, volume)| volume.checkpoint(count == volumes.len(), stop))
     }
 
     /// Returns the lowest height from `min_height` at which a read found damage.

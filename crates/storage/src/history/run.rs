@@ -12,11 +12,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::keys::{IndexScan, pack_entry};
 use crate::background::{PacedWriter, StopSignal};
+use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
 use crate::files::NamedFile;
 
 /// A page is this many entries, padded with `PADDING`, and a checksum.
 const PAGE_ENTRIES: usize = 511;
+const MERGE_READ_BYTES: usize = 256 << 10;
 const PADDING: u64 = u64::MAX;
 type Page = [u64; PAGE_ENTRIES + 1];
 
@@ -63,15 +65,17 @@ impl Run {
         let mut info = RunInfo { heights, entry_count: 0 };
         let path = info.get_path(directory);
         let file = NamedFile::create_temporary(&path)?;
-        let mut pages = PageWriter { writer: PacedWriter::new(&file, bytes_per_second, stop), page_count: 0 };
+        let mut pages =
+            PageWriter { writer: PacedWriter::new(&file, bytes_per_second, stop)?, page_count: 0 };
         let mut first_entries;
         (info.entry_count, first_entries) = pages.write_level(&mut get_next_entry)?;
         while first_entries.len() > 1 {
             let mut entries = first_entries.into_iter();
             (_, first_entries) = pages.write_level(&mut || Ok(entries.next()))?;
         }
-        pages.writer.flush()?;
-        Ok(Self { info, is_damaged: AtomicBool::new(false), file: file.publish(&path)? })
+        pages.writer.finish()?;
+        file.publish(&path)?;
+        Self::open(directory, info)
     }
 
     /// Writes one run with the entries of `runs`, which cover consecutive heights.
@@ -82,7 +86,7 @@ impl Run {
         stop: &StopSignal,
     ) -> Result<Self> {
         let heights = runs[0].info.heights.start..runs[runs.len() - 1].info.heights.end;
-        let mut cursors: Vec<_> = runs.iter().map(|run| Cursor::new(run)).collect();
+        let mut cursors = runs.iter().map(|run| Cursor::open_sequential(run)).collect::<Result<Vec<_>>>()?;
         let mut positions = vec![0; runs.len()];
         let mut heads = cursors.iter_mut().map(|cursor| cursor.get_entry(0)).collect::<Result<Vec<_>>>()?;
         Self::write(directory, heights, bytes_per_second, stop, || {
@@ -152,19 +156,30 @@ struct Cursor<'a> {
     run: &'a Run,
     page: Page,
     page_index: Option<u64>,
+    /// A merge reads around the page cache, and a lookup through it.
+    sequential_reader: Option<DirectReader>,
 }
 
 impl<'a> Cursor<'a> {
     fn new(run: &'a Run) -> Self {
-        Self { run, page: [0; _], page_index: None }
+        Self { run, page: [0; _], page_index: None, sequential_reader: None }
+    }
+
+    fn open_sequential(run: &'a Run) -> Result<Self> {
+        Ok(Self { sequential_reader: Some(DirectReader::open(&run.file.path)?), ..Self::new(run) })
     }
 
     #[inline(never)]
     fn load_page(&mut self, page_index: u64) -> Result<()> {
         let file = &self.run.file;
         self.page_index = None;
-        let result =
-            file.read_into(bytemuck::bytes_of_mut(&mut self.page), page_index * size_of::<Page>() as u64);
+        let (page, offset) = (bytemuck::bytes_of_mut(&mut self.page), page_index * size_of::<Page>() as u64);
+        let result = match &mut self.sequential_reader {
+            Some(reader) => reader
+                .read_ahead(offset, page.len(), MERGE_READ_BYTES)
+                .map(|bytes| page.copy_from_slice(bytes)),
+            None => file.read_into(page, offset),
+        };
         let result = result.and_then(|()| {
             match self.page[PAGE_ENTRIES] == compute_page_checksum(&self.page, page_index) {
                 true => Ok(()),

@@ -26,7 +26,7 @@ const MERGE_RUN_COUNT: usize = 8;
 const MERGE_BYTES_PER_SECOND: u64 = 64 << 20;
 const FLUSH_BYTES_PER_SECOND: u64 = 256 << 20;
 /// The newest receipts stay in the page cache, because most lookups are for them.
-const CACHED_DATA_BYTES: u64 = 64 << 20;
+const CACHED_DATA_BYTES: u64 = 16 << 20;
 const MAX_DAMAGED_HEIGHT_COUNT: usize = 4096;
 
 /// The version of the manifest is also the version of the volume's other files.
@@ -50,6 +50,8 @@ struct WriterState {
     data_length: u64,
     written_back_length: u64,
     evictor: CacheEvictor,
+    /// The allocation in which index entries are sorted.
+    sort_buffer: Vec<u64>,
 }
 
 /// What readers see, including blocks that are not durable yet.
@@ -107,6 +109,7 @@ impl Volume {
                 data_length,
                 written_back_length: data_length,
                 evictor: CacheEvictor::default(),
+                sort_buffer: Vec::new(),
             }),
         })
     }
@@ -153,8 +156,9 @@ impl Volume {
     pub fn checkpoint(&self, expects_more_blocks: bool, stop: &StopSignal) -> Result<()> {
         let mut writer = self.writer.lock();
         let heights = writer.manifest.heights.end..self.get_heights().end;
-        let entries = self.visible.read().memory.get_entries().to_vec();
-        let run = self.write_run(heights.clone(), entries, stop)?;
+        let mut entries = std::mem::take(&mut writer.sort_buffer);
+        entries.extend_from_slice(self.visible.read().memory.get_entries());
+        let run = self.write_run(heights.clone(), &mut entries, stop)?;
         if !heights.is_empty() {
             self.files.sync_data()?;
             let mut manifest = writer.manifest.clone();
@@ -166,7 +170,10 @@ impl Volume {
         let mut visible = self.visible.write();
         visible.runs.extend(run);
         match expects_more_blocks {
-            true => visible.memory.clear(),
+            true => {
+                visible.memory.clear();
+                writer.sort_buffer = entries;
+            }
             false => visible.memory = MemoryIndex::default(),
         }
         Ok(())
@@ -178,17 +185,18 @@ impl Volume {
         Ok(())
     }
 
+    /// Moves `entries` into a run, unless there are none.
     fn write_run(
         &self,
         heights: Range<u64>,
-        mut entries: Vec<u64>,
+        entries: &mut Vec<u64>,
         stop: &StopSignal,
     ) -> Result<Option<Arc<Run>>> {
         if entries.is_empty() {
             return Ok(None);
         }
         entries.sort_unstable();
-        let mut entries = entries.into_iter();
+        let mut entries = entries.drain(..);
         Ok(Some(Arc::new(Run::write(&self.path, heights, FLUSH_BYTES_PER_SECOND, stop, || {
             Ok(entries.next())
         })?)))
@@ -229,7 +237,7 @@ impl Volume {
             let block_entries = compute_index_entries(&stored.block, &stored.receipts);
             entries.extend(block_entries.iter().map(|entry| entry + u64::from(row.first_ordinal)));
             if entries.len() >= memory_entry_limit || height + 1 == heights.end {
-                runs.extend(self.write_run(start..height + 1, std::mem::take(&mut entries), stop)?);
+                runs.extend(self.write_run(start..height + 1, &mut entries, stop)?);
                 start = height + 1;
             }
         }

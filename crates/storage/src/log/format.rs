@@ -7,6 +7,7 @@ use bytes::Bytes;
 use mesa_types::{BlockId, ChainId, Confirmation};
 
 use super::{LogRecord, StoredSafetyState};
+use crate::direct_io::AppendBuffer;
 use crate::error::Result;
 use crate::files::{self, Metadata};
 
@@ -105,14 +106,18 @@ fn decode_frame(bytes: &[u8]) -> Option<(usize, u32)> {
 }
 
 /// Decodes the record at the start of `bytes`. Returns it with its length, or `None` if it is invalid.
-pub(super) fn decode_record(bytes: &Bytes) -> Option<(DecodedRecord, usize)> {
+/// `keep_proposal` converts the bytes of a proposal.
+pub(super) fn decode_record(
+    bytes: &[u8],
+    keep_proposal: impl FnOnce(&[u8]) -> Bytes,
+) -> Option<(DecodedRecord, usize)> {
     let (length, checksum) = decode_frame(bytes)?;
     let mut body = bytes[FRAME_BYTES..].get(..length).filter(|body| crc32c::crc32c(body) == checksum)?;
     let record = match RecordPrefix::deserialize(&mut body).ok()? {
         RecordPrefix::Proposal { height, block_id } => DecodedRecord::Chain(Box::new(LogRecord::Proposal {
             block_id,
             height,
-            bytes: bytes.slice_ref(body),
+            bytes: keep_proposal(body),
         })),
         RecordPrefix::Confirmation { height, confirmation } => {
             DecodedRecord::Chain(Box::new(LogRecord::Confirmation { height, confirmation: *confirmation }))
@@ -126,18 +131,21 @@ pub(super) fn decode_record(bytes: &Bytes) -> Option<(DecodedRecord, usize)> {
     Some((record, FRAME_BYTES + length))
 }
 
-/// Encodes one batch into a reusable buffer.
-pub(super) struct BatchEncoder<'a>(&'a mut Vec<u8>);
+/// Encodes one batch at the end of a segment.
+pub(super) struct BatchEncoder<'a> {
+    buffer: &'a mut AppendBuffer,
+    offset: u64,
+}
 
 impl<'a> BatchEncoder<'a> {
-    pub fn new(buffer: &'a mut Vec<u8>) -> Self {
-        buffer.clear();
-        buffer.resize(FRAME_BYTES, 0);
-        Self(buffer)
+    pub fn new(buffer: &'a mut AppendBuffer) -> Self {
+        let offset = buffer.get_offset();
+        buffer.push(&[0; FRAME_BYTES]);
+        Self { buffer, offset }
     }
 
     pub fn get_length(&self) -> usize {
-        self.0.len()
+        (self.buffer.get_offset() - self.offset) as usize
     }
 
     pub fn push_record(&mut self, record: &LogRecord) {
@@ -164,19 +172,22 @@ impl<'a> BatchEncoder<'a> {
     }
 
     fn push_parts(&mut self, prefix: RecordPrefix, bytes: &[u8]) {
-        let start = self.0.len();
-        self.0.resize(start + FRAME_BYTES, 0);
-        prefix.serialize(self.0).expect("writing to a Vec cannot fail");
-        self.0.extend_from_slice(bytes);
-        let (frame, body) = self.0[start..].split_at_mut(FRAME_BYTES);
-        frame.copy_from_slice(bytemuck::bytes_of(&[body.len() as u32, crc32c::crc32c(body)]));
+        let prefix = files::encode(&prefix);
+        let frame =
+            [(prefix.len() + bytes.len()) as u32, crc32c::crc32c_append(crc32c::crc32c(&prefix), bytes)];
+        [bytemuck::bytes_of(&frame), &prefix, bytes].into_iter().for_each(|part| self.buffer.push(part));
     }
 
-    /// Frames the batch for `offset` of the segment and pads it to whole sectors.
-    pub fn finish(self, header: &SegmentHeader, offset: u64) {
-        let length = self.0.len() - FRAME_BYTES;
-        let frame = [length as u32, header.compute_batch_checksum(offset as usize, length)];
-        self.0[..FRAME_BYTES].copy_from_slice(bytemuck::bytes_of(&frame));
-        self.0.resize(self.0.len().next_multiple_of(SECTOR_BYTES), 0);
+    /// Frames the batch and pads it to whole sectors.
+    pub fn finish(self, header: &SegmentHeader) {
+        let length = self.get_length() - FRAME_BYTES;
+        let frame = [length as u32, header.compute_batch_checksum(self.offset as usize, length)];
+        self.buffer.get_pushed_bytes(self.offset)[..FRAME_BYTES].copy_from_slice(bytemuck::bytes_of(&frame));
+        pad_to_sector(self.buffer);
     }
+}
+
+pub(super) fn pad_to_sector(buffer: &mut AppendBuffer) {
+    let offset = buffer.get_offset() as usize;
+    buffer.push(&[0; SECTOR_BYTES][..offset.next_multiple_of(SECTOR_BYTES) - offset]);
 }

@@ -11,11 +11,12 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use mesa_types::{BlockId, Confirmation};
 
-use self::format::{BatchEncoder, SECTOR_BYTES, SegmentHeader, SegmentName, Watermark};
+use self::format::{BatchEncoder, SegmentHeader, SegmentName, Watermark, pad_to_sector};
 pub(crate) use self::reader::RecordLocation;
 pub use self::reader::{LogReader, LogReplay};
 use self::scan::LogScan;
 use crate::DataDirectory;
+use crate::direct_io::AppendBuffer;
 use crate::error::{Result, StorageError};
 use crate::files::{Metadata, NamedFile};
 
@@ -89,20 +90,19 @@ impl ActiveSegment {
         header: SegmentHeader,
         prior_height: u64,
         safety_state: &StoredSafetyState,
+        buffer: &mut AppendBuffer,
     ) -> Result<Self> {
         let name = SegmentName { sequence: header.sequence, prior_height };
-        let mut batch = Vec::new();
-        let mut encoder = BatchEncoder::new(&mut batch);
-        encoder.push_safety_state(safety_state);
-        encoder.finish(&header, SECTOR_BYTES as u64);
-        let mut bytes = header.encode_framed();
-        bytes.resize(SECTOR_BYTES, 0);
-        bytes.extend(batch);
         let path = name.get_path(log_path);
         let file = NamedFile::create_temporary(&path)?;
-        file.write_at(&bytes, 0)?;
-        let length = bytes.len() as u64;
-        Ok(Self { name, header, file: file.publish(&path)?, length, file_length: length })
+        buffer.attach(&file, 0)?;
+        buffer.push(&header.encode_framed());
+        pad_to_sector(buffer);
+        let mut encoder = BatchEncoder::new(buffer);
+        encoder.push_safety_state(safety_state);
+        encoder.finish(&header);
+        let file_length = buffer.write_to(&file, 0)?;
+        Ok(Self { name, header, file: file.publish(&path)?, length: buffer.get_offset(), file_length })
     }
 
     /// Creates a segment that vouches for none of the earlier ones.
@@ -111,6 +111,7 @@ impl ActiveSegment {
         sequence: u64,
         prior_height: u64,
         safety_state: &StoredSafetyState,
+        buffer: &mut AppendBuffer,
     ) -> Result<Self> {
         let header = SegmentHeader {
             chain_id: directory.get_chain_id(),
@@ -119,15 +120,22 @@ impl ActiveSegment {
             previous_length: 0,
             first_intact_sequence: sequence,
         };
-        Self::create(&directory.get_log_path(), header, prior_height, safety_state)
+        Self::create(&directory.get_log_path(), header, prior_height, safety_state, buffer)
     }
 
     /// Removes a torn tail. A batch that a killed process wrote without syncing becomes durable here.
-    fn resume(log_path: &Path, name: SegmentName, header: SegmentHeader, length: u64) -> Result<Self> {
+    fn resume(
+        log_path: &Path,
+        name: SegmentName,
+        header: SegmentHeader,
+        length: u64,
+        buffer: &mut AppendBuffer,
+    ) -> Result<Self> {
         let file = NamedFile::open_writable(&name.get_path(log_path))?;
         file.set_length(length)?;
         file.sync_data()?;
         crate::files::sync_parent(&file.path)?;
+        buffer.attach(&file, length)?;
         Ok(Self { name, header, file, length, file_length: length })
     }
 }
@@ -141,7 +149,7 @@ pub struct BlockLog {
     safety_state: StoredSafetyState,
     max_height: u64,
     reader: LogReader,
-    buffer: Vec<u8>,
+    buffer: AppendBuffer,
     failure: Option<StorageError>,
 }
 
@@ -152,7 +160,14 @@ impl BlockLog {
         if !SegmentName::list(&path)?.is_empty() || path.join(WATERMARK_FILE).exists() {
             return Err(StorageError::AlreadyInitialized { path: directory.get_path().to_owned() });
         }
-        ActiveSegment::create_first(directory, 0, 0, &StoredSafetyState::Genesis).map(drop)
+        ActiveSegment::create_first(
+            directory,
+            0,
+            0,
+            &StoredSafetyState::Genesis,
+            &mut AppendBuffer::default(),
+        )
+        .map(drop)
     }
 
     /// Opens the log and reads the records above `above_height`. A torn tail is removed. An absent or damaged log
@@ -161,14 +176,24 @@ impl BlockLog {
         let path = directory.get_log_path();
         let reader = LogReader::new(directory);
         let scan = LogScan::read(directory, above_height, &reader)?;
+        let mut buffer = AppendBuffer::default();
         let (segment, safety_state) = match (scan.find_new_damage(), scan.tail, &scan.safety_state) {
             (None, Some((name, header, length)), Some(safety_state)) => {
-                (ActiveSegment::resume(&path, name, header, length)?, safety_state.clone())
+                (ActiveSegment::resume(&path, name, header, length, &mut buffer)?, safety_state.clone())
             }
             (damage, ..) => {
                 let reason = damage.unwrap_or("the data directory has no block log").to_owned();
                 let state = StoredSafetyState::Lost { reason };
-                (ActiveSegment::create_first(directory, scan.next_sequence, scan.max_height, &state)?, state)
+                (
+                    ActiveSegment::create_first(
+                        directory,
+                        scan.next_sequence,
+                        scan.max_height,
+                        &state,
+                        &mut buffer,
+                    )?,
+                    state,
+                )
             }
         };
         let log = Self {
@@ -179,7 +204,7 @@ impl BlockLog {
             safety_state: safety_state.clone(),
             max_height: scan.max_height,
             reader: reader.clone(),
-            buffer: Vec::new(),
+            buffer,
             failure: None,
         };
         log.watermark_file.set_length(Watermark::default().encode_framed().len() as u64)?;
@@ -216,7 +241,13 @@ impl BlockLog {
                 previous_length: self.segment.length,
                 ..self.segment.header
             };
-            self.segment = ActiveSegment::create(&self.path, header, self.max_height, &self.safety_state)?;
+            self.segment = ActiveSegment::create(
+                &self.path,
+                header,
+                self.max_height,
+                &self.safety_state,
+                &mut self.buffer,
+            )?;
         }
         let segment = &mut self.segment;
         let mut encoder = BatchEncoder::new(&mut self.buffer);
@@ -234,13 +265,10 @@ impl BlockLog {
             let offset = segment.length + start as u64;
             locations.push(RecordLocation { segment: segment.name, offset, length: length as u32 });
         }
-        encoder.finish(&segment.header, segment.length);
-        let batch_end = segment.length + self.buffer.len() as u64;
-        if batch_end > segment.file_length {
-            self.buffer.resize(self.buffer.len() + ZERO_EXTENSION_BYTES, 0);
-            segment.file_length = batch_end + ZERO_EXTENSION_BYTES as u64;
-        }
-        segment.file.write_at(&self.buffer, segment.length)?;
+        encoder.finish(&segment.header);
+        let batch_end = self.buffer.get_offset();
+        let zero_count = if batch_end > segment.file_length { ZERO_EXTENSION_BYTES } else { 0 };
+        segment.file_length = segment.file_length.max(self.buffer.write_to(&segment.file, zero_count)?);
         segment.file.sync_data()?;
         segment.length = batch_end;
         self.write_watermark()?;

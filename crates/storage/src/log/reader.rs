@@ -12,9 +12,9 @@ use rustc_hash::FxHashMap;
 use super::LogRecord;
 use super::format::{DecodedRecord, PROPOSAL_PREFIX_BYTES, SegmentName, decode_record};
 use crate::DataDirectory;
-use crate::background::CacheEvictor;
+use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
-use crate::files::{self, NamedFile};
+use crate::files;
 
 /// The position of a record in the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -94,8 +94,15 @@ impl LogReader {
         self.index.lock().locations.get(block_id).copied()
     }
 
-    pub(crate) fn open_segment(&self, location: &RecordLocation) -> Result<NamedFile> {
-        NamedFile::open(&location.segment.get_path(&self.directory.get_log_path()))
+    /// Reads `length` bytes at `offset` of the segment that has `location`.
+    pub(crate) fn read_range(
+        &self,
+        location: &RecordLocation,
+        offset: u64,
+        length: usize,
+    ) -> Result<Vec<u8>> {
+        let mut reader = DirectReader::open(&location.segment.get_path(&self.directory.get_log_path()))?;
+        Ok(reader.read_range(offset, length)?.to_vec())
     }
 
     /// Reads the proposal at `location`.
@@ -107,8 +114,8 @@ impl LogReader {
     }
 
     fn read_record(&self, location: &RecordLocation) -> Result<LogRecord> {
-        let bytes = self.open_segment(location)?.read_at(location.offset, location.length as usize)?;
-        match decode_record(&bytes.into()) {
+        let bytes = Bytes::from(self.read_range(location, location.offset, location.length as usize)?);
+        match decode_record(&bytes, |proposal| bytes.slice_ref(proposal)) {
             Some((DecodedRecord::Chain(record), _)) => Ok(*record),
             _ => Err(self.describe_damage(location)),
         }
@@ -117,21 +124,6 @@ impl LogReader {
     fn describe_damage(&self, location: &RecordLocation) -> StorageError {
         let path = location.segment.get_path(&self.directory.get_log_path());
         StorageError::corrupt(&path, format!("the record at offset {} is invalid", location.offset))
-    }
-
-    /// Evicts the cached pages that precede the proposal of the finalized `block_id` in its segment. `evictor` holds
-    /// the progress in the newest such segment.
-    pub(crate) fn evict_pages_before(&self, block_id: &BlockId, evictor: &mut (u64, CacheEvictor)) {
-        let Some(location) = self.get_location(block_id) else { return };
-        if location.segment.sequence > evictor.0 {
-            *evictor = (location.segment.sequence, CacheEvictor::default());
-        }
-        if location.segment.sequence == evictor.0
-            && evictor.1.is_due(location.offset)
-            && let Ok(segment) = self.open_segment(&location)
-        {
-            evictor.1.evict_before(&segment, location.offset);
-        }
     }
 
     /// Removes the proposals below `height` from the in-memory index.

@@ -4,8 +4,6 @@
 //! of the file). An invalid batch is therefore a torn tail only if it has an absent sector and nothing shows that
 //! its fdatasync returned: no later batch, no later segment and no watermark beyond it.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -15,7 +13,8 @@ use super::format::{
 };
 use super::{LogReader, RecordLocation, StoredSafetyState, WATERMARK_FILE};
 use crate::DataDirectory;
-use crate::error::{IoContext, Result};
+use crate::direct_io::DirectReader;
+use crate::error::Result;
 use crate::files::Metadata;
 
 /// The content of the segments that can hold records above a height.
@@ -32,8 +31,6 @@ pub(super) struct LogScan {
     pub next_sequence: u64,
     /// Each defect, with the sequence of the segment that has it.
     defects: Vec<(u64, String)>,
-    /// The segment being scanned. The next one reuses its allocation.
-    buffer: Bytes,
 }
 
 impl LogScan {
@@ -51,13 +48,17 @@ impl LogScan {
             Some(name) if name.prior_height <= above_height => name.sequence,
             _ => 0,
         };
+        let mut previous_file = None;
         for name in &names[first_index..] {
             if name.sequence != expected_sequence {
                 let sequence = name.sequence.saturating_sub(1);
                 scan.defects.push((sequence, format!("log segment {sequence} is missing")));
             }
             expected_sequence = name.sequence + 1;
-            scan.read_segment(directory, *name, above_height, reader)?;
+            let mut file = DirectReader::open_reusing(&name.get_path(&log_path), previous_file)?;
+            let length = file.get_length()? as usize;
+            scan.read_segment(directory, *name, file.read_range(0, length)?, above_height, reader)?;
+            previous_file = Some(file);
         }
         scan.next_sequence = expected_sequence.max(watermark.map_or(0, |watermark| watermark.sequence + 1));
         let end = scan.tail.map(|(name, _, length)| Watermark { sequence: name.sequence, length });
@@ -81,17 +82,13 @@ impl LogScan {
         &mut self,
         directory: &DataDirectory,
         name: SegmentName,
+        segment: &[u8],
         above_height: u64,
         reader: &LogReader,
     ) -> Result<()> {
         let path = name.get_path(&directory.get_log_path());
-        let mut buffer = Vec::from(std::mem::take(&mut self.buffer));
-        buffer.clear();
-        File::open(&path).and_then(|mut file| file.read_to_end(&mut buffer)).add_context("read", &path)?;
-        self.buffer = buffer.into();
-        let segment = self.buffer.clone();
         self.max_height = self.max_height.max(name.prior_height);
-        let header = match SegmentHeader::decode(&segment, &path) {
+        let header = match SegmentHeader::decode(segment, &path) {
             Err(error) if error.is_damage() => {
                 self.defects.push((name.sequence, error.to_string()));
                 return Ok(());
@@ -111,14 +108,14 @@ impl LogScan {
         }
         let (mut offset, mut valid_length) = (SECTOR_BYTES, SECTOR_BYTES);
         while offset < segment.len() {
-            let Some(length) = header.decode_batch_length(&segment, offset) else {
+            let Some(length) = header.decode_batch_length(segment, offset) else {
                 offset += SECTOR_BYTES;
                 continue;
             };
             if offset != valid_length {
                 self.report_defect(name, &path, format!("the batch at offset {valid_length} is invalid"));
             }
-            let records = decode_batch(&segment, name, offset + FRAME_BYTES, length);
+            let records = decode_batch(segment, name, offset + FRAME_BYTES, length);
             offset += (FRAME_BYTES + length).next_multiple_of(SECTOR_BYTES);
             if let Some(records) = records {
                 valid_length = offset;
@@ -128,7 +125,7 @@ impl LogScan {
             }
         }
         // The first batch is synced before the segment gets its name.
-        if valid_length == SECTOR_BYTES || !is_unwritten_or_torn(&header, &segment, valid_length) {
+        if valid_length == SECTOR_BYTES || !is_unwritten_or_torn(&header, segment, valid_length) {
             self.report_defect(name, &path, format!("the batch at offset {valid_length} is invalid"));
         }
         self.tail = Some((name, header, valid_length as u64));
@@ -159,9 +156,10 @@ impl LogScan {
     }
 }
 
-/// Decodes the `length` bytes of records at `offset`. A batch is atomic: one invalid record invalidates it.
+/// Decodes the `length` bytes of records at `offset`. Proposals are returned without their bytes.
+/// A batch is atomic: one invalid record invalidates it.
 fn decode_batch(
-    segment: &Bytes,
+    segment: &[u8],
     name: SegmentName,
     mut offset: usize,
     length: usize,
@@ -169,7 +167,7 @@ fn decode_batch(
     let end = Some(offset + length).filter(|end| *end <= segment.len())?;
     let mut records = Vec::new();
     while offset < end {
-        let (record, length) = decode_record(&segment.slice(offset..end))?;
+        let (record, length) = decode_record(&segment[offset..end], |_| Bytes::new())?;
         records
             .push((record, RecordLocation { segment: name, offset: offset as u64, length: length as u32 }));
         offset += length;

@@ -6,6 +6,7 @@ use std::fs;
 use mesa_types::ChainId;
 use tempfile::TempDir;
 
+use super::format::SECTOR_BYTES;
 use super::*;
 
 const CHAIN_ID: ChainId = ChainId([7; 32]);
@@ -225,8 +226,8 @@ fn reader_finds_forks_and_detects_later_damage() {
     assert_eq!((reader.list_block_ids(5), reader.list_block_ids(4)), (ids.to_vec(), vec![]));
     assert_eq!(reader.read_proposal(&ids[1]), Ok(Some(vec![2; 32].into())));
     assert_eq!(reader.read_proposal(&BlockId::ZERO), Ok(None));
-    log.segment
-        .file
+    NamedFile::open_writable(&log.segment.file.path)
+        .unwrap()
         .write_at(&[0], reader.get_location(&ids[1]).unwrap().get_suffix_offset(1).unwrap())
         .unwrap();
     assert!(matches!(reader.read_proposal(&ids[1]), Err(StorageError::Corrupt { .. })));

@@ -53,7 +53,7 @@ impl SnapshotCapture {
             copy_table(state, |state| &state.markets[index].seats, lengths[0], writer)?;
             copy_table(state, |state| &state.markets[index].orders, lengths[1], writer)?;
         }
-        writer.flush()
+        Ok(())
     }
 }
 

@@ -18,6 +18,10 @@ fn get_fixture_path() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-1")
 }
 
+fn is_segment(name: &Path) -> bool {
+    name.extension().is_some_and(|extension| extension == "segment")
+}
+
 fn build_model() -> ChainModel {
     ChainModel::new(LAST_HEIGHT + 6, 3)
 }
@@ -83,13 +87,20 @@ fn the_committed_directory_opens_and_continues() {
 fn this_release_writes_the_committed_bytes() {
     let temporary = tempfile::tempdir().unwrap();
     write_directory(temporary.path(), &build_model());
-    let (actual, expected) = (read_files(temporary.path()), read_files(&get_fixture_path()));
+    let [actual, expected] = [temporary.path(), &get_fixture_path()].map(|root| {
+        let mut files = read_files(root);
+        // The number of zeros after a segment's last batch is not part of the format.
+        for (_, segment) in files.iter_mut().filter(|(name, _)| is_segment(name)) {
+            while segment.pop_if(|byte| *byte == 0).is_some() {}
+        }
+        files
+    });
     assert!(actual.keys().eq(expected.keys()), "files are {:?}", actual.keys());
     for (name, actual) in &actual {
         let mut pairs = actual.iter().zip(&expected[name]).enumerate();
         // A segment's random salt determines its header's checksum and each batch's.
         let is_salted = |offset| {
-            name.extension().is_some_and(|extension| extension == "segment")
+            is_segment(name)
                 && ((52..60).contains(&offset)
                     || (76..80).contains(&offset)
                     || (4..8).contains(&(offset % 512)))

@@ -1,15 +1,17 @@
 //! Serves snapshots and history to other validators.
 
 use std::collections::VecDeque;
-use std::fs::File;
+
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use crossbeam_channel::RecvTimeoutError;
-use mesa_storage::{BlockSummary, ChainStore, ConfirmationProof, DataDirectory, StorageError, StoredBlock};
+use mesa_storage::{
+    BlockSummary, ChainStore, ConfirmationProof, DataDirectory, DirectReader, StorageError, StoredBlock,
+};
 
 use super::link::{RequestQueue, SendFrame};
 use super::protocol::{
@@ -27,7 +29,7 @@ const CACHE_TIMEOUT: Duration = Duration::from_secs(10);
 
 enum Content {
     /// The open file stays readable after a newer snapshot replaces it.
-    File(File),
+    File(DirectReader),
     Encoded(Vec<u8>),
 }
 
@@ -75,22 +77,21 @@ impl SyncServer {
 
     fn read_chunk(&mut self, object: &Object, offset: u64) -> anyhow::Result<Chunk> {
         let index = self.cache.iter().position(|cached| cached.object == *object);
-        let content = match index.and_then(|index| self.cache.remove(index)) {
+        let mut content = match index.and_then(|index| self.cache.remove(index)) {
             Some(cached) => cached.content,
             None => self.load_object(object)?,
         };
         let object_length = match &content {
-            Content::File(file) => file.metadata()?.len(),
+            Content::File(file) => file.get_length()?,
             Content::Encoded(bytes) => bytes.len() as u64,
         };
         let remaining_length =
             object_length.checked_sub(offset).context("the offset is beyond the object")?;
         let chunk_length = remaining_length.min(CHUNK_BYTES) as usize;
-        let mut bytes = vec![0; chunk_length];
-        match &content {
-            Content::File(file) => file.read_exact_at(&mut bytes, offset)?,
-            Content::Encoded(encoded) => bytes.copy_from_slice(&encoded[offset as usize..][..chunk_length]),
-        }
+        let bytes = match &mut content {
+            Content::File(file) => file.read_range(offset, chunk_length)?.to_vec(),
+            Content::Encoded(encoded) => encoded[offset as usize..][..chunk_length].to_vec(),
+        };
         if object_length > CHUNK_BYTES {
             if self.cache.len() == CACHED_OBJECT_COUNT {
                 self.cache.pop_front();
@@ -103,7 +104,7 @@ impl SyncServer {
     fn load_object(&self, object: &Object) -> anyhow::Result<Content> {
         Ok(Content::Encoded(match object {
             Object::Snapshot { height } => {
-                return Ok(Content::File(File::open(self.directory.get_snapshot_path(*height))?));
+                return Ok(Content::File(DirectReader::open(&self.directory.get_snapshot_path(*height))?));
             }
             Object::Sidecar { height } => encode(&self.directory.read_stored_snapshot(*height)?.sidecar),
             Object::Blocks { heights } => encode(&self.read_batch(heights.clone())?),

@@ -1,0 +1,204 @@
+//! Bulk I/O that bypasses the page cache, where the file system supports that.
+//!
+//! On a virtual machine, each page that the cache has never used faults into the host, which costs more than the
+//! write itself (`journal/block-log.md`). Direct I/O needs aligned offsets, lengths and buffers.
+
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::error::{IoContext, Result};
+use crate::files::NamedFile;
+
+const ALIGNMENT: usize = 4096;
+const READ_AHEAD_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(4096))]
+struct AlignedBlock([u8; ALIGNMENT]);
+
+/// Aligned memory that only grows.
+#[derive(Default)]
+struct AlignedBuffer(Vec<AlignedBlock>);
+
+impl AlignedBuffer {
+    fn get_bytes(&self) -> &[u8] {
+        bytemuck::cast_slice(&self.0)
+    }
+
+    /// Returns the first `length` bytes, growing the buffer if needed.
+    fn reserve_bytes(&mut self, length: usize) -> &mut [u8] {
+        self.0.resize(self.0.len().max(length.div_ceil(ALIGNMENT)), AlignedBlock::zeroed());
+        &mut bytemuck::cast_slice_mut(&mut self.0)[..length]
+    }
+}
+
+/// Switches `file` to direct I/O. If the file system refuses, the aligned calls go through the page cache.
+#[allow(unsafe_code, reason = "the standard library cannot change the flags of an open file")]
+fn enable_direct_io(file: &NamedFile) {
+    #[cfg(target_os = "linux")]
+    // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
+    unsafe {
+        libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(&file.file), libc::F_SETFL, libc::O_DIRECT);
+    }
+}
+
+/// Reads a file through one reusable buffer.
+pub struct DirectReader {
+    pub(crate) file: NamedFile,
+    buffer: AlignedBuffer,
+    /// The file range that `buffer` holds.
+    buffered: std::ops::Range<u64>,
+    /// The offset of the next [`Read::read`].
+    position: u64,
+}
+
+impl DirectReader {
+    /// Opens the file at `path`.
+    pub fn open(path: &Path) -> Result<Self> {
+        let file = NamedFile::open(path)?;
+        enable_direct_io(&file);
+        Ok(Self { file, buffer: AlignedBuffer::default(), buffered: 0..0, position: 0 })
+    }
+
+    /// Opens `path`, and takes over the buffer of `previous`.
+    pub(crate) fn open_reusing(path: &Path, previous: Option<Self>) -> Result<Self> {
+        Ok(Self { buffer: previous.map(|reader| reader.buffer).unwrap_or_default(), ..Self::open(path)? })
+    }
+
+    /// Returns the file's length.
+    pub fn get_length(&self) -> Result<u64> {
+        self.file.get_length()
+    }
+
+    /// Returns the `length` bytes at `offset`.
+    pub fn read_range(&mut self, offset: u64, length: usize) -> Result<&[u8]> {
+        self.read_ahead(offset, length, length)
+    }
+
+    /// Like [`Self::read_range`], but fetches `fetch_length` bytes if it has to read the file.
+    pub(crate) fn read_ahead(&mut self, offset: u64, length: usize, fetch_length: usize) -> Result<&[u8]> {
+        let end = offset + length as u64;
+        if offset < self.buffered.start || end > self.buffered.end {
+            self.fill_buffer(offset, fetch_length).add_context("read", &self.file.path)?;
+        }
+        if end > self.buffered.end {
+            return Err(io::ErrorKind::UnexpectedEof.into()).add_context("read", &self.file.path);
+        }
+        Ok(&self.buffer.get_bytes()[(offset - self.buffered.start) as usize..][..length])
+    }
+
+    /// Buffers at least `length` bytes at `offset`, or up to the end of the file.
+    fn fill_buffer(&mut self, offset: u64, length: usize) -> io::Result<()> {
+        let skipped = offset as usize % ALIGNMENT;
+        let (start, mut filled) = (offset - skipped as u64, 0);
+        let bytes = self.buffer.reserve_bytes((skipped + length).next_multiple_of(ALIGNMENT));
+        self.buffered = start..start;
+        // Only the end of the file yields an unaligned count.
+        while filled < bytes.len() && filled.is_multiple_of(ALIGNMENT) {
+            match self.file.file.read_at(&mut bytes[filled..], start + filled as u64) {
+                Ok(0) => break,
+                Ok(count) => filled += count,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.buffered.end += filled as u64;
+        Ok(())
+    }
+}
+
+impl Read for DirectReader {
+    fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        if !self.buffered.contains(&self.position) {
+            self.fill_buffer(self.position, READ_AHEAD_BYTES)?;
+        }
+        let (start, end) = (self.position - self.buffered.start, self.buffered.end - self.buffered.start);
+        let count =
+            self.buffer.get_bytes().get(start as usize..end as usize).unwrap_or_default().read(output)?;
+        self.position += count as u64;
+        Ok(count)
+    }
+}
+
+/// Collects bytes for the end of a file, and writes them in whole aligned blocks.
+#[derive(Default)]
+pub(crate) struct AppendBuffer {
+    buffer: AlignedBuffer,
+    /// The aligned file offset of the buffer.
+    start: u64,
+    length: usize,
+}
+
+impl AppendBuffer {
+    /// Prepares to append to `file` at `offset`, and switches it to direct I/O.
+    pub fn attach(&mut self, file: &NamedFile, offset: u64) -> Result<()> {
+        self.length = offset as usize % ALIGNMENT;
+        self.start = offset - self.length as u64;
+        file.read_into(self.buffer.reserve_bytes(self.length), self.start)?;
+        enable_direct_io(file);
+        Ok(())
+    }
+
+    /// Returns the file offset of the next byte.
+    pub fn get_offset(&self) -> u64 {
+        self.start + self.length as u64
+    }
+
+    pub fn get_buffered_length(&self) -> usize {
+        self.length
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.buffer.reserve_bytes(self.length + bytes.len())[self.length..].copy_from_slice(bytes);
+        self.length += bytes.len();
+    }
+
+    /// Returns the bytes that were pushed at `offset` and later, which must not have been written yet.
+    pub fn get_pushed_bytes(&mut self, offset: u64) -> &mut [u8] {
+        &mut self.buffer.reserve_bytes(self.length)[(offset - self.start) as usize..]
+    }
+
+    /// Writes the buffer and at least `zero_count` zeros, and returns the end of those. The next write repeats the
+    /// last partial block.
+    pub fn write_to(&mut self, file: &NamedFile, zero_count: usize) -> Result<u64> {
+        let bytes = self.buffer.reserve_bytes((self.length + zero_count).next_multiple_of(ALIGNMENT));
+        bytes[self.length..].fill(0);
+        file.write_at(bytes, self.start)?;
+        let (end, whole_length) = (self.start + bytes.len() as u64, self.length - self.length % ALIGNMENT);
+        bytes.copy_within(whole_length..self.length, 0);
+        self.start += whole_length as u64;
+        self.length -= whole_length;
+        Ok(end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unaligned_appends_and_reads_round_trip() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("file");
+        let mut expected = b"existing".to_vec();
+        std::fs::write(&path, &expected).unwrap();
+        let (file, mut buffer) = (NamedFile::open_writable(&path).unwrap(), AppendBuffer::default());
+        buffer.attach(&file, 8).unwrap();
+        for length in [0, 1, 4087, 4096, 5000, 3 << 20, 7] {
+            let bytes: Vec<_> = (0..length).map(|index| (index % 251) as u8).collect();
+            buffer.push(&bytes);
+            buffer.write_to(&file, 100).unwrap();
+            let mut reader = DirectReader::open(&path).unwrap();
+            assert!(reader.read_range(expected.len() as u64, length).unwrap() == bytes);
+            expected.extend(bytes);
+        }
+        file.set_length(buffer.get_offset()).unwrap();
+        let (mut reader, mut actual) = (DirectReader::open(&path).unwrap(), Vec::new());
+        reader.read_to_end(&mut actual).unwrap();
+        assert!(actual == expected);
+        assert!(reader.read_range(expected.len() as u64 - 1, 2).unwrap_err().is_damage());
+    }
+}
