@@ -24,5 +24,6 @@ mod topics;
 mod tracker;
 
 pub use config::RpcConfig;
+pub use listener::serve_routes;
 pub use node::{Admission, Node, PendingTransaction, Refusal, Unavailable};
 pub use server::RpcServer;

@@ -35,12 +35,13 @@ const TOO_MANY_CONNECTIONS_RESPONSE: &[u8] =
 /// Counts a connection against the limit, also after it becomes a WebSocket.
 type ConnectionPermit = Arc<OwnedSemaphorePermit>;
 
-pub(crate) async fn accept_connections(backend: Arc<Backend>, listener: TcpListener, extra_routes: Router) {
-    let permits = Arc::new(Semaphore::new(backend.config.max_connections));
-    let router = Router::new()
-        .route("/", get(upgrade_to_websocket).post(answer_post))
-        .with_state(backend)
-        .merge(extra_routes);
+pub(crate) fn build_routes(backend: Arc<Backend>) -> Router {
+    Router::new().route("/", get(upgrade_to_websocket).post(answer_post)).with_state(backend)
+}
+
+/// Serves `router` on at most `max_connections` connections, and closes inactive ones.
+pub async fn serve_routes(listener: TcpListener, router: Router, max_connections: usize) {
+    let permits = Arc::new(Semaphore::new(max_connections));
     loop {
         let mut socket = match listener.accept().await {
             Ok((socket, _)) => socket,

@@ -42,9 +42,15 @@ impl RpcServer {
         }))
     }
 
-    /// Serves the API on `/`, and `extra_routes` on other paths, until the future is dropped.
-    pub async fn serve(self, listener: TcpListener, extra_routes: axum::Router) {
-        crate::listener::accept_connections(self.0, listener, extra_routes).await;
+    /// Serves the API on `/` until the future is dropped.
+    pub async fn serve(self, listener: TcpListener) {
+        let max_connections = self.0.config.max_connections;
+        crate::serve_routes(listener, crate::listener::build_routes(self.0), max_connections).await;
+    }
+
+    /// Answers one JSON-RPC message as an HTTP POST would. A notification has no response.
+    pub async fn handle_message(&self, message: &[u8]) -> Option<bytes::Bytes> {
+        crate::dispatch::handle_message(&self.0, message).await
     }
 
     /// Reports outcomes to the clients that await them. Call it for every confirmed block in order, after the

@@ -170,7 +170,7 @@ fn start_client_services(
             .block_on(tokio::net::TcpListener::bind(address))
             .with_context(|| format!("cannot bind {key} {address}"))
     };
-    runtime.spawn(server.clone().serve(bind("rpc_listen", config.rpc_listen)?, axum::Router::new()));
+    runtime.spawn(server.clone().serve(bind("rpc_listen", config.rpc_listen)?));
     if let Some(address) = config.monitoring_listen {
         let routes = monitoring::build_routes(node.clone(), metrics);
         runtime.spawn(axum::serve(bind("monitoring_listen", address)?, routes).into_future());

@@ -154,7 +154,7 @@ impl TestChain {
             .enable_all()
             .build()
             .unwrap();
-        runtime.spawn(async { server.serve(listener.try_into().unwrap(), Default::default()).await });
+        runtime.spawn(async { server.serve(listener.try_into().unwrap()).await });
         TestServer { address, runtime: Some(runtime) }
     }
 
