@@ -1,0 +1,41 @@
+"""The Python client of the Mesa ledger. `docs/python.md` is its manual."""
+
+from . import instructions, models
+from .book import LocalBook
+from .client import Client, ClientOptions
+from .errors import (
+    InvalidProofError,
+    InvalidResponseError,
+    MesaError,
+    OutcomeUnknownError,
+    RpcError,
+    TransportError,
+    WrongChainError,
+)
+from .keys import SigningKey
+from .submission import Outcome, is_applied
+from .subscription import Subscription
+from .transactions import SignedTransaction, TransactionBody
+from .wallet import Wallet
+
+__all__ = [
+    "Client",
+    "ClientOptions",
+    "InvalidProofError",
+    "InvalidResponseError",
+    "LocalBook",
+    "MesaError",
+    "Outcome",
+    "OutcomeUnknownError",
+    "RpcError",
+    "SignedTransaction",
+    "SigningKey",
+    "Subscription",
+    "TransactionBody",
+    "TransportError",
+    "Wallet",
+    "WrongChainError",
+    "instructions",
+    "is_applied",
+    "models",
+]

@@ -1,0 +1,250 @@
+"""Typed calls with retries and failover."""
+
+import asyncio
+import math
+import time
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from typing import Any, Self, TypedDict, TypeVar, Unpack
+
+from . import models
+from .failover import ClientOptions, Endpoints
+from .models import Commitment, Page, Response, TransactionRecord
+from .proofs import Committee, verify_account_proof, verify_receipt_proof
+from .submission import Outcome, Submission
+from .subscription import Subscription
+from .transactions import SignedTransaction
+
+__all__ = ["Client", "ClientOptions", "ReadOptions"]
+
+T = TypeVar("T")
+U = TypeVar("U")
+_SLOT_CACHE_SECONDS = 1
+_PAGE_ITEMS = 1000
+
+
+class ReadOptions(TypedDict, total=False):
+    """The keyword arguments of every read. The default reflects every slot finalized before the call."""
+
+    commitment: Commitment
+    min_context_slot: int
+
+
+def _add_options(params: Mapping[str, Any], options: ReadOptions) -> dict[str, Any]:
+    if unknown := options.keys() - ReadOptions.__optional_keys__:
+        raise TypeError(f"unexpected keyword argument {unknown.pop()!r}")
+    return {
+        **params,
+        "commitment": options.get("commitment"),
+        "minContextSlot": options.get("min_context_slot"),
+    }
+
+
+class Client:
+    """A client of one chain. It uses one validator until that fails, then the next."""
+
+    def __init__(self, endpoints: Endpoints, genesis: models.GenesisInfo) -> None:
+        self.endpoints = endpoints
+        self.genesis = genesis
+        self._committee = Committee(genesis.genesis)
+        self._slot_lock = asyncio.Lock()
+        self._slot_reading = (-math.inf, 0)
+
+    @classmethod
+    async def connect(
+        cls, addresses: str | Sequence[str] = "127.0.0.1:8900", options: ClientOptions | None = None
+    ) -> Self:
+        """Connects to the first of `addresses` that answers and serves the chain."""
+        endpoints = Endpoints(
+            addresses.split(",") if isinstance(addresses, str) else addresses, options or ClientOptions()
+        )
+
+        async def connect_endpoint(index: int) -> models.GenesisInfo:
+            socket = await endpoints.open_socket(index)
+            endpoints.add_connection(index, socket)
+            return socket.genesis
+
+        return cls(endpoints, await endpoints.retry_attempt(connect_endpoint, 0))
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the shared connections. Each subscription is closed separately."""
+        self.endpoints.close()
+
+    async def _call_and_check(
+        self, method: str, params: Mapping[str, Any], result_type: type[T], check: Callable[[T], U]
+    ) -> U:
+        async def attempt(index: int) -> U:
+            connection = await self.endpoints.get_connection(index)
+            return check(await connection.call_method(method, params, result_type))
+
+        return await self.endpoints.retry_attempt(attempt, self.endpoints.options.retry_timeout)
+
+    async def call_method(self, method: str, params: Mapping[str, Any], result_type: type[T]) -> T:
+        """Calls any method of `docs/api.md`."""
+        return await self._call_and_check(method, params, result_type, lambda result: result)
+
+    async def _read(self, method: str, result_type: type[T], options: ReadOptions, **params: Any) -> T:
+        return await self.call_method(method, _add_options(params, options), result_type)
+
+    async def _iter_pages(
+        self, method: str, result_type: type[Response[Page[T]]], options: ReadOptions, **params: Any
+    ) -> AsyncIterator[T]:
+        cursor = None
+        while True:
+            response = await self._read(method, result_type, options, cursor=cursor, **params)
+            for item in response.value.items:
+                yield item
+            if (cursor := response.value.next_cursor) is None:
+                return
+            # After a failover, the next page must not come from an older state.
+            options = {**options, "min_context_slot": response.context.slot}
+
+    async def get_status(self) -> models.Status:
+        return (await self.call_method("getStatus", {}, Response[models.Status])).value
+
+    async def get_slot(self, **options: Unpack[ReadOptions]) -> int:
+        return (await self._read("getSlot", Response[int], options)).value
+
+    async def get_balance(self, account: int, **options: Unpack[ReadOptions]) -> Response[models.Account]:
+        return await self._read("getBalance", Response[models.Account], options, account=account)
+
+    async def get_balances(
+        self, accounts: Sequence[int], **options: Unpack[ReadOptions]
+    ) -> Response[list[models.Account | None]]:
+        return await self._read(
+            "getBalances", Response[list[models.Account | None]], options, accounts=list(accounts)
+        )
+
+    async def get_wallet(self, wallet: int, **options: Unpack[ReadOptions]) -> Response[models.WalletInfo]:
+        return await self._read("getWallet", Response[models.WalletInfo], options, wallet=wallet)
+
+    async def get_assets(self, **options: Unpack[ReadOptions]) -> Response[list[models.Asset]]:
+        return await self._read("getAssets", Response[list[models.Asset]], options)
+
+    async def get_markets(self, **options: Unpack[ReadOptions]) -> Response[list[models.Market]]:
+        return await self._read("getMarkets", Response[list[models.Market]], options)
+
+    async def get_book(
+        self, market: int, depth: int | None = None, **options: Unpack[ReadOptions]
+    ) -> Response[models.Book]:
+        return await self._read("getBook", Response[models.Book], options, market=market, depth=depth)
+
+    async def get_orders(
+        self, market: int, wallet: int, **options: Unpack[ReadOptions]
+    ) -> Response[models.Seat | None]:
+        return await self._read(
+            "getOrders", Response[models.Seat | None], options, market=market, wallet=wallet
+        )
+
+    async def get_transaction(
+        self, transaction_id: str, **options: Unpack[ReadOptions]
+    ) -> Response[TransactionRecord | None]:
+        return await self._read(
+            "getTransaction", Response[TransactionRecord | None], options, id=transaction_id
+        )
+
+    async def get_block(
+        self, height: int | None = None, **options: Unpack[ReadOptions]
+    ) -> Response[models.Block]:
+        return await self._read("getBlock", Response[models.Block], options, height=height)
+
+    async def get_raw_blocks(
+        self, first_height: int, limit: int | None = None, **options: Unpack[ReadOptions]
+    ) -> Response[list[models.RawBlock]]:
+        return await self._read(
+            "getRawBlocks", Response[list[models.RawBlock]], options, firstHeight=first_height, limit=limit
+        )
+
+    async def find_height(self, timestamp_ms: int, **options: Unpack[ReadOptions]) -> Response[int | None]:
+        return await self._read("findHeight", Response[int | None], options, timestampMs=timestamp_ms)
+
+    def iter_holds(self, account: int, **options: Unpack[ReadOptions]) -> AsyncIterator[models.Hold]:
+        """Yields the live holds from or to `account`."""
+        return self._iter_pages("getHolds", Response[Page[models.Hold]], options, account=account)
+
+    def iter_history(
+        self,
+        account: int,
+        *,
+        oldest_first: bool = False,
+        min_height: int | None = None,
+        max_height: int | None = None,
+        **options: Unpack[ReadOptions],
+    ) -> AsyncIterator[TransactionRecord]:
+        """Yields the transactions that changed the balance of `account`, newest first."""
+        params = {
+            "account": account,
+            "oldestFirst": oldest_first,
+            "minHeight": min_height,
+            "maxHeight": max_height,
+        }
+        return self._iter_pages(
+            "getHistory", Response[Page[TransactionRecord]], options, limit=_PAGE_ITEMS, **params
+        )
+
+    def iter_by_reference(
+        self, reference: str, **options: Unpack[ReadOptions]
+    ) -> AsyncIterator[TransactionRecord]:
+        """Yields the transactions with a payment reference, newest first. Anyone can use any reference."""
+        return self._iter_pages(
+            "findTransactions", Response[Page[TransactionRecord]], options, reference=reference
+        )
+
+    async def get_verified_balance(
+        self, account: int, **options: Unpack[ReadOptions]
+    ) -> Response[models.Account]:
+        """Reads an account and checks its proof. A validator that sends an invalid proof is skipped."""
+        return await self._call_and_check(
+            "getAccountProof",
+            _add_options({"account": account}, options),
+            Response[models.AccountProof],
+            lambda response: verify_account_proof(self._committee, account, response.value, **options),
+        )
+
+    async def get_verified_receipt(
+        self, transaction_id: str, **options: Unpack[ReadOptions]
+    ) -> Response[models.Receipt]:
+        """Reads a receipt and checks its proof. A validator that sends an invalid proof is skipped."""
+        commitment = options.get("commitment", "finalized")
+        return await self._call_and_check(
+            "getReceiptProof",
+            _add_options({"id": transaction_id}, options),
+            Response[models.ReceiptProof],
+            lambda response: verify_receipt_proof(
+                self._committee, transaction_id, response.value, commitment
+            ),
+        )
+
+    async def estimate_slot_after(self, seconds: float) -> int:
+        """Returns the slot that is about `seconds` ahead of the confirmed slot."""
+        async with self._slot_lock:
+            if time.monotonic() - self._slot_reading[0] >= _SLOT_CACHE_SECONDS:
+                slot = await self.get_slot(commitment="confirmed")
+                self._slot_reading = (time.monotonic(), slot)
+        read_time, slot = self._slot_reading
+        return slot + math.ceil(
+            (seconds + time.monotonic() - read_time) * 1000 / self.genesis.genesis.slot_duration_ms
+        )
+
+    async def submit_transactions(
+        self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
+    ) -> list[Outcome]:
+        """Submits new transactions and waits for their outcomes, or raises `OutcomeUnknownError`."""
+        return await Submission(self.endpoints, transactions, commitment, is_first=True).run_to_end()
+
+    async def resubmit_transactions(
+        self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
+    ) -> list[Outcome]:
+        """Like `submit_transactions` if a validator may hold them already. A refusal is then no outcome."""
+        return await Submission(self.endpoints, transactions, commitment, is_first=False).run_to_end()
+
+    async def subscribe(
+        self, topic: models.Topic, commitment: Commitment = "finalized", after_height: int | None = None
+    ) -> Subscription:
+        """Subscribes to the blocks above `after_height`, or to future blocks."""
+        return await Subscription.open(self.endpoints, topic, commitment, after_height)

@@ -1,0 +1,179 @@
+"""JSON-RPC calls to one validator, multiplexed on one WebSocket."""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Iterator, Mapping
+from typing import Any, Self, TypeVar
+
+import msgspec
+from websockets.asyncio.client import ClientConnection, connect
+from websockets.exceptions import WebSocketException
+
+from .errors import InvalidResponseError, MesaError, RpcError, TransportError, WrongChainError
+from .models import ErrorObject, GenesisInfo, Response
+from .proofs import compute_chain_id
+
+T = TypeVar("T")
+_MAX_RESPONSE_BYTES = 128 << 20
+_CLOSE_TIMEOUT_SECONDS = 1
+
+
+class _Termination(msgspec.Struct):
+    error: ErrorObject
+
+
+class Message(msgspec.Struct):
+    """A response or a notification, whose content is decoded later."""
+
+    id: int | None = None
+    error: ErrorObject | None = None
+    result: msgspec.Raw = msgspec.Raw()
+    method: str | None = None
+    params: msgspec.Raw = msgspec.Raw()
+
+    def decode_result(self, result_type: type[T]) -> T:
+        if self.error is not None:
+            raise RpcError(self.error)
+        return decode_json(self.result, result_type)
+
+
+def decode_json(data: bytes | msgspec.Raw, value_type: type[T]) -> T:
+    """Decodes and validates JSON. Decimal strings become `int`."""
+    try:
+        return msgspec.json.decode(data, type=value_type, strict=False)
+    except msgspec.DecodeError as error:
+        raise InvalidResponseError(f"response is invalid: {error}") from None
+
+
+@contextlib.contextmanager
+def convert_transport_errors(address: str) -> Iterator[None]:
+    """Raises `TransportError` for a socket failure or a timeout."""
+    try:
+        yield
+    except (OSError, WebSocketException) as error:
+        raise TransportError(f"connection to {address} failed: {str(error) or 'timeout'}") from error
+
+
+class Socket:
+    """A WebSocket to a validator whose chain has been checked."""
+
+    genesis: GenesisInfo
+
+    def __init__(self, address: str, websocket: ClientConnection) -> None:
+        self.address = address
+        self._websocket = websocket
+
+    @classmethod
+    async def open(cls, address: str, chain_id: str | None, timeout: float) -> Self:
+        """Connects to `host:port`, which may have the prefix `http://`, `https://`, `ws://` or `wss://`."""
+        scheme, _, location = address.rpartition("://")
+        url = f"{scheme.replace('http', 'ws') or 'ws'}://{location}"
+        with convert_transport_errors(address):
+            websocket = await connect(
+                url,
+                compression=None,
+                max_size=_MAX_RESPONSE_BYTES,
+                open_timeout=timeout,
+                close_timeout=_CLOSE_TIMEOUT_SECONDS,
+                ping_interval=None,
+                proxy=None,
+            )
+        socket = cls(address, websocket)
+        try:
+            socket.genesis = (
+                await socket.call_exclusively("getGenesis", {}, Response[GenesisInfo], timeout)
+            ).value
+            actual = compute_chain_id(socket.genesis.genesis)
+            if actual != socket.genesis.chain_id or actual != (chain_id or actual).lower():
+                raise WrongChainError(
+                    f"{address} serves chain {actual}, expected {chain_id or socket.genesis.chain_id}"
+                )
+        except BaseException:
+            socket.abort()
+            raise
+        return socket
+
+    async def send_request(self, request_id: int, method: str, params: Mapping[str, Any]) -> None:
+        """Sends a request without the parameters that are `None`."""
+        present = {name: value for name, value in params.items() if value is not None}
+        request = msgspec.json.encode(
+            {"jsonrpc": "2.0", "id": request_id, "method": method, "params": present}
+        )
+        with convert_transport_errors(self.address):
+            await self._websocket.send(request, text=True)
+
+    async def receive_message(self, timeout: float | None) -> Message:
+        """Returns the next message. An error that belongs to no call is raised."""
+        with convert_transport_errors(self.address):
+            async with asyncio.timeout(timeout):
+                message = decode_json(await self._websocket.recv(decode=False), Message)
+        if message.method == "termination":
+            raise RpcError(decode_json(message.params, _Termination).error)
+        if message.id is None and message.error is not None:
+            raise RpcError(message.error)
+        return message
+
+    async def call_exclusively(
+        self, method: str, params: Mapping[str, Any], result_type: type[T], timeout: float
+    ) -> T:
+        """Calls a method while nothing else uses the socket."""
+        await self.send_request(0, method, params)
+        return (await self.receive_message(timeout)).decode_result(result_type)
+
+    def abort(self) -> None:
+        """Closes the socket without waiting for the validator."""
+        self._websocket.transport.abort()
+
+
+class Connection:
+    """Concurrent calls on one socket. It does not reconnect."""
+
+    def __init__(self, socket: Socket, timeout: float) -> None:
+        self._socket = socket
+        self._timeout = timeout
+        self._request_ids = itertools.count(1)
+        self._calls: dict[int | None, asyncio.Future[Message | None]] = {}
+        self._failure: str | None = None
+        self._reader = asyncio.create_task(self._route_responses())
+
+    @property
+    def is_open(self) -> bool:
+        return self._failure is None
+
+    async def call_method(self, method: str, params: Mapping[str, Any], result_type: type[T]) -> T:
+        request_id = next(self._request_ids)
+        response: asyncio.Future[Message | None] = asyncio.get_running_loop().create_future()
+        self._calls[request_id] = response
+        try:
+            with convert_transport_errors(self._socket.address):
+                async with asyncio.timeout(self._timeout):
+                    if self.is_open:
+                        await self._socket.send_request(request_id, method, params)
+                    message = await response if self.is_open else None
+            if message is None:
+                raise TransportError(self._failure)
+        except TransportError as error:
+            self.close(str(error))
+            raise
+        finally:
+            del self._calls[request_id]
+        return message.decode_result(result_type)
+
+    def close(self, cause: str = "the connection is closed") -> None:
+        """Fails every call in progress with `cause`."""
+        self._failure = self._failure or cause
+        self._socket.abort()
+        self._reader.cancel()
+        for response in self._calls.values():
+            if not response.done():
+                response.set_result(None)
+
+    async def _route_responses(self) -> None:
+        try:
+            while True:
+                message = await self._socket.receive_message(None)
+                if (response := self._calls.get(message.id)) and not response.done():
+                    response.set_result(message)
+        except MesaError as error:
+            self.close(str(error))

@@ -1,0 +1,46 @@
+"""The exceptions of the package."""
+
+from collections.abc import Sequence
+
+from .models import ErrorObject
+from .transactions import SignedTransaction
+
+
+class MesaError(Exception):
+    """The base class. `is_retryable` says whether the request may succeed later or on another validator."""
+
+    is_retryable = True
+
+
+class RpcError(MesaError):
+    """A validator answered with an error. `name` is stable; `docs/api.md` lists the names."""
+
+    def __init__(self, error: ErrorObject) -> None:
+        super().__init__(f"{error.message} ({error.data.name})")
+        self.name = error.data.name
+        self.details = error.data
+        self.is_retryable = error.is_retryable
+
+
+class TransportError(MesaError):
+    """A connection failed or timed out."""
+
+
+class InvalidResponseError(MesaError):
+    """A validator's message violates the protocol."""
+
+
+class WrongChainError(MesaError):
+    """A validator serves another chain."""
+
+
+class InvalidProofError(MesaError):
+    """A proof does not show what it claims."""
+
+
+class OutcomeUnknownError(MesaError):
+    """A submission timed out, and may still apply. Pass `transactions` to `resubmit_transactions`."""
+
+    def __init__(self, transactions: Sequence[SignedTransaction], open_id: str, last_status: str) -> None:
+        super().__init__(f"the outcome of transaction {open_id} is unknown; last status: {last_status}")
+        self.transactions = transactions

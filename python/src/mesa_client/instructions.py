@@ -1,0 +1,243 @@
+"""One function per instruction of the specification. Amounts are minor units; keys are hexadecimal."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Literal
+
+from .encoding import decode_hex, encode_choice, encode_integer, encode_list
+from .models import Side
+
+MAX_REFERENCE_BYTES = 35
+
+
+class ResourceKind(IntEnum):
+    WALLET = 0
+    ACCOUNT = 1
+    ASSET = 2
+    MARKET = 3
+    HOLDS = 4
+    REGISTRY = 5
+
+
+Resource = tuple[ResourceKind, int]
+_HOLDS = (ResourceKind.HOLDS, 0)
+_REGISTRY = (ResourceKind.REGISTRY, 0)
+
+
+@dataclass(frozen=True, slots=True)
+class Instruction:
+    """An encoded instruction with the resources that it must declare."""
+
+    encoding: bytes
+    writes: Sequence[Resource] = ()
+    reads: Sequence[Resource] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Leg:
+    """One movement of funds between two accounts."""
+
+    from_account: int
+    to_account: int
+    amount: int
+
+    def encode(self) -> bytes:
+        return _encode_ids(from_account=self.from_account, to_account=self.to_account) + encode_integer(
+            "amount", self.amount, 8
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class Quote:
+    """The terms of one order. `quantity` counts lots, and `price` is quote units per lot."""
+
+    client_order_id: int
+    side: Side
+    price: int
+    quantity: int
+
+    def encode(self) -> bytes:
+        side = encode_choice("side", self.side, ("buy", "sell"))
+        return (
+            _encode_values(client_order_id=self.client_order_id)
+            + side
+            + _encode_values(price=self.price, quantity=self.quantity)
+        )
+
+
+def _encode_ids(**fields: int) -> bytes:
+    return b"".join([encode_integer(name, value, 4) for name, value in fields.items()])
+
+
+def _encode_values(**fields: int) -> bytes:
+    return b"".join([encode_integer(name, value, 8) for name, value in fields.items()])
+
+
+def _encode_reference(reference: str) -> bytes:
+    encoded = reference.encode()
+    if len(encoded) > MAX_REFERENCE_BYTES:
+        raise ValueError(f"reference has {len(encoded)} bytes, expected at most {MAX_REFERENCE_BYTES}")
+    return bytes([len(encoded)]) + encoded
+
+
+def _list_accounts(*accounts: int) -> list[Resource]:
+    return [(ResourceKind.ACCOUNT, account) for account in accounts]
+
+
+def _build_market_instruction(
+    tag: int, market: int, fields: bytes, accounts: Sequence[int] = ()
+) -> Instruction:
+    writes = [(ResourceKind.MARKET, market), *_list_accounts(*accounts)]
+    return Instruction(bytes([tag]) + _encode_ids(market=market) + fields, writes)
+
+
+def _build_supply_instruction(tag: int, asset: int, account: int, amount: int) -> Instruction:
+    fields = _encode_ids(asset=asset, account=account) + _encode_values(amount=amount)
+    return Instruction(bytes([tag]) + fields, [(ResourceKind.ASSET, asset), *_list_accounts(account)])
+
+
+def noop() -> Instruction:
+    """Consumes a nonce and a fee."""
+    return Instruction(bytes([0]))
+
+
+def transfer(from_account: int, to_account: int, amount: int, reference: str = "") -> Instruction:
+    """Pays between two accounts in one asset."""
+    fields = Leg(from_account, to_account, amount).encode() + _encode_reference(reference)
+    return Instruction(bytes([1]) + fields, _list_accounts(from_account, to_account))
+
+
+def settle(legs: Sequence[Leg], reference: str = "") -> Instruction:
+    """Runs up to 64 legs atomically. The owner of each `from_account` must sign."""
+    fields = encode_list("legs", [leg.encode() for leg in legs], 64) + _encode_reference(reference)
+    accounts = [account for leg in legs for account in (leg.from_account, leg.to_account)]
+    return Instruction(bytes([2]) + fields, _list_accounts(*accounts))
+
+
+def mint(asset: int, account: int, amount: int) -> Instruction:
+    """Creates units. The issuer must sign."""
+    return _build_supply_instruction(3, asset, account, amount)
+
+
+def burn(asset: int, account: int, amount: int) -> Instruction:
+    """Destroys units. The issuer and the account's owner must sign."""
+    return _build_supply_instruction(4, asset, account, amount)
+
+
+def open_wallet(key: str) -> Instruction:
+    """Opens a wallet with an account in asset 0. The `WalletOpened` event has its id."""
+    return Instruction(bytes([5]) + decode_hex("key", key, 32), [_REGISTRY])
+
+
+def open_account(wallet: int, asset: int) -> Instruction:
+    """Opens an account for any wallet."""
+    writes = [_REGISTRY, (ResourceKind.WALLET, wallet)]
+    return Instruction(
+        bytes([6]) + _encode_ids(wallet=wallet, asset=asset), writes, [(ResourceKind.ASSET, asset)]
+    )
+
+
+def create_asset(issuer: int, decimals: int, symbol: str) -> Instruction:
+    """Creates an asset. The operator must sign."""
+    if len(symbol.encode()) > 16:
+        raise ValueError(f"symbol has {len(symbol.encode())} bytes, expected at most 16")
+    fields = (
+        _encode_ids(issuer=issuer)
+        + encode_integer("decimals", decimals, 1)
+        + symbol.encode().ljust(16, b"\0")
+    )
+    return Instruction(bytes([7]) + fields, [_REGISTRY])
+
+
+def create_market(base_asset: int, quote_asset: int, tick_size: int, lot_size: int) -> Instruction:
+    """Creates a market. The operator must sign."""
+    assets = _encode_ids(base_asset=base_asset, quote_asset=quote_asset)
+    return Instruction(
+        bytes([8]) + assets + _encode_values(tick_size=tick_size, lot_size=lot_size), [_REGISTRY]
+    )
+
+
+def deposit(market: int, account: int, amount: int) -> Instruction:
+    """Moves funds into the sender's seat."""
+    return _build_market_instruction(
+        9, market, _encode_ids(account=account) + _encode_values(amount=amount), [account]
+    )
+
+
+def withdraw(market: int, account: int, amount: int) -> Instruction:
+    """Moves free funds out of the sender's seat."""
+    return _build_market_instruction(
+        10, market, _encode_ids(account=account) + _encode_values(amount=amount), [account]
+    )
+
+
+def place_order(
+    market: int,
+    quote: Quote,
+    time_in_force: Literal["gtc", "ioc", "post_only"] = "gtc",
+    self_trade: Literal["cancel_resting", "cancel_taking"] = "cancel_resting",
+    funding: tuple[int, int] | None = None,
+) -> Instruction:
+    """Places an order from the sender's seat or, if `ioc`, from the base and quote accounts in `funding`."""
+    fields = (
+        quote.encode()
+        + encode_choice("time_in_force", time_in_force, ("gtc", "ioc", "post_only"))
+        + encode_choice("self_trade", self_trade, ("cancel_resting", "cancel_taking"))
+        + (b"\1" + _encode_ids(base_account=funding[0], quote_account=funding[1]) if funding else b"\0")
+    )
+    return _build_market_instruction(11, market, fields, funding or ())
+
+
+def cancel_order(market: int, client_order_id: int) -> Instruction:
+    """Cancels one of the sender's orders."""
+    return _build_market_instruction(12, market, _encode_values(client_order_id=client_order_id))
+
+
+def replace_quotes(market: int, quotes: Iterable[Quote]) -> Instruction:
+    """Replaces all of the sender's orders with up to 32 post-only quotes. With none, it cancels all."""
+    return _build_market_instruction(
+        13, market, encode_list("quotes", [quote.encode() for quote in quotes], 32)
+    )
+
+
+def schedule_cancel(market: int, cancel_at_slot: int) -> Instruction:
+    """Cancels all of the sender's orders at a slot. 0 clears the schedule."""
+    return _build_market_instruction(14, market, _encode_values(cancel_at_slot=cancel_at_slot))
+
+
+def place_hold(
+    from_account: int, to_account: int, amount: int, expiry_slot: int, reference: str = ""
+) -> Instruction:
+    """Reserves funds. The hold's id is the transaction's nonce."""
+    fields = Leg(from_account, to_account, amount).encode() + _encode_values(expiry_slot=expiry_slot)
+    writes = [_HOLDS, *_list_accounts(from_account)]
+    return Instruction(
+        bytes([15]) + fields + _encode_reference(reference), writes, _list_accounts(to_account)
+    )
+
+
+def capture_hold(from_account: int, to_account: int, hold_id: int, amount: int) -> Instruction:
+    """Takes `amount` of a hold and releases the rest. The recipient must sign."""
+    fields = _encode_ids(from_account=from_account, to_account=to_account) + _encode_values(
+        hold_id=hold_id, amount=amount
+    )
+    return Instruction(bytes([16]) + fields, [_HOLDS, *_list_accounts(from_account, to_account)])
+
+
+def void_hold(from_account: int, to_account: int, hold_id: int) -> Instruction:
+    """Releases a hold. The recipient must sign."""
+    fields = _encode_ids(from_account=from_account, to_account=to_account) + _encode_values(hold_id=hold_id)
+    return Instruction(
+        bytes([17]) + fields, [_HOLDS, *_list_accounts(from_account)], _list_accounts(to_account)
+    )
+
+
+def rotate_key(key: str) -> Instruction:
+    """Replaces the sender's key and revokes its trade key."""
+    return Instruction(bytes([18]) + decode_hex("key", key, 32))
+
+
+def set_trade_key(key: str | None) -> Instruction:
+    """Sets the key that may trade from the sender's seats. `None` revokes it."""
+    return Instruction(bytes([19]) + (bytes(32) if key is None else decode_hex("key", key, 32)))

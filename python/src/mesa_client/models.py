@@ -1,0 +1,440 @@
+"""The API's JSON objects as typed values. `docs/api.md` describes the fields, which are snake_case here.
+
+Amounts are `int` minor units, hashes and keys are hexadecimal `str`, and base64 fields are `bytes`.
+"""
+
+from typing import Generic, Literal, TypeVar
+
+from msgspec import Struct, field
+
+T = TypeVar("T")
+Commitment = Literal["confirmed", "finalized"]
+Side = Literal["buy", "sell"]
+
+
+class _Model(Struct, rename="camel"):
+    pass
+
+
+class _TypedModel(_Model, tag_field="type"):
+    pass
+
+
+class Context(_Model):
+    """The block that a response reflects."""
+
+    slot: int
+    height: int
+    commitment: Commitment
+
+
+class Response(_Model, Generic[T]):
+    context: Context
+    value: T
+
+
+class Page(_Model, Generic[T]):
+    items: list[T]
+    next_cursor: str | None
+
+
+class ErrorData(_Model):
+    name: str
+    expected: str | None = None
+    actual: str | None = None
+    retry_after_ms: int | None = None
+
+
+class ErrorObject(_Model):
+    code: int
+    message: str
+    data: ErrorData
+
+    @property
+    def is_retryable(self) -> bool:
+        return 2000 <= self.code < 3000 or self.data.name in ("internal_error", "slow_consumer")
+
+
+class BlsIdentity(Struct):
+    key: str
+    proof_of_possession: str
+
+
+class Validator(Struct):
+    stake: int
+    key: str
+    bls: BlsIdentity | None = None
+
+
+class Genesis(Struct):
+    """The content of `genesis.json`."""
+
+    version: int
+    name: str
+    state_hash: str
+    scheme: Literal["ed25519", "bls"]
+    slot_duration_ms: int
+    window_timeout_ms: int
+    epoch_length_windows: int
+    max_block_bytes: int
+    validators: list[Validator]
+
+
+class GenesisInfo(_Model):
+    chain_id: str
+    genesis: Genesis
+    operator: int
+    treasury: int
+    min_fee: int
+
+
+class NodeStatus(_Model):
+    validator: int
+    version: str
+    readiness: str
+    halt_reason: str | None
+    current_slot: int
+    leader: int
+    auditor: str
+    pending_transaction_count: int
+    executed_transaction_count: int
+
+
+class Status(_Model):
+    chain_id: str
+    confirmed_slot: int
+    confirmed_height: int
+    finalized_slot: int
+    finalized_height: int
+    node: NodeStatus
+
+
+class Account(_Model):
+    id: int
+    wallet: int
+    asset: int
+    balance: int
+    held: int
+
+
+class WalletInfo(_Model):
+    id: int
+    key: str
+    trade_key: str | None
+    nonce: int
+    accounts: list[Account]
+
+    def get_account(self, asset: int) -> Account:
+        """Returns the wallet's account in `asset`."""
+        for account in self.accounts:
+            if account.asset == asset:
+                return account
+        raise LookupError(f"wallet {self.id} has no account in asset {asset}")
+
+
+class Asset(_Model):
+    id: int
+    symbol: str
+    decimals: int
+    issuer: int
+    supply: int
+
+
+class Market(_Model):
+    id: int
+    base_asset: int
+    quote_asset: int
+    tick_size: int
+    lot_size: int
+
+
+class PriceLevel(_Model):
+    price: int
+    quantity: int
+
+
+class Book(_Model):
+    bids: list[PriceLevel]
+    asks: list[PriceLevel]
+
+
+class Order(_Model):
+    client_order_id: int
+    side: Side
+    price: int
+    quantity: int
+    sequence: int
+
+
+class Seat(_Model):
+    base_free: int
+    base_locked: int
+    quote_free: int
+    quote_locked: int
+    cancel_at_slot: int | None
+    orders: list[Order]
+
+
+class Hold(_Model):
+    from_account: int = field(name="from")
+    to_account: int = field(name="to")
+    hold_id: int
+    amount: int
+    expiry_slot: int
+
+
+class Block(_Model):
+    id: str
+    slot: int
+    height: int
+    parent_id: str
+    timestamp_ms: int
+    state_hash: str
+    receipts_hash: str
+    result_hash: str
+
+
+class RawBlock(_Model):
+    header: bytes
+    payload: bytes
+    receipts: bytes
+    result: bytes
+    confirmation: bytes | None
+
+
+class BalanceChange(_TypedModel):
+    account: int
+    amount: int
+    balance: int
+
+
+class Fee(BalanceChange, tag="fee"):
+    pass
+
+
+class Debit(BalanceChange, tag="debit"):
+    pass
+
+
+class Credit(BalanceChange, tag="credit"):
+    pass
+
+
+class WalletOpened(_TypedModel, tag="wallet_opened"):
+    wallet: int
+
+
+class AccountOpened(_TypedModel, tag="account_opened"):
+    account: int
+    wallet: int
+    asset: int
+
+
+class AssetCreated(_TypedModel, tag="asset_created"):
+    asset: int
+
+
+class MarketCreated(_TypedModel, tag="market_created"):
+    market: int
+
+
+class OrderChange(_Model):
+    market: int
+    wallet: int
+    client_order_id: int
+    side: Side
+    price: int
+    quantity: int
+
+
+class OrderPlaced(OrderChange, tag="order_placed"):
+    pass
+
+
+class OrderCancelled(OrderChange, tag="order_cancelled"):
+    pass
+
+
+class Fill(_TypedModel, tag="fill"):
+    maker: OrderChange
+    remaining: int
+
+
+class HoldPlaced(Hold, tag="hold_placed"):
+    pass
+
+
+class HoldClosed(_TypedModel, tag="hold_closed"):
+    from_account: int = field(name="from")
+    to_account: int = field(name="to")
+    hold_id: int
+    amount: int
+    reason: str
+
+
+Event = (
+    Fee
+    | Debit
+    | Credit
+    | WalletOpened
+    | AccountOpened
+    | AssetCreated
+    | MarketCreated
+    | OrderPlaced
+    | OrderCancelled
+    | Fill
+    | HoldPlaced
+    | HoldClosed
+)
+
+
+class Receipt(_Model):
+    """`code` is `applied` or names the failure."""
+
+    id: str
+    code: str
+    index: int
+    events: list[Event]
+
+
+class TransactionRecord(_Model):
+    slot: int
+    height: int
+    timestamp_ms: int
+    entry_index: int
+    commitment: Commitment
+    wallet: int | None
+    nonce: int | None
+    reference: str
+    transaction: bytes
+    receipt: Receipt
+
+
+class Executed(TransactionRecord, tag_field="status", tag="executed"):
+    """The transaction consumed its nonce. `receipt.code` tells whether it applied."""
+
+
+class Superseded(_Model, tag_field="status", tag="superseded"):
+    """Another transaction consumed the nonce. This one had no effect."""
+
+
+class Expired(_Model, tag_field="status", tag="expired"):
+    """The expiry slot passed. The transaction had no effect."""
+
+
+class Refused(_Model, tag_field="status", tag="refused"):
+    """The validator did not admit the transaction."""
+
+    error: ErrorObject
+
+
+class Pending(_Model, tag_field="status", tag="pending"):
+    missing_nonce: int | None
+
+
+class Unknown(_Model, tag_field="status", tag="unknown"):
+    pass
+
+
+TransactionStatus = Executed | Superseded | Expired | Refused | Pending | Unknown
+
+
+class ResultProof(_Model):
+    header: bytes
+    results: bytes
+    confirmation: bytes
+
+
+class AccountProof(_Model):
+    account: int
+    record: bytes
+    path: bytes
+    state: bytes
+    block: ResultProof
+
+
+class ReceiptProof(_Model):
+    entry_index: int
+    receipt: bytes
+    path: bytes
+    block: ResultProof
+
+
+class SlotsTopic(_TypedModel, tag="slots"):
+    pass
+
+
+class BlocksTopic(_TypedModel, tag="blocks"):
+    pass
+
+
+class AccountsTopic(_TypedModel, tag="accounts"):
+    accounts: list[int]
+
+
+class BookTopic(_TypedModel, tag="book"):
+    market: int
+
+
+class TradesTopic(_TypedModel, tag="trades"):
+    market: int
+
+
+class FillsTopic(_TypedModel, tag="fills"):
+    wallet: int
+
+
+Topic = SlotsTopic | BlocksTopic | AccountsTopic | BookTopic | TradesTopic | FillsTopic
+
+
+class LevelChange(_Model):
+    side: Side
+    price: int
+    added: int
+    removed: int
+
+
+class Trade(_Model):
+    market: int
+    transaction_id: str
+    price: int
+    quantity: int
+    maker_side: Side
+    maker_wallet: int
+    maker_order_id: int
+    maker_remaining: int
+    taker_wallet: int
+    taker_order_id: int
+
+
+class SlotUpdate(_TypedModel, tag="slot"):
+    """Every block of `SlotsTopic`, and a periodic cursor on a topic without changes."""
+
+
+class BlockUpdate(Block, tag="block"):
+    pass
+
+
+class TransactionsUpdate(_TypedModel, tag="transactions"):
+    transactions: list[TransactionRecord]
+
+
+class BookSnapshot(Book, tag="book_snapshot"):
+    pass
+
+
+class BookDelta(_TypedModel, tag="book_delta"):
+    changes: list[LevelChange]
+
+
+class TradesUpdate(_TypedModel, tag="trades"):
+    trades: list[Trade]
+
+
+Update = SlotUpdate | BlockUpdate | TransactionsUpdate | BookSnapshot | BookDelta | TradesUpdate
+
+
+class Notification(_Model):
+    context: Context
+    previous_height: int
+    update: Update

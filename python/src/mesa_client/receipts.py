@@ -1,0 +1,81 @@
+"""Decodes the receipt that a proof covers (specification, section 5)."""
+
+import struct
+from collections.abc import Callable
+
+from . import models
+
+_HEADER = struct.Struct("<32sHHI")
+_FIRST_FAILURE_CODE = 100
+_FAILURE_NAMES = (
+    "invalid_fee_account",
+    "insufficient_fee_funds",
+    "undeclared_resource",
+    "invalid_amount",
+    "unknown_wallet",
+    "unknown_account",
+    "unknown_asset",
+    "unknown_market",
+    "asset_mismatch",
+    "not_authorized",
+    "insufficient_funds",
+    "overflow",
+    "limit_exceeded",
+    "invalid_key",
+    "invalid_parameter",
+    "invalid_price",
+    "no_seat",
+    "duplicate_order_id",
+    "would_cross",
+    "unknown_order",
+    "account_exists",
+    "unknown_hold",
+    "hold_expired",
+)
+FINAL_CODE_NAMES = {0: "applied", **dict(enumerate(_FAILURE_NAMES, _FIRST_FAILURE_CODE))}
+"""The codes with which a transaction consumes its nonce."""
+_SIDES: tuple[models.Side, ...] = ("buy", "sell")
+_HOLD_CLOSE_REASONS = ("captured", "voided", "expired")
+
+
+def _name_side(fields: tuple[int, ...]) -> tuple[int, int, int, models.Side, int, int]:
+    market, wallet, client_order_id, side, price, quantity = fields[:6]
+    return market, wallet, client_order_id, _SIDES[side], price, quantity
+
+
+# The field layout and the constructor of each event, by tag.
+_EVENTS: list[tuple[str, Callable[..., models.Event]]] = [
+    ("<IQQ", models.Fee),
+    ("<IQQ", models.Debit),
+    ("<IQQ", models.Credit),
+    ("<I", models.WalletOpened),
+    ("<III", models.AccountOpened),
+    ("<I", models.AssetCreated),
+    ("<I", models.MarketCreated),
+    ("<IIQBQQ", lambda *fields: models.OrderPlaced(*_name_side(fields))),
+    ("<IIQBQQ", lambda *fields: models.OrderCancelled(*_name_side(fields))),
+    ("<IIQBQQQ", lambda *fields: models.Fill(models.OrderChange(*_name_side(fields)), fields[6])),
+    ("<IIQQQ", models.HoldPlaced),
+    (
+        "<IIQQB",
+        lambda *fields: models.HoldClosed(
+            fields[0], fields[1], fields[2], fields[3], _HOLD_CLOSE_REASONS[fields[4]]
+        ),
+    ),
+]
+
+
+def decode_receipt(encoding: bytes) -> models.Receipt:
+    """Raises `ValueError` unless `encoding` is the receipt of an applied or failed transaction."""
+    try:
+        receipt_id, code, index, event_count = _HEADER.unpack_from(encoding)
+        offset, events = _HEADER.size, []
+        for _ in range(event_count):
+            layout, build_event = _EVENTS[encoding[offset]]
+            events.append(build_event(*struct.unpack_from(layout, encoding, offset + 1)))
+            offset += 1 + struct.calcsize(layout)
+    except (IndexError, struct.error):
+        raise ValueError("the receipt is malformed") from None
+    if code not in FINAL_CODE_NAMES:
+        raise ValueError(f"the receipt has code {code}, expected one that consumes the nonce")
+    return models.Receipt(receipt_id.hex(), FINAL_CODE_NAMES[code], index, events)

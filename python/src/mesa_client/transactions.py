@@ -1,0 +1,104 @@
+"""Encodes and signs transactions (specification, section 3)."""
+
+import struct
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Self
+
+from blake3 import blake3
+
+from .encoding import decode_hex, encode_integer, encode_list
+from .instructions import Instruction, Resource, ResourceKind
+from .keys import SigningKey
+
+_TRANSACTION_VERSION = 1
+_AUTHORIZATION_BYTES = 96
+_MAX_TRANSACTION_BYTES = 8192
+_ENVELOPE = struct.Struct("<BIQQQIB")
+"""The version, wallet, nonce, expiry slot, fee, fee account and cosigner count."""
+
+
+def hash_keyed(chain_id: str, data: bytes) -> bytes:
+    """Computes `K(data)`."""
+    return blake3(data, key=decode_hex("chain_id", chain_id, 32)).digest()
+
+
+@dataclass(frozen=True, slots=True)
+class SignedTransaction:
+    """A transaction that applies at most once, however often it is submitted. Store `encoding` to resume."""
+
+    id: str
+    wallet: int
+    nonce: int
+    expiry_slot: int
+    encoding: bytes
+
+    @classmethod
+    def decode(cls, chain_id: str, encoding: bytes) -> Self:
+        """Reads the envelope and computes the id. The validator checks the rest."""
+        minimum = _ENVELOPE.size + _AUTHORIZATION_BYTES
+        if not minimum <= len(encoding) <= _MAX_TRANSACTION_BYTES:
+            raise ValueError(
+                f"encoding has {len(encoding)} bytes, expected {minimum} to {_MAX_TRANSACTION_BYTES}"
+            )
+        _, wallet, nonce, expiry_slot, _, _, cosigner_count = _ENVELOPE.unpack_from(encoding)
+        body = encoding[: -_AUTHORIZATION_BYTES * (1 + cosigner_count)]
+        return cls(hash_keyed(chain_id, body).hex(), wallet, nonce, expiry_slot, encoding)
+
+
+def _encode_resources(name: str, required: Iterable[Resource], implicit: Iterable[Resource]) -> bytes:
+    resources = dict.fromkeys(required)
+    for resource in implicit:
+        resources.pop(resource, None)
+    return encode_list(name, [struct.pack("<BI", *resource) for resource in resources], 255)
+
+
+@dataclass(frozen=True, slots=True)
+class TransactionBody:
+    """The signed part of a transaction. It declares exactly what `instruction` requires."""
+
+    wallet: int
+    nonce: int
+    expiry_slot: int
+    fee: int
+    fee_account: int
+    instruction: Instruction
+    cosigners: Sequence[int] = ()
+
+    def encode(self) -> bytes:
+        instruction = self.instruction
+        implicit_writes = [(ResourceKind.WALLET, self.wallet), (ResourceKind.ACCOUNT, self.fee_account)]
+        return b"".join(
+            [
+                bytes([_TRANSACTION_VERSION]),
+                encode_integer("wallet", self.wallet, 4),
+                encode_integer("nonce", self.nonce, 8),
+                encode_integer("expiry_slot", self.expiry_slot, 8),
+                encode_integer("fee", self.fee, 8),
+                encode_integer("fee_account", self.fee_account, 4),
+                encode_list(
+                    "cosigners", [encode_integer("cosigner", wallet, 4) for wallet in self.cosigners], 31
+                ),
+                _encode_resources("writes", instruction.writes, implicit_writes),
+                _encode_resources("reads", instruction.reads, [*implicit_writes, *instruction.writes]),
+                instruction.encoding,
+            ]
+        )
+
+    def compute_id(self, chain_id: str) -> str:
+        """Returns what each party passes to `SigningKey.authorize_transaction`."""
+        return hash_keyed(chain_id, self.encode()).hex()
+
+    def attach_authorizations(
+        self, chain_id: str, authorizations: Sequence[bytes | SigningKey]
+    ) -> SignedTransaction:
+        """Appends a key's authorization for the sender, then for each cosigner."""
+        if len(authorizations) != 1 + len(self.cosigners):
+            raise ValueError(
+                f"authorizations has {len(authorizations)} items, expected {1 + len(self.cosigners)}"
+            )
+        encoding = self.encode()
+        transaction_id = hash_keyed(chain_id, encoding).hex()
+        for item in authorizations:
+            encoding += item.authorize_transaction(transaction_id) if isinstance(item, SigningKey) else item
+        return SignedTransaction(transaction_id, self.wallet, self.nonce, self.expiry_slot, encoding)

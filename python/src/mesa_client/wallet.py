@@ -1,0 +1,134 @@
+"""Signs and submits one wallet's transactions."""
+
+import contextlib
+import itertools
+from collections.abc import Iterable, Sequence
+from typing import Self
+
+from .client import Client
+from .errors import MesaError
+from .instructions import Instruction, noop
+from .keys import SigningKey
+from .models import Commitment, Executed, Response, Superseded, WalletInfo
+from .submission import MAX_BATCH_TRANSACTIONS, Outcome, Submission
+from .transactions import SignedTransaction, TransactionBody
+
+_FEE_ASSET = 0
+
+
+class Wallet:
+    """A wallet with its key. Its methods may run concurrently; transactions apply in signing order.
+
+    If a transaction is refused, expires or is abandoned, the wallet fills its nonce with a `noop` so that
+    later ones can apply. It never signs an instruction twice, so no retry can pay twice.
+    """
+
+    def __init__(self, client: Client, key: SigningKey, info: WalletInfo) -> None:
+        self.client = client
+        self.id = info.id
+        self._key = key
+        self._fee_account = info.get_account(_FEE_ASSET).id
+        self._first_unconsumed_nonce = self._next_nonce = info.nonce
+        self._active_nonces: set[int] = set()
+
+    @classmethod
+    async def open(cls, client: Client, key: SigningKey) -> Self:
+        """Reads the nonce of `key.wallet` and checks that `key` is its key or its trade key."""
+        if key.wallet is None:
+            raise ValueError("key.wallet is None, expected a wallet id")
+        info = (await client.get_wallet(key.wallet, commitment="confirmed")).value
+        if key.public_key not in (info.key, info.trade_key):
+            raise ValueError(f"the key for wallet {info.id} is {key.public_key}, expected {info.key}")
+        return cls(client, key, info)
+
+    async def execute_instruction(
+        self, instruction: Instruction, commitment: Commitment = "finalized"
+    ) -> Outcome:
+        """Signs `instruction`, submits it and waits for its outcome."""
+        return (await self.execute_instructions([instruction], commitment))[0]
+
+    async def execute_instructions(
+        self, instructions: Iterable[Instruction], commitment: Commitment = "finalized"
+    ) -> list[Outcome]:
+        """Sends each instruction as a transaction of its own. One may fail while the others apply."""
+        return await self.submit_transactions(await self.sign_instructions(instructions), commitment)
+
+    async def sign_instructions(self, instructions: Iterable[Instruction]) -> list[SignedTransaction]:
+        """Signs with consecutive nonces and the minimum fee. Store the result if it must survive a crash."""
+        instructions = list(instructions)
+        expiry_slot = await self._estimate_expiry_slot()
+        transactions = [
+            self._sign_instruction(nonce, expiry_slot, instruction)
+            for nonce, instruction in enumerate(instructions, self._next_nonce)
+        ]
+        self._next_nonce += len(transactions)
+        return transactions
+
+    async def submit_transactions(
+        self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
+    ) -> list[Outcome]:
+        """Submits new transactions and waits for their outcomes, or raises `OutcomeUnknownError`."""
+        return await self._run_submission(transactions, commitment, is_first=True)
+
+    async def resubmit_transactions(
+        self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
+    ) -> list[Outcome]:
+        """Like `submit_transactions` if a validator may hold them already. A refusal is then no outcome."""
+        return await self._run_submission(transactions, commitment, is_first=False)
+
+    async def _run_submission(
+        self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_first: bool
+    ) -> list[Outcome]:
+        submission = Submission(self.client.endpoints, transactions, commitment, is_first=is_first)
+        open_nonces = {transaction.nonce for transaction in transactions}
+        self._active_nonces |= open_nonces
+        try:
+            while (outcomes := submission.poll_outcomes()) is None:
+                endings, missing_nonces = await submission.run_attempt()
+                # In descending order, so that a run of unused nonces at the end is assigned again.
+                for nonce, outcome in reversed(endings):
+                    open_nonces.discard(nonce)
+                    self._release_nonce(nonce, outcome)
+                if missing_nonces:
+                    # The next attempt reports the gap again if this fails.
+                    with contextlib.suppress(MesaError):
+                        await self._fill_gaps(min(missing_nonces))
+        finally:
+            self._active_nonces -= open_nonces
+        if any(isinstance(outcome, Superseded) for outcome in outcomes):
+            # Another process uses this wallet. If the read fails, the next outcome repeats it.
+            with contextlib.suppress(MesaError):
+                self._observe_chain_nonce(
+                    (await self.client.get_wallet(self.id, commitment="confirmed")).value.nonce
+                )
+        return outcomes
+
+    def _release_nonce(self, nonce: int, outcome: Outcome) -> None:
+        self._active_nonces.discard(nonce)
+        if isinstance(outcome, Executed | Superseded):
+            self._observe_chain_nonce(nonce + 1)
+        elif nonce >= self._first_unconsumed_nonce and nonce + 1 == self._next_nonce:
+            self._next_nonce = nonce
+
+    def _observe_chain_nonce(self, chain_nonce: int) -> None:
+        self._first_unconsumed_nonce = max(self._first_unconsumed_nonce, chain_nonce)
+        self._next_nonce = max(self._next_nonce, chain_nonce)
+
+    async def _fill_gaps(self, first_missing_nonce: int) -> None:
+        expiry_slot = await self._estimate_expiry_slot()
+        nonces = range(
+            max(first_missing_nonce, self._first_unconsumed_nonce), max(self._active_nonces, default=0)
+        )
+        gaps = itertools.islice(
+            (nonce for nonce in nonces if nonce not in self._active_nonces), MAX_BATCH_TRANSACTIONS
+        )
+        if transactions := [self._sign_instruction(nonce, expiry_slot, noop()).encoding for nonce in gaps]:
+            await self.client.call_method("submit", {"transactions": transactions}, Response[object])
+
+    async def _estimate_expiry_slot(self) -> int:
+        return await self.client.estimate_slot_after(self.client.endpoints.options.transaction_lifetime)
+
+    def _sign_instruction(self, nonce: int, expiry_slot: int, instruction: Instruction) -> SignedTransaction:
+        genesis = self.client.genesis
+        body = TransactionBody(self.id, nonce, expiry_slot, genesis.min_fee, self._fee_account, instruction)
+        return body.attach_authorizations(genesis.chain_id, [self._key])

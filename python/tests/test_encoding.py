@@ -1,0 +1,75 @@
+"""Checks the encoder against the published vectors, without a cluster."""
+
+import base64
+import json
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import REPOSITORY
+
+from mesa_client import SignedTransaction, SigningKey, TransactionBody, instructions
+from mesa_client.instructions import Instruction, Leg, Quote
+from mesa_client.receipts import FINAL_CODE_NAMES
+
+DOCUMENT = json.loads((REPOSITORY / "docs/test-vectors.json").read_bytes())
+KEYS = {key["wallet"]: SigningKey(bytes.fromhex(key["seed"])) for key in DOCUMENT["keys"]}
+
+
+def convert_fields(fields: dict[str, Any]) -> dict[str, Any]:
+    """Converts a vector's fields to keyword arguments."""
+    arguments: dict[str, Any] = {}
+    for name, value in fields.items():
+        if name == "legs":
+            value = [Leg(**convert_fields(leg)) for leg in value]
+        elif name == "quotes":
+            value = [Quote(**convert_fields(quote)) for quote in value]
+        elif name == "quote":
+            value = Quote(**convert_fields(value))
+        elif name == "funding" and value:
+            value = (value["base_account"], value["quote_account"])
+        elif isinstance(value, str) and value.isdigit():
+            value = int(value)
+        arguments[f"{name}_account" if name in ("from", "to") else name] = value
+    return arguments
+
+
+@pytest.mark.parametrize("vector", DOCUMENT["vectors"], ids=lambda vector: vector["instruction"]["name"])
+def test_vector_is_reproduced(vector: dict[str, Any]) -> None:
+    fields, chain_id = convert_fields(vector["instruction"]), DOCUMENT["chain_id"]
+    instruction: Instruction = getattr(instructions, fields.pop("name"))(**fields)
+    envelope = [int(vector[name]) for name in ("wallet", "nonce", "expiry_slot", "fee", "fee_account")]
+    wallet, nonce, expiry_slot, fee, fee_account = envelope
+    body = TransactionBody(wallet, nonce, expiry_slot, fee, fee_account, instruction, vector["cosigners"])
+    assert (body.encode().hex(), body.compute_id(chain_id)) == (vector["body"], vector["id"])
+    transaction = body.attach_authorizations(chain_id, [KEYS[signer] for signer in (wallet, *body.cosigners)])
+    assert transaction == SignedTransaction.decode(chain_id, base64.b64decode(vector["transaction"]))
+
+
+def test_code_names_match_the_openrpc_document() -> None:
+    names = json.loads((REPOSITORY / "docs/openrpc.json").read_bytes())["components"]["schemas"]["Code"][
+        "enum"
+    ]
+    assert list(FINAL_CODE_NAMES.values()) == ["applied", *names[names.index("invalid_fee_account") :]]
+
+
+def test_invalid_fields_are_named() -> None:
+    with pytest.raises(ValueError, match="amount is -1, expected 0 to 18446744073709551615"):
+        instructions.transfer(1, 2, -1)
+    with pytest.raises(TypeError, match=r"amount is 12\.5, expected an int"):
+        instructions.transfer(1, 2, 12.5)  # type: ignore[arg-type]
+    with pytest.raises(ValueError, match="reference has 36 bytes"):
+        instructions.transfer(1, 2, 1, "é" * 18)
+    with pytest.raises(ValueError, match="legs has 65 items"):
+        instructions.settle([Leg(1, 2, 3)] * 65)
+
+
+def test_key_file_is_private_and_never_overwritten(tmp_path: Path) -> None:
+    key, path = SigningKey.generate(), tmp_path / "key.json"
+    key.write_file(path)
+    assert SigningKey.read_file(path).public_key == key.public_key
+    with pytest.raises(FileExistsError):
+        SigningKey.generate().write_file(path)
+    path.chmod(0o644)
+    with pytest.raises(PermissionError, match="mode 644"):
+        SigningKey.read_file(path)
