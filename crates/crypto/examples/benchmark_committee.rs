@@ -26,8 +26,9 @@ fn measure_operation<T>(name: &str, repeat_count: usize, operation: impl Fn() ->
 fn main() {
     let (domain, digest) = (SigningDomain::Vote, [1; 32]);
     measure_operation("SigningKey::from_seed", 1001, || SigningKey::from_seed(digest));
+    let schemes = [SignatureScheme::Ed25519, SignatureScheme::Bls];
     for (scheme, validator_count) in
-        [(SignatureScheme::Ed25519, 40u16), (SignatureScheme::Bls, 40), (SignatureScheme::Bls, 3000)]
+        [40u16, 1000, 3000].into_iter().flat_map(|count| schemes.map(|scheme| (scheme, count)))
     {
         println!("{scheme:?}, {validator_count} validators");
         let keys: Vec<_> = (0..validator_count).map(|_| ValidatorKeys::new(SigningKey::generate())).collect();
