@@ -41,7 +41,7 @@ pub use block::{BlockChecker, BlockError, BlockHeader, CheckedBlock};
 pub use fault::Fault;
 pub use genesis::{ConfirmationError, Genesis, GenesisError, Vote};
 pub use invariants::Violation;
-pub use signatures::{SignedDigest, verify_signatures};
+pub use signatures::{SignedDigest, get_backend_name, verify_signatures};
 pub use snapshot::{SnapshotError, verify_snapshot};
 pub use state::{RecordChange, Table};
 

@@ -59,3 +59,20 @@ pub fn verify_signatures(items: &[SignedDigest]) -> Vec<bool> {
         items.iter().map(|item| item.key.verify(NAMESPACE, &item.message, &item.signature)).collect()
     }
 }
+
+/// Names the library and the arithmetic that it selects on this CPU. The library does not report its choice,
+/// so this repeats the condition of its pinned version.
+pub fn get_backend_name() -> &'static str {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512f")
+        && is_x86_feature_detected!("avx512vl")
+        && is_x86_feature_detected!("avx512ifma")
+    {
+        return "commonware-curve25519 (avx512)";
+    }
+    if cfg!(target_arch = "aarch64") {
+        "commonware-curve25519 (neon)"
+    } else {
+        "commonware-curve25519 (portable)"
+    }
+}

@@ -8,14 +8,25 @@ mod payout;
 mod user;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::Parser;
 
 use crate::output::OutputFormat;
 
+/// The backends depend on the CPU, so they are determined at run time.
+static VERSION_TEXT: LazyLock<String> = LazyLock::new(|| {
+    format!(
+        "{}\nprimary signature backend: {}\nauditor signature backend: {}",
+        env!("CARGO_PKG_VERSION"),
+        mesa_crypto::get_backend_name(),
+        mesa_auditor::get_backend_name()
+    )
+});
+
 /// Mesa Clearing: a payments and trading ledger that audits every block before it votes.
 #[derive(Parser)]
-#[command(name = "mesa", version)]
+#[command(name = "mesa", version, long_version = VERSION_TEXT.as_str())]
 struct CommandLine {
     /// Format of the result on stdout.
     #[arg(long, global = true, value_enum, default_value = "text")]

@@ -139,7 +139,10 @@ impl Driver {
                 self.log_batch.sequence = Some(sequence);
             }
             Output::Execute(block) => self.execution.guard.execute(block)?,
-            Output::Recheck(block_id) => self.execution.guard.recheck(block_id)?,
+            Output::Recheck(block_id) => {
+                tracing::warn!(%block_id, "re-running a block that another validator disputes");
+                self.execution.guard.recheck(block_id)?;
+            }
             Output::Confirmed(settled) => self.commit_confirmed(settled)?,
             Output::Finalized(SettledBlock { block, .. }) => {
                 self.execution.guard.finalize(block.id())?;
@@ -151,6 +154,7 @@ impl Driver {
                     fault.activate(&mut self.core);
                 }
                 self.router.update_view(&view);
+                self.health.update_leaders(&view.leaders);
                 self.mempool.notify_view_changed(view);
             }
             Output::ReadReady { request } => {

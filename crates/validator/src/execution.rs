@@ -77,6 +77,7 @@ impl EventTranslator {
                 })
             }
             GuardEvent::Veto { block_id, auditor_result_hash } => {
+                tracing::error!(%block_id, %auditor_result_hash, "vetoed");
                 self.vetoed_block = Some(block_id);
                 Some(Input::Vetoed { block_id, auditor_result_hash })
             }

@@ -1,8 +1,10 @@
 //! The consensus thread's latest status, and the readiness that follows from it.
 
 use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use mesa_api::{Readiness, VetoInfo};
+use mesa_consensus::window::Window;
 use mesa_consensus::{Message, RecoveryPhase, Status};
 use mesa_rpc::Unavailable;
 use mesa_types::{Slot, ValidatorId};
@@ -13,6 +15,8 @@ const MAX_LISTED_VETOES: usize = 512;
 
 struct Snapshot {
     status: Status,
+    update_time: Instant,
+    leaders: Vec<(Window, ValidatorId)>,
     /// The highest certified slot when the start (R2, R3) ended. No earlier confirmation is above it.
     start_slot: Option<Slot>,
     vetoes: VecDeque<VetoInfo>,
@@ -22,7 +26,13 @@ pub(crate) struct Health(RwLock<Snapshot>);
 
 impl Health {
     pub fn new(status: Status) -> Self {
-        Self(RwLock::new(Snapshot { status, start_slot: None, vetoes: VecDeque::new() }))
+        Self(RwLock::new(Snapshot {
+            status,
+            update_time: Instant::now(),
+            leaders: Vec::new(),
+            start_slot: None,
+            vetoes: VecDeque::new(),
+        }))
     }
 
     pub fn update_status(&self, status: Status) {
@@ -30,7 +40,20 @@ impl Health {
         if status.recovery == RecoveryPhase::Active {
             snapshot.start_slot.get_or_insert(status.certified_slot);
         }
-        snapshot.status = status;
+        (snapshot.status, snapshot.update_time) = (status, Instant::now());
+    }
+
+    /// Returns the time since the consensus thread published its status.
+    pub fn get_status_age(&self) -> Duration {
+        self.0.read().update_time.elapsed()
+    }
+
+    pub fn update_leaders(&self, leaders: &[(Window, ValidatorId)]) {
+        leaders.clone_into(&mut self.0.write().leaders);
+    }
+
+    pub fn list_leaders(&self) -> Vec<(Window, ValidatorId)> {
+        self.0.read().leaders.clone()
     }
 
     /// Lists `message` in the status if it is a veto.

@@ -1,5 +1,6 @@
 //! The Prometheus registry and the per-stage latency histograms.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -36,15 +37,30 @@ const STAGE_NAMES: [&str; 8] = [
 /// The metrics that the validator's threads update.
 pub(crate) struct Metrics {
     stages: [Histogram; STAGE_NAMES.len()],
+    /// Each stage's microseconds and observations, which a `Histogram` does not expose.
+    totals: [[AtomicU64; 2]; STAGE_NAMES.len()],
 }
 
 impl Metrics {
     pub fn new() -> Self {
-        Self { stages: std::array::from_fn(|_| Histogram::new(exponential_buckets(0.000_25, 1.25, 40))) }
+        Self {
+            stages: std::array::from_fn(|_| Histogram::new(exponential_buckets(0.000_25, 1.25, 40))),
+            totals: Default::default(),
+        }
     }
 
     pub fn observe_stage(&self, stage: Stage, duration: Duration) {
         self.stages[stage as usize].observe(duration.as_secs_f64());
+        let [microseconds, count] = &self.totals[stage as usize];
+        microseconds.fetch_add(duration.as_micros() as u64, Ordering::Relaxed);
+        count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns each stage's name with its total microseconds and its number of observations.
+    pub fn list_stage_totals(&self) -> impl Iterator<Item = (&'static str, [u64; 2])> {
+        let totals =
+            self.totals.iter().map(|pair| pair.each_ref().map(|total| total.load(Ordering::Relaxed)));
+        STAGE_NAMES.into_iter().zip(totals)
     }
 
     pub fn register(&self, registry: &mut Registry) {

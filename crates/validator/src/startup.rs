@@ -21,12 +21,13 @@ use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::mempool_service::{MempoolHandle, MempoolService, MempoolState};
 use crate::metrics::Metrics;
+use crate::monitoring::Monitor;
 use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode};
 use crate::restore::{RestoredState, restore_state};
 use crate::routing::Router;
 use crate::state_sync::{self, StateSync, SyncHandle};
 use crate::threads::{Supervisor, start_worker_pool};
-use crate::{Config, block_server, committer, log_writer, monitoring};
+use crate::{Config, block_server, committer, log_writer};
 
 /// Sizes the prefaulted heap. The state's size stands in for the expected load: 20M accounts give 640 MB.
 const HEAP_BYTES_PER_ACCOUNT: usize = 32;
@@ -76,7 +77,15 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     });
     let rpc_config = RpcConfig { submission_threads: core_count.div_ceil(4), ..RpcConfig::default() };
     let server = RpcServer::new(rpc_config, identity.genesis.clone(), store.clone(), node.clone());
-    let runtime = start_client_services(config, &server, &node, &metrics)?;
+    let monitor = Monitor::new(
+        node.clone(),
+        metrics.clone(),
+        server.clone(),
+        directory.clone(),
+        &identity.genesis,
+        config.tuning.mempool_capacity,
+    );
+    let runtime = start_client_services(config, &server, monitor)?;
 
     let (log_batches, log_queue) = crossbeam_channel::bounded(log_writer::QUEUE_CAPACITY);
     let (commits, commit_queue) = crossbeam_channel::bounded(committer::QUEUE_CAPACITY);
@@ -153,13 +162,8 @@ fn prefault_heap(byte_count: usize) {
     drop(std::hint::black_box(chunks));
 }
 
-/// Starts the RPC server and, if configured, the monitoring server.
-fn start_client_services(
-    config: &Config,
-    server: &RpcServer,
-    node: &Arc<ValidatorNode>,
-    metrics: &Metrics,
-) -> anyhow::Result<Runtime> {
+/// Starts the RPC server and monitoring.
+fn start_client_services(config: &Config, server: &RpcServer, monitor: Monitor) -> anyhow::Result<Runtime> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.tuning.get_core_count().div_ceil(4))
         .thread_name("rpc")
@@ -171,10 +175,8 @@ fn start_client_services(
             .with_context(|| format!("cannot bind {key} {address}"))
     };
     runtime.spawn(server.clone().serve(bind("rpc_listen", config.rpc_listen)?));
-    if let Some(address) = config.monitoring_listen {
-        let routes = monitoring::build_routes(node.clone(), metrics);
-        runtime.spawn(axum::serve(bind("monitoring_listen", address)?, routes).into_future());
-    }
+    let monitoring_listener = config.monitoring_listen.map(|address| bind("monitoring_listen", address));
+    runtime.spawn(monitor.run(monitoring_listener.transpose()?));
     Ok(runtime)
 }
 

@@ -1,0 +1,184 @@
+//! The monitoring port, the systemd notifications and the log of real validator processes.
+
+use std::collections::BTreeSet;
+use std::os::unix::net::UnixDatagram;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use mesa_testnet::{LocalCluster, TestNetwork};
+use serde_json::Value;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_mesa");
+const ALERT_RULES: &str = include_str!("../../../deploy/prometheus/alerts.yml");
+const DASHBOARD: &str = include_str!("../../../deploy/grafana/dashboard.json");
+const MANUAL: &str = include_str!("../../../docs/operations.md");
+
+fn build_network(validator_count: usize) -> TestNetwork {
+    let mut network = TestNetwork::new_local(validator_count);
+    network.tuning.core_count = Some(1);
+    network
+}
+
+/// Returns the status code and the body of a request to validator 0.
+fn build_fetcher(cluster: &LocalCluster) -> impl Fn(&str) -> (u16, String) + use<> {
+    let address = cluster.get_config(0).monitoring_listen.unwrap();
+    move |path| {
+        let request = ureq::get(format!("http://{address}{path}")).config();
+        let mut response = request.proxy(None).http_status_as_error(false).build().call().unwrap();
+        (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
+    }
+}
+
+/// Waits until validator 0 reports `state`, and checks the status code that accompanies it.
+fn wait_for_state(cluster: &mut LocalCluster, state: &str) {
+    let fetch = build_fetcher(cluster);
+    let has_state = |_: &_| {
+        let (code, body) = fetch("/health/ready");
+        let condition: Value = serde_json::from_str(&body).unwrap();
+        assert_eq!(code, if condition["state"] == "ready" { 200 } else { 503 }, "{body}");
+        assert!(!condition["reason"].as_str().unwrap().is_empty());
+        condition["state"] == state
+    };
+    cluster.wait_until_status(0, has_state).unwrap();
+}
+
+fn list_metric_names(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    words.filter(|word| word.starts_with("mesa_")).collect()
+}
+
+fn count_log_lines(cluster: &LocalCluster, text: &str) -> usize {
+    std::fs::read_to_string(cluster.get_log_path(0))
+        .unwrap()
+        .lines()
+        .filter(|line| line.contains(text))
+        .count()
+}
+
+#[test]
+fn the_alerts_the_dashboard_and_the_manual_match_the_exported_metrics() {
+    let cluster = LocalCluster::start(PROGRAM, build_network(1)).unwrap();
+    let (code, metrics) = build_fetcher(&cluster)("/metrics");
+    assert_eq!(code, 200);
+    let samples: String = metrics.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect();
+    let exported = list_metric_names(&samples);
+    serde_json::from_str::<Value>(DASHBOARD).unwrap();
+    for text in [ALERT_RULES, DASHBOARD] {
+        let names = list_metric_names(text);
+        assert!(names.len() > 10 && names.is_subset(&exported), "{:?}", names.difference(&exported));
+        for label in text.replace('\\', "").split(['{', ',']).filter_map(|rest| rest.split_once('}')) {
+            if ["level=\"", "stage=\"", "state=\""].iter().any(|prefix| label.0.starts_with(prefix)) {
+                assert!(samples.contains(label.0), "no sample has the label {}", label.0);
+            }
+        }
+    }
+    let histogram_suffixes = ["_bucket", "_sum", "_count"];
+    let remove_suffix =
+        |name| histogram_suffixes.iter().find_map(|suffix| str::strip_suffix(name, suffix)).unwrap_or(name);
+    assert_eq!(list_metric_names(MANUAL), exported.into_iter().map(remove_suffix).collect());
+    assert_eq!(metrics.matches("# TYPE mesa_stage_seconds ").count(), 1);
+}
+
+#[test]
+fn the_manual_lists_every_configuration_key() {
+    let cluster = LocalCluster::create(PROGRAM, build_network(1)).unwrap();
+    let mut tables = vec![serde_json::to_value(cluster.get_config(0)).unwrap()];
+    while let Some(table) = tables.pop() {
+        for (key, value) in table.as_object().unwrap() {
+            if value.is_object() {
+                tables.push(value.clone());
+            } else {
+                assert!(MANUAL.contains(&format!("`{key}`")), "docs/operations.md does not list {key}");
+            }
+        }
+    }
+}
+
+#[test]
+fn readiness_follows_the_quorum_while_liveness_holds() {
+    let mut cluster = LocalCluster::create(PROGRAM, build_network(2)).unwrap();
+    let fetch = build_fetcher(&cluster);
+    cluster.restart(0).unwrap();
+    wait_for_state(&mut cluster, "starting");
+    assert_eq!(fetch("/health/live").0, 200);
+    cluster.restart(1).unwrap();
+    wait_for_state(&mut cluster, "ready");
+    cluster.kill(1).unwrap();
+    wait_for_state(&mut cluster, "stalled");
+    assert_eq!(fetch("/health/live").0, 200);
+    assert!(fetch("/metrics").1.contains("mesa_state{state=\"stalled\"} 1\n"));
+    cluster.restart(1).unwrap();
+    wait_for_state(&mut cluster, "ready");
+    assert_eq!(count_log_lines(&cluster, "state=\"starting\""), 1);
+
+    cluster.kill(1).unwrap();
+    cluster.wipe(0).unwrap();
+    cluster.restart(0).unwrap();
+    wait_for_state(&mut cluster, "recovering");
+}
+
+#[test]
+fn the_monitoring_port_answers_lookups_and_no_other_method() {
+    let cluster = LocalCluster::start(PROGRAM, build_network(1)).unwrap();
+    let fetch = build_fetcher(&cluster);
+    let (_, body) = fetch("/lookup/getBalance?params=%7B%22account%22:3,%22commitment%22:%22confirmed%22%7D");
+    assert_eq!(serde_json::from_str::<Value>(&body).unwrap()["result"]["value"]["balance"], "100000000");
+    assert_eq!(fetch("/lookup/submit?params=%7B%7D").0, 404);
+    assert_eq!(fetch("/lookup/getBalance?params=%7B").0, 400);
+}
+
+#[test]
+fn a_validator_notifies_systemd_and_logs_json() {
+    let cluster = LocalCluster::create(PROGRAM, build_network(1)).unwrap();
+    let socket_path = cluster.directory().path().join("notify.sock");
+    let socket = UnixDatagram::bind(&socket_path).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.args(["--output", "json", "validator", "--config"]).arg(cluster.directory().get_config_path(0));
+    let mut child = command.env("NOTIFY_SOCKET", socket_path).stderr(Stdio::piped()).spawn().unwrap();
+    let mut buffer = [0; 1024];
+    let mut receive_message = || {
+        let length = socket.recv(&mut buffer).ok()?;
+        Some(String::from_utf8_lossy(&buffer[..length]).into_owned())
+    };
+    let ready_message = std::iter::from_fn(&mut receive_message).find(|message| message.contains("READY=1"));
+    child.kill().unwrap();
+    let log = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
+    assert!(ready_message.is_some_and(|message| message.contains("STATUS=ready: ")), "{log}");
+    let mut records = log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    assert!(records.any(|record| record["fields"]["state"] == "ready"), "{log}");
+}
+
+#[cfg(feature = "fault-injection")]
+#[test]
+fn a_halt_is_reported_with_its_reason_and_logged_once() {
+    let mut cluster = LocalCluster::start(PROGRAM, build_network(1)).unwrap();
+    let fetch = build_fetcher(&cluster);
+    let request = mesa_validator::admin::AdminRequest::InjectFault {
+        kind: "auditor-bug".into(),
+        slot: mesa_types::Slot(0),
+        repeat_interval_transactions: None,
+    };
+    cluster.send_admin_request(0, &request).unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.args(["transfer", "--to", "2", "--amount", "1", "--rpc", &cluster.get_rpc_address(0), "--key"]);
+    let mut transfer = command.arg(cluster.directory().get_wallet_path("alice")).spawn().unwrap();
+    let is_halted = |_: &_| fetch("/metrics").1.contains("mesa_halted{reason=\"tie_break_failed\"} 1\n");
+    let result = cluster.wait_until_status(0, is_halted);
+    transfer.kill().and_then(|()| transfer.wait()).unwrap();
+    result.unwrap();
+    wait_for_state(&mut cluster, "halted");
+    assert!(fetch("/metrics").1.contains("mesa_vetoes_total 1\n"));
+    assert_eq!(fetch("/health/live").0, 200);
+    for text in [": vetoed", ": halted reason=the tie-break did not settle"] {
+        assert_eq!(count_log_lines(&cluster, text), 1, "{}", cluster.read_log_tail(0));
+    }
+}
+
+#[test]
+fn the_version_names_both_signature_backends() {
+    let text = String::from_utf8(Command::new(PROGRAM).arg("--version").output().unwrap().stdout).unwrap();
+    for name in [mesa_crypto::get_backend_name(), mesa_auditor::get_backend_name()] {
+        assert!(text.contains(&format!("signature backend: {name}\n")), "{text}");
+    }
+}

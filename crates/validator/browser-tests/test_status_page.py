@@ -1,0 +1,146 @@
+"""Drives the status page of a real cluster in Chromium.
+
+Build `mesa` first with `cargo build --features fault-injection`. MESA_PROGRAM overrides its path.
+"""
+
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import pytest
+from playwright.sync_api import Locator, Page, expect, sync_playwright
+
+PROGRAM = os.environ.get("MESA_PROGRAM", str(Path(__file__).parents[3] / "target/debug/mesa"))
+VALIDATOR_COUNT = 4
+PORT_COUNT = 3 * VALIDATOR_COUNT
+MARKUP = "<img src=x onerror=alert(1)>"
+
+expect.set_options(timeout=90_000)
+
+
+@dataclass
+class Cluster:
+    directory: Path
+    validators: list[dict[str, Any]]
+
+    def build_transfer_command(self, reference: str) -> list[str]:
+        address = self.validators[0]["rpc"].removeprefix("http://")
+        key_path = str(self.directory / "wallets/alice.json")
+        arguments = ["--key", key_path, "--to", "2", "--amount", "12.34", "--reference", reference]
+        return [PROGRAM, "transfer", "--output", "json", "--rpc", address, *arguments]
+
+    def inject_fault(self, index: int, kind: str) -> None:
+        config_path = self.directory / f"validator-{index}/config.toml"
+        subprocess.run([PROGRAM, "admin", "--config", config_path, "inject-fault", kind, "--slot", "0"], check=True)
+
+
+def find_base_port() -> int:
+    """Returns the first of PORT_COUNT free ports, below the range of outgoing connections."""
+    for base_port in random.sample(range(7_000, 8_800, PORT_COUNT), 50):
+        with ExitStack() as stack:
+            try:
+                for port in range(base_port, base_port + PORT_COUNT):
+                    stack.enter_context(socket.create_server(("127.0.0.1", port)))
+            except OSError:
+                continue
+            return base_port
+    raise OSError(f"cannot find {PORT_COUNT} consecutive free ports")
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    directory = tmp_path / "network"
+    arguments = ["--data-dir", str(directory), "--base-port", str(find_base_port()), "--tuning", "core_count=1"]
+    with subprocess.Popen([PROGRAM, "cluster", "--output", "json", *arguments], stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout is not None
+            yield Cluster(directory, json.loads(process.stdout.readline())["validators"])
+        finally:
+            process.terminate()
+
+
+@pytest.fixture
+def page(cluster: Cluster) -> Iterator[Page]:
+    """Opens validator 0's page. A script error, a dialog or a request to another origin fails the test."""
+    origin = cluster.validators[0]["monitoring"]
+    browser_path = shutil.which("chromium")
+    assert browser_path, "chromium is not on PATH"
+    problems: list[object] = []
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=browser_path)
+        page = browser.new_page()
+        page.on("pageerror", lambda error: problems.append(error))
+        page.on("dialog", lambda dialog: problems.append(dialog.message))
+        page.on("request", lambda request: None if request.url.startswith(origin) else problems.append(request.url))
+        page.goto(origin)
+        expect(page.locator("#state")).to_have_text("ready")
+        yield page
+        browser.close()
+    assert problems == []
+
+
+def submit_lookup(page: Page, kind: str, text: str) -> Locator:
+    page.select_option("#lookup-kind", kind)
+    page.fill("#lookup-text", text)
+    page.get_by_role("button", name="Look up").click()
+    return page.locator("#lookup-result")
+
+
+def test_page_follows_the_chain_and_its_validators(cluster: Cluster, page: Page) -> None:
+    for name in ["current", "confirmed", "finalized"]:
+        slot = page.locator(f"#{name}-slot")
+        expect(slot).not_to_have_text(slot.inner_text())
+    expect(page.locator("#auditor")).to_have_text("agreeing")
+    expect(page.locator("#tower div")).to_have_count(32)
+    expect(page.locator("#leaders li").first).to_have_text(re.compile(r"validator \d"))
+    expect(page.locator("#latency b").last).to_have_text(re.compile(r"\d+\.\d ms"))
+    expect(page.locator("#peers .connected")).to_have_text(["1", "2", "3"])
+
+    for index in [2, 3]:
+        os.kill(cluster.validators[index]["pid"], signal.SIGKILL)
+    expect(page.locator("#peers .disconnected")).to_have_text(["2", "3"])
+    expect(page.get_by_role("alert")).to_contain_text("stalled: no block was confirmed")
+    os.kill(cluster.validators[0]["pid"], signal.SIGKILL)
+    expect(page.locator("#state")).to_have_text("unreachable")
+
+
+def test_lookups_show_users_text_as_text(cluster: Cluster, page: Page) -> None:
+    subprocess.run(cluster.build_transfer_command(MARKUP), check=True)
+    result = submit_lookup(page, "reference", MARKUP)
+    expect(result.locator("bdi")).to_have_text(MARKUP)
+    transaction_id = result.locator("code").inner_text()
+
+    submit_lookup(page, "transaction", f" {transaction_id.upper()} ")
+    expect(result).to_contain_text("account 6, amount 1234, balance 100001234")
+    expect(result).to_contain_text("applied")
+    expect(submit_lookup(page, "account", "6")).to_contain_text("1,000,012.34 USD")
+    expect(result.locator("code")).to_have_text(transaction_id)
+    expect(submit_lookup(page, "wallet", "2")).to_contain_text("10,000 ACME")
+
+    expect(submit_lookup(page, "transaction", "ab" * 32)).to_have_text("No transaction was found.")
+    expect(submit_lookup(page, "account", "999")).to_have_text("account 999 does not exist")
+    expect(submit_lookup(page, "account", MARKUP)).to_contain_text(MARKUP)
+    expect(page.locator("img")).to_have_count(0)
+
+
+def test_page_shows_a_halt_and_still_answers_lookups(cluster: Cluster, page: Page) -> None:
+    for index in range(VALIDATOR_COUNT):
+        cluster.inject_fault(index, "auditor-bug")
+    with subprocess.Popen(cluster.build_transfer_command("never confirmed")) as transfer:
+        try:
+            expect(page.get_by_role("alert")).to_contain_text("halted: the tie-break did not settle block")
+        finally:
+            transfer.kill()
+    expect(page.locator("#auditor")).to_have_text("mismatch")
+    expect(page.locator("#vetoes")).to_contain_text("validator 0 at slot")
+    expect(submit_lookup(page, "account", "6")).to_contain_text("1,000,000.00 USD")

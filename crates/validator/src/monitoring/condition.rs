@@ -1,0 +1,151 @@
+//! Decides whether the validator is ready, and reports each change to the log and to systemd.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mesa_api::Readiness;
+use mesa_consensus::RecoveryPhase;
+use mesa_types::{Genesis, Slot};
+use parking_lot::Mutex;
+use sd_notify::NotifyState;
+use serde::Serialize;
+
+use crate::node::ValidatorNode;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Longer than the longest window timeout (W3), so that one dead leader is not a stall.
+const STALL_TIMEOUT_WINDOW_TIMEOUTS: u32 = 25;
+
+/// [`Readiness`], with the causes that only an operator needs to tell apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum State {
+    Starting,
+    Recovering,
+    CatchingUp,
+    Ready,
+    Stalled,
+    Halted,
+}
+
+impl State {
+    pub const ALL: [Self; 6] =
+        [Self::Starting, Self::Recovering, Self::CatchingUp, Self::Ready, Self::Stalled, Self::Halted];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Starting => "starting",
+            Self::Recovering => "recovering",
+            Self::CatchingUp => "catching_up",
+            Self::Ready => "ready",
+            Self::Stalled => "stalled",
+            Self::Halted => "halted",
+        }
+    }
+}
+
+impl Serialize for State {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.get_name())
+    }
+}
+
+/// The response of `/health/ready`.
+#[derive(Serialize)]
+pub(super) struct Condition {
+    pub state: State,
+    pub reason: String,
+}
+
+pub(super) struct ConditionTracker {
+    node: Arc<ValidatorNode>,
+    stall_timeout: Duration,
+    /// The confirmed slot, and when it was first observed.
+    progress: Mutex<(Slot, Instant)>,
+}
+
+impl ConditionTracker {
+    pub fn new(node: Arc<ValidatorNode>, genesis: &Genesis) -> Self {
+        Self {
+            stall_timeout: Duration::from_millis(genesis.window_timeout_ms) * STALL_TIMEOUT_WINDOW_TIMEOUTS,
+            progress: Mutex::new((node.get_confirmed_slot(), Instant::now())),
+            node,
+        }
+    }
+
+    pub fn get_condition(&self) -> Condition {
+        let (slot, idle_time) = self.observe_progress();
+        let status = self.node.health.get_status();
+        let (state, reason) = match (status.halt, status.recovery) {
+            (Some(reason), _) => (State::Halted, reason.to_string()),
+            (None, RecoveryPhase::Starting) => {
+                (State::Starting, "replaying the local log, or waiting for replies from a quorum".into())
+            }
+            (None, RecoveryPhase::CollectingReplies) => (
+                State::Recovering,
+                "the signer state is lost; waiting for a quorum of other validators".into(),
+            ),
+            (None, RecoveryPhase::AwaitingCertificate { fence }) => (
+                State::Recovering,
+                format!("the signer state is lost; waiting for a certificate above window {fence}"),
+            ),
+            _ if self.node.health.get_readiness(slot) != Readiness::Ready => (
+                State::CatchingUp,
+                format!(
+                    "the confirmed slot is {slot}, and the network has certified {}",
+                    status.certified_slot
+                ),
+            ),
+            _ if idle_time > self.stall_timeout => {
+                let peer_count = self.node.router.network.get_statistics().connected_peer_count;
+                let reason = format!(
+                    "no block was confirmed after slot {slot} within {:?}; connected peers: {peer_count}",
+                    self.stall_timeout
+                );
+                (State::Stalled, reason)
+            }
+            _ => (State::Ready, "voting and accepting transactions".into()),
+        };
+        Condition { state, reason }
+    }
+
+    /// Returns the confirmed slot, and the time for which it has not changed.
+    fn observe_progress(&self) -> (Slot, Duration) {
+        let mut progress = self.progress.lock();
+        let slot = self.node.get_confirmed_slot();
+        if slot != progress.0 {
+            *progress = (slot, Instant::now());
+        }
+        (slot, progress.1.elapsed())
+    }
+
+    /// Runs until the runtime is dropped.
+    pub async fn report_changes(&self) {
+        let mut reported_state = None;
+        loop {
+            let condition = self.get_condition();
+            if reported_state.replace(condition.state) != Some(condition.state) {
+                report_condition(&condition);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+fn report_condition(Condition { state, reason }: &Condition) {
+    let name = state.get_name();
+    match state {
+        // The consensus thread logs halts, because one may be shorter than `POLL_INTERVAL`.
+        State::Halted => {}
+        State::Stalled => tracing::warn!(state = name, reason, "state changed"),
+        _ => tracing::info!(state = name, reason, "state changed"),
+    }
+    let text = format!("{name}: {reason}").replace('\n', " ");
+    let mut notifications = vec![NotifyState::Status(&text)];
+    // A halt lasts until an operator acts, so `systemctl start` must not wait for its end.
+    if matches!(state, State::Ready | State::Halted) {
+        notifications.push(NotifyState::Ready);
+    }
+    if let Err(error) = sd_notify::notify(&notifications) {
+        tracing::warn!(%error, "cannot notify the service manager");
+    }
+}

@@ -1,0 +1,233 @@
+//! Reads every metric and encodes them as OpenMetrics text. `docs/operations.md` lists the names.
+
+use std::collections::HashSet;
+use std::time::{Duration, SystemTime};
+
+use mesa_consensus::HaltReason;
+use mesa_network::Channel;
+use mesa_storage::ReadLevel;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::{Metric, Registry};
+
+use super::Monitor;
+use super::condition::State;
+use crate::status::collect_status;
+
+const HALT_REASON_NAMES: [&str; 6] = [
+    "executor_mismatch",
+    "tie_break_failed",
+    "result_disputed",
+    "result_changed",
+    "conflicting_certificate",
+    "local",
+];
+
+fn get_halt_reason_index(reason: &HaltReason) -> usize {
+    match reason {
+        HaltReason::ExecutorMismatch { .. } => 0,
+        HaltReason::TieBreakFailed { .. } => 1,
+        HaltReason::ResultDisputed { .. } => 2,
+        HaltReason::ResultChanged { .. } => 3,
+        HaltReason::ConflictingCertificate { .. } => 4,
+        HaltReason::Local { .. } => 5,
+    }
+}
+
+/// The values of one request.
+struct Scrape(Registry);
+
+impl Scrape {
+    fn add_gauge(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(name, help, ConstGauge::new(value));
+    }
+
+    fn add_counter(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(name, help, ConstCounter::new(value));
+    }
+
+    fn add_family<M: Metric>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        members: impl IntoIterator<Item = (impl ToString, M)>,
+    ) {
+        for (value, metric) in members {
+            self.0
+                .sub_registry_with_label((label.into(), value.to_string().into()))
+                .register(name, help, metric);
+        }
+    }
+}
+
+fn build_flag(is_set: bool) -> ConstGauge<u64> {
+    ConstGauge::new(is_set.into())
+}
+
+fn build_time_counter(microseconds: u64) -> ConstCounter<f64> {
+    ConstCounter::new(Duration::from_micros(microseconds).as_secs_f64())
+}
+
+pub(super) fn encode_metrics(monitor: &Monitor) -> String {
+    let mut scrape = Scrape(Registry::with_prefix("mesa"));
+    for collect in [collect_process, collect_consensus, collect_guard, collect_network, collect_storage] {
+        collect(monitor, &mut scrape);
+    }
+    monitor.metrics.register(&mut scrape.0);
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &scrape.0).expect("writing to a String cannot fail");
+    // The library repeats a family's HELP and TYPE for each sub-registry, which the format forbids.
+    let mut descriptors = HashSet::new();
+    text.split_inclusive('\n').filter(|line| !line.starts_with('#') || descriptors.insert(*line)).collect()
+}
+
+fn collect_process(monitor: &Monitor, scrape: &mut Scrape) {
+    let status = collect_status(&monitor.node);
+    let labels = [
+        ("version", status.version),
+        ("chain_id", monitor.node.chain_id.to_string()),
+        ("validator", status.validator.to_string()),
+        ("signature_backend", mesa_crypto::get_backend_name().into()),
+    ];
+    scrape.0.register("validator", "The validator's identity and build", Info::new(labels));
+    let state = monitor.tracker.get_condition().state;
+    let states = State::ALL.map(|candidate| (candidate.get_name(), build_flag(candidate == state)));
+    scrape.add_family("state", "1 for the state that /health/ready reports", "state", states);
+
+    let pending_count = status.pending_transaction_count;
+    scrape.add_gauge("mempool_transactions", "Accepted transactions that await confirmation", pending_count);
+    scrape.add_gauge("mempool_capacity", "The limit on them", monitor.mempool_capacity as u64);
+
+    let start_time = monitor.start_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    scrape.add_gauge("process_start_time_seconds", "The Unix time of the start", start_time.as_secs());
+    scrape.0.register("process_cpu_seconds", "User and system time", build_time_counter(status.cpu_time_us));
+    scrape.add_gauge("process_resident_memory_bytes", "Resident memory", status.resident_memory_bytes);
+    if let Ok(descriptors) = std::fs::read_dir("/dev/fd") {
+        scrape.add_gauge("process_open_fds", "Open file descriptors", descriptors.count() as u64);
+    }
+    if let Some(limit) = rustix::process::getrlimit(rustix::process::Resource::Nofile).current {
+        scrape.add_gauge("process_max_fds", "The limit on open file descriptors", limit);
+    }
+}
+
+fn collect_consensus(monitor: &Monitor, scrape: &mut Scrape) {
+    let status = monitor.node.health.get_status();
+    let levels = [("confirmed", ReadLevel::Confirmed), ("finalized", ReadLevel::Finalized)];
+    let positions = levels.map(|(name, level)| (name, monitor.node.store.get_position(level)));
+    let slots = [
+        ("acked", status.last_acked_slot),
+        ("certified", status.certified_slot),
+        ("executed", monitor.node.execution.guard.get_status().executed_slot),
+        ("voted", status.last_voted_slot.unwrap_or_default()),
+        ("network_confirmed", status.network_confirmed_slot),
+    ];
+    let slots = slots.into_iter().chain(positions.map(|(name, position)| (name, position.slot)));
+    let slots = slots.map(|(name, slot)| (name, ConstGauge::new(slot.0)));
+    scrape.add_family("slot", "The highest slot that has reached a level", "level", slots);
+    let heights = positions.map(|(name, position)| (name, ConstGauge::new(position.height)));
+    scrape.add_family("height", "The highest block that has reached a level", "level", heights);
+
+    let halt_index = status.halt.as_ref().map(get_halt_reason_index);
+    let reasons = HALT_REASON_NAMES.into_iter().enumerate();
+    let reasons = reasons.map(|(index, name)| (name, build_flag(halt_index == Some(index))));
+    scrape.add_family("halted", "1 for the reason of the current halt", "reason", reasons);
+
+    let (counters, usage) = (status.counters, status.usage);
+    for (name, help, value) in [
+        ("timeouts", "Windows for which this validator signed TIMEOUT", counters.timeout_count),
+        (
+            "invalid_signatures",
+            "Peers' signatures that failed verification",
+            counters.invalid_signature_count,
+        ),
+        ("invalid_blocks", "Proposals that broke a validity rule", counters.invalid_block_count),
+        ("repair_requests", "Requests for missing blocks", counters.repair_request_count),
+    ] {
+        scrape.add_counter(name, help, value);
+    }
+    scrape.add_gauge("unfinalized_blocks", "Blocks that consensus holds in memory", usage.block_count as u64);
+    scrape.add_gauge("unfinalized_bytes", "Their payloads' length", usage.payload_bytes as u64);
+}
+
+fn collect_guard(monitor: &Monitor, scrape: &mut Scrape) {
+    let status = monitor.node.execution.guard.get_status();
+    scrape.add_gauge(
+        "serial_mode",
+        "1 after a tie-break has disabled the scheduler",
+        status.is_serial.into(),
+    );
+    for (name, help, value) in [
+        ("executed_blocks", "Blocks on which both executors agreed", status.block_count),
+        ("parallel_blocks", "Those of them that ran through the scheduler", status.parallel_block_count),
+        ("executed_transactions", "The entries of the executed blocks", status.transaction_count),
+        ("vetoes", "Blocks that this validator's auditor vetoed", status.veto_count),
+        ("rechecks", "Blocks re-run because another validator dissented", status.recheck_count),
+        ("rollbacks", "Rollbacks of both executors", status.rollback_count),
+    ] {
+        scrape.add_counter(name, help, value);
+    }
+    let times = status.stage_times;
+    let stages = [
+        ("primary_verify", times.primary_verify_us),
+        ("primary_run", times.primary_run_us),
+        ("primary_hash", times.primary_hash_us),
+        ("auditor_verify", times.auditor_verify_us),
+        ("auditor_execute", times.auditor_execute_us),
+        ("total", times.total_us),
+    ];
+    let stages = stages.map(|(name, microseconds)| (name, build_time_counter(microseconds)));
+    scrape.add_family("guard_seconds", "Elapsed time in a stage of execution", "stage", stages);
+}
+
+fn collect_network(monitor: &Monitor, scrape: &mut Scrape) {
+    let statistics = monitor.node.router.network.get_statistics();
+    scrape.add_gauge("validators", "Validators in the genesis", monitor.validator_count as u64);
+    let peer_count = statistics.connected_peer_count as u64;
+    scrape.add_gauge("connected_peers", "Validators with an authenticated connection", peer_count);
+    for (name, help, totals) in [
+        ("network_sent_frames", "Frames queued for peers", statistics.frames_sent),
+        ("network_sent_bytes", "The length of the frames queued for peers", statistics.bytes_sent),
+        ("network_received_frames", "Frames received from peers", statistics.frames_received),
+        ("network_received_bytes", "The length of the frames received", statistics.bytes_received),
+    ] {
+        let channels = Channel::ALL.map(|channel| {
+            (format!("{channel:?}").to_lowercase(), ConstCounter::new(totals[channel as usize]))
+        });
+        scrape.add_family(name, help, "channel", channels);
+    }
+    for (name, help, value) in [
+        ("network_dropped_frames", "Frames over a limit or without a connection", statistics.frames_dropped),
+        ("network_connections", "Completed handshakes", statistics.connections_established),
+        ("network_failed_handshakes", "Handshakes that failed", statistics.handshakes_failed),
+    ] {
+        scrape.add_counter(name, help, value);
+    }
+}
+
+/// A value that cannot be read is left out, which Prometheus shows as a gap.
+fn collect_storage(monitor: &Monitor, scrape: &mut Scrape) {
+    let gaps = monitor.node.store.list_history_gaps();
+    let missing_count = gaps.iter().map(|gap| gap.end - gap.start).sum();
+    scrape.add_gauge(
+        "history_missing_blocks",
+        "Finalized blocks that are pruned or not backfilled",
+        missing_count,
+    );
+    if let Ok(heights) = monitor.directory.list_snapshot_heights() {
+        scrape.add_gauge(
+            "snapshot_height",
+            "The newest snapshot's height",
+            heights.first().copied().unwrap_or(0),
+        );
+    }
+    if let Ok(disk) = rustix::fs::statvfs(monitor.directory.get_path()) {
+        scrape.add_gauge(
+            "disk_size_bytes",
+            "The data directory's file system",
+            disk.f_blocks * disk.f_frsize,
+        );
+        scrape.add_gauge("disk_available_bytes", "Its free space", disk.f_bavail * disk.f_frsize);
+    }
+}

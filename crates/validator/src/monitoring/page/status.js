@@ -1,0 +1,125 @@
+// Polls status.json and shows it.
+
+import { createElement, fetchJson, formatInteger, getElement, setText } from "./dom.js";
+
+const POLL_INTERVAL_MS = 500;
+const AVERAGED_SAMPLE_COUNT = 10;
+const CHART_SAMPLE_COUNT = 120;
+const CHART_HEIGHT = 40;
+const TOWER_HEIGHT = 32;
+const SLOTS_PER_WINDOW = 4;
+const MAX_LISTED_LEADERS = 6;
+const MAX_LISTED_VETOES = 5;
+const STATE_CLASSES = { ready: "good", halted: "bad", unreachable: "bad" };
+const AUDITOR_CLASSES = { agreeing: "good", serial: "warning", mismatch: "bad" };
+const STAGE_LABELS = {
+  until_ack: "Acked",
+  until_executed: "Executed twice",
+  until_vote: "Voted",
+  until_confirmed: "Confirmed",
+};
+
+// Each sample is a status with its arrival time, oldest first.
+let samples = [];
+
+function showCondition({ state, reason }) {
+  const [label, className] = [state.replace("_", " "), STATE_CLASSES[state] ?? "warning"];
+  Object.assign(getElement("state"), { textContent: label, className: `badge ${className}` });
+  const notice = Object.assign(getElement("notice"), { hidden: state === "ready", className });
+  const text = `This validator is ${label}: ${reason}`;
+  // Screen readers announce an alert each time that its text is set.
+  if (notice.textContent !== text) notice.textContent = text;
+  document.querySelector("main").classList.toggle("stale", state === "unreachable");
+}
+
+function showProgress(earlier, latest) {
+  const { node, guard, confirmedSlot, finalizedSlot } = latest;
+  document.title = `Mesa validator ${node.validator}: ${latest.condition.state}`;
+  setText("validator", `validator ${node.validator}`);
+  setText("chain", `Chain ${latest.chainName} · ${latest.chainId.slice(0, 16)}`);
+  setText("current-slot", formatInteger(Math.max(node.currentSlot, node.executedSlot)));
+  setText("current-detail", `led by validator ${node.leader}`);
+  setText("confirmed-slot", formatInteger(confirmedSlot));
+  setText("confirmed-detail", `executed up to ${formatInteger(node.executedSlot)}`);
+  setText("finalized-slot", formatInteger(finalizedSlot));
+  setText("finalized-detail", `${formatInteger(confirmedSlot - finalizedSlot)} slots behind confirmed`);
+  const transactionCount = node.executedTransactionCount - earlier.node.executedTransactionCount;
+  const seconds = (latest.timeMs - earlier.timeMs) / 1000;
+  setText("throughput", seconds > 0 ? formatInteger(transactionCount / seconds) : "–");
+  setText("mempool", `${formatInteger(node.pendingTransactionCount)} pending here`);
+  Object.assign(getElement("auditor"), { textContent: node.auditor, className: AUDITOR_CLASSES[node.auditor] });
+  setText("auditor-detail", `${formatInteger(guard.block_count)} agreed, ${formatInteger(guard.veto_count)} vetoed`);
+  setText("process", `Version ${node.version} · ${formatInteger(node.residentMemoryBytes / 2 ** 20)} MiB resident`);
+}
+
+// Returns null if no block passed the stage between the two samples.
+function computeMeanMs(earlier, latest, stage) {
+  const [first, last] = [earlier.stages[stage], latest.stages[stage]];
+  return last.count > first.count ? (last.microseconds - first.microseconds) / 1000 / (last.count - first.count) : null;
+}
+
+function showLatency(earlier, latest) {
+  const means = Object.entries(STAGE_LABELS).map(([stage, label]) => [label, computeMeanMs(earlier, latest, stage)]);
+  const longestMs = Math.max(1, ...means.map(([, meanMs]) => meanMs));
+  const rows = means.flatMap(([label, meanMs]) => [
+    createElement("span", {}, label),
+    createElement("div", { style: `width: ${(100 * meanMs) / longestMs}%` }),
+    createElement("b", {}, meanMs === null ? "–" : `${meanMs.toFixed(1)} ms`),
+  ]);
+  getElement("latency").replaceChildren(...rows);
+
+  const series = samples.slice(1).map((sample, index) => computeMeanMs(samples[index], sample, "until_confirmed"));
+  const peakMs = Math.max(0, ...series);
+  const points = series.flatMap((meanMs, index) =>
+    meanMs ? [`${CHART_SAMPLE_COUNT - series.length + index + 1},${CHART_HEIGHT * (1 - (0.95 * meanMs) / peakMs)}`] : [],
+  );
+  getElement("latency-line").setAttribute("points", points.join(" "));
+  setText("latency-peak", peakMs ? `(peak ${peakMs.toFixed(1)} ms)` : "");
+}
+
+function showTower(tower) {
+  const describeVote = ({ slot, confirmationCount }) =>
+    `slot ${formatInteger(slot)}, locked for ${formatInteger(2 ** confirmationCount)} slots`;
+  const bars = tower.map((vote) =>
+    createElement("div", { style: `height: ${(100 * vote.confirmationCount) / TOWER_HEIGHT}%`, title: describeVote(vote) }),
+  );
+  getElement("tower").replaceChildren(...bars);
+  setText("tower-root", tower.length ? describeVote(tower[0]) : "No votes yet");
+  setText("tower-top", tower.length > 1 ? describeVote(tower.at(-1)) : "");
+}
+
+function showValidators({ leaders, connections, node }) {
+  const windows = leaders.slice(0, MAX_LISTED_LEADERS).map(([windowIndex, leader]) => {
+    const firstSlot = createElement("small", {}, `slot ${formatInteger(windowIndex * SLOTS_PER_WINDOW)}`);
+    return createElement("li", { className: leader === node.validator ? "own" : "" }, `validator ${leader}`, firstSlot);
+  });
+  getElement("leaders").replaceChildren(...windows);
+  const peers = connections.map((isConnected, index) => {
+    const className = index === node.validator ? "own" : isConnected ? "connected" : "disconnected";
+    return createElement("li", { className, title: className }, `${index}`);
+  });
+  getElement("peers").replaceChildren(...peers);
+  setText("peer-count", `Connected to ${node.network.connectedPeerCount} of ${connections.length - 1} peers`);
+  const vetoes = node.vetoes.slice(-MAX_LISTED_VETOES).map((veto) => `validator ${veto.validator} at slot ${veto.slot}`);
+  setText("vetoes", vetoes.length ? `Latest vetoes: ${vetoes.join(", ")}` : "No vetoes");
+}
+
+async function pollStatus() {
+  try {
+    const latest = { ...(await fetchJson("status.json")), timeMs: performance.now() };
+    const hasRestarted = latest.guard.block_count < samples.at(-1)?.guard.block_count;
+    samples = [...(hasRestarted ? [] : samples.slice(-CHART_SAMPLE_COUNT)), latest];
+    const earlier = samples.at(-1 - AVERAGED_SAMPLE_COUNT) ?? samples[0];
+    showCondition(latest.condition);
+    showProgress(earlier, latest);
+    showLatency(earlier, latest);
+    showTower(latest.node.tower);
+    showValidators(latest);
+  } catch (error) {
+    samples = [];
+    showCondition({ state: "unreachable", reason: error.message });
+  }
+  setTimeout(pollStatus, POLL_INTERVAL_MS);
+}
+
+pollStatus();

@@ -1,0 +1,53 @@
+//! The paths of the monitoring port.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State as Shared;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+
+use super::condition::State;
+use super::{Monitor, exporter, status_page};
+
+/// The consensus thread publishes its status 10 times a second, unless a full queue blocks it.
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
+const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(super) fn build_routes(monitor: Arc<Monitor>) -> Router {
+    Router::new()
+        .route("/metrics", get(export_metrics))
+        .route("/health/live", get(check_liveness))
+        .route("/health/ready", get(check_readiness))
+        .merge(status_page::build_routes())
+        .with_state(monitor)
+}
+
+async fn export_metrics(Shared(monitor): Shared<Arc<Monitor>>) -> Response {
+    // Some values come from the file system, and the runtime's threads also serve clients.
+    match tokio::task::spawn_blocking(move || exporter::encode_metrics(&monitor)).await {
+        Ok(text) => ([(header::CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], text).into_response(),
+        Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
+    }
+}
+
+fn select_status_code(is_healthy: bool) -> StatusCode {
+    if is_healthy { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
+}
+
+async fn check_liveness(Shared(monitor): Shared<Arc<Monitor>>) -> impl IntoResponse {
+    let age = monitor.node.health.get_status_age();
+    let is_live = age < LIVENESS_TIMEOUT;
+    let body = serde_json::json!({
+        "state": if is_live { "live" } else { "blocked" },
+        "reason": format!("the consensus thread last ran {} ms ago", age.as_millis()),
+    });
+    (select_status_code(is_live), Json(body))
+}
+
+async fn check_readiness(Shared(monitor): Shared<Arc<Monitor>>) -> impl IntoResponse {
+    let condition = monitor.tracker.get_condition();
+    (select_status_code(condition.state == State::Ready), Json(condition))
+}

@@ -1,0 +1,102 @@
+//! Serves the files in `page/`, and the JSON that they request.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, Query, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use mesa_api::Method;
+use mesa_api::methods::{FindTransactions, GetAssets, GetBalance, GetHistory, GetTransaction, GetWallet};
+use mesa_rpc::Node;
+use mesa_storage::ReadLevel;
+use mesa_types::ValidatorId;
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+
+use super::Monitor;
+
+/// The RPC methods that the page calls. None of them writes.
+const LOOKUP_METHODS: [&str; 6] = [
+    GetAssets::NAME,
+    GetBalance::NAME,
+    GetHistory::NAME,
+    GetTransaction::NAME,
+    GetWallet::NAME,
+    FindTransactions::NAME,
+];
+/// Payment references are users' text, so the page may run no inline script and load nothing from elsewhere.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
+    connect-src 'self'; img-src data:; frame-ancestors 'none'; require-trusted-types-for 'script'";
+const FILES: [(&str, &str, &str); 5] = [
+    ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
+    ("/style.css", "text/css", include_str!("page/style.css")),
+    ("/dom.js", "text/javascript", include_str!("page/dom.js")),
+    ("/status.js", "text/javascript", include_str!("page/status.js")),
+    ("/lookup.js", "text/javascript", include_str!("page/lookup.js")),
+];
+
+pub(super) fn build_routes() -> Router<Arc<Monitor>> {
+    let mut router =
+        Router::new().route("/status.json", get(report_status)).route("/lookup/{method}", get(answer_lookup));
+    for (path, content_type, content) in FILES {
+        let headers = [
+            (header::CONTENT_TYPE, content_type),
+            (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+            (header::CACHE_CONTROL, "no-cache"),
+        ];
+        router = router.route(path, get((headers, content)));
+    }
+    router
+}
+
+async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
+    let node = &monitor.node;
+    let (consensus, guard) = (node.health.get_status(), node.execution.guard.get_status());
+    let stages = monitor.metrics.list_stage_totals();
+    let stages: Map<_, _> = stages
+        .map(|(name, [microseconds, count])| {
+            (name.into(), json!({"microseconds": microseconds, "count": count}))
+        })
+        .collect();
+    let is_connected = |index| node.router.network.is_connected(ValidatorId(index as u16));
+    Json(json!({
+        "chainName": monitor.chain_name,
+        "chainId": node.chain_id,
+        "condition": monitor.tracker.get_condition(),
+        "certifiedSlot": consensus.certified_slot,
+        "confirmedSlot": node.get_confirmed_slot(),
+        "finalizedSlot": node.store.get_position(ReadLevel::Finalized).slot,
+        "leaders": node.health.list_leaders(),
+        "connections": (0..monitor.validator_count).map(is_connected).collect::<Vec<_>>(),
+        "stages": stages,
+        "guard": guard,
+        "node": node.get_status(),
+    }))
+}
+
+#[derive(Deserialize)]
+struct LookupQuery {
+    /// The method's parameters as a JSON object.
+    params: String,
+}
+
+async fn answer_lookup(
+    State(monitor): State<Arc<Monitor>>,
+    Path(method): Path<String>,
+    Query(query): Query<LookupQuery>,
+) -> Response {
+    if !LOOKUP_METHODS.contains(&method.as_str()) {
+        return (StatusCode::NOT_FOUND, format!("expected one of {LOOKUP_METHODS:?}")).into_response();
+    }
+    let params: Value = match serde_json::from_str(&query.params) {
+        Ok(params) => params,
+        Err(error) => {
+            return (StatusCode::BAD_REQUEST, format!("params is not JSON: {error}")).into_response();
+        }
+    };
+    let request = json!({"jsonrpc": "2.0", "id": 0, "method": method, "params": params}).to_string();
+    let response = monitor.server.handle_message(request.as_bytes()).await.unwrap_or_default();
+    ([(header::CONTENT_TYPE, "application/json")], response).into_response()
+}

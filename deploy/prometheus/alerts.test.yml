@@ -1,0 +1,83 @@
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  - name: a healthy validator raises no alert
+    interval: 30s
+    input_series:
+      - { series: 'up{job="mesa"}', values: 1x60 }
+      - { series: 'mesa_halted{job="mesa",reason="local"}', values: 0x60 }
+      - { series: 'mesa_state{job="mesa",state="ready"}', values: 1x60 }
+      - { series: 'mesa_slot{job="mesa",level="finalized"}', values: 0+1500x60 }
+      - { series: 'mesa_slot{job="mesa",level="voted"}', values: 0+1500x60 }
+      - { series: 'mesa_slot{job="mesa",level="confirmed"}', values: 0+1500x60 }
+      - { series: 'mesa_slot{job="mesa",level="certified"}', values: 0+1500x60 }
+      - { series: 'mesa_vetoes_total{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_rechecks_total{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_serial_mode{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_invalid_signatures_total{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_invalid_blocks_total{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_connected_peers{job="mesa"}', values: 39x60 }
+      - { series: 'mesa_validators{job="mesa"}', values: 40x60 }
+      - { series: 'mesa_timeouts_total{job="mesa"}', values: 0+10x60 }
+      - { series: 'mesa_stage_seconds_bucket{job="mesa",stage="log_write",le="0.01"}', values: 0+100x60 }
+      - { series: 'mesa_stage_seconds_bucket{job="mesa",stage="log_write",le="0.1"}', values: 0+100x60 }
+      - { series: 'mesa_stage_seconds_bucket{job="mesa",stage="log_write",le="+Inf"}', values: 0+100x60 }
+      - { series: 'mesa_mempool_transactions{job="mesa"}', values: 10x60 }
+      - { series: 'mesa_mempool_capacity{job="mesa"}', values: 100x60 }
+      - { series: 'mesa_disk_available_bytes{job="mesa"}', values: 900x60 }
+      - { series: 'mesa_disk_size_bytes{job="mesa"}', values: 1000x60 }
+      - { series: 'mesa_process_open_fds{job="mesa"}', values: 10x60 }
+      - { series: 'mesa_process_max_fds{job="mesa"}', values: 100x60 }
+      - { series: 'mesa_process_start_time_seconds{job="mesa"}', values: 5x60 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 30m, exp_samples: [] }
+
+  - name: each fault raises its alert
+    interval: 30s
+    input_series:
+      - { series: 'up{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_halted{job="mesa",reason="local"}', values: 1x60 }
+      - { series: 'mesa_state{job="mesa",state="ready"}', values: 0x60 }
+      - { series: 'mesa_slot{job="mesa",level="finalized"}', values: 7x60 }
+      - { series: 'mesa_slot{job="mesa",level="voted"}', values: 7x60 }
+      - { series: 'mesa_slot{job="mesa",level="confirmed"}', values: 0+1500x60 }
+      - { series: 'mesa_slot{job="mesa",level="certified"}', values: 0+1500x60 }
+      - { series: 'mesa_vetoes_total{job="mesa"}', values: 0x50 1x9 }
+      - { series: 'mesa_rechecks_total{job="mesa"}', values: 0x50 1x9 }
+      - { series: 'mesa_serial_mode{job="mesa"}', values: 1x60 }
+      - { series: 'mesa_invalid_signatures_total{job="mesa"}', values: 0x50 1x9 }
+      - { series: 'mesa_invalid_blocks_total{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_connected_peers{job="mesa"}', values: 28x60 }
+      - { series: 'mesa_validators{job="mesa"}', values: 40x60 }
+      - { series: 'mesa_timeouts_total{job="mesa"}', values: 0+100x60 }
+      - { series: 'mesa_stage_seconds_bucket{job="mesa",stage="log_write",le="0.01"}', values: 0+50x60 }
+      - { series: 'mesa_stage_seconds_bucket{job="mesa",stage="log_write",le="0.1"}', values: 0+100x60 }
+      - { series: 'mesa_stage_seconds_bucket{job="mesa",stage="log_write",le="+Inf"}', values: 0+100x60 }
+      - { series: 'mesa_mempool_transactions{job="mesa"}', values: 95x60 }
+      - { series: 'mesa_mempool_capacity{job="mesa"}', values: 100x60 }
+      - { series: 'mesa_disk_available_bytes{job="mesa"}', values: 900-5x60 }
+      - { series: 'mesa_disk_size_bytes{job="mesa"}', values: 1000x60 }
+      - { series: 'mesa_process_open_fds{job="mesa"}', values: 90x60 }
+      - { series: 'mesa_process_max_fds{job="mesa"}', values: 100x60 }
+      - { series: 'mesa_process_start_time_seconds{job="mesa"}', values: 0+30x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="MesaValidatorDown"}', value: 1 }
+          - { labels: '{alertname="MesaHalted"}', value: 1 }
+          - { labels: '{alertname="MesaFinalityStalled"}', value: 1 }
+          - { labels: '{alertname="MesaNotReady"}', value: 1 }
+          - { labels: '{alertname="MesaNotVoting"}', value: 1 }
+          - { labels: '{alertname="MesaVeto"}', value: 1 }
+          - { labels: '{alertname="MesaPeerDissent"}', value: 1 }
+          - { labels: '{alertname="MesaSerialMode"}', value: 1 }
+          - { labels: '{alertname="MesaPeerMisbehavior"}', value: 1 }
+          - { labels: '{alertname="MesaFewPeers"}', value: 1 }
+          - { labels: '{alertname="MesaFrequentTimeouts"}', value: 1 }
+          - { labels: '{alertname="MesaSlowDisk"}', value: 1 }
+          - { labels: '{alertname="MesaMempoolNearlyFull"}', value: 1 }
+          - { labels: '{alertname="MesaDiskFillingUp"}', value: 1 }
+          - { labels: '{alertname="MesaFileDescriptorsLow"}', value: 1 }
+          - { labels: '{alertname="MesaRestartLoop"}', value: 1 }

@@ -1,0 +1,111 @@
+# docs/operations.md has the procedures. Test changes with `promtool test rules alerts.test.yml`.
+groups:
+  - name: mesa
+    rules:
+      - alert: MesaValidatorDown
+        expr: up{job="mesa"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+
+      - alert: MesaHalted
+        expr: mesa_halted == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} stopped voting: {{ $labels.reason }}. /health/ready has the details."
+
+      - alert: MesaFinalityStalled
+        expr: changes(mesa_slot{level="finalized"}[1m]) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} finalizes no blocks."
+
+      - alert: MesaNotReady
+        expr: mesa_state{state="ready"} == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is not ready. /health/ready has the reason."
+
+      - alert: MesaNotVoting
+        expr: changes(mesa_slot{level="voted"}[2m]) == 0 and ignoring (level) changes(mesa_slot{level="confirmed"}[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} follows the chain without voting."
+
+      - alert: MesaVeto
+        expr: increase(mesa_vetoes_total[15m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The auditor of {{ $labels.instance }} vetoed a block. Keep the incident bundle."
+
+      - alert: MesaPeerDissent
+        expr: increase(mesa_rechecks_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Another validator disputed a result of {{ $labels.instance }}."
+
+      - alert: MesaSerialMode
+        expr: mesa_serial_mode == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} executes serially after a tie-break."
+
+      - alert: MesaPeerMisbehavior
+        expr: increase(mesa_invalid_signatures_total[15m]) + increase(mesa_invalid_blocks_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} received an invalid signature or block from a validator."
+
+      - alert: MesaFewPeers
+        expr: mesa_connected_peers + 1 < 0.8 * mesa_validators and mesa_validators <= 64
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reaches less than 80% of the validators."
+
+      - alert: MesaFrequentTimeouts
+        expr: 4 * rate(mesa_timeouts_total[5m]) > ignoring (level) 0.2 * deriv(mesa_slot{level="certified"}[5m])
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over 20% of the leader windows time out on {{ $labels.instance }}."
+
+      - alert: MesaSlowDisk
+        expr: histogram_quantile(0.99, rate(mesa_stage_seconds_bucket{stage="log_write"}[5m])) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The 99th percentile of fsync on {{ $labels.instance }} is above 50 ms."
+
+      - alert: MesaMempoolNearlyFull
+        expr: mesa_mempool_transactions > 0.9 * mesa_mempool_capacity
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The mempool of {{ $labels.instance }} is over 90% full."
+
+      - alert: MesaDiskFillingUp
+        expr: mesa_disk_available_bytes < 0.1 * mesa_disk_size_bytes or predict_linear(mesa_disk_available_bytes[30m], 4 * 3600) < 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 90% full, or will be full within 4 hours."
+
+      - alert: MesaFileDescriptorsLow
+        expr: mesa_process_open_fds > 0.8 * mesa_process_max_fds
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} uses over 80% of its file descriptors."
+
+      - alert: MesaRestartLoop
+        expr: changes(mesa_process_start_time_seconds[15m]) > 3
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} restarted more than 3 times in 15 minutes."
