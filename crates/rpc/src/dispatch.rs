@@ -234,9 +234,7 @@ async fn route_call(backend: &Arc<Backend>, call: &Call<'_>) -> RpcResult<Bytes>
         GetOrders::NAME => read_blocking::<GetOrders>(backend, call, read_state).await,
         GetHolds::NAME => read_blocking::<GetHolds>(backend, call, read_state).await,
         GetTransaction::NAME => read_blocking::<GetTransaction>(backend, call, read_history).await,
-        GetTransactionStatuses::NAME => {
-            read_blocking::<GetTransactionStatuses>(backend, call, read_history).await
-        }
+        GetTransactionStatuses::NAME => read_blocking(backend, call, Backend::read_statuses).await,
         GetHistory::NAME => read_blocking::<GetHistory>(backend, call, read_history).await,
         FindTransactions::NAME => read_blocking::<FindTransactions>(backend, call, read_history).await,
         GetBlock::NAME => read_blocking::<GetBlock>(backend, call, read_history).await,

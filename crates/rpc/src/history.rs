@@ -3,19 +3,15 @@
 use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::{MAX_PAGE_ITEMS, RAW_BLOCKS_TARGET_BYTES};
-use mesa_api::methods::{
-    FindHeight, FindTransactions, GetBlock, GetHistory, GetRawBlocks, GetTransaction, GetTransactionStatuses,
-};
+use mesa_api::methods::{FindHeight, FindTransactions, GetBlock, GetHistory, GetRawBlocks, GetTransaction};
 use mesa_api::{
     BlockSummary, Commitment, Context, EncodedConfirmation, ErrorCode, Page, RawBlock, ReadMethod, Response,
-    RpcError, TransactionRecord, TransactionStatus,
+    RpcError, TransactionRecord,
 };
 use mesa_storage::{PageRequest, ReceiptLocation};
 use mesa_types::instruction::MAX_REFERENCE_BYTES;
 
-use crate::backend::{
-    Backend, RpcResult, build_not_found_error, check_limit, convert_storage_error, to_level,
-};
+use crate::backend::{Backend, RpcResult, build_not_found_error, convert_storage_error, to_level};
 use crate::state::{format_cursor, parse_cursor, resolve_page_size};
 
 /// A page ends early once its receipts hold this many events.
@@ -72,24 +68,6 @@ impl HistoryRead for GetTransaction {
         Ok(record
             .filter(|record| record.block.height <= context.height)
             .map(|record| backend.convert_record(&record)))
-    }
-}
-
-impl HistoryRead for GetTransactionStatuses {
-    fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
-        check_limit("the transaction count", self.transactions.len(), MAX_PAGE_ITEMS)?;
-        let statuses = self.transactions.iter().map(|key| {
-            // A transaction leaves the mempool after the store has confirmed it, so this order misses neither.
-            let open_status = backend.find_open_status(&key.id);
-            if let Some(status) = backend.find_final_status(key, context.commitment)?.or(open_status) {
-                return Ok(status);
-            }
-            Ok(match backend.find_final_status(key, Commitment::Confirmed)? {
-                Some(_) => TransactionStatus::Pending { missing_nonce: None },
-                None => TransactionStatus::Unknown,
-            })
-        });
-        statuses.collect()
     }
 }
 

@@ -4,12 +4,16 @@ use std::sync::Weak;
 
 use bytes::Bytes;
 use mesa_api::encoding::Base64;
-use mesa_api::{Commitment, SubmitResult, TransactionKey, TransactionRecord, TransactionStatus};
+use mesa_api::limits::MAX_PAGE_ITEMS;
+use mesa_api::methods::GetTransactionStatuses;
+use mesa_api::{
+    Commitment, Context, Response, SubmitResult, TransactionKey, TransactionRecord, TransactionStatus,
+};
 use mesa_storage::ReadLevel;
 use mesa_types::{BlockHeader, Envelope, ReceiptView, Slot, Transaction, TransactionId};
 
 use crate::admission::AdmissionResult;
-use crate::backend::{Backend, RpcResult, convert_storage_error, to_level};
+use crate::backend::{Backend, RpcResult, check_limit, convert_storage_error, to_context, to_level};
 use crate::tracker::OutcomeSink;
 use crate::{Refusal, Unavailable};
 
@@ -68,16 +72,14 @@ impl Backend {
         )
     }
 
-    /// Returns the status of `key` if the chain at `commitment` has ended it. This may read the disk.
-    pub fn find_final_status(
+    /// Returns the status of `key` if the block at `slot`, after which its sender has `next_nonce`, has ended it.
+    /// This may read the disk.
+    fn find_final_status(
         &self,
         key: &TransactionKey,
-        commitment: Commitment,
+        slot: Slot,
+        next_nonce: Option<u64>,
     ) -> RpcResult<Option<TransactionStatus>> {
-        let view = self.store.read_state(to_level(commitment));
-        let (slot, next_nonce) =
-            (view.get_position().slot, view.get_wallet(key.wallet).map(|wallet| wallet.nonce));
-        drop(view);
         if next_nonce <= Some(key.nonce) {
             return Ok((key.expiry_slot <= slot).then_some(TransactionStatus::Expired));
         }
@@ -87,6 +89,38 @@ impl Backend {
             }
             _ => TransactionStatus::Superseded,
         }))
+    }
+
+    /// Reads the senders' nonces and the block that they belong to from one view.
+    fn read_nonces(&self, keys: &[TransactionKey], commitment: Commitment) -> (Context, Vec<Option<u64>>) {
+        let wallets: Vec<_> = keys.iter().map(|key| key.wallet).collect();
+        let view = self.store.read_state(to_level(commitment));
+        (to_context(view.get_position(), commitment), view.get_nonces(&wallets))
+    }
+
+    /// Answers `getTransactionStatuses`. Every final status holds at the response's context.
+    pub fn read_statuses(
+        &self,
+        method: GetTransactionStatuses,
+        commitment: Commitment,
+    ) -> RpcResult<Response<Vec<TransactionStatus>>> {
+        let keys = method.transactions;
+        check_limit("the transaction count", keys.len(), MAX_PAGE_ITEMS)?;
+        // A transaction leaves the mempool after the store has confirmed it, so this order misses neither.
+        let open_statuses: Vec<_> = keys.iter().map(|key| self.find_open_status(&key.id)).collect();
+        let (context, nonces) = self.read_nonces(&keys, commitment);
+        let (confirmed, confirmed_nonces) = self.read_nonces(&keys, Commitment::Confirmed);
+        let statuses = keys.iter().zip(open_statuses).enumerate().map(|(index, (key, open_status))| {
+            let awaits_commitment =
+                confirmed_nonces[index] > Some(key.nonce) || key.expiry_slot <= confirmed.slot;
+            let fallback = if awaits_commitment {
+                TransactionStatus::Pending { missing_nonce: None }
+            } else {
+                TransactionStatus::Unknown
+            };
+            Ok(self.find_final_status(key, context.slot, nonces[index])?.or(open_status).unwrap_or(fallback))
+        });
+        Ok(Response { context, value: statuses.collect::<RpcResult<_>>()? })
     }
 
     /// Returns the status of a transaction that has not ended at the requested commitment.
@@ -152,7 +186,8 @@ impl Backend {
 
     /// Reports a failure to read the history as a refusal, which tells the client to ask another validator.
     fn find_confirmed_status(&self, key: &TransactionKey) -> Option<TransactionStatus> {
-        self.find_final_status(key, Commitment::Confirmed)
+        let (context, nonces) = self.read_nonces(&[*key], Commitment::Confirmed);
+        self.find_final_status(key, context.slot, nonces[0])
             .unwrap_or_else(|error| Some(TransactionStatus::Refused { error }))
     }
 }

@@ -123,7 +123,8 @@ fn parse_payment(
             columns.count
         );
     }
-    let wallet = get_cell(Some(columns.wallet));
+    // Data frames write an integer column with gaps as 42.0.
+    let wallet = get_cell(Some(columns.wallet)).trim_end_matches(".0");
     let wallet = wallet
         .parse()
         .ok()
@@ -205,7 +206,7 @@ mod tests {
 
     #[test]
     fn titles_blank_rows_and_other_columns_are_skipped() {
-        let text = "sep=;\r\nPayroll, January\r\n\r\nName;Wallet ID;AMOUNT;Currency;Ref\r\n;;;;\r\nBob; 2 ;1.234,50;usd;\"a;b\"\r\n\r\nCarol;3;7;USD\r\n";
+        let text = "sep=;\r\nPayroll, January\r\n\r\nName;Wallet ID;AMOUNT;Currency;Ref\r\n;;;;\r\nBob; 2 ;1.234,50;usd;\"a;b\"\r\n\r\nCarol;3.0;7;USD\r\n";
         assert_eq!(parse_text(text), Ok(vec![(6, 2, 123_450, "a;b".into()), (8, 3, 700, String::new())]));
     }
 

@@ -35,6 +35,8 @@ pub struct Controls {
     pub barriers: Option<tokio::sync::mpsc::UnboundedSender<tokio::sync::oneshot::Sender<()>>>,
     /// The next account proof is made on a block with these entries, which is then abandoned.
     pub abandoned_entries: Option<Vec<Bytes>>,
+    /// The next mempool lookup first confirms a block with these entries.
+    pub entries_during_lookup: Option<Vec<Bytes>>,
     pub is_catching_up: bool,
 }
 
@@ -274,6 +276,8 @@ impl Node for TestChain {
     }
 
     fn find_pending(&self, id: &TransactionId) -> Option<PendingTransaction> {
+        let entries = self.controls.lock().entries_during_lookup.take();
+        entries.inspect(|entries| _ = self.confirm_block(entries));
         let pending = self.pending.lock();
         let (&(wallet, nonce), _) = pending.iter().find(|(_, (admission, _))| admission.id == *id)?;
         let next_nonce = self.store.read_state(ReadLevel::Confirmed).get_wallet(wallet)?.nonce;

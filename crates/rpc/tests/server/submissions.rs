@@ -292,3 +292,13 @@ async fn status_is_final_only_at_the_requested_commitment() {
         [PENDING, PENDING, PENDING, TransactionStatus::Unknown]
     );
 }
+
+#[tokio::test]
+async fn status_is_never_newer_than_its_context() {
+    let fixture = Fixture::start().await;
+    let transaction = fixture.sign_transfer(1, 0, 5);
+    let request = GetTransactionStatuses { transactions: vec![fixture.compute_key(&transaction)] };
+    fixture.chain.controls.lock().entries_during_lookup = Some(vec![transaction]);
+    let response = fixture.connection.read(&request, ReadOptions::CONFIRMED).await.unwrap();
+    assert_eq!((get_execution(&response.value[0]).0, response.context.height), (1, 1));
+}
