@@ -142,10 +142,8 @@ pub fn check_transaction_lookups(observations: &Observations, replay: &Replay<'_
                     let is_valid = is_status_valid(call, state, key, is_executed(&key.id), status);
                     report.require(is_valid, || {
                         let execution_height = replay.find_record(&key.id).map(|record| record.height);
-                        format!(
-                            "{}: {key:?} is {status:?} at {:?}, but its execution height is {execution_height:?}",
-                            call.source, call.context
-                        )
+                        let (source, context, next_nonce) = (call.source, call.context, state.nonces.get(&key.wallet));
+                        format!("{source}: {key:?} has execution height {execution_height:?}, and the next nonce is {next_nonce:?} at {context:?}, but the status is {status:?}")
                     });
                 }
             }

@@ -8,7 +8,8 @@ use anyhow::{Context, anyhow, ensure};
 use mesa_checker::{FaultInjector, FaultKind, RecorderOptions, check_history, record_history};
 use mesa_crypto::KeyFile;
 use mesa_testnet::{
-    InitialState, LocalCluster, StateLayout, TestNetwork, parse_tuning, remove_clusters_on_interrupt,
+    ChainParameters, InitialState, LocalCluster, StateLayout, TestNetwork, parse_tuning,
+    remove_clusters_on_interrupt,
 };
 
 use crate::output::OutputFormat;
@@ -67,6 +68,9 @@ struct LocalArguments {
     /// Runs `mesa bench` at this many transactions per second meanwhile.
     #[arg(long, value_name = "RATE", requires = "local")]
     load_rate: Option<u64>,
+    /// Sets a chain parameter. May be repeated.
+    #[arg(long, value_name = "KEY=VALUE", requires = "local")]
+    chain: Vec<String>,
     /// Sets a key of the [tuning] table in every validator's configuration. May be repeated.
     #[arg(long, value_name = "KEY=VALUE", requires = "local")]
     tuning: Vec<String>,
@@ -120,6 +124,7 @@ fn record_local_cluster(arguments: &Arguments, validator_count: usize) -> anyhow
     remove_clusters_on_interrupt()?;
     let network = TestNetwork {
         state: InitialState::Workload(StateLayout::new(LOCAL_WALLET_COUNT, LOCAL_ACCOUNT_COUNT)?),
+        parameters: ChainParameters::parse(&local.chain)?,
         tuning: parse_tuning(&local.tuning)?,
         ..TestNetwork::new_local(validator_count)
     };

@@ -1,5 +1,7 @@
 //! Applies a seeded sequence of faults to a local cluster, through signals, files and `mesa admin` only.
 
+mod disk;
+
 use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
@@ -26,6 +28,10 @@ pub enum FaultKind {
     Pause,
     /// Kills under 1/3 of the validators, and restarts them with empty data directories.
     Wipe,
+    /// Restarts under 1/3 of the validators on an earlier copy of their data directories.
+    StaleDisk,
+    /// Restarts under 1/3 of the validators after damaging one of their files.
+    CorruptDisk,
     /// Stalls every executor at the same slot.
     Stall,
     /// Activates a scheduler bug in every validator, and later re-enables parallel execution.
@@ -101,6 +107,15 @@ impl<'a> FaultInjector<'a> {
                 targets.iter().try_for_each(|&index| self.cluster.wipe(index))?;
                 self.sleep_randomly();
             }
+            FaultKind::StaleDisk => self.restore_stale_disks(&targets)?,
+            FaultKind::CorruptDisk => {
+                self.cluster.kill_together(targets.iter().copied())?;
+                for &index in &targets {
+                    let damage =
+                        disk::damage_file(&self.cluster.get_config(index).data_directory, &mut self.rng)?;
+                    eprintln!("            {damage}");
+                }
+            }
             FaultKind::Stall => self.inject_fault("stall:500", &targets)?,
             FaultKind::SchedulerRace => {
                 self.inject_fault("scheduler-race", &targets)?;
@@ -125,12 +140,28 @@ impl<'a> FaultInjector<'a> {
             }
             _ => max_faulty_count,
         };
-        // A wiped validator may restart from a snapshot, so validator 0 keeps the whole history for the audit.
-        let mut targets: Vec<_> = (usize::from(kind == FaultKind::Wipe)..validator_count).collect();
+        // Validator 0 keeps its disk, so that one has the whole history even if no backfill completes.
+        let is_disk_fault = matches!(kind, FaultKind::Wipe | FaultKind::StaleDisk | FaultKind::CorruptDisk);
+        let mut targets: Vec<_> = (usize::from(is_disk_fault)..validator_count).collect();
         targets.shuffle(&mut self.rng);
         targets.truncate(target_count);
         targets.sort_unstable();
         targets
+    }
+
+    fn restore_stale_disks(&mut self, targets: &[usize]) -> anyhow::Result<()> {
+        let paths: Vec<_> =
+            targets.iter().map(|&index| self.cluster.get_config(index).data_directory.clone()).collect();
+        self.cluster.kill_together(targets.iter().copied())?;
+        paths.iter().try_for_each(|path| disk::copy_directory(path, &path.with_extension("copy")))?;
+        self.cluster.start_stopped()?;
+        self.cluster.wait_until_ready()?;
+        self.sleep_randomly();
+        for (&index, path) in targets.iter().zip(paths) {
+            self.cluster.wipe(index)?;
+            std::fs::rename(path.with_extension("copy"), path)?;
+        }
+        Ok(())
     }
 
     /// Activates a fault, and waits until its slot has passed.
