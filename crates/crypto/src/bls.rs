@@ -11,6 +11,8 @@ pub(crate) use blst::min_sig::SecretKey;
 
 const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const PROOF_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+/// Set in the first byte of the encoding of the point at infinity.
+const INFINITY_FLAG: u8 = 0x40;
 
 pub(crate) fn derive_secret_key(seed: &[u8; 32]) -> SecretKey {
     SecretKey::key_gen(seed, b"mesa-validator-bls").expect("a 32-byte seed is long enough")
@@ -74,6 +76,11 @@ impl KeyTable {
         let (Some(signature), Some(key)) = (decode_signature(signature), self.add_keys(signers)) else {
             return false;
         };
+        // Colluding validators can register keys that cancel. `blst` refuses such a sum although every share is
+        // valid, and bisection would then find no invalid share. A sum with an honest key never cancels.
+        if key.compress()[0] & INFINITY_FLAG != 0 {
+            return signature.compress()[0] & INFINITY_FLAG != 0;
+        }
         signature.verify(true, message, SIGNATURE_TAG, &[], &key, false) == BLST_ERROR::BLST_SUCCESS
     }
 
@@ -117,4 +124,47 @@ fn verify_proofs(keys: &[PublicKey], identities: &[BlsIdentity]) -> bool {
         &coefficients,
         128,
     ) == BLST_ERROR::BLST_SUCCESS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the secret key whose public key is the negation of that of the secret key `value`.
+    fn build_negated_key(value: u8) -> SecretKey {
+        let order = hex::decode("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001").unwrap();
+        let (high, low) = order.split_last_chunk().unwrap();
+        let low = u64::from_be_bytes(*low) - u64::from(value);
+        SecretKey::from_bytes(&[high, &low.to_be_bytes()].concat()).unwrap()
+    }
+
+    fn build_small_key(value: u8) -> SecretKey {
+        SecretKey::from_bytes(&[[0; 31].as_slice(), &[value]].concat()).unwrap()
+    }
+
+    /// Bisection relies on this: if two halves are valid, so is their sum.
+    #[test]
+    fn valid_shares_whose_keys_cancel_form_a_valid_aggregate() {
+        let keys =
+            [build_small_key(1), build_small_key(2), build_negated_key(3), derive_secret_key(&[7; 32])];
+        let identities = keys.each_ref().map(build_identity);
+        let table = KeyTable::decode(&identities).unwrap();
+        assert_eq!(table.find_invalid_identity(&identities), None);
+        let shares = keys.each_ref().map(|key| sign_message(key, b"message"));
+        let verify_prefix = |signer_count: u16, share_count: usize| {
+            let mut signers = SignerSet::new(keys.len());
+            (0..signer_count).for_each(|index| assert!(signers.insert(ValidatorId(index))));
+            table.verify_aggregate(&signers, b"message", &add_signatures(&shares[..share_count]).unwrap())
+        };
+        for signer_count in 1..=4 {
+            for share_count in 1..=4 {
+                let expected = usize::from(signer_count) == share_count;
+                assert_eq!(
+                    verify_prefix(signer_count, share_count),
+                    expected,
+                    "{signer_count} {share_count}"
+                );
+            }
+        }
+    }
 }
