@@ -6,10 +6,10 @@ use mesa_types::{BlockHeader, BlockId, Confirmation, ExecutedBlock};
 
 use crate::history::keys::compute_index_entries;
 use crate::history::memory::MemoryIndex;
-use crate::state::view::ChangeFilter;
+
 use crate::{BlockSummary, ChainPosition, ReadLevel};
 
-/// A confirmed block. The first reader that needs its filter or its index builds it, so `confirm` does not.
+/// A confirmed block. The first reader that needs its index builds it, so `confirm` does not.
 pub(crate) struct ChainEntry {
     pub executed: Arc<ExecutedBlock>,
     /// The confirmation of this block.
@@ -17,18 +17,11 @@ pub(crate) struct ChainEntry {
     /// A confirmation whose root is this block.
     pub finality: OnceLock<Confirmation>,
     pub index: OnceLock<MemoryIndex>,
-    filter: OnceLock<ChangeFilter>,
 }
 
 impl ChainEntry {
     pub fn new(executed: Arc<ExecutedBlock>) -> Self {
-        Self {
-            executed,
-            confirmation: OnceLock::new(),
-            finality: OnceLock::new(),
-            index: OnceLock::new(),
-            filter: OnceLock::new(),
-        }
+        Self { executed, confirmation: OnceLock::new(), finality: OnceLock::new(), index: OnceLock::new() }
     }
 
     pub fn get_position(&self) -> ChainPosition {
@@ -37,10 +30,6 @@ impl ChainEntry {
 
     pub fn get_summary(&self) -> BlockSummary {
         BlockSummary { header: *self.executed.block.header(), result: self.executed.result }
-    }
-
-    pub fn get_filter(&self) -> &ChangeFilter {
-        self.filter.get_or_init(|| ChangeFilter::new(&self.executed.delta))
     }
 
     pub fn get_index(&self) -> &MemoryIndex {

@@ -15,6 +15,7 @@ use crate::history::History;
 use crate::history::block_file::BlockParts;
 use crate::snapshot::schedule::SnapshotSchedule;
 use crate::state::BaseState;
+use crate::state::change_index::{ChangeIndex, ChangeIndexes};
 use crate::workers::{Shared, Task, wait_for_queue};
 use crate::{
     ChainPosition, DataDirectory, LogReader, ReadLevel, Snapshot, SnapshotSidecar, StateView, StoreConfig,
@@ -32,10 +33,11 @@ struct Queues {
 /// The confirmed and finalized state, the recent blocks and the history. One thread writes; any number read.
 pub struct ChainStore {
     pub(crate) shared: Arc<Shared>,
-    /// `None` once the store is closed.
+    /// `None` once the store is closed. The lock also serializes the writer's calls.
     queues: Mutex<Option<Queues>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
     backfill_lock: Mutex<()>,
+    changes: ChangeIndexes,
 }
 
 impl ChainStore {
@@ -62,6 +64,10 @@ impl ChainStore {
         let (state, state_queue) = bounded(QUEUE_BLOCKS);
         let (history, history_queue) = bounded(QUEUE_BLOCKS);
         let (capture_sender, captures) = bounded(1);
+        let changes = ChangeIndexes {
+            wallets: ChangeIndex::new(tables.wallets.len(), header.height),
+            accounts: ChangeIndex::new(tables.accounts.len(), header.height),
+        };
         let shared = Shared {
             directory: directory.clone(),
             history: History::open(directory, log.clone(), &config, maintenance_sender)?,
@@ -83,6 +89,7 @@ impl ChainStore {
             queues: Mutex::new(Some(Queues { state, history: history.clone() })),
             threads: Mutex::default(),
             backfill_lock: Mutex::default(),
+            changes,
         };
         let schedule = SnapshotSchedule::new(&config, header.slot, sidecar);
         let write_rate = config.snapshot_bytes_per_second;
@@ -120,7 +127,8 @@ impl ChainStore {
     pub fn confirm(&self, block: Arc<ExecutedBlock>) -> Result<()> {
         self.shared.stop.check()?;
         let (height, parent_id) = (block.block.header().height, block.block.header().parent_id);
-        let mut chain = self.shared.chain.lock();
+        let _writer_guard = self.queues.lock();
+        let chain = self.shared.load_chain();
         let tip = chain.get_position(ReadLevel::Confirmed);
         if height <= tip.height {
             return match chain.get_entry(height).map(|entry| entry.executed.block.id()) {
@@ -133,7 +141,10 @@ impl ChainStore {
         if (height, parent_id) != (tip.height + 1, tip.block_id) {
             return Err(StorageError::OutOfOrder { height, expected: tip.block_id, actual: parent_id });
         }
-        Arc::make_mut(&mut chain).entries.push(Arc::new(ChainEntry::new(block)));
+        drop(chain);
+        self.changes.wallets.add_delta(height, &block.delta.wallets);
+        self.changes.accounts.add_delta(height, &block.delta.accounts);
+        Arc::make_mut(&mut self.shared.chain.lock()).entries.push(Arc::new(ChainEntry::new(block)));
         Ok(())
     }
 
@@ -204,7 +215,7 @@ impl ChainStore {
     /// Returns the state after the highest block at `level`.
     pub fn read_state(&self, level: ReadLevel) -> StateView<'_> {
         let base = self.shared.base.read();
-        StateView::new(base, self.shared.load_chain(), level)
+        StateView::new(base, self.shared.load_chain(), &self.changes, level)
     }
 
     /// Returns a block that is still in memory: one that is not finalized, or one of the last 32 that are.

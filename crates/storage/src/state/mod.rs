@@ -1,5 +1,6 @@
 //! The read-only copy of the state, which follows the finalized chain.
 
+pub(crate) mod change_index;
 pub(crate) mod table;
 pub(crate) mod view;
 

@@ -10,48 +10,27 @@ use mesa_types::{AccountId, AssetId, MarketId, Side, StateDelta, WalletId};
 use parking_lot::RwLockReadGuard;
 
 use super::BaseState;
-use crate::chain::{Chain, ChainEntry};
+use super::change_index::ChangeIndexes;
+use crate::chain::Chain;
 use crate::{ChainPosition, OrderBook, PriceLevel, ReadLevel};
-
-/// A Bloom filter over the wallets and accounts that a block changed. It replaces most binary searches of deltas.
-pub(crate) struct ChangeFilter(Vec<u64>);
-
-impl ChangeFilter {
-    const WALLET_TAG: u64 = 1 << 32;
-
-    pub fn new(delta: &StateDelta) -> Self {
-        let mut filter = Self(vec![0; (delta.wallets.0.len() + delta.accounts.0.len()) / 4 + 1]);
-        let wallets = delta.wallets.0.iter().map(|entry| u64::from(entry.0) | Self::WALLET_TAG);
-        for key in wallets.chain(delta.accounts.0.iter().map(|entry| u64::from(entry.0))) {
-            let (word_index, mask) = filter.locate_key(key);
-            filter.0[word_index] |= mask;
-        }
-        filter
-    }
-
-    fn locate_key(&self, key: u64) -> (usize, u64) {
-        let hash = key.wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        let word_index = ((hash >> 32) * self.0.len() as u64) >> 32;
-        (word_index as usize, 1 << ((hash >> 26) % 64) | 1 << ((hash >> 20) % 64))
-    }
-
-    fn may_contain(&self, key: u64) -> bool {
-        let (word_index, mask) = self.locate_key(key);
-        self.0[word_index] & mask == mask
-    }
-}
 
 /// The state after one block. It holds a read lock, so drop it promptly and never hold two on one thread.
 pub struct StateView<'a> {
     base: RwLockReadGuard<'a, BaseState>,
     chain: Arc<Chain>,
+    changes: &'a ChangeIndexes,
     position: ChainPosition,
 }
 
 impl<'a> StateView<'a> {
     /// `chain` must have been loaded after `base` was locked, so that it has every block above the base.
-    pub(crate) fn new(base: RwLockReadGuard<'a, BaseState>, chain: Arc<Chain>, level: ReadLevel) -> Self {
-        Self { position: chain.get_position(level), base, chain }
+    pub(crate) fn new(
+        base: RwLockReadGuard<'a, BaseState>,
+        chain: Arc<Chain>,
+        changes: &'a ChangeIndexes,
+        level: ReadLevel,
+    ) -> Self {
+        Self { position: chain.get_position(level), base, chain, changes }
     }
 
     /// Returns the block that the view reflects.
@@ -76,7 +55,7 @@ impl<'a> StateView<'a> {
 
     /// Returns a wallet.
     pub fn get_wallet(&self, id: WalletId) -> Option<Wallet> {
-        let deltas = self.iter_deltas_with_key(u64::from(id.0) | ChangeFilter::WALLET_TAG);
+        let deltas = self.iter_deltas_from(self.changes.wallets.get_last_change_bound(id.0));
         get_record(&self.base.wallets.records, deltas.map(|delta| &delta.wallets), id.0)
     }
 
@@ -87,7 +66,7 @@ impl<'a> StateView<'a> {
 
     /// Returns an account.
     pub fn get_account(&self, id: AccountId) -> Option<Account> {
-        let deltas = self.iter_deltas_with_key(u64::from(id.0));
+        let deltas = self.iter_deltas_from(self.changes.accounts.get_last_change_bound(id.0));
         get_record(&self.base.accounts.records, deltas.map(|delta| &delta.accounts), id.0)
     }
 
@@ -182,19 +161,16 @@ impl<'a> StateView<'a> {
             .for_each(visit);
     }
 
-    /// Iterates over the blocks above the base state, newest first.
-    fn iter_entries(&self) -> impl Iterator<Item = &Arc<ChainEntry>> {
-        self.chain.get_entries(self.base.height, self.position.height).iter().rev()
-    }
-
+    /// Iterates over the deltas above the base state, newest first.
     fn iter_deltas(&self) -> impl Iterator<Item = &StateDelta> {
-        self.iter_entries().map(|entry| &*entry.executed.delta)
+        self.iter_deltas_from(self.position.height)
     }
 
-    fn iter_deltas_with_key(&self, key: u64) -> impl Iterator<Item = &StateDelta> {
-        self.iter_entries()
-            .filter(move |entry| entry.get_filter().may_contain(key))
-            .map(|entry| &*entry.executed.delta)
+    /// Like [`Self::iter_deltas`], without the blocks above `height`.
+    fn iter_deltas_from(&self, height: u64) -> impl Iterator<Item = &StateDelta> {
+        let entries =
+            self.chain.get_entries(self.base.height, height.clamp(self.base.height, self.position.height));
+        entries.iter().rev().map(|entry| &*entry.executed.delta)
     }
 
     fn iter_market_deltas(&self, id: MarketId) -> impl Iterator<Item = &MarketDelta> {

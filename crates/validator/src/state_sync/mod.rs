@@ -39,7 +39,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The time over which the speed of replay is measured.
 const REPLAY_SAMPLE_DURATION: Duration = Duration::from_secs(1);
 /// The estimated time to download, verify and load a snapshot is a fixed part plus a part per byte.
-const RESTART_SECONDS: f64 = 2.0;
+const RESTART_SECONDS: f64 = 3.0;
 const INSTALL_BYTES_PER_SECOND: f64 = 50e6;
 
 /// Ends [`crate::run_validator`] once a downloaded snapshot is published. The caller starts the process again.
@@ -115,11 +115,11 @@ impl StateSync {
     /// Installs a snapshot if one is worth it, and then fails with [`RestartRequired`]. Replay continues meanwhile.
     fn consider_snapshot(&self, fetcher: &mut Fetcher) -> anyhow::Result<()> {
         let get_height = || self.store.get_position(ReadLevel::Confirmed).height;
-        let start_height = get_height();
+        let (start_time, start_height) = (Instant::now(), get_height());
+        let get_replay_speed = || (get_height() - start_height) as f64 / start_time.elapsed().as_secs_f64();
         std::thread::sleep(REPLAY_SAMPLE_DURATION);
-        let blocks_per_second = (get_height() - start_height) as f64 / REPLAY_SAMPLE_DURATION.as_secs_f64();
         let mut offers = collect_offers(fetcher, &self.list_peers());
-        let height = get_height();
+        let (height, blocks_per_second) = (get_height(), get_replay_speed());
         offers.retain(|offer, _| is_worth_installing(offer, height, blocks_per_second));
         if offers.is_empty() {
             return Ok(());
@@ -128,8 +128,14 @@ impl StateSync {
         let mut download =
             SnapshotDownload { fetcher, directory, committee, protocol, verify_file: &verify_snapshot_file };
         match download.install_newest(offers)? {
-            Some(height) if height > get_height() => return Err(RestartRequired { height }.into()),
-            Some(height) => tracing::info!(height, "replay has overtaken the downloaded snapshot"),
+            Some(height)
+                if height.saturating_sub(get_height()) as f64 > get_replay_speed() * RESTART_SECONDS =>
+            {
+                return Err(RestartRequired { height }.into());
+            }
+            Some(height) => {
+                tracing::info!(height, "replay will reach the downloaded snapshot before a restart would")
+            }
             None => fetcher.raise_timeouts(),
         }
         Ok(())
