@@ -99,4 +99,5 @@ integers or `curve25519-dalek`, at the limb bounds.
 `cargo run --release -p mesa-crypto --example benchmark_committee`, same VM, 3,000 validators, one thread. Checking the proofs
 of possession in one batch takes 1.5 s, and only decompressing the keys 88 ms, hence `Committee::from_verified_genesis`.
 A quorum of 2,001 verifies in 2.0 ms, against 1.2 ms for one share, because the absent keys are subtracted from the total.
-Bisection finds one invalid share among 2,001 in 33 ms.
+Bisection finds one invalid share among 2,001 in 33 ms. That was measured on `Committee::find_invalid_shares`, which was
+removed because consensus and the overlay bisect their own parts.

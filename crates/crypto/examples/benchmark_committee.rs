@@ -46,21 +46,18 @@ fn main() {
         measure_operation("from_verified_genesis", 3, || Committee::from_verified_genesis(&genesis).unwrap());
         let committee = measure_operation("Committee::new", 3, || Committee::new(&genesis).unwrap());
         measure_operation("sign_share", 101, || keys[0].sign_share(scheme, domain, &digest));
-        let mut shares: Vec<_> = (0..committee.quorum_stake() as u16)
+        let shares: Vec<_> = (0..committee.quorum_stake() as u16)
             .zip(&keys)
             .map(|(index, keys)| (ValidatorId(index), keys.sign_share(scheme, domain, &digest)))
             .collect();
-        measure_operation("verify_share", 21, || {
-            assert!(committee.verify_share(shares[0].0, domain, &digest, &shares[0].1))
+        measure_operation("verify_aggregate, one share", 21, || {
+            committee
+                .verify_aggregate(domain, &digest, &committee.aggregate_shares(&shares[..1]).unwrap())
+                .unwrap()
         });
         let quorum = measure_operation("aggregate_shares, smallest quorum", 21, || {
             committee.aggregate_shares(&shares).unwrap()
         });
         measure_operation("verify_quorum", 21, || committee.verify_quorum(domain, &digest, &quorum).unwrap());
-        shares[0].1 = shares[1].1;
-        let invalid_signers = measure_operation("find_invalid_shares, one invalid", 5, || {
-            committee.find_invalid_shares(domain, &digest, &shares)
-        });
-        assert_eq!(invalid_signers, [ValidatorId(0)]);
     }
 }

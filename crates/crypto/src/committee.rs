@@ -152,17 +152,6 @@ impl Committee {
         })
     }
 
-    /// Verifies one share. Aggregating shares and verifying the result is much cheaper per share.
-    pub fn verify_share(
-        &self,
-        signer: ValidatorId,
-        domain: SigningDomain,
-        digest: &[u8; 32],
-        share: &SignatureShare,
-    ) -> bool {
-        self.verify_shares(domain, digest, &[(signer, *share)])
-    }
-
     /// Combines `shares`, given in any order, without verifying them.
     pub fn aggregate_shares(
         &self,
@@ -240,52 +229,6 @@ impl Committee {
     pub fn verify_confirmation(&self, confirmation: &Confirmation) -> Result<(), QuorumError> {
         let digest = confirmation.vote.compute_digest(&self.chain_id);
         self.verify_quorum(SigningDomain::Vote, &digest, &confirmation.signature)
-    }
-
-    /// Returns the signers to remove from `shares`, which has one share per signer, so that the aggregate of
-    /// the rest is valid. A valid share is never reported. BLS uses bisection, so it may keep invalid shares
-    /// whose errors cancel; their sum is still those signers' valid aggregate.
-    pub fn find_invalid_shares(
-        &self,
-        domain: SigningDomain,
-        digest: &[u8; 32],
-        shares: &[(ValidatorId, SignatureShare)],
-    ) -> Vec<ValidatorId> {
-        if self.scheme() == SignatureScheme::Bls {
-            if self.verify_shares(domain, digest, shares) {
-                return Vec::new();
-            }
-            if shares.len() <= 1 {
-                return shares.iter().map(|(signer, _)| *signer).collect();
-            }
-            let halves = shares.chunks(shares.len().div_ceil(2));
-            return halves.flat_map(|half| self.find_invalid_shares(domain, digest, half)).collect();
-        }
-        let (mut invalid_signers, mut candidates) = (Vec::new(), Vec::new());
-        for (signer, share) in shares {
-            match share {
-                SignatureShare::Ed25519(signature) if self.get_key(*signer).is_some() => {
-                    candidates.push((*signer, *signature))
-                }
-                _ => invalid_signers.push(*signer),
-            }
-        }
-        let verdicts = self.verify_ed25519_shares(domain, digest, candidates.iter().copied());
-        invalid_signers.extend(
-            candidates.iter().zip(verdicts).filter(|(_, is_valid)| !is_valid).map(|((signer, _), _)| *signer),
-        );
-        invalid_signers
-    }
-
-    fn verify_shares(
-        &self,
-        domain: SigningDomain,
-        digest: &[u8; 32],
-        shares: &[(ValidatorId, SignatureShare)],
-    ) -> bool {
-        self.aggregate_shares(shares)
-            .and_then(|aggregate| self.verify_aggregate(domain, digest, &aggregate))
-            .is_ok()
     }
 
     /// Every signer in `shares` is a member.

@@ -115,22 +115,21 @@ fn only_disjoint_aggregates_merge() {
 }
 
 #[test]
-fn invalid_shares_are_identified() {
+fn an_aggregate_with_an_invalid_share_is_refused() {
     for (committee, other_scheme) in build_committees().into_iter().zip(SCHEMES.into_iter().rev()) {
+        let verify_shares = |shares: &[_]| {
+            let aggregate = committee.aggregate_shares(shares);
+            aggregate.and_then(|aggregate| committee.verify_aggregate(DOMAIN, &DIGEST, &aggregate)).is_ok()
+        };
         let mut shares = sign_shares(committee.scheme(), &DIGEST, 0..12);
-        assert_eq!(committee.find_invalid_shares(DOMAIN, &DIGEST, &shares), []);
+        assert!(verify_shares(&shares));
         shares[2] = sign_shares(committee.scheme(), &[0; 32], [2])[0];
         shares[3] = sign_shares(other_scheme, &DIGEST, [3])[0];
         shares[7].1 = SignatureShare::Bls(BlsSignature([0xff; 96]));
         shares[11].0 = ValidatorId(500);
-        let mut invalid_signers = committee.find_invalid_shares(DOMAIN, &DIGEST, &shares);
-        invalid_signers.sort();
-        assert_eq!(invalid_signers, [2, 3, 7, 500].map(ValidatorId));
-        for (signer, share) in &shares {
-            assert_eq!(
-                committee.verify_share(*signer, DOMAIN, &DIGEST, share),
-                !invalid_signers.contains(signer)
-            );
+        for (index, share) in shares.iter().enumerate().skip(1) {
+            let expected = ![2, 3, 7, 11].contains(&index);
+            assert_eq!((verify_shares(&[*share]), verify_shares(&[shares[0], *share])), (expected, expected));
         }
     }
 }
