@@ -35,6 +35,13 @@ const HEAP_BYTES_PER_ACCOUNT: usize = 32;
 /// Runs a validator in this process. It returns only with a fatal error or [`crate::RestartRequired`].
 pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let core_count = config.tuning.get_core_count();
+    // A huge page per thread and size class triples the memory of a validator with a small state.
+    #[cfg(target_os = "linux")]
+    if core_count == 1
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
+        tracing::debug!(%error, "huge pages stay enabled");
+    }
     start_worker_pool(core_count)?;
     let identity = Identity::load(config)?;
     let (chain_id, validator) = (identity.chain_id, identity.validator);

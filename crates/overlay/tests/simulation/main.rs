@@ -53,6 +53,15 @@ fn network_confirms_with_just_under_a_third_faulty() {
 }
 
 #[test]
+fn corrupted_frames_neither_stop_the_network_nor_grow_its_state() {
+    let mut network = build_network(100, 20, Behavior::Corrupting);
+    network.run_until(1_500, |network| network.get_confirmed_height() >= 40);
+    for node in network.iter_honest() {
+        assert!(node.overlay.get_counters().invalid_item_count > 0 && node.overlay.count_statements() < 200);
+    }
+}
+
+#[test]
 fn honest_validators_without_an_honest_path_use_shortcuts() {
     // The first two rows and columns are silent, except for the four validators where they cross.
     let grid = Grid::new(145);

@@ -39,6 +39,8 @@ pub enum Behavior {
     Silent,
     /// Sends invalid shares, aggregates and certificates.
     Forging,
+    /// Replaces one byte of each frame that it sends.
+    Corrupting,
     /// Votes for wrong results.
     WrongResult,
     /// Vetoes every block and stays halted.
@@ -332,12 +334,15 @@ impl Network {
     fn run_action(&mut self, index: usize, action: Action) {
         let now = self.charge_host(index, Duration::ZERO);
         match action {
-            Action::Send { to, frame, .. } => self.send_task(
-                index,
-                to,
-                frame.len(),
-                Task::Overlay(Event::Frame { from: ValidatorId(index as u16), frame }),
-            ),
+            Action::Send { to, mut frame, .. } => {
+                if self.nodes[index].behavior == Behavior::Corrupting {
+                    let mut bytes = frame.to_vec();
+                    bytes[self.random.random_range(0..frame.len())] = self.random.random();
+                    frame = bytes.into();
+                }
+                let from = ValidatorId(index as u16);
+                self.send_task(index, to, frame.len(), Task::Overlay(Event::Frame { from, frame }));
+            }
             Action::DeliverMessage { from, message } | Action::DeliverCertificate { from, message } => {
                 self.nodes[index].core.handle(now, Input::Message { from, message })
             }

@@ -14,7 +14,7 @@ use mesa_network::{Channel, NetworkHandle, RunningTransport, Transport, Transpor
 use mesa_types::{ChainId, ValidatorId};
 
 /// Reached only when a test fails.
-const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn wait_until(condition: impl Fn() -> bool) {
     let start_time = Instant::now();
@@ -28,7 +28,7 @@ fn bind_listener() -> TcpListener {
     TcpListener::bind("127.0.0.1:0").unwrap()
 }
 
-fn build_configs(validator_count: u8) -> Vec<(TransportConfig, TcpListener)> {
+pub fn build_configs(validator_count: u8) -> Vec<(TransportConfig, TcpListener)> {
     let listeners: Vec<_> = (0..validator_count).map(|_| bind_listener()).collect();
     let addresses: Vec<_> =
         listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect();

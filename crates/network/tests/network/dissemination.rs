@@ -30,26 +30,30 @@ fn build_options(expansion_percent: usize) -> DisseminationOptions {
     }
 }
 
-fn build_proposal(length: usize, tag: u8) -> Bytes {
+pub fn build_committee(validator_count: u8) -> Committee {
+    let scheme = SignatureScheme::Ed25519;
+    let build_info = |seed| ValidatorKeys::from_seed([seed; 32]).to_validator_info(1, scheme);
+    let genesis = Genesis {
+        version: 1,
+        name: "test".into(),
+        state_hash: Hash::ZERO,
+        scheme,
+        slot_duration_ms: 20,
+        window_timeout_ms: 200,
+        epoch_length_windows: 100,
+        max_block_bytes: 1 << 20,
+        validators: (0..validator_count).map(build_info).collect(),
+    };
+    Committee::new(&genesis).unwrap()
+}
+
+pub fn build_proposal(length: usize, tag: u8) -> Bytes {
     (0..length).map(|offset| (offset % 251) as u8 ^ tag).collect()
 }
 
 impl Network {
     fn new(validator_count: u8, options: DisseminationOptions) -> Self {
-        let scheme = SignatureScheme::Ed25519;
-        let build_info = |seed| ValidatorKeys::from_seed([seed; 32]).to_validator_info(1, scheme);
-        let genesis = Genesis {
-            version: 1,
-            name: "test".into(),
-            state_hash: Hash::ZERO,
-            scheme,
-            slot_duration_ms: 20,
-            window_timeout_ms: 200,
-            epoch_length_windows: 100,
-            max_block_bytes: 1 << 20,
-            validators: (0..validator_count).map(build_info).collect(),
-        };
-        let committee = Arc::new(Committee::new(&genesis).unwrap());
+        let committee = Arc::new(build_committee(validator_count));
         let key = SigningKey::from_seed([LEADER.0 as u8; 32]);
         let build_collector = |id| {
             ShardCollector::new(committee.clone(), ValidatorId(id), |_, slot| slot <= MAX_PLAUSIBLE_SLOT)

@@ -1,0 +1,75 @@
+# The overlay for thousands of validators
+
+## Problem
+
+A full mesh at 3,000 validators means 3,000 connections each and 18,000 messages per validator and slot. The target is three validators per core, where a
+message costs 60 to 100 us and a BLS verification about 2 ms. Opening a connection can take seconds there, so connections must be few and stable.
+The consensus rules must not change, and faulty relays under a third of the stake may cost time but not progress.
+
+## Options
+
+Compared by arithmetic; only the last was built.
+
+| Option | Frames sent per validator and statement | Why not |
+| --- | --- | --- |
+| All-to-all in the row, then in the column | 108 | 35 ms of CPU per slot and validator. Kept as the fallback's worst case. |
+| A tree to one root | 2 | Four hops, and each inner node is a single point of failure. |
+| Gossip of arbitrary aggregates | tens | Overlapping BLS aggregates cannot be added. Fixed rows make them disjoint. |
+| **Three aggregating columns** | about 9 | Three hops and no root: each member of a column forms the certificate, which it has to verify anyway. |
+
+Blocks travel whole over two hops. At 1,000 tx/s a block has 48 kB, so one frame per validator is far cheaper than 108 shards.
+
+The overlay forms certificates itself instead of feeding the core's collector, which keeps one part per sender and rebroadcasts only entry proofs.
+A shared cache makes the core's own check of each certificate free.
+
+## Virtual time
+
+`cargo run --release -p mesa-overlay --example simulate -- N --loss-percent 10`, seed 1, 40 slots per phase, 1,000 tx/s. The cores and overlays are the real ones. The costs are
+a model: three validators per core, 80 us per frame at each end, 8 ns per byte, 1.7 ms per verification, 5 ms per block, 1.5 to 3 ms one way.
+Times run from the proposal to each validator's confirmation; a client also waits for the next slot.
+
+| Validators | Slot, ms | p50 / p99 ms | Frames / kB sent per validator and slot | 10% silent: blocks, p99 | 10% known down: blocks, p99 | Blocks after a healed partition |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300 | 172 | 66 / 70 | 17.6 / 31 | 41, 348 | 41, 70 | 28 |
+| 1,000 | 228 | 94 / 99 | 18.9 / 40 | 19, 604 | 32, 101 | 30 |
+| 3,000 | 320 | 150 / 157 | 18.7 / 58 | 31, 1,091 | 37, 190 | 40 |
+
+## What went wrong
+
+**The fallback kept an overloaded network overloaded.** The first two runs of 200 processes, on a 32-core VM that other work had at load average 50 to 130, confirmed 22% and 1% of
+their transactions. In the second, the overlay threads used 80% of the validators' CPU. Late certificates look like lost ones, so every statement escalated to all columns; every validator then verified
+its row's sum before each send, and each better sum that gossip brought. `--cpu-slowdown` reproduces this. At 5 the host has less CPU than the fault-free case needs.
+
+| Change, with `--cpu-slowdown 5` | Blocks | p99, ms | Cost |
+| --- | --- | --- | --- |
+| None (600 validators, 60 slots) | 26 | 4,727 | |
+| A certificate restarts the retry timers of its kind | 30 | 1,911 | With 25% down, p50 rose from 642 to 911 ms |
+| The same (300 validators, 100 slots) | 8 | 8,491 | |
+| Also: verify only certificates until a forgery is seen, and abandon superseded statements after round 2 | 75 | 1,063 | A first forgery costs a retry; an honest aggregator is blamed for it for a while |
+
+The last two changes were measured only together. At `--cpu-slowdown 8` the network still confirms only 6 blocks in 100 slots.
+
+**A start was quadratic.** R2 asks every validator, which is 9 million routed replies at 3,000. With an intact disk R2 only looks for a stale one, and only neighbors ever see a
+validator's shares, so it now asks them. Recovery from a lost disk (R3) still needs a real quorum.
+
+**Replies chose their own relays.** With 25% silent, a read needs most of the remaining validators, and the request and its reply each had to find a working path. Reads
+timed out. Replies now follow the request's path.
+
+**The grid alone is not connected under a third of faults.** Two faulty rows and two faulty columns cut off the validators where they cross; at 3,000 validators, 900 faulty ones cut off 100,
+which together deny a quorum. Hashing ids to cells would stop only an adversary that chooses before the genesis, and would raise the hosts that each host talks to from about 70 to 320.
+Shortcuts after a stall handle it, and a test builds this case.
+
+**The extra columns missed dissent.** Ids that do not fill a row never aggregate, so they saw no veto from other rows. Three row peers now forward dissent to them.
+
+**Huge pages tripled the idle footprint.** `mesa bench --local 4 --rate 1000 --wallets 2000 --tuning core_count=1` peaked at 106 MiB per validator, and at 35 MiB with `MIMALLOC_ALLOW_THP=0`. A validator with one core now disables them.
+
+## Real processes
+
+`mesa bench --local N --wallets 2000`, one run each, on the same VM at load average 100 to 350 from other work, so these show function rather than speed. No run had a violation.
+
+| Validators | Options | Confirmed | p50 / p99 ms |
+| --- | --- | --- | --- |
+| 70 | `--rate 1000` | all | 184 / 555 |
+| 70 | `--rate 500 --fault scheduler-race` | all, after the veto and the tie-break | 182 / 599 |
+| 70 | `--rate 500 --fault kill:7` | all | 483 / 2,472 |
+| 200 | `--rate 300 --chain slot_duration_ms=320` | all | 1,880 / 4,317 |
