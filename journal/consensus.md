@@ -2,7 +2,7 @@
 
 Latencies here come from the simulator: virtual time, 40 validators, 20 ms slots, a 200 ms timeout, 1.5 to 3 ms per hop, fsync up to
 3 ms, execution up to 6 ms. They run from submission to confirmation at the accepting validator, and show the protocol's cost, not a machine's.
-Each row is three seeds of 20 s after the kill (`Scenario::new(seed, 40)`, then `Fault::Kill`).
+The table predates the pacing change below. Each row is three seeds of 20 s after the kill (`Scenario::new(seed, 40)`, then `Fault::Kill`).
 
 ## Dead leaders
 
@@ -52,6 +52,13 @@ The next leader cannot know when the previous block was built. It subtracts its 
 While the simulator delivered blocks in one hop, the estimate was too large and the chain ran up to 2.7% fast. With two hops, as shards take,
 21 s (1,050 slots) gave 1,041 to 1,042 confirmed blocks, including the start.
 
+On 40 real machines the block interval's p90 was 27 ms, which fits a late handover: packing and encoding are part of the transit, and the estimate left them out.
+A leader now compares the time from its own blocks' due time to their certificate with the arrival-to-certificate time of others.
+Simulated with 7 validators and 10 ms of packing, one seed: 441 blocks in 500 slots and p99 54 ms before, 501 blocks and 45 ms after.
+
+Making up for a late block with shorter intervals was rejected on paper. The gap before a window is set by dissemination, so a shorter
+window raises the share of time spent in gaps.
+
 ## Bugs that the simulator found
 
 The first 5,000 seeds passed, which said little. Seed numbers refer to the generator of that time.
@@ -61,6 +68,7 @@ The first 5,000 seeds passed, which said little. Seed numbers refer to the gener
 | 2 of 40,000 seeds (15882, 35226) | A TIMEOUT was resent with its original certificate. If a later certificate had become the entry proof, peers that missed it stayed one window behind forever. |
 | 1 of 12,000 (6006) | A halted validator loaded a snapshot above the vetoed block, which it could then never replay. |
 | The slowest recoveries (7864, 9.8 s) | Catch-up avoided live peers that had pruned the gap, and waited for dead ones with growing timeouts. Now 3.9 s. |
+| The slowest of 100,000 (63052, 25 s) | A snapshot was requested after three "pruned" replies in a row, so one lagging or lying peer could keep resetting the count. Now 1.3 s. |
 
 Found by reading: a halted validator stopped reading its log 128 blocks above its snapshot, before the block that would end the halt;
 R4 lost a confirmed block when a survivor held the block but no certificate; muting a neighbor could drop a certificate from the overlay.

@@ -29,6 +29,7 @@ pub(crate) struct Node {
     pub leader: ValidatorId,
     /// `None` for the base that the core started from.
     pub proposal: Option<Proposal>,
+    /// When the block arrived, or for our own block, when it was due.
     pub received_at: Duration,
     /// Our own result, once both executors have agreed.
     pub result_hash: Option<Hash>,

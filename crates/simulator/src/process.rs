@@ -24,7 +24,6 @@ const SNAPSHOT_INTERVAL_BLOCKS: u64 = 48;
 const SNAPSHOT_LAG_BLOCKS: u64 = 200;
 const MAX_FSYNC_DURATION: Duration = millis(3);
 const MAX_EXECUTION_DURATION: Duration = millis(6);
-const PACKING_DURATION: Duration = Duration::from_micros(300);
 
 /// What survives a process's crash.
 pub(crate) struct Process {
@@ -220,7 +219,7 @@ impl Simulation {
                 let timestamp_ms = process.read_clock(now).as_millis() as u64;
                 let block = template.build_block(&self.protocol.get_chain_id(), payload, timestamp_ms);
                 let input = Input::PayloadReady(block.expect("the mempool packs a valid payload"));
-                self.schedule_inputs(index, [(now + PACKING_DURATION, input)]);
+                self.schedule_inputs(index, [(now + self.scenario.packing_duration, input)]);
             }
             Output::StoreProposal(proposal) => {
                 running.mempool.chain.insert(proposal.block.clone());

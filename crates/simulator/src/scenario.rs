@@ -33,6 +33,8 @@ pub struct Scenario {
     pub clock_skew_percent: u32,
     /// The mean interval between client transactions.
     pub transaction_interval: Duration,
+    /// The time that a leader takes to pack and encode a block.
+    pub packing_duration: Duration,
     /// Whether validators delete the blocks below their snapshot.
     pub prunes_history: bool,
     /// Whether validators abandon the windows of silent leaders early.
@@ -122,6 +124,7 @@ impl Scenario {
             links: LinkQuality { delay, jitter: delay, loss: 0.0, duplication: 0.0 },
             clock_skew_percent: 0,
             transaction_interval: millis(10),
+            packing_duration: Duration::from_micros(300),
             prunes_history: false,
             skips_silent_leaders: true,
             uses_overlay: false,

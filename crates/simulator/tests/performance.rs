@@ -44,6 +44,15 @@ fn steady_state_has_two_broadcasts_per_slot_and_no_gap() {
 }
 
 #[test]
+fn slow_dissemination_does_not_lengthen_the_handover_between_leaders() {
+    let mut simulation = start_network(Scenario { packing_duration: millis(10), ..Scenario::new(1, 7) });
+    let height = simulation.list_confirmed_headers().len();
+    simulation.run_for(millis(10_000)).unwrap();
+    let block_count = simulation.list_confirmed_headers().len() - height;
+    assert!((490..=510).contains(&block_count), "{block_count} blocks in 500 slots");
+}
+
+#[test]
 fn a_leader_killed_at_any_slot_costs_under_400_ms_once() {
     (0..8).into_par_iter().for_each(|offset| {
         let mut simulation = start_network(Scenario::new(offset, 10));

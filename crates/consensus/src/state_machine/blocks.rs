@@ -151,7 +151,7 @@ impl Core {
     }
 
     pub(super) fn link_own_proposal(&mut self, proposal: Proposal) {
-        self.link(proposal, self.now);
+        self.link(proposal, self.get_draft_time());
     }
 
     fn link(&mut self, proposal: Proposal, received_at: Duration) {

@@ -15,7 +15,7 @@ use crate::interface::Output;
 use crate::message::{Message, Proposal, RangeReply, RangeRequest};
 
 const MAX_CHUNKS: usize = 4;
-/// The number of peers in a row that must have pruned our next block before we ask for a snapshot.
+/// We ask for a snapshot after this many replies that our next block is pruned, with no new block in between.
 const PRUNED_REPLY_LIMIT: usize = 3;
 const SNAPSHOT_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -150,11 +150,14 @@ impl Core {
             }
             let Some(proposal) = chunk.received.remove(&chunk.heights.start) else { return };
             chunk.heights.start += 1;
-            let peer = chunk.peer;
+            let (peer, is_new) = (chunk.peer, self.tree.get(proposal.block.id()).is_none());
             if !self.link_fetched_proposal(proposal) {
                 return self.restart_catch_up(peer);
             }
             (self.catch_up.expiry_count, self.catch_up.restart_count) = (0, 0);
+            if is_new {
+                self.catch_up.pruned_reply_count = 0;
+            }
         }
     }
 
@@ -188,13 +191,13 @@ impl Core {
 
     fn consider_snapshot(&mut self, peer: ValidatorId, reply: RangeReply) {
         let is_pruned = reply.first_stored_height > reply.first_height;
-        self.catch_up.pruned_reply_count = if is_pruned { self.catch_up.pruned_reply_count + 1 } else { 0 };
+        self.catch_up.pruned_reply_count += usize::from(is_pruned);
         // The peer's height is unverified, but the verified slot of a confirmation bounds it.
         let tip = self.tree.get_trunk_tip();
         let slot_lag = self.certificates.highest_confirmed_slot.0.saturating_sub(tip.slot.0);
         let is_far_behind =
             reply.tip_height.saturating_sub(tip.height).min(slot_lag) > self.config.snapshot_lag_blocks;
-        let is_unavailable = self.catch_up.pruned_reply_count >= PRUNED_REPLY_LIMIT;
+        let is_unavailable = is_pruned && self.catch_up.pruned_reply_count >= PRUNED_REPLY_LIMIT;
         if (is_far_behind || is_unavailable)
             && self.state.halt.is_none()
             && self.catch_up.next_snapshot_request_at <= self.now

@@ -35,6 +35,30 @@ struct Draft {
     block_id: Option<BlockId>,
 }
 
+/// Estimates the time from a block's due time at its leader to its arrival here, without synchronized clocks.
+#[derive(Clone, Default)]
+struct TransitEstimate {
+    /// The average time until a block's certificate: from its due time for our own blocks, which includes the
+    /// transit, and from its arrival for other leaders' blocks, which does not.
+    own_delay: Option<Duration>,
+    peer_delay: Duration,
+}
+
+impl TransitEstimate {
+    fn record_sample(&mut self, sample: Duration, is_own_block: bool) {
+        if is_own_block {
+            self.own_delay = Some((self.own_delay.unwrap_or(sample) * 3 + sample) / 4);
+        } else {
+            self.peer_delay = (self.peer_delay * 15 + sample) / 16;
+        }
+    }
+
+    /// Until we have led, `peer_delay` stands in for the transit: both take about two hops.
+    fn get_duration(&self) -> Duration {
+        self.own_delay.map_or(self.peer_delay, |own_delay| own_delay.saturating_sub(self.peer_delay))
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Leader {
     /// An earlier incarnation may have proposed up to this slot.
@@ -46,9 +70,7 @@ pub(super) struct Leader {
     early_parent: Option<(Slot, BlockId, ValidatorId)>,
     /// Leaders after whom we do not start early, and the epoch for which that holds (P3).
     suspensions: FxHashMap<ValidatorId, u64>,
-    /// The average time from a block's arrival to its certificate. It stands in for the time from a block's
-    /// creation to its arrival, which cannot be measured without synchronized clocks; both are about two hops.
-    transit_estimate: Duration,
+    transit: TransitEstimate,
     view: LeaderView,
 }
 
@@ -60,7 +82,7 @@ impl Leader {
             last_draft: None,
             early_parent: None,
             suspensions: FxHashMap::default(),
-            transit_estimate: Duration::ZERO,
+            transit: TransitEstimate::default(),
             view: LeaderView::default(),
         }
     }
@@ -88,10 +110,15 @@ impl Core {
     }
 
     pub(super) fn measure_transit(&mut self, block_id: BlockId) {
-        if let Some(node) = self.tree.get(block_id).filter(|node| node.leader != self.config.validator) {
-            let sample = (self.now - node.received_at).min(self.protocol.slot_duration);
-            self.leader.transit_estimate = (self.leader.transit_estimate * 7 + sample) / 8;
+        if let Some(node) = self.tree.get(block_id).filter(|_| self.recovery.is_active()) {
+            let sample = (self.now - node.received_at).min(self.protocol.window_timeout / 2);
+            self.leader.transit.record_sample(sample, node.leader == self.config.validator);
         }
+    }
+
+    /// Returns when our newest block was due, which is the start of its transit.
+    pub(super) fn get_draft_time(&self) -> Duration {
+        self.leader.last_draft.as_ref().map_or(self.now, |draft| draft.scheduled_at)
     }
 
     pub(super) fn advance_leader(&mut self) -> Option<Duration> {
@@ -173,7 +200,9 @@ impl Core {
     fn compute_build_time(&self, parent: &Node) -> Duration {
         let built_at = match &self.leader.last_draft {
             Some(draft) if draft.block_id == Some(parent.id) => draft.scheduled_at,
-            _ => parent.received_at.saturating_sub(self.leader.transit_estimate),
+            _ => parent
+                .received_at
+                .saturating_sub(self.leader.transit.get_duration().min(self.protocol.slot_duration)),
         };
         built_at + self.protocol.slot_duration
     }
