@@ -10,7 +10,7 @@ use mesa_types::{
     Block, Code, Envelope, ExecutedBlock, PayloadBuilder, Slot, Transaction, ValidatorId, WalletId,
 };
 
-use crate::NoncePrediction;
+use crate::{NoncePrediction, WalletTable};
 
 /// The bytes that are queued from all origins. One origin may hold as much as remains free.
 const MAX_QUEUED_BYTES: usize = 96 << 20;
@@ -18,8 +18,8 @@ const MAX_QUEUED_BYTES: usize = 96 << 20;
 const MAX_WAITING_COUNT: usize = 16_384;
 /// The number of one origin's transactions that are packed before the next origin's turn.
 const TRANSACTIONS_PER_TURN: usize = 64;
-/// How long an origin's batches are validated after it forwarded an invalid transaction.
-const SUSPICION_SLOTS: u64 = 100_000;
+/// How long an origin's batches are dropped after it forwarded a forged transaction.
+const BAN_SLOTS: u64 = 100_000;
 /// Packing pauses while the unconfirmed chain holds this many full blocks, which bounds latency under overload.
 const MAX_UNCONFIRMED_FULL_BLOCKS: usize = 5;
 /// Origins target a window this far ahead only if every leader before it is silent.
@@ -73,8 +73,8 @@ impl OriginQueue {
 
 /// Forwarded transactions by origin.
 ///
-/// Origins check signatures, so the leader does not. An origin whose transaction a block rejects as forged
-/// becomes suspect, and the caller validates its batches; otherwise it could shadow a wallet's nonce forever.
+/// Origins check signatures, so the leader only checks that the key is the sender's. No honest origin forwards
+/// a bad signature, so one that does is banned; otherwise it could shadow a wallet's nonce forever.
 #[derive(Default)]
 pub struct LeaderPool {
     origins: BTreeMap<ValidatorId, OriginQueue>,
@@ -85,23 +85,21 @@ pub struct LeaderPool {
     predicted_tip: Option<(Slot, Bytes)>,
     /// The payload and each entry's origin, by the slot of our block.
     packed_blocks: BTreeMap<Slot, (Bytes, Vec<ValidatorId>)>,
-    suspect_until: BTreeMap<ValidatorId, Slot>,
+    banned_until: BTreeMap<ValidatorId, Slot>,
 }
 
 impl LeaderPool {
-    /// Queues `payload`, or drops it at capacity: its origin forwards it again for the next window.
+    /// Queues `payload`, unless `origin` is banned or at capacity. An origin sends it again for the next window.
     pub fn insert(&mut self, origin: ValidatorId, window: u64, payload: Bytes) {
+        if self.banned_until.contains_key(&origin) {
+            return;
+        }
         let queue = self.origins.entry(origin).or_default();
         if !payload.is_empty() && self.byte_count + queue.byte_count + payload.len() <= MAX_QUEUED_BYTES {
             queue.byte_count += payload.len();
             self.byte_count += payload.len();
             queue.batches.push_back((window, payload));
         }
-    }
-
-    /// Whether the caller must validate the transactions of `origin` before inserting them.
-    pub fn is_suspect(&self, origin: ValidatorId) -> bool {
-        self.suspect_until.contains_key(&origin)
     }
 
     /// Drops the batches of windows below `window`, and those that claim to be far above it.
@@ -122,14 +120,10 @@ impl LeaderPool {
 
     /// Does ahead of time what [`Self::pack_block`] would do first: predicts nonces after `unconfirmed_blocks`,
     /// and drops the transactions at the front of each queue that those blocks already contain.
-    pub fn prepare_packing(
-        &mut self,
-        unconfirmed_blocks: &[Block],
-        get_confirmed_nonce: impl Fn(WalletId) -> Option<u64>,
-    ) {
+    pub fn prepare_packing(&mut self, unconfirmed_blocks: &[Block], wallets: &WalletTable) {
         self.update_prediction(unconfirmed_blocks);
         let is_included = |envelope: Envelope| {
-            let confirmed_nonce = get_confirmed_nonce(envelope.wallet).unwrap_or(0);
+            let confirmed_nonce = wallets.get_nonce(envelope.wallet).unwrap_or(0);
             envelope.nonce < self.prediction.predict_nonce(envelope.wallet, confirmed_nonce)
         };
         for queue in self.origins.values_mut() {
@@ -152,14 +146,13 @@ impl LeaderPool {
         self.predicted_tip = unconfirmed_blocks.last().map(|tip| (tip.header().slot, tip.payload().clone()));
     }
 
-    /// Packs the payload of `slot`. `unconfirmed_blocks` ends with the parent; `get_confirmed_nonce` returns
-    /// `None` for an unknown wallet.
+    /// Packs the payload of `slot`. `unconfirmed_blocks` ends with the parent.
     pub fn pack_block(
         &mut self,
         slot: Slot,
         unconfirmed_blocks: &[Block],
         limits: PackingLimits,
-        get_confirmed_nonce: impl Fn(WalletId) -> Option<u64>,
+        wallets: &WalletTable,
     ) -> Bytes {
         if slot.0.is_multiple_of(Slot::PER_WINDOW) {
             self.waiting.clear();
@@ -177,6 +170,7 @@ impl LeaderPool {
                 byte_count: allowed_bytes.min(limits.byte_count.saturating_sub(frame_bytes)),
                 ..limits
             },
+            wallets,
             prediction: &mut self.prediction,
             waiting: &mut self.waiting,
             payload: PayloadBuilder::with_capacity(self.byte_count.min(limits.byte_count)),
@@ -193,7 +187,7 @@ impl LeaderPool {
             let has_more = queue.consume_while(slot.0 / Slot::PER_WINDOW, |frames, entry| {
                 let has_room = turn.next().is_some() && !packer.is_full();
                 if has_room {
-                    packer.offer_entry(*origin, frames, entry, &get_confirmed_nonce);
+                    packer.offer_entry(*origin, frames, entry);
                 }
                 has_room
             });
@@ -211,18 +205,16 @@ impl LeaderPool {
         payload
     }
 
-    /// Marks the origins of forged transactions as suspect if `executed` is one of our blocks.
+    /// Bans the origins of forged transactions if `executed` is one of our blocks.
     pub fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
         let header = executed.block.header();
-        self.suspect_until.retain(|_, until| *until > header.slot);
+        self.banned_until.retain(|_, until| *until > header.slot);
         let Some((payload, origins)) = self.packed_blocks.remove(&header.slot) else { return };
         for (origin, receipt) in origins.into_iter().zip(executed.receipts.iter()) {
-            let is_forged = matches!(
-                receipt.code(),
-                Code::InvalidSignature | Code::FeeTooLow | Code::UnknownSigner | Code::UnauthorizedKey
-            );
+            let is_forged =
+                matches!(receipt.code(), Code::InvalidSignature | Code::FeeTooLow | Code::UnknownSigner);
             if is_forged && payload == executed.block.payload() {
-                self.suspect_until.insert(origin, Slot(header.slot.0 + SUSPICION_SLOTS));
+                self.banned_until.insert(origin, Slot(header.slot.0 + BAN_SLOTS));
             }
         }
     }
@@ -232,6 +224,7 @@ impl LeaderPool {
 struct Packer<'a> {
     slot: Slot,
     limits: PackingLimits,
+    wallets: &'a WalletTable,
     prediction: &'a mut NoncePrediction,
     waiting: &'a mut HashMap<(WalletId, u64), (ValidatorId, Bytes)>,
     payload: PayloadBuilder,
@@ -248,15 +241,9 @@ impl Packer<'_> {
 
     /// Packs `entry`, a part of `frames`, if it has its wallet's next nonce, followed by the waiting
     /// transactions that it unblocks.
-    fn offer_entry(
-        &mut self,
-        origin: ValidatorId,
-        frames: &Bytes,
-        entry: &[u8],
-        get_confirmed_nonce: impl Fn(WalletId) -> Option<u64>,
-    ) {
+    fn offer_entry(&mut self, origin: ValidatorId, frames: &Bytes, entry: &[u8]) {
         let Some(Envelope { wallet, mut nonce, .. }) = Envelope::peek(entry) else { return };
-        let Some(confirmed_nonce) = get_confirmed_nonce(wallet) else { return };
+        let Some(confirmed_nonce) = self.wallets.get_nonce(wallet) else { return };
         let expected_nonce = self.prediction.predict_nonce(wallet, confirmed_nonce);
         if nonce > expected_nonce && self.waiting.len() < MAX_WAITING_COUNT {
             self.waiting.entry((wallet, nonce)).or_insert((origin, frames.slice_ref(entry)));
@@ -271,11 +258,12 @@ impl Packer<'_> {
         }
     }
 
-    /// Appends `entry` unless it is malformed or expired.
+    /// Appends `entry` unless it is malformed, expired or not under one of its sender's keys.
     fn append_entry(&mut self, origin: ValidatorId, entry: &[u8]) -> bool {
         let Ok(transaction) = Transaction::decode(entry) else { return false };
         let Envelope { wallet, nonce, expiry_slot, .. } = transaction.body.envelope;
-        if expiry_slot < self.slot {
+        if expiry_slot < self.slot || !self.wallets.has_key(wallet, &transaction.authorizations[0].public_key)
+        {
             return false;
         }
         self.static_cost += transaction.compute_static_cost();

@@ -9,9 +9,11 @@
 mod leader_pool;
 mod outbox;
 mod prediction;
+mod wallet_table;
 
 pub use leader_pool::{LeaderPool, PackingLimits};
 pub use outbox::{
     ForwardBatch, Outbox, OutboxError, PendingStatus, PendingTransaction, select_target_windows,
 };
 pub use prediction::{NoncePrediction, UnconfirmedChain};
+pub use wallet_table::WalletTable;

@@ -4,7 +4,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use mesa_types::{Block, Code, Envelope, ExecutedBlock, PayloadBuilder, Slot, TransactionId, WalletId};
+use mesa_types::state::Wallet;
+use mesa_types::{
+    Block, Code, Envelope, ExecutedBlock, PayloadBuilder, Slot, Transaction, TransactionId, WalletId,
+};
 
 use crate::NoncePrediction;
 
@@ -238,7 +241,7 @@ impl Outbox {
         let mut confirmed_byte_count = 0;
         if !self.wallets.is_empty() {
             for (index, record) in &executed.delta.wallets.0 {
-                confirmed_byte_count += self.advance_nonce(WalletId(*index), record.nonce);
+                confirmed_byte_count += self.update_wallet(WalletId(*index), record);
             }
             for (entry, receipt) in executed.block.iter_entries().zip(executed.receipts.iter()) {
                 if receipt.code() == Code::UnauthorizedKey
@@ -254,8 +257,15 @@ impl Outbox {
         self.confirmed_byte_counts[0] = confirmed_byte_count;
     }
 
-    /// Drops the transactions of `wallet` below `nonce` and returns their total length.
-    fn advance_nonce(&mut self, wallet: WalletId, nonce: u64) -> usize {
+    /// Drops the leading transactions of `wallet` whose nonce is consumed or whose key is revoked, and returns
+    /// their total length.
+    fn update_wallet(&mut self, wallet: WalletId, record: &Wallet) -> usize {
+        let nonce = record.nonce;
+        let is_revoked = |pending: &PendingTransaction| {
+            let keys = [record.key, record.trade_key];
+            Transaction::decode(&pending.bytes)
+                .is_ok_and(|decoded| !keys.contains(&decoded.authorizations[0].public_key))
+        };
         let Some(queue) = self.wallets.get_mut(&wallet).filter(|queue| nonce > queue.confirmed_nonce) else {
             return 0;
         };
@@ -263,7 +273,7 @@ impl Outbox {
         queue.progress_slot = self.confirmed_slot;
         let mut byte_count = 0;
         while let Some(transaction) =
-            queue.transactions.pop_front_if(|transaction| transaction.envelope.nonce < nonce)
+            queue.transactions.pop_front_if(|pending| pending.envelope.nonce < nonce || is_revoked(pending))
         {
             self.ids.remove(&transaction.id);
             byte_count += transaction.bytes.len();

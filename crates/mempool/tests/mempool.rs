@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mesa_mempool::{
-    LeaderPool, Outbox, OutboxError, PackingLimits, PendingTransaction, select_target_windows,
+    LeaderPool, Outbox, OutboxError, PackingLimits, PendingTransaction, WalletTable, select_target_windows,
 };
 use mesa_types::block::{BLOCK_VERSION, Entries};
 use mesa_types::state::{TableDelta, Wallet};
@@ -60,6 +60,13 @@ fn build_executed(block: Block, code: Code, nonces: &[(u32, u64)]) -> ExecutedBl
         receipts_hash: Hash::ZERO,
     };
     ExecutedBlock { block, result, receipts, delta }
+}
+
+/// Wallets 0 to 8, with nonce 0 and the key that `build_transaction` uses.
+fn build_wallets() -> WalletTable {
+    let mut wallets = WalletTable::default();
+    (0..9).for_each(|index| wallets.set_wallet(WalletId(index), &Wallet::default()));
+    wallets
 }
 
 fn list_keys(payload: &[u8]) -> Vec<(u32, u64)> {
@@ -149,7 +156,7 @@ fn leader_orders_nonces_across_origins_and_drops_duplicates() {
     pool.insert(ValidatorId(0), 1, build_payload(&[(7, 2), (7, 3), (8, 5), (9, 0)]));
     pool.insert(ORIGIN, 1, build_payload(&[(7, 0), (7, 1), (7, 1)]));
     let parent = build_block(3, build_payload(&[(7, 0)]));
-    let payload = pool.pack_block(Slot(4), &[parent], LIMITS, |wallet| (wallet.0 != 9).then_some(0));
+    let payload = pool.pack_block(Slot(4), &[parent], LIMITS, &build_wallets());
     assert_eq!(list_keys(&payload), [(7, 1), (7, 2), (7, 3)]);
 }
 
@@ -158,7 +165,7 @@ fn leader_repacks_a_nonce_whose_predecessor_was_rejected() {
     let mut pool = LeaderPool::default();
     pool.insert(ORIGIN, 1, build_payload(&[(7, 0), (7, 1)]));
     let parent = build_block(3, build_payload(&[(7, 1)]));
-    assert_eq!(list_keys(&pool.pack_block(Slot(4), &[parent], LIMITS, |_| Some(0))), [(7, 0), (7, 1)]);
+    assert_eq!(list_keys(&pool.pack_block(Slot(4), &[parent], LIMITS, &build_wallets())), [(7, 0), (7, 1)]);
 }
 
 #[test]
@@ -168,28 +175,50 @@ fn full_block_is_shared_between_origins_and_the_rest_waits() {
     pool.insert(ORIGIN, 1, build_payload(&[(8, 0)]));
     let first = build_block(
         4,
-        pool.pack_block(Slot(4), &[], PackingLimits { static_cost: 30_000, ..LIMITS }, |_| Some(0)),
+        pool.pack_block(Slot(4), &[], PackingLimits { static_cost: 30_000, ..LIMITS }, &build_wallets()),
     );
     assert!(first.entry_count() < 200 && list_keys(first.payload()).contains(&(8, 0)));
-    let second = pool.pack_block(Slot(5), std::slice::from_ref(&first), LIMITS, |_| Some(0));
+    let second = pool.pack_block(Slot(5), std::slice::from_ref(&first), LIMITS, &build_wallets());
     assert_eq!(first.entry_count() + list_keys(&second).len(), 1001);
 }
 
 #[test]
-fn origin_of_a_forged_transaction_becomes_suspect() {
+fn origin_of_a_forged_transaction_is_banned() {
     let mut pool = LeaderPool::default();
     pool.insert(ORIGIN, 1, build_payload(&[(7, 0)]));
-    let block = build_block(4, pool.pack_block(Slot(4), &[], LIMITS, |_| Some(0)));
-    assert!(!pool.is_suspect(ORIGIN));
+    let block = build_block(4, pool.pack_block(Slot(4), &[], LIMITS, &build_wallets()));
     pool.handle_confirmed(&build_executed(block, Code::InvalidSignature, &[]));
-    assert!(pool.is_suspect(ORIGIN));
+    pool.insert(ORIGIN, 1, build_payload(&[(7, 0)]));
+    pool.insert(ValidatorId(0), 1, build_payload(&[(8, 0)]));
+    assert_eq!(list_keys(&pool.pack_block(Slot(5), &[], LIMITS, &build_wallets())), [(8, 0)]);
+}
+
+#[test]
+fn revoked_key_is_neither_packed_nor_kept() {
+    let rotated = Wallet { key: PublicKey([1; 32]), nonce: 1, ..Wallet::default() };
+    let (mut pool, mut wallets) = (LeaderPool::default(), build_wallets());
+    wallets.set_wallet(WalletId(7), &rotated);
+    pool.insert(ORIGIN, 1, build_payload(&[(7, 1), (8, 0)]));
+    assert_eq!(list_keys(&pool.pack_block(Slot(4), &[], LIMITS, &wallets)), [(8, 0)]);
+
+    let mut outbox = Outbox::new(100, 1 << 20);
+    (1..3).for_each(|nonce| outbox.insert(build_transaction(7, nonce), 0).unwrap());
+    let mut executed = build_executed(build_block(4, Bytes::new()), Code::Applied, &[]);
+    let rotated = Wallet { trade_key: PublicKey([2; 32]), ..rotated };
+    executed.delta =
+        Arc::new(StateDelta { wallets: TableDelta(vec![(7, rotated)]), ..StateDelta::default() });
+    outbox.handle_confirmed(&executed);
+    assert_eq!(outbox.get_occupancy(), 0);
 }
 
 #[test]
 fn prepared_prediction_is_rebuilt_on_another_fork() {
     let mut pool = LeaderPool::default();
-    pool.prepare_packing(&[build_block(3, build_payload(&[(7, 0)]))], |_| Some(0));
+    pool.prepare_packing(&[build_block(3, build_payload(&[(7, 0)]))], &build_wallets());
     pool.insert(ORIGIN, 1, build_payload(&[(7, 0), (8, 0), (8, 1)]));
     let other_parent = build_block(3, build_payload(&[(8, 0)]));
-    assert_eq!(list_keys(&pool.pack_block(Slot(4), &[other_parent], LIMITS, |_| Some(0))), [(7, 0), (8, 1)]);
+    assert_eq!(
+        list_keys(&pool.pack_block(Slot(4), &[other_parent], LIMITS, &build_wallets())),
+        [(7, 0), (8, 1)]
+    );
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mesa_consensus::{BlockTemplate, LeaderView};
-use mesa_mempool::{LeaderPool, Outbox, PackingLimits, UnconfirmedChain, select_target_windows};
+use mesa_mempool::{LeaderPool, Outbox, PackingLimits, UnconfirmedChain, WalletTable, select_target_windows};
 use mesa_types::state::{TableDelta, Wallet};
 use mesa_types::{Block, BlockResult, ExecutedBlock, Hash, ReceiptList, Slot, StateDelta, ValidatorId};
 
@@ -55,8 +55,11 @@ impl Mempool {
 
     pub fn pack_block(&mut self, template: &BlockTemplate, confirmed: &LedgerState) -> Bytes {
         let limits = PackingLimits { byte_count: template.max_payload_bytes, static_cost: 1_000_000 };
-        let get_nonce = |wallet: mesa_types::WalletId| confirmed.nonces.get(wallet.to_index()).copied();
-        self.pool.pack_block(template.slot, &template.pending_ancestors, limits, get_nonce)
+        let mut wallets = WalletTable::default();
+        for (index, nonce) in (0..).zip(confirmed.nonces) {
+            wallets.set_wallet(mesa_types::WalletId(index), &Wallet { nonce, ..Wallet::default() });
+        }
+        self.pool.pack_block(template.slot, &template.pending_ancestors, limits, &wallets)
     }
 
     pub fn handle_confirmed(&mut self, block: Block, state: &LedgerState) {

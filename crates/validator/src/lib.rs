@@ -20,6 +20,7 @@ mod driver;
 mod execution;
 #[cfg(feature = "fault-injection")]
 mod faults;
+mod forwarded_frames;
 mod health;
 mod identity;
 mod inbox;

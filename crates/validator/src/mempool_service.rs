@@ -7,14 +7,13 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::{Buf, Bytes};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use mesa_consensus::{BlockTemplate, Input, LeaderView};
-use mesa_mempool::{LeaderPool, Outbox, PackingLimits, UnconfirmedChain, select_target_windows};
+use mesa_mempool::{LeaderPool, Outbox, PackingLimits, UnconfirmedChain, WalletTable, select_target_windows};
 use mesa_storage::{ChainStore, ReadLevel};
-use mesa_types::block::Entries;
-use mesa_types::{Block, ChainId, ExecutedBlock, PayloadBuilder, Slot, ValidatorId, WalletId};
+use mesa_types::{Block, ChainId, ExecutedBlock, Slot, ValidatorId, WalletId};
 use parking_lot::Mutex;
 
 use crate::Tuning;
-use crate::admission::validate_transactions;
+use crate::forwarded_frames::ForwardedFrames;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::metrics::{Metrics, Stage};
@@ -22,8 +21,6 @@ use crate::routing::Router;
 
 /// The number of queued events at which their senders block.
 const EVENT_CAPACITY: usize = 4_096;
-/// The number of forwarded frames that wait for the next event. Further ones are dropped and sent again.
-const FORWARDED_FRAME_CAPACITY: usize = 2_048;
 /// A leader may receive this many full blocks' worth of transactions before origins' quotas adapt to their load.
 const BASE_QUOTA_BLOCKS: usize = 8;
 const MIN_BASE_QUOTA_BYTES: usize = 64 << 10;
@@ -44,13 +41,12 @@ pub(crate) struct MempoolHandle {
     pub outbox: Arc<Mutex<Outbox>>,
     has_submissions: Arc<AtomicBool>,
     events: Sender<Event>,
-    forwarded_frames: Sender<(ValidatorId, Bytes)>,
+    forwarded_frames: Arc<ForwardedFrames>,
 }
 
 /// The receiving side of a [`MempoolHandle`].
 pub(crate) struct MempoolQueues {
     events: Receiver<Event>,
-    forwarded_frames: Receiver<(ValidatorId, Bytes)>,
 }
 
 impl MempoolHandle {
@@ -59,14 +55,13 @@ impl MempoolHandle {
         let base_quota_bytes = BASE_QUOTA_BLOCKS * block_bytes / identity.genesis.validators.len();
         let outbox = Outbox::new(tuning.mempool_capacity, base_quota_bytes.max(MIN_BASE_QUOTA_BYTES));
         let (event_sender, events) = crossbeam_channel::bounded(EVENT_CAPACITY);
-        let (frame_sender, forwarded_frames) = crossbeam_channel::bounded(FORWARDED_FRAME_CAPACITY);
         let handle = Self {
             outbox: Arc::new(Mutex::new(outbox)),
             has_submissions: Arc::default(),
             events: event_sender,
-            forwarded_frames: frame_sender,
+            forwarded_frames: Arc::default(),
         };
-        (handle, MempoolQueues { events, forwarded_frames })
+        (handle, MempoolQueues { events })
     }
 
     /// A closed queue means that the thread has reported a fatal error.
@@ -100,7 +95,7 @@ impl MempoolHandle {
 
     /// Queues a frame of `window:u64 || framed transactions` without waking the thread.
     pub fn receive_forwarded(&self, origin: ValidatorId, frame: Bytes) {
-        let _ = self.forwarded_frames.try_send((origin, frame));
+        self.forwarded_frames.push_frame(origin, frame);
     }
 }
 
@@ -110,7 +105,6 @@ pub(crate) struct MempoolService {
     pub chain_id: ChainId,
     pub validator: ValidatorId,
     pub tuning: Tuning,
-    pub store: Arc<ChainStore>,
     pub router: Router,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
@@ -118,8 +112,8 @@ pub(crate) struct MempoolService {
 }
 
 pub(crate) struct MempoolState {
-    /// Each wallet's nonce below `chain`. Packing reads it with one cache miss and no lock.
-    confirmed_nonces: Vec<u64>,
+    /// The wallets in the state below `chain`.
+    wallets: WalletTable,
     block_cost_limit: u64,
     chain: UnconfirmedChain,
     pool: LeaderPool,
@@ -130,10 +124,12 @@ impl MempoolState {
     /// Call before the first block is confirmed in `store`.
     pub fn new(store: &ChainStore) -> Self {
         let state = store.read_state(ReadLevel::Confirmed);
+        let mut wallets = WalletTable::default();
+        for (id, record) in (0..).map(WalletId).map_while(|id| Some((id, state.get_wallet(id)?))) {
+            wallets.set_wallet(id, &record);
+        }
         Self {
-            confirmed_nonces: (0..)
-                .map_while(|index| Some(state.get_wallet(WalletId(index))?.nonce))
-                .collect(),
+            wallets,
             block_cost_limit: state.get_global().block_cost_limit,
             chain: UnconfirmedChain::default(),
             pool: LeaderPool::default(),
@@ -143,10 +139,7 @@ impl MempoolState {
 
     fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
         for (index, wallet) in &executed.delta.wallets.0 {
-            match self.confirmed_nonces.get_mut(*index as usize) {
-                Some(nonce) => *nonce = wallet.nonce,
-                None => self.confirmed_nonces.push(wallet.nonce),
-            }
+            self.wallets.set_wallet(WalletId(*index), wallet);
         }
         self.pool.handle_confirmed(executed);
         self.chain.handle_confirmed(&executed.block);
@@ -198,8 +191,7 @@ impl MempoolService {
         self.state.view = view;
         self.forward_transactions();
         if is_target {
-            let get_nonce = |wallet: WalletId| self.state.confirmed_nonces.get(wallet.to_index()).copied();
-            self.state.pool.prepare_packing(&unconfirmed_blocks, get_nonce);
+            self.state.pool.prepare_packing(&unconfirmed_blocks, &self.state.wallets);
         }
     }
 
@@ -218,17 +210,8 @@ impl MempoolService {
     }
 
     fn collect_forwarded(&mut self) {
-        for (origin, mut frame) in self.queues.forwarded_frames.try_iter().take(FORWARDED_FRAME_CAPACITY) {
+        for (origin, mut frame) in self.handle.forwarded_frames.take_frames() {
             let Ok(window) = frame.try_get_u64_le() else { continue };
-            if self.state.pool.is_suspect(origin) {
-                let mut payload = PayloadBuilder::default();
-                for transaction in
-                    validate_transactions(&self.chain_id, &self.store, Entries::new(&frame)).iter().flatten()
-                {
-                    payload.push(&transaction.bytes);
-                }
-                frame = payload.finish();
-            }
             self.state.pool.insert(origin, window, frame);
         }
     }
@@ -240,8 +223,8 @@ impl MempoolService {
         let unconfirmed_blocks = self.state.chain.list_ancestors(template.parent_id);
         let static_cost = self.tuning.block_cost_target.min(self.state.block_cost_limit / 2);
         let limits = PackingLimits { byte_count: template.max_payload_bytes, static_cost };
-        let get_nonce = |wallet: WalletId| self.state.confirmed_nonces.get(wallet.to_index()).copied();
-        let payload = self.state.pool.pack_block(template.slot, &unconfirmed_blocks, limits, get_nonce);
+        let payload =
+            self.state.pool.pack_block(template.slot, &unconfirmed_blocks, limits, &self.state.wallets);
         let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.inbox.post_local(Input::PayloadReady(template.build_block(
             &self.chain_id,

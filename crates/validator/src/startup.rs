@@ -109,7 +109,6 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         chain_id,
         validator,
         tuning: config.tuning.clone(),
-        store: store.clone(),
         router: router.clone(),
         inbox: inbox.clone(),
         metrics: metrics.clone(),
