@@ -233,14 +233,14 @@ impl ChainStore {
         self.shared.history.find_first_proposal_height(self.shared.get_history_height())
     }
 
-    /// Returns the next heights to fetch from a peer for [`Self::backfill_block`]: a damaged block, or else the
+    /// Returns the next heights to fetch from a peer for [`Self::backfill_block`]: damaged blocks, or else the
     /// lowest gap that the retention setting keeps. Heights below `min_height` are skipped.
     pub fn find_backfill_heights(&self, min_height: u64) -> Option<Range<u64>> {
         let history = &self.shared.history;
         let first_height =
             history.get_first_retained_height(self.shared.get_history_height()).max(min_height);
         let mut gaps = self.list_history_gaps().into_iter().map(|gap| gap.start.max(first_height)..gap.end);
-        let damaged = history.find_damaged_height(min_height).map(|height| height..height + 1);
+        let damaged = history.find_damaged_heights(min_height);
         damaged.or_else(|| gaps.find(|gap| !gap.is_empty()))
     }
 

@@ -147,8 +147,15 @@ impl BlockFiles {
         for (file, length) in
             [(&rows, (heights.end - heights.start) * ROW_BYTES as u64), (&data, data_length)]
         {
-            if file.get_length()? != length {
-                file.set_length(length)?;
+            match file.get_length()? {
+                actual if actual < length => {
+                    return Err(StorageError::corrupt(
+                        &file.path,
+                        format!("the file has {actual} bytes, expected {length}"),
+                    ));
+                }
+                actual if actual > length => file.set_length(length)?,
+                _ => {}
             }
         }
         Ok(Self { first_height: heights.start, data, rows, chain_id, log })
@@ -283,31 +290,41 @@ impl BlockFiles {
         })
     }
 
-    /// Reads the receipt at `index`, which must be below the row's `receipt_count`, and its entry.
-    pub fn read_record(&self, height: u64, row: &Row, index: u32) -> Result<TransactionRecord> {
-        let (chunk_index, offset_in_chunk) =
-            (index as usize / CHUNK_RECEIPTS, index as usize % CHUNK_RECEIPTS);
-        let mut chunk = Chunk::zeroed();
-        let chunk_offset = row.get_chunks_offset() + (chunk_index * size_of::<Chunk>()) as u64;
-        self.data.read_into(bytemuck::bytes_of_mut(&mut chunk), chunk_offset)?;
-        let receipts = self.read_extent(height, chunk.receipts, row.receipts_bytes, |start, length| {
-            self.data.read_at(row.get_receipts_offset() + start, length)
-        })?;
-        let mut remainder = receipts.as_slice();
-        let receipt = std::iter::from_fn(|| ReceiptView::decode_prefix(&mut remainder).ok())
-            .nth(offset_in_chunk)
-            .ok_or_else(|| {
-                StorageError::corrupt(&self.data.path, format!("block {height} lacks receipt {index}"))
+    /// Reads the receipts at `indexes`, which must be below the row's `receipt_count`, with their entries.
+    /// Adjacent indexes in one chunk share its reads.
+    pub fn read_records(&self, height: u64, row: &Row, indexes: &[u32]) -> Result<Vec<TransactionRecord>> {
+        let get_chunk_index = |index: &u32| *index as usize / CHUNK_RECEIPTS;
+        let mut records = Vec::with_capacity(indexes.len());
+        for indexes in indexes.chunk_by(|left, right| get_chunk_index(left) == get_chunk_index(right)) {
+            let mut chunk = Chunk::zeroed();
+            let chunk_offset =
+                row.get_chunks_offset() + (get_chunk_index(&indexes[0]) * size_of::<Chunk>()) as u64;
+            self.data.read_into(bytemuck::bytes_of_mut(&mut chunk), chunk_offset)?;
+            let receipt_bytes =
+                self.read_extent(height, chunk.receipts, row.receipts_bytes, |start, length| {
+                    self.data.read_at(row.get_receipts_offset() + start, length)
+                })?;
+            let entries = self.read_extent(height, chunk.entries, row.payload_bytes, |start, length| {
+                self.read_payload(row, start, length)
             })?;
-        let entries = self.read_extent(height, chunk.entries, row.payload_bytes, |start, length| {
-            self.read_payload(row, start, length)
-        })?;
-        let entry = Bytes::copy_from_slice(Entries::new(&entries).nth(offset_in_chunk).unwrap_or_default());
-        Ok(TransactionRecord {
-            block: row.get_position(height),
-            index,
-            entry,
-            receipt: receipt.as_bytes().to_vec(),
-        })
+            let mut remainder = receipt_bytes.as_slice();
+            let receipts: Vec<_> =
+                std::iter::from_fn(|| ReceiptView::decode_prefix(&mut remainder).ok()).collect();
+            for &index in indexes {
+                let offset_in_chunk = index as usize % CHUNK_RECEIPTS;
+                let receipt = receipts.get(offset_in_chunk).ok_or_else(|| {
+                    StorageError::corrupt(&self.data.path, format!("block {height} lacks receipt {index}"))
+                })?;
+                records.push(TransactionRecord {
+                    block: row.get_position(height),
+                    index,
+                    entry: Bytes::copy_from_slice(
+                        Entries::new(&entries).nth(offset_in_chunk).unwrap_or_default(),
+                    ),
+                    receipt: receipt.as_bytes().to_vec(),
+                });
+            }
+        }
+        Ok(records)
     }
 }

@@ -133,7 +133,11 @@ impl History {
             return match is_damaged.then(|| volume.repair(parts)) {
                 // The preceding row is damaged too, and is now listed for repair.
                 Some(Err(error)) if error.is_damage() => Ok(()),
-                result => result.unwrap_or(Ok(())).inspect(|()| self.request_maintenance()),
+                result => result.unwrap_or(Ok(())).inspect(|()| {
+                    if is_damaged && volume.damaged_heights.lock().is_empty() {
+                        self.request_maintenance()
+                    }
+                }),
             };
         }
         let volume = self.prepare_volume(height, stop)?;
@@ -176,12 +180,10 @@ impl History {
         (1..).zip(&volumes).try_for_each(|(count, volume)| volume.checkpoint(count == volumes.len(), stop))
     }
 
-    /// Returns the lowest height from `min_height` at which a read found damage.
-    pub fn find_damaged_height(&self, min_height: u64) -> Option<u64> {
-        self.volumes
-            .read()
-            .iter()
-            .find_map(|volume| volume.damaged_heights.lock().range(min_height..).next().copied())
+    /// Returns the lowest consecutive heights from `min_height` that are known to be damaged.
+    pub fn find_damaged_heights(&self, min_height: u64) -> Option<Range<u64>> {
+        let volumes = self.volumes.read().clone();
+        volumes.iter().find_map(|volume| volume.find_damaged_heights(min_height))
     }
 
     /// Returns the start of the consecutive volumes that reach `last_height` and do not end in a backfill.
@@ -223,7 +225,7 @@ impl History {
         for volume in volumes {
             match volume.maintain_runs(self.config.index_memory_entries, stop) {
                 Err(error) if error.is_damage() => {
-                    tracing::warn!(%error, "an index rebuild needs a block repair")
+                    tracing::debug!(%error, "an index rebuild needs a block repair")
                 }
                 result => has_worked |= result?,
             }

@@ -56,14 +56,17 @@ impl Source<'_> {
                 Self::Stored(volume) => volume.find_ordinals(&scan)?,
                 Self::Missing => Vec::new(),
             };
-            for &ordinal in &ordinals {
-                let record = match self {
-                    Self::Recent(entry) => copy_record(entry, ordinal),
-                    Self::Stored(volume) => Some(volume.read_record(ordinal)?),
-                    Self::Missing => None,
-                };
-                records.extend(record.filter(|record| query.matches(record)));
-                if scan.is_descending { scan.end = ordinal } else { scan.start = ordinal + 1 }
+            let mut candidates = match self {
+                Self::Recent(entry) => {
+                    ordinals.iter().filter_map(|index| copy_record(entry, *index)).collect()
+                }
+                Self::Stored(volume) => volume.read_records(&ordinals)?,
+                Self::Missing => Vec::new(),
+            };
+            candidates.retain(|record| query.matches(record));
+            records.extend(candidates);
+            if let Some(&last) = ordinals.last() {
+                if scan.is_descending { scan.end = last } else { scan.start = last + 1 }
             }
             if ordinals.len() < scan.limit {
                 break;
@@ -109,8 +112,9 @@ impl ChainStore {
         let record = self.read_height(
             height,
             |entry| Ok(copy_record(entry, index)),
-            |volume, row| {
-                (index < row.receipt_count).then(|| volume.files.read_record(height, row, index)).transpose()
+            |volume, row| match index < row.receipt_count {
+                true => Ok(volume.files.read_records(height, row, &[index])?.pop()),
+                false => Ok(None),
             },
         );
         Ok(record?.flatten())

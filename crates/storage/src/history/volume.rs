@@ -27,6 +27,7 @@ const MERGE_BYTES_PER_SECOND: u64 = 64 << 20;
 const FLUSH_BYTES_PER_SECOND: u64 = 256 << 20;
 /// The newest receipts stay in the page cache, because most lookups are for them.
 const CACHED_DATA_BYTES: u64 = 16 << 20;
+const DAMAGE_PROBE_BLOCKS: usize = 64;
 const MAX_DAMAGED_HEIGHT_COUNT: usize = 4096;
 
 /// The version of the manifest is also the version of the volume's other files.
@@ -324,10 +325,38 @@ impl Volume {
         Ok(ordinals)
     }
 
-    pub fn read_record(&self, ordinal: u32) -> Result<TransactionRecord> {
-        let height = super::find_first_height(self.get_heights(), |height| {
-            self.read_with_row(height, |row| Ok(row.first_ordinal + row.receipt_count > ordinal))
-        })?;
-        self.read_with_row(height, |row| self.files.read_record(height, row, ordinal - row.first_ordinal))
+    /// Reads the receipts at `ordinals`. Adjacent ordinals in one block share the search for it.
+    pub fn read_records(&self, ordinals: &[u32]) -> Result<Vec<TransactionRecord>> {
+        let mut records = Vec::with_capacity(ordinals.len());
+        while let [first, ..] = ordinals[records.len()..] {
+            let height = super::find_first_height(self.get_heights(), |height| {
+                self.read_with_row(height, |row| Ok(row.first_ordinal + row.receipt_count > first))
+            })?;
+            let block_records = self.read_with_row(height, |row| {
+                let indexes =
+                    ordinals[records.len()..].iter().map(|ordinal| ordinal.wrapping_sub(row.first_ordinal));
+                let indexes: Vec<_> = indexes.take_while(|index| *index < row.receipt_count).collect();
+                self.files.read_records(height, row, &indexes)
+            })?;
+            if block_records.is_empty() {
+                return Err(StorageError::corrupt(&self.path, format!("no row has receipt {first}")));
+            }
+            records.extend(block_records);
+        }
+        Ok(records)
+    }
+
+    /// Returns the lowest consecutive heights from `min_height` that are damaged. Damage tends to be contiguous, so
+    /// it reads the blocks that follow the first known one.
+    pub fn find_damaged_heights(&self, min_height: u64) -> Option<Range<u64>> {
+        let start = *self.damaged_heights.lock().range(min_height..).next()?;
+        let is_damaged = |height: &u64| {
+            self.read_with_row(*height, |row| self.files.read_block(row))
+                .is_err_and(|error| error.is_damage())
+        };
+        let following = (start + 1..self.get_heights().end).take(DAMAGE_PROBE_BLOCKS);
+        // The last probed block is left out, so that the next call continues from it.
+        let count = following.take_while(is_damaged).count().min(DAMAGE_PROBE_BLOCKS - 1);
+        Some(start..start + 1 + count as u64)
     }
 }

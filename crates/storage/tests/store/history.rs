@@ -235,6 +235,32 @@ fn damage_to_any_file_is_an_error_until_it_is_repaired() {
 }
 
 #[test]
+fn bulk_damage_is_repaired_after_one_failed_read() {
+    let model = ChainModel::new(200, 12);
+    for is_truncated in [false, true] {
+        let path = tempfile::tempdir().unwrap();
+        let config = StoreConfig { snapshot_interval_blocks: 180, ..build_config() };
+        let mut node = Node::start(path.path(), &model, config.clone());
+        node.advance_to(&model, 186);
+        assert!(matches!(node.receive_event(), StorageEvent::SnapshotPublished { height: 180, .. }));
+        drop(node);
+        let rows_path = &list_volume_files(path.path(), "rows")[0];
+        let length = if is_truncated { 0 } else { rows_path.metadata().unwrap().len() as usize };
+        std::fs::write(rows_path, vec![0; length]).unwrap();
+
+        let node = Node::start(path.path(), &model, config);
+        assert!(node.store.read_block(1).is_err());
+        assert_eq!(node.store.find_backfill_heights(0), Some(if is_truncated { 1..181 } else { 1..65 }));
+        while let Some(heights) = node.store.find_backfill_heights(0) {
+            heights.for_each(|height| node.store.backfill_block(&model.build_stored_block(height)).unwrap());
+        }
+        for height in 1..=180 {
+            assert_eq!(node.store.read_block(height), Ok(Some(model.build_stored_block(height))));
+        }
+    }
+}
+
+#[test]
 fn pruning_keeps_the_retained_heights_and_does_not_backfill() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(200, 5));
     let mut node = Node::start(
