@@ -27,6 +27,8 @@ struct Arguments {
     proposals: u64,
     #[arg(long, default_value_t = 200)]
     expansion_percent: usize,
+    #[arg(long, default_value_t = 0)]
+    relay_count: usize,
     /// Sends every proposal whole to every peer.
     #[arg(long)]
     direct: bool,
@@ -59,6 +61,7 @@ fn start_node(
     let network = transport.get_handle();
     let options = DisseminationOptions {
         expansion_percent: arguments.expansion_percent,
+        relay_count: arguments.relay_count,
         direct_max_bytes: if arguments.direct { usize::MAX } else { 0 },
         ..Default::default()
     };

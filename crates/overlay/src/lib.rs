@@ -7,6 +7,7 @@
 mod cache;
 mod collection;
 mod grid;
+mod leaders;
 mod links;
 mod overlay;
 mod parameters;
@@ -14,5 +15,6 @@ mod wire;
 
 pub use cache::CachingAuthenticator;
 pub use grid::Grid;
+pub use leaders::RecentLeaders;
 pub use overlay::{Action, Event, Overlay, OverlayConfig, OverlayCounters};
 pub use parameters::{MAX_FULL_MESH_VALIDATORS, NetworkParameters, configure_core, derive_parameters};

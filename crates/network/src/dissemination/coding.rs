@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use mesa_types::{Slot, ValidatorId};
+use reed_solomon_simd::{Error, ReedSolomonDecoder};
 
 use super::ReceivedProposal;
 
@@ -24,35 +25,51 @@ pub struct DecodeJob {
 }
 
 impl DecodeJob {
-    /// Whether a data shard is missing, so that [`Self::decode_proposal`] does more than concatenate.
+    /// Whether a data shard is missing, so that decoding does more than concatenate.
     pub fn needs_recovery(&self) -> bool {
         self.shards.range(self.shards.len()..).next().is_some()
     }
+}
 
-    /// Rebuilds the proposal.
+/// Rebuilds proposals. It keeps the codec's work buffer, which is several times a proposal's length.
+#[derive(Default)]
+pub struct ProposalDecoder(Option<ReedSolomonDecoder>);
+
+impl ProposalDecoder {
+    /// Rebuilds the proposal of `job`.
     ///
     /// A leader that signs an inconsistent encoding makes validators decode different bytes. That is no
     /// more than it achieves by equivocating, so the result is not re-encoded to check it.
-    pub fn decode_proposal(self) -> Result<ReceivedProposal, reed_solomon_simd::Error> {
-        let data_shard_count = self.shards.len();
-        let shard_length = get_shard_length(self.proposal_length, data_shard_count);
-        let mut bytes = vec![0; data_shard_count * shard_length];
-        let mut copy_shard =
-            |index: usize, shard: &[u8]| bytes[index * shard_length..][..shard_length].copy_from_slice(shard);
-        self.shards.range(..data_shard_count).for_each(|(index, shard)| copy_shard(*index, shard));
-        if self.needs_recovery() {
-            let recovery_count = self.shard_count - data_shard_count;
-            let mut decoder =
-                reed_solomon_simd::ReedSolomonDecoder::new(data_shard_count, recovery_count, shard_length)?;
-            for (&index, shard) in &self.shards {
+    pub fn decode_proposal(&mut self, job: &DecodeJob) -> Result<ReceivedProposal, Error> {
+        let data_shard_count = job.shards.len();
+        let shard_length = get_shard_length(job.proposal_length, data_shard_count);
+        let recovery = if job.needs_recovery() {
+            let recovery_count = job.shard_count - data_shard_count;
+            let decoder = match &mut self.0 {
+                Some(decoder) => decoder,
+                empty => empty.insert(ReedSolomonDecoder::new(1, 1, 2)?),
+            };
+            decoder.reset(data_shard_count, recovery_count, shard_length)?;
+            for (&index, shard) in &job.shards {
                 match index.checked_sub(data_shard_count) {
                     None => decoder.add_original_shard(index, shard)?,
                     Some(recovery_index) => decoder.add_recovery_shard(recovery_index, shard)?,
                 }
             }
-            decoder.decode()?.restored_original_iter().for_each(|(index, shard)| copy_shard(index, shard));
+            Some(decoder.decode()?)
+        } else {
+            None
+        };
+        let mut bytes = Vec::with_capacity(data_shard_count * shard_length);
+        for index in 0..data_shard_count {
+            let shard = job
+                .shards
+                .get(&index)
+                .map(Bytes::as_ref)
+                .or_else(|| recovery.as_ref()?.restored_original(index));
+            bytes.extend_from_slice(shard.expect("a data shard was received or restored"));
         }
-        bytes.truncate(self.proposal_length);
-        Ok(ReceivedProposal { leader: self.leader, slot: self.slot, bytes: bytes.into() })
+        bytes.truncate(job.proposal_length);
+        Ok(ReceivedProposal { leader: job.leader, slot: job.slot, bytes: bytes.into() })
     }
 }

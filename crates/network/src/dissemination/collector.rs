@@ -8,8 +8,8 @@ use mesa_crypto::Committee;
 use mesa_types::{Hash, Signature, SigningDomain, Slot, ValidatorId};
 
 use super::coding::{DecodeJob, get_shard_length};
-use super::encoder::MAX_EXPANSION;
-use super::wire::{FramePrefix, ShardHeader, get_relay};
+use super::encoder::get_shard_limit;
+use super::wire::{FramePrefix, ShardHeader};
 use super::{ReceivedProposal, merkle};
 use crate::Channel;
 
@@ -35,7 +35,7 @@ pub struct Reception {
 pub enum ShardError {
     #[error("frame is malformed, or its lengths and counts are out of range")]
     Malformed,
-    #[error("frame came from validator {actual}, expected the leader or the shard's relay")]
+    #[error("frame came from validator {actual}, expected the leader")]
     WrongSender { actual: ValidatorId },
     #[error("validator {leader} is not a plausible leader of slot {slot}")]
     Implausible { leader: ValidatorId, slot: Slot },
@@ -119,24 +119,21 @@ impl ShardCollector {
         let (proposal_length, data_shard_count) =
             (header.proposal_length as usize, usize::from(header.data_shard_count));
         let validator_count = self.committee.validator_count();
-        let shard_count = validator_count - 1;
+        let shard_count = usize::from(header.shard_count);
         let is_well_formed = index < shard_count
-            && (shard_count.div_ceil(MAX_EXPANSION)..shard_count).contains(&data_shard_count)
+            && shard_count < validator_count
+            && (1..shard_count).contains(&data_shard_count)
+            && shard.len() <= get_shard_limit(validator_count)
             && proposal_length <= Channel::Shard.get_frame_limit()
             && shard.len() == get_shard_length(proposal_length, data_shard_count)
             && proof.len() == merkle::get_proof_length(shard_count);
         if !is_well_formed {
             return Err(ShardError::Malformed);
         }
-        let relay = get_relay(leader, index, validator_count);
-        let is_own_shard = relay == self.own_id;
-        if sender != if is_own_shard { leader } else { relay } {
-            return Err(ShardError::WrongSender { actual: sender });
-        }
 
         let digest = header.compute_digest(&self.committee.chain_id());
         let version = self.find_or_insert_version(leader, slot, digest, Some(signature))?;
-        let is_relay_due = is_own_shard && !version.is_relayed;
+        let is_relay_due = sender == leader && !version.is_relayed;
         let is_needed = !version.is_complete && !version.shards.contains_key(&index);
         if (is_relay_due || is_needed) && merkle::compute_root(index, &shard, proof) != header.root {
             return Err(ShardError::InvalidProof { index });

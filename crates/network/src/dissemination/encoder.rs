@@ -1,100 +1,149 @@
 //! The leader's side: turns a proposal into frames.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use mesa_crypto::{Committee, SigningKey};
 use mesa_types::{SigningDomain, Slot, ValidatorId};
 use reed_solomon_simd::ReedSolomonEncoder;
 
-use super::DisseminationOptions;
 use super::coding::get_shard_length;
 use super::merkle::ShardTree;
-use super::wire::{FramePrefix, ShardHeader, get_relay};
+use super::wire::{FramePrefix, ShardHeader};
+use super::{DisseminationConfig, DisseminationOptions};
+use crate::Channel;
 
-/// The highest ratio of all shards to data shards. It bounds what a leader can make others relay.
-pub const MAX_EXPANSION: usize = 4;
+/// The highest ratio of all shards to data shards.
+const MAX_EXPANSION: usize = 4;
 /// With fewer validators, none may be faulty and there is no recovery shard.
 const MIN_SHARDED_VALIDATORS: usize = 4;
+const MIN_RELAYS: usize = MIN_SHARDED_VALIDATORS - 1;
 
-/// Builds the frames of this validator's proposals.
+/// Returns the longest valid shard. It bounds what a leader can make all its peers relay.
+pub fn get_shard_limit(validator_count: usize) -> usize {
+    get_shard_length(Channel::Shard.get_frame_limit(), (validator_count - 1).div_ceil(MAX_EXPANSION).max(1))
+}
+
+impl DisseminationOptions {
+    /// Whether a proposal of `proposal_length` bytes is sent whole to every peer.
+    pub(super) fn is_direct(&self, validator_count: usize, proposal_length: usize) -> bool {
+        validator_count <= self.direct_max_validators.max(MIN_SHARDED_VALIDATORS - 1)
+            || proposal_length <= self.direct_max_bytes
+    }
+
+    /// Returns the number of all shards and of data shards.
+    fn choose_shard_counts(&self, validator_count: usize, proposal_length: usize) -> (usize, usize) {
+        let (peer_count, faulty_count) = (validator_count - 1, (validator_count - 1) / 3);
+        let count_data_shards = |shard_count: usize, tolerated_count: usize| {
+            let preferred_count = (shard_count * 100).div_ceil(self.expansion_percent.max(100));
+            (
+                shard_count,
+                preferred_count.clamp(shard_count.div_ceil(MAX_EXPANSION), shard_count - tolerated_count),
+            )
+        };
+        // The codec pads the data and the recovery shards to a power of two, so 16 + 16 is half the work of 20 + 19.
+        let power_of_two = 1 << peer_count.ilog2();
+        let counts = match self.relay_count {
+            0 if power_of_two / 2 >= faulty_count && power_of_two >= MIN_RELAYS => {
+                count_data_shards(power_of_two, faulty_count)
+            }
+            0 => count_data_shards(peer_count, faulty_count),
+            relay_count => {
+                let shard_count = relay_count.clamp(MIN_RELAYS, peer_count);
+                count_data_shards(shard_count, shard_count / 3)
+            }
+        };
+        let is_within_limit = get_shard_length(proposal_length, counts.1) <= get_shard_limit(validator_count);
+        if is_within_limit { counts } else { count_data_shards(peer_count, faulty_count) }
+    }
+}
+
+/// A proposal that this validator sends.
+#[derive(Clone, Debug)]
+pub struct OutgoingProposal {
+    /// Its slot.
+    pub slot: Slot,
+    /// The proposal.
+    pub bytes: Bytes,
+    /// The validator that needs it first.
+    pub next_leader: Option<ValidatorId>,
+}
+
+/// Lists the peers of `own_id`, from its successor.
+pub fn list_peers(own_id: ValidatorId, validator_count: usize) -> Vec<ValidatorId> {
+    (1..validator_count)
+        .map(|offset| ValidatorId(((own_id.to_index() + offset) % validator_count) as u16))
+        .collect()
+}
+
+/// Passes `proposal` whole to `send`, for each of `peers`.
+pub fn encode_direct(
+    proposal: &OutgoingProposal,
+    mut peers: Vec<ValidatorId>,
+    mut send: impl FnMut(ValidatorId, Bytes),
+) {
+    let frame = FramePrefix::Direct { slot: proposal.slot }.encode_frame(&proposal.bytes);
+    peers.sort_by_key(|peer| Some(*peer) != proposal.next_leader);
+    peers.into_iter().for_each(|peer| send(peer, frame.clone()));
+}
+
+/// Builds the frames of this validator's proposals. It keeps the codec's work buffer.
 pub struct ProposalEncoder {
-    committee: Arc<Committee>,
-    own_id: ValidatorId,
-    key: SigningKey,
-    options: DisseminationOptions,
+    config: DisseminationConfig,
+    codec: ReedSolomonEncoder,
 }
 
 impl ProposalEncoder {
-    /// Builds an encoder for `own_id`, whose genesis key is `key`.
-    pub fn new(
-        committee: Arc<Committee>,
-        own_id: ValidatorId,
-        key: SigningKey,
-        options: DisseminationOptions,
-    ) -> Self {
-        Self { committee, own_id, key, options }
+    /// Builds an encoder.
+    pub fn new(config: DisseminationConfig) -> Self {
+        Self { config, codec: ReedSolomonEncoder::new(1, 1, 2).expect("one shard of two bytes is supported") }
     }
 
-    /// Whether a proposal of `proposal_length` bytes is sent whole to every peer.
-    pub fn is_direct(&self, proposal_length: usize) -> bool {
-        self.committee.validator_count() <= self.options.direct_max_validators.max(MIN_SHARDED_VALIDATORS - 1)
-            || proposal_length <= self.options.direct_max_bytes
-    }
-
-    /// Passes each frame of `proposal` to `send`, with its recipient.
+    /// Passes each frame of `proposal` to `send`, with its recipient. Connected peers are preferred as relays.
     pub fn encode_proposal(
-        &self,
-        slot: Slot,
-        proposal: &[u8],
-        next_leader: Option<ValidatorId>,
+        &mut self,
+        proposal: &OutgoingProposal,
+        is_connected: impl Fn(ValidatorId) -> bool,
         mut send: impl FnMut(ValidatorId, Bytes),
     ) -> Result<(), reed_solomon_simd::Error> {
-        let validator_count = self.committee.validator_count();
-        let shard_count = validator_count - 1;
-        let relays = (0..shard_count).map(|index| get_relay(self.own_id, index, validator_count));
-        let next_leader = next_leader.filter(|validator| *validator != self.own_id);
-        if self.is_direct(proposal.len()) {
-            let frame = FramePrefix::Direct { slot }.encode_frame(proposal);
-            let recipients = next_leader.into_iter().chain(relays.filter(|peer| Some(*peer) != next_leader));
-            recipients.for_each(|peer| send(peer, frame.clone()));
+        let DisseminationConfig { committee, own_id, key, options } = &self.config;
+        let (validator_count, bytes) = (committee.validator_count(), &proposal.bytes);
+        let mut peers = list_peers(*own_id, validator_count);
+        if options.is_direct(validator_count, bytes.len()) {
+            encode_direct(proposal, peers, send);
             return Ok(());
         }
 
-        let data_shard_count = (shard_count * 100)
-            .div_ceil(self.options.expansion_percent.max(100))
-            .clamp(shard_count.div_ceil(MAX_EXPANSION), shard_count - shard_count / 3);
-        let shard_length = get_shard_length(proposal.len(), data_shard_count);
-        let (whole_shards, remainder) = proposal.split_at(proposal.len() / shard_length * shard_length);
+        let (shard_count, data_shard_count) = options.choose_shard_counts(validator_count, bytes.len());
+        let shard_length = get_shard_length(bytes.len(), data_shard_count);
+        let (whole_shards, remainder) = bytes.split_at(bytes.len() / shard_length * shard_length);
         let mut padded_shards = remainder.to_vec();
         padded_shards.resize(data_shard_count * shard_length - whole_shards.len(), 0);
         let mut shards: Vec<&[u8]> =
             whole_shards.chunks(shard_length).chain(padded_shards.chunks(shard_length)).collect();
-        let mut encoder =
-            ReedSolomonEncoder::new(data_shard_count, shard_count - data_shard_count, shard_length)?;
-        shards.iter().try_for_each(|shard| encoder.add_original_shard(shard))?;
-        let recovery = encoder.encode()?;
+        self.codec.reset(data_shard_count, shard_count - data_shard_count, shard_length)?;
+        shards.iter().try_for_each(|shard| self.codec.add_original_shard(shard))?;
+        let recovery = self.codec.encode()?;
         shards.extend(recovery.recovery_iter());
 
         let tree = ShardTree::new(&shards);
         let header = ShardHeader {
-            leader: self.own_id,
-            slot,
-            proposal_length: proposal.len() as u32,
+            leader: *own_id,
+            slot: proposal.slot,
+            proposal_length: bytes.len() as u32,
+            shard_count: shard_count as u16,
             data_shard_count: data_shard_count as u16,
             root: tree.get_root(),
         };
-        let signature =
-            self.key.sign(SigningDomain::Shard, &header.compute_digest(&self.committee.chain_id()));
-        for (index, (relay, shard)) in relays.zip(shards).enumerate() {
+        let signature = key.sign(SigningDomain::Shard, &header.compute_digest(&committee.chain_id()));
+        // The next leader has a block to build, so it relays only if no other peer can.
+        peers.sort_by_cached_key(|peer| (!is_connected(*peer), Some(*peer) == proposal.next_leader));
+        for (index, (relay, shard)) in peers.into_iter().zip(shards).enumerate() {
             let prefix =
                 FramePrefix::Shard { header, signature, index: index as u16, proof: tree.build_proof(index) };
             send(relay, prefix.encode_frame(shard));
         }
-        if let Some(next_leader) =
-            next_leader.filter(|_| proposal.len() <= self.options.next_leader_max_bytes)
+        if let Some(next_leader) = proposal.next_leader.filter(|next_leader| next_leader != own_id)
+            && bytes.len() <= options.next_leader_max_bytes
         {
-            send(next_leader, FramePrefix::WholeCopy { header, signature }.encode_frame(proposal));
+            send(next_leader, FramePrefix::WholeCopy { header, signature }.encode_frame(bytes));
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Gets a leader's proposal to every validator.
 //!
-//! A small proposal is sent whole to each peer. A large one is erasure-coded into one shard per peer,
-//! and each peer relays its shard to the others, so the leader's upload does not grow with the network.
+//! A small proposal is sent whole to each peer. A large one is erasure-coded into one shard per relay,
+//! and each relay sends its shard to the others, so the leader's upload does not grow with the network.
 //! Proposals are opaque bytes here: consensus verifies them and repairs any that do not arrive.
 //!
 //! [`ProposalEncoder`] and [`ShardCollector`] do no I/O. [`Disseminator`] connects them to the transport.
@@ -13,9 +13,9 @@ mod merkle;
 mod service;
 mod wire;
 
-pub use coding::DecodeJob;
+pub use coding::{DecodeJob, ProposalDecoder};
 pub use collector::{Reception, ShardCollector, ShardError};
-pub use encoder::ProposalEncoder;
+pub use encoder::{OutgoingProposal, ProposalEncoder};
 use serde::{Deserialize, Serialize};
 pub use service::{DisseminationConfig, DisseminationStatistics, Disseminator, ReceivedProposal};
 
@@ -24,8 +24,12 @@ pub use service::{DisseminationConfig, DisseminationStatistics, Disseminator, Re
 #[serde(default, deny_unknown_fields)]
 pub struct DisseminationOptions {
     /// The total length of the shards as a percentage of the proposal's, at most 400. It is raised
-    /// if needed so that a proposal decodes with a third of the validators down (150 at 40).
+    /// if needed for the fault tolerance that `relay_count` states.
     pub expansion_percent: usize,
+    /// The number of shards, each relayed by one connected peer. 0 selects the fewest that tolerate a
+    /// third of the validators as faulty relays and decode fast (32 at 40). Fewer save messages and
+    /// decoding time, but tolerate only a third of the relays; see `journal/transport.md`.
+    pub relay_count: usize,
     /// A proposal of at most this length is sent whole to every peer.
     pub direct_max_bytes: usize,
     /// In a network of at most this many validators, every proposal is sent whole to every peer.
@@ -39,6 +43,7 @@ impl Default for DisseminationOptions {
     fn default() -> Self {
         Self {
             expansion_percent: 200,
+            relay_count: 0,
             direct_max_bytes: 32 << 10,
             direct_max_validators: 7,
             next_leader_max_bytes: 256 << 10,

@@ -7,13 +7,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::{io, thread};
 
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::{Receiver, RecvError, Sender};
 use mesa_crypto::{Committee, SigningKey};
 use mesa_types::{Slot, ValidatorId};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use super::{DecodeJob, DisseminationOptions, ProposalEncoder, ShardCollector};
+use super::encoder::{encode_direct, list_peers};
+use super::{
+    DecodeJob, DisseminationOptions, OutgoingProposal, ProposalDecoder, ProposalEncoder, ShardCollector,
+};
 use crate::{Channel, NetworkHandle};
 
 /// Jobs beyond this are dropped, and consensus repairs the proposal.
@@ -55,15 +58,10 @@ pub struct DisseminationStatistics {
     pub discarded_frames: u64,
 }
 
-enum Job {
-    Encode { slot: Slot, proposal: Bytes, next_leader: Option<ValidatorId> },
-    Decode(DecodeJob),
-}
-
 struct SharedState {
     network: NetworkHandle,
-    validator_count: usize,
-    encoder: ProposalEncoder,
+    peers: Vec<ValidatorId>,
+    options: DisseminationOptions,
     collector: Mutex<ShardCollector>,
     deliver: Box<dyn Fn(ReceivedProposal) + Send + Sync>,
     whole_proposals: AtomicU64,
@@ -73,25 +71,42 @@ struct SharedState {
 }
 
 impl SharedState {
-    fn run_job(&self, job: Job) {
-        let result = match job {
-            Job::Encode { slot, proposal, next_leader } => {
-                let send = |peer, frame| self.network.send(peer, Channel::Shard, frame);
-                self.encoder.encode_proposal(slot, &proposal, next_leader, send)
-            }
-            Job::Decode(job) => {
-                self.sharded_proposals.fetch_add(1, Relaxed);
-                self.recovered_proposals.fetch_add(job.needs_recovery().into(), Relaxed);
-                job.decode_proposal().map(&self.deliver)
-            }
-        };
-        if let Err(error) = result {
-            tracing::error!(%error, "erasure coding failed");
-        }
+    fn send_frame(&self, peer: ValidatorId, frame: Bytes) {
+        self.network.send(peer, Channel::Shard, frame);
     }
 
-    fn run_worker(&self, jobs: Receiver<Job>) {
-        jobs.into_iter().for_each(|job| self.run_job(job));
+    /// Our own proposals have their own queue and go first, so peers can neither displace nor starve them.
+    fn run_worker(
+        &self,
+        mut encoder: ProposalEncoder,
+        proposals: Receiver<OutgoingProposal>,
+        decode_jobs: Receiver<DecodeJob>,
+    ) {
+        let mut decoder = ProposalDecoder::default();
+        loop {
+            let result = crossbeam_channel::select_biased! {
+                recv(proposals) -> proposal => proposal.map(|proposal| {
+                    let is_connected = |peer| self.network.is_connected(peer);
+                    encoder.encode_proposal(&proposal, is_connected, |peer, frame| self.send_frame(peer, frame))
+                }),
+                recv(decode_jobs) -> job => job.map(|job| {
+                    self.sharded_proposals.fetch_add(1, Relaxed);
+                    self.recovered_proposals.fetch_add(job.needs_recovery().into(), Relaxed);
+                    decoder.decode_proposal(&job).map(&self.deliver)
+                }),
+            };
+            match result {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => tracing::error!(%error, "erasure coding failed"),
+                Err(RecvError) => return,
+            }
+        }
+    }
+}
+
+fn queue_job<T>(queue: &Sender<T>, job: T) {
+    if queue.try_send(job).is_err() {
+        tracing::warn!("{MAX_QUEUED_JOBS} erasure coding jobs are queued; a proposal is dropped");
     }
 }
 
@@ -99,7 +114,8 @@ impl SharedState {
 #[derive(Clone)]
 pub struct Disseminator {
     shared: Arc<SharedState>,
-    jobs: Sender<Job>,
+    proposals: Sender<OutgoingProposal>,
+    decode_jobs: Sender<DecodeJob>,
 }
 
 impl Disseminator {
@@ -114,31 +130,34 @@ impl Disseminator {
         is_plausible: impl Fn(ValidatorId, Slot) -> bool + Send + 'static,
         deliver: impl Fn(ReceivedProposal) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let DisseminationConfig { committee, own_id, key, options } = config;
         let shared = Arc::new(SharedState {
             network,
-            validator_count: committee.validator_count(),
-            encoder: ProposalEncoder::new(committee.clone(), own_id, key, options),
-            collector: Mutex::new(ShardCollector::new(committee, own_id, is_plausible)),
+            peers: list_peers(config.own_id, config.committee.validator_count()),
+            options: config.options.clone(),
+            collector: Mutex::new(ShardCollector::new(config.committee.clone(), config.own_id, is_plausible)),
             deliver: Box::new(deliver),
             whole_proposals: AtomicU64::new(0),
             sharded_proposals: AtomicU64::new(0),
             recovered_proposals: AtomicU64::new(0),
             discarded_frames: AtomicU64::new(0),
         });
-        let (jobs, job_receiver) = crossbeam_channel::bounded(MAX_QUEUED_JOBS);
+        let (proposals, proposal_queue) = crossbeam_channel::bounded(MAX_QUEUED_JOBS);
+        let (decode_jobs, decode_queue) = crossbeam_channel::bounded(MAX_QUEUED_JOBS);
         let worker_state = shared.clone();
-        thread::Builder::new()
-            .name("net-coding".into())
-            .spawn(move || worker_state.run_worker(job_receiver))?;
-        Ok(Self { shared, jobs })
+        thread::Builder::new().name("net-coding".into()).spawn(move || {
+            worker_state.run_worker(ProposalEncoder::new(config), proposal_queue, decode_queue)
+        })?;
+        Ok(Self { shared, proposals, decode_jobs })
     }
 
-    /// Sends this validator's `proposal` to all others without blocking. `next_leader` is served first.
-    pub fn disseminate(&self, slot: Slot, proposal: Bytes, next_leader: Option<ValidatorId>) {
-        let is_direct = self.shared.encoder.is_direct(proposal.len());
-        let job = Job::Encode { slot, proposal, next_leader };
-        if is_direct { self.shared.run_job(job) } else { self.queue_job(job) }
+    /// Sends this validator's proposal to all others without blocking. `next_leader` is served first.
+    pub fn disseminate(&self, slot: Slot, bytes: Bytes, next_leader: Option<ValidatorId>) {
+        let (shared, proposal) = (&self.shared, OutgoingProposal { slot, bytes, next_leader });
+        if shared.options.is_direct(shared.peers.len() + 1, proposal.bytes.len()) {
+            encode_direct(&proposal, shared.peers.clone(), |peer, frame| shared.send_frame(peer, frame));
+        } else {
+            queue_job(&self.proposals, proposal);
+        }
     }
 
     /// Handles a frame of [`Channel::Shard`]. Call it from the transport's handler.
@@ -153,22 +172,15 @@ impl Disseminator {
             }
         };
         if let Some(leader) = reception.relay_except {
-            let peers =
-                (0..=u16::MAX).take(shared.validator_count).map(ValidatorId).filter(|peer| *peer != leader);
-            peers.for_each(|peer| shared.network.send(peer, Channel::Shard, frame.clone()));
+            let peers = shared.peers.iter().filter(|peer| **peer != leader);
+            peers.for_each(|peer| shared.send_frame(*peer, frame.clone()));
         }
         if let Some(proposal) = reception.proposal {
             shared.whole_proposals.fetch_add(1, Relaxed);
             (shared.deliver)(proposal);
         }
         if let Some(job) = reception.decode_job {
-            self.queue_job(Job::Decode(job));
-        }
-    }
-
-    fn queue_job(&self, job: Job) {
-        if self.jobs.try_send(job).is_err() {
-            tracing::warn!("{MAX_QUEUED_JOBS} erasure coding jobs are queued; a proposal is dropped");
+            queue_job(&self.decode_jobs, job);
         }
     }
 

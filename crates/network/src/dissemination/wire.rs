@@ -1,10 +1,10 @@
-//! The frames of the shard channel, and which validator relays which shard.
+//! The frames of the shard channel.
 //!
 //! ```text
 //! frame  = 0:u8 || slot:u64 || proposal                                    sent whole to every peer
 //!        | 1:u8 || header || signature:64 || proposal                      a whole copy of a sharded proposal
 //!        | 2:u8 || header || signature:64 || index:u16 || proof || shard
-//! header = leader:u16 || slot:u64 || proposal_length:u32 || data_shard_count:u16 || root:32
+//! header = leader:u16 || slot:u64 || proposal_length:u32 || shard_count:u16 || data_shard_count:u16 || root:32
 //! proof  = count:u32 || hash:32 per level
 //! ```
 
@@ -18,6 +18,7 @@ pub struct ShardHeader {
     pub leader: ValidatorId,
     pub slot: Slot,
     pub proposal_length: u32,
+    pub shard_count: u16,
     pub data_shard_count: u16,
     pub root: Hash,
 }
@@ -51,11 +52,6 @@ impl FramePrefix {
     }
 }
 
-/// Returns the validator that relays shard `index`: the leader's successors, in order.
-pub fn get_relay(leader: ValidatorId, index: usize, validator_count: usize) -> ValidatorId {
-    ValidatorId(((leader.to_index() + 1 + index) % validator_count) as u16)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -69,6 +65,7 @@ mod tests {
             leader: ValidatorId(1),
             slot: Slot(2),
             proposal_length: 3,
+            shard_count: 9,
             data_shard_count: 4,
             root: Hash([5; 32]),
         };
@@ -82,7 +79,7 @@ mod tests {
         let (root, signature, proof) = ("05".repeat(32), "06".repeat(64), "08".repeat(32));
         assert_eq!(
             hex::encode(&frame),
-            format!("0201000200000000000000030000000400{root}{signature}070001000000{proof}6162")
+            format!("02010002000000000000000300000009000400{root}{signature}070001000000{proof}6162")
         );
         assert_eq!(FramePrefix::decode_frame(&frame), Some((shard, Bytes::from_static(b"ab"))));
     }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mesa_crypto::{Committee, SigningKey, ValidatorKeys};
 use mesa_network::DisseminationOptions;
-use mesa_network::dissemination::{ProposalEncoder, ShardCollector, ShardError};
+use mesa_network::dissemination::{
+    DisseminationConfig, OutgoingProposal, ProposalDecoder, ProposalEncoder, ShardCollector,
+};
 use mesa_types::{Genesis, Hash, SignatureScheme, Slot, ValidatorId};
 use proptest::prelude::*;
 
@@ -16,6 +18,9 @@ const MAX_PLAUSIBLE_SLOT: Slot = Slot(1_000);
 struct Network {
     committee: Arc<Committee>,
     encoder: ProposalEncoder,
+    decoder: ProposalDecoder,
+    /// The peers that the leader knows to be down.
+    disconnected_peers: Vec<u16>,
     collectors: Vec<ShardCollector>,
     /// The proposals that each validator received.
     proposals: Vec<Vec<Bytes>>,
@@ -59,17 +64,31 @@ impl Network {
             ShardCollector::new(committee.clone(), ValidatorId(id), |_, slot| slot <= MAX_PLAUSIBLE_SLOT)
         };
         Self {
-            encoder: ProposalEncoder::new(committee.clone(), LEADER, key, options),
+            encoder: ProposalEncoder::new(DisseminationConfig {
+                committee: committee.clone(),
+                own_id: LEADER,
+                key,
+                options,
+            }),
+            decoder: ProposalDecoder::default(),
+            disconnected_peers: Vec::new(),
             collectors: (0..validator_count.into()).map(build_collector).collect(),
             proposals: vec![Vec::new(); validator_count.into()],
             committee,
         }
     }
 
-    fn encode_frames(&self, slot: u64, proposal: &[u8]) -> Vec<(ValidatorId, Bytes)> {
+    fn encode_frames(&mut self, slot: u64, proposal: &[u8]) -> Vec<(ValidatorId, Bytes)> {
         let mut frames = Vec::new();
         let send = |peer, frame| frames.push((peer, frame));
-        self.encoder.encode_proposal(Slot(slot), proposal, Some(ValidatorId(0)), send).unwrap();
+        let proposal = OutgoingProposal {
+            slot: Slot(slot),
+            bytes: Bytes::copy_from_slice(proposal),
+            next_leader: Some(ValidatorId(0)),
+        };
+        self.encoder
+            .encode_proposal(&proposal, |peer| !self.disconnected_peers.contains(&peer.0), send)
+            .unwrap();
         frames
     }
 
@@ -89,7 +108,7 @@ impl Network {
                     let peers = peers.filter(|peer| ![leader, receiver].contains(peer));
                     queue.extend(peers.map(|peer| (receiver, peer, frame.clone())));
                 }
-                let decoded = reception.decode_job.map(|job| job.decode_proposal().unwrap());
+                let decoded = reception.decode_job.map(|job| self.decoder.decode_proposal(&job).unwrap());
                 for proposal in reception.proposal.into_iter().chain(decoded) {
                     assert_eq!((proposal.leader, proposal.slot), (LEADER, Slot(slot)));
                     self.proposals[receiver.to_index()].push(proposal.bytes);
@@ -130,13 +149,25 @@ proptest! {
 #[test]
 fn small_proposals_and_small_networks_use_one_frame_per_peer() {
     for (validator_count, length, expected_frame_count) in
-        [(40, 0, 39), (40, 32_768, 39), (4, 1 << 20, 3), (40, 32_769, 39 * 39 + 1)]
+        [(40, 0, 39), (40, 32_768, 39), (4, 1 << 20, 3), (40, 32_769, 32 * 39 + 1)]
     {
         let (mut network, proposal) =
             (Network::new(validator_count, Default::default()), build_proposal(length, 0));
         assert_eq!(network.disseminate(5, &proposal, &[]), expected_frame_count);
         network.assert_received(&[proposal], &[]);
     }
+}
+
+#[test]
+fn few_relays_are_chosen_among_the_connected_peers() {
+    let mut network = Network::new(40, DisseminationOptions { relay_count: 8, ..build_options(200) });
+    let down_validators: Vec<_> = (3..16).collect();
+    network.disconnected_peers = down_validators.clone();
+    let proposals = [build_proposal(200_000, 0), build_proposal(4 << 20, 1)];
+    assert_eq!(network.disseminate(5, &proposals[0], &down_validators), 8 * 39 + 1);
+    // Four data shards would exceed the shard limit, so every peer gets one.
+    assert_eq!(network.disseminate(6, &proposals[1], &down_validators), 39 + 26 * 38);
+    network.assert_received(&proposals, &down_validators);
 }
 
 #[test]
@@ -158,7 +189,7 @@ fn equivocation_delivers_two_versions_and_state_is_bounded() {
 
 #[test]
 fn changed_or_truncated_shard_is_neither_relayed_nor_stored() {
-    let network = Network::new(10, build_options(200));
+    let mut network = Network::new(10, build_options(200));
     let (relay, frame) = network.encode_frames(5, &build_proposal(100, 0)).remove(0);
     let build_collector = || ShardCollector::new(network.committee.clone(), relay, |_, _| true);
     for offset in 0..frame.len() {
@@ -169,9 +200,5 @@ fn changed_or_truncated_shard_is_neither_relayed_nor_stored() {
         assert!(collector.receive_frame(LEADER, &frame.slice(..offset)).is_err(), "length {offset}");
         assert_eq!(collector.receive_frame(LEADER, &frame).unwrap().relay_except, Some(LEADER));
     }
-    let actual = ValidatorId(7);
-    assert_eq!(
-        build_collector().receive_frame(actual, &frame).unwrap_err(),
-        ShardError::WrongSender { actual }
-    );
+    assert_eq!(build_collector().receive_frame(ValidatorId(7), &frame).unwrap().relay_except, None);
 }

@@ -6,8 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use mesa_consensus::window::get_window;
-use mesa_consensus::{LeaderView, Message, Proposal, Window};
+use mesa_consensus::{Message, Proposal};
 use mesa_network::Channel;
 use mesa_types::{BlockId, Slot, ValidatorId};
 use rustc_hash::FxHashMap;
@@ -21,7 +20,7 @@ const MAX_BRIDGE_HOPS: u8 = 4;
 const MAX_BRIDGES: u8 = 4;
 const MAX_VERSIONS_PER_SLOT: usize = 2;
 /// Proposals are relayed if their window is at most this far from ours.
-const MAX_WINDOW_DISTANCE: u64 = 4;
+pub(super) const MAX_WINDOW_DISTANCE: u64 = 4;
 const MAX_KNOWN_BLOCKS: usize = 64;
 const MAX_PENDING_PULLS: usize = 256;
 
@@ -48,9 +47,6 @@ impl RelayRecord {
 
 #[derive(Default)]
 pub(super) struct Broadcasts {
-    /// The core's predictions, which differ from the base schedule where a leader is excluded (S2).
-    leaders: BTreeMap<Window, ValidatorId>,
-    view_window: Window,
     proposals: BTreeMap<(Slot, BlockId), RelayRecord>,
     /// For each origin, the end of its current rate-limit interval and what was relayed in it.
     requests: FxHashMap<ValidatorId, (Duration, RelayRecord)>,
@@ -60,12 +56,6 @@ pub(super) struct Broadcasts {
 }
 
 impl Broadcasts {
-    pub fn record_view(&mut self, view: &LeaderView) {
-        self.view_window = get_window(view.next_slot);
-        self.leaders.extend(view.leaders.iter().copied());
-        self.leaders.retain(|window, _| window + MAX_WINDOW_DISTANCE >= self.view_window);
-    }
-
     pub fn record_block(&mut self, block_id: BlockId) {
         if !self.known_blocks.contains(&block_id) {
             self.known_blocks.truncate(MAX_KNOWN_BLOCKS - 1);
@@ -150,16 +140,12 @@ impl Overlay {
         }
         self.deliveries.push_back(Action::DeliverProposal { from, proposal });
 
-        let (window, own_window) =
-            (get_window(slot), self.certificates.get_window().max(self.broadcasts.view_window));
-        let is_leader = leader == self.config.protocol.get_base_leader(window)
-            || self.broadcasts.leaders.get(&window) == Some(&leader);
-        if !is_leader || window.abs_diff(own_window) > MAX_WINDOW_DISTANCE {
+        if !self.leaders.is_plausible(leader, slot) {
             return Some(Relay::None);
         }
         self.broadcasts.record_block(block_id);
         let proposals = &mut self.broadcasts.proposals;
-        proposals.retain(|(slot, _), _| get_window(*slot) + MAX_WINDOW_DISTANCE >= own_window);
+        proposals.retain(|(slot, _), _| self.leaders.is_recent(*slot));
         let other_versions =
             proposals.keys().filter(|(other_slot, other_id)| *other_slot == slot && *other_id != block_id);
         if other_versions.count() >= MAX_VERSIONS_PER_SLOT {

@@ -16,9 +16,9 @@ use mesa_crypto::{Committee, SigningKey};
 use mesa_network::Channel;
 use mesa_types::ValidatorId;
 
-use crate::Grid;
 use crate::links::Links;
 use crate::wire::{Item, Topic, decode_frame};
+use crate::{Grid, RecentLeaders};
 
 /// What one validator's overlay needs.
 pub struct OverlayConfig {
@@ -98,6 +98,7 @@ pub struct Overlay {
     deadline: Option<Duration>,
     counters: OverlayCounters,
     links: Links,
+    leaders: RecentLeaders,
     deliveries: VecDeque<Action>,
 
     collections: BTreeMap<Topic, aggregation::Collection>,
@@ -122,6 +123,7 @@ impl Overlay {
             deadline: None,
             counters: OverlayCounters::default(),
             links: Links::new(&grid, config.own_id, config.seed, Box::new(is_connected)),
+            leaders: RecentLeaders::new(config.protocol.clone(), broadcast::MAX_WINDOW_DISTANCE),
             deliveries: VecDeque::new(),
             collections: BTreeMap::new(),
             aggregation: Default::default(),
@@ -146,7 +148,7 @@ impl Overlay {
                 messages.into_iter().for_each(|message| self.broadcast_message(message))
             }
             Event::Disseminate(proposal) => self.broadcast_proposal(&proposal),
-            Event::ViewChanged(view) => self.broadcasts.record_view(&view),
+            Event::ViewChanged(view) => self.leaders.record_view(&view),
             Event::ForwardTransactions { leader, payload } => self.forward_transactions(leader, payload),
             Event::Frame { .. } | Event::Tick => {}
         }

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_consensus::{Input, LeaderView, Message, Proposal, window};
+use mesa_consensus::{Input, LeaderView, Message, Proposal, Protocol, window};
 use mesa_network::dissemination::{DisseminationConfig, ReceivedProposal};
 use mesa_network::{Channel, Disseminator, NetworkHandle};
-use mesa_types::{Slot, ValidatorId};
+use mesa_overlay::RecentLeaders;
+use mesa_types::ValidatorId;
 use parking_lot::RwLock;
 
 use super::deliver_proposal;
@@ -15,13 +16,13 @@ use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::mempool_service::MempoolHandle;
 
-/// Shards are collected for slots this close to the next one. Consensus repairs any other block.
-const MAX_SLOT_DISTANCE: u64 = 64;
+/// Shards are collected for windows this close to the current one.
+const MAX_WINDOW_DISTANCE: u64 = 16;
 
 #[derive(Clone)]
 pub(super) struct Mesh {
     disseminator: Disseminator,
-    view: Arc<RwLock<LeaderView>>,
+    leaders: Arc<RwLock<RecentLeaders>>,
     inbox: Inbox,
     mempool: MempoolHandle,
 }
@@ -30,27 +31,28 @@ impl Mesh {
     pub fn start(
         config: &Config,
         identity: &Identity,
+        protocol: Arc<Protocol>,
         network: NetworkHandle,
         inbox: Inbox,
         mempool: MempoolHandle,
     ) -> std::io::Result<Self> {
-        let view = Arc::new(RwLock::new(LeaderView::default()));
+        let leaders = Arc::new(RwLock::new(RecentLeaders::new(protocol, MAX_WINDOW_DISTANCE)));
         let dissemination_config = DisseminationConfig {
             committee: identity.committee.clone(),
             own_id: identity.validator,
             key: identity.keys.signing_key().clone(),
             options: config.tuning.dissemination.clone(),
         };
-        let (shard_view, shard_inbox, chain_id) = (view.clone(), inbox.clone(), identity.chain_id);
+        let (shard_leaders, shard_inbox, chain_id) = (leaders.clone(), inbox.clone(), identity.chain_id);
         let disseminator = Disseminator::start(
             dissemination_config,
             network,
-            move |_, slot: Slot| slot.0.abs_diff(shard_view.read().next_slot.0) <= MAX_SLOT_DISTANCE,
+            move |leader, slot| shard_leaders.read().is_plausible(leader, slot),
             move |ReceivedProposal { leader, bytes, .. }| {
                 deliver_proposal(&shard_inbox, &chain_id, leader, bytes)
             },
         )?;
-        Ok(Self { disseminator, view, inbox, mempool })
+        Ok(Self { disseminator, leaders, inbox, mempool })
     }
 
     pub fn handle_frame(&self, from: ValidatorId, channel: Channel, frame: Bytes) {
@@ -68,20 +70,13 @@ impl Mesh {
     }
 
     pub fn update_view(&self, view: &LeaderView) {
-        self.view.write().clone_from(view);
+        self.leaders.write().record_view(view);
     }
 
     /// Sends our own proposal to everyone. The next leader waits for a window's last block, so it is served first.
     pub fn disseminate_proposal(&self, proposal: &Proposal) {
         let slot = proposal.block.header().slot;
-        let next_window = window::get_window(slot) + 1;
-        let next_leader = self
-            .view
-            .read()
-            .leaders
-            .iter()
-            .find(|(window, _)| *window == next_window)
-            .map(|(_, leader)| *leader);
+        let next_leader = self.leaders.read().get_predicted_leader(window::get_window(slot) + 1);
         self.disseminator.disseminate(
             slot,
             proposal.encode(),

@@ -82,7 +82,14 @@ impl Router {
             configure_core(core_config, &grid, overlay_config.slot_duration);
             Topology::Overlay(OverlayHandle::start(overlay_config, network.clone(), inbox.clone(), mempool)?)
         } else {
-            Topology::Mesh(Mesh::start(config, identity, network.clone(), inbox.clone(), mempool)?)
+            Topology::Mesh(Mesh::start(
+                config,
+                identity,
+                core_config.protocol.clone(),
+                network.clone(),
+                inbox.clone(),
+                mempool,
+            )?)
         };
         let router = Self { network, topology: topology.clone() };
         let running = transport.start(move |from, channel, frame| match (channel, &topology) {
