@@ -56,9 +56,12 @@ impl Health {
         self.0.read().leaders.clone()
     }
 
-    /// Lists `message` in the status if it is a veto.
+    /// Lists `message` in the status if it is the own veto of `validator`. A relayed one is unverified here.
     pub fn record_veto(&self, validator: ValidatorId, message: &Message) {
         let Message::Veto(signed) = message else { return };
+        if !signed.signature.is_share_of(validator) {
+            return;
+        }
         let veto = VetoInfo { validator, slot: signed.statement.slot };
         let vetoes = &mut self.0.write().vetoes;
         if !vetoes.contains(&veto) {
