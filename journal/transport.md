@@ -46,3 +46,20 @@ keeps that near 500 Mbit/s. In the same runs a restarted validator was connected
 - **No re-encoding after a decode.** An inconsistent encoding gives validators different bytes, which a leader can achieve by equivocating
   anyway. Consensus checks the payload hash and the signature.
 - **State is bounded per leader,** not in total, so a lying leader can evict only its own proposals.
+
+## Fewer relays
+
+On 40 real machines dissemination took about 11 ms at 50,000 tx/s, and half of the coding thread's time was page faults. The codec's source showed a second cost: it pads the
+recovery shards to a power of two and then the total, so 20 + 19 shards need a 64-point transform where 16 + 16 need 32 points.
+
+The same benchmark with `--proposals 60 --relay-count R`, three alternating rounds at load average 110 to 120. The load changed between rounds, so compare within a position.
+
+| Version | 150 kB: p50 ms | CPU ms | 800 kB: p50 ms | CPU ms |
+| --- | --- | --- | --- | --- |
+| 39 relays, new buffers for each call | 27, 19, 7.5 | 2.3-2.6 | 43, 43, 19 | 4.7-5.0 |
+| 39 relays, reused buffers | 25, 19, 7.1 | 2.3-2.5 | 51, 39, 18 | 4.6-4.8 |
+| **32 relays** | 18, 16, 5.0 | 1.8-1.9 | 43, 32, 13 | 3.5-3.8 |
+| 16 relays | 14, 12, 3.8 | 1.4-1.5 | 27, 22, 11 | 3.1-3.3 |
+
+Reusing the buffers gains nothing measurable here, where page faults are cheap. 32 is the default because 19 shards still arrive with 13 faulty relays. 16 is faster on loopback, but
+9 silent relays defeat it, and each relay sends twice the bytes, which loopback does not charge for.
