@@ -214,6 +214,10 @@ impl Overlay {
     }
 
     fn deliver_message(&mut self, from: ValidatorId, message: Message) {
+        if matches!(message, Message::RestartRequest { .. }) {
+            // The reply must report the requester's latest share (R2).
+            self.deliver_deferred_shares();
+        }
         self.record_read_reply(from, &message);
         self.deliveries.push_back(Action::DeliverMessage { from, message });
     }
