@@ -126,8 +126,13 @@ impl<S: Statement> Collector<S> {
             }
             // Short of the stake only through overlaps, the selection may still hold a forged aggregate that
             // displaces valid parts, so it is verified in that case too.
+            let invalid_count = self.invalid_count;
             if let Some(aggregate) = self.verify_or_trace(statement, &keys) {
                 return is_enough(stake).then_some(aggregate);
+            }
+            // Each further pass needs a dropped part, so the loop ends whatever the authenticator answers.
+            if self.invalid_count == invalid_count {
+                return None;
             }
         }
     }

@@ -177,9 +177,4 @@ impl Proposal {
         let payload = bytes.slice(bytes.len() - remainder.len()..);
         Ok(Self { block: Block::new(chain_id, header, payload)?, leader, signature, proofs })
     }
-
-    /// Decodes only the header of an encoded proposal.
-    pub fn decode_header(bytes: &[u8]) -> Result<BlockHeader, DecodeError> {
-        Ok(BlockHeader::deserialize(&mut strip_version(bytes)?)?)
-    }
 }

@@ -188,7 +188,7 @@ impl Simulation {
             self.report.event_count += 1;
             self.free_indexes.push(index);
             let event = self.events[index as usize].take().expect("every queue entry has an event");
-            self.dispatch(event)?;
+            self.dispatch(event, sequence)?;
         }
         self.now = end;
         Ok(())
@@ -228,13 +228,17 @@ impl Simulation {
     }
 
     pub(crate) fn schedule(&mut self, time: Duration, event: Event) {
+        self.enqueue(time, self.next_sequence, event);
+        self.next_sequence += 1;
+    }
+
+    fn enqueue(&mut self, time: Duration, sequence: u64, event: Event) {
         let index = self.free_indexes.pop().unwrap_or_else(|| {
             self.events.push(None);
             self.events.len() as u32 - 1
         });
         self.events[index as usize] = Some(event);
-        self.queue.push(Reverse((time.as_nanos() as u64, self.next_sequence, index)));
-        self.next_sequence += 1;
+        self.queue.push(Reverse((time.as_nanos() as u64, sequence, index)));
     }
 
     /// Schedules the arrival of `transmission` at every process of its recipients.
@@ -258,7 +262,7 @@ impl Simulation {
         }
     }
 
-    fn dispatch(&mut self, event: Event) -> Result<(), Violation> {
+    fn dispatch(&mut self, event: Event, sequence: u64) -> Result<(), Violation> {
         if let Event::Arrival { process, .. } | Event::Local { process, .. } = &event {
             let Process { running: Some(running), incarnation: current, .. } = &self.processes[*process]
             else {
@@ -267,9 +271,9 @@ impl Simulation {
             if matches!(&event, Event::Local { incarnation, .. } if incarnation != current) {
                 return Ok(());
             }
-            // An event that is due exactly when the pause ends must not overtake the deferred ones.
+            // Deferred events keep their sequence numbers, so they stay in order when the pause is extended.
             if running.paused_until >= self.now {
-                self.schedule(running.paused_until + Duration::from_nanos(1), event);
+                self.enqueue(running.paused_until + Duration::from_nanos(1), sequence, event);
                 return Ok(());
             }
         }
