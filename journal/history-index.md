@@ -27,5 +27,5 @@ With merges it exceeds the budget by 13%.
   it. After a quiet period that lookup builds about 32 of them, which took up to 117 ms at 800,000 tx/s.
 - **Payloads stay in the log.** A row holds the offset. Checksums per 32 entries make a point read verifiable without
   hashing the block.
-- **Damage.** The first version repaired one block per failed read, and a truncated file took minutes. Now the blocks
+- **Damage.** The first version repaired one block per failed read, and a truncated file was still unrepaired after 95 s. Now the blocks
   after a damaged one are probed, and a volume with a short file is backfilled whole.

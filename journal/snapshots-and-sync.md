@@ -32,9 +32,18 @@ fixed slots, in groups of about four.
 
 ## When to sync
 
-A lag in blocks says little: empty blocks replay thousands of times faster than full ones. The validator measures its
+A lag in blocks says little: the time to replay a block depends on its transactions. The validator measures its
 replay speed for a second and compares it with the download's estimated time. A setting that forced a sync at a fixed
-lag was removed after its test failed: replay had finished before the download began.
+lag was removed after its test failed: replay of a short chain wins the race with any download.
 
-With 4 validators, 20M accounts and a load average above 100, a wiped validator downloaded and verified 880 MB from
-one peer in 11.7 s and was ready 41 s after the wipe. That cluster confirmed only 4,500 of the offered 50,000 tx/s.
+`mesa bench --local 4 --rate 50000 --wallets 3000000 --accounts 20000000 --check skip --fault ...`, one run each, with
+a load average above 100 on 32 cores:
+
+| Fault | Ready again after | Notes |
+| --- | --- | --- |
+| `wipe:1` at 65 s | 41 s | 880 MB downloaded from one peer and verified in 11.7 s. The cluster confirmed only 4,500 tx/s. |
+| `wipe:1` at 55 s | 46 s | Download and verification 10.2 s, restart 2.4 s, catch-up 26 s. The cluster held 50,000 tx/s. |
+| `restart:1` at 45 s | 49 s | Loading 6 s, replay of the whole log 26 s, catch-up 16 s. The cluster refused a quarter of the load. |
+
+The restart misses its 15 s target here. Replay verifies every signature twice, and the validator got only a share of
+its cores. It has not been timed on a dedicated machine.
