@@ -253,3 +253,11 @@ def test_manual_runs(cluster: Cluster) -> None:
     assert "127.0.0.1:8900" not in script
     output = subprocess.check_output([sys.executable, "-c", script], cwd=cluster.directory.parent, text=True)
     assert "bob has 100001250 cents" in output
+
+
+async def test_proven_nonces_tell_paid_from_unpaid(client: Client, alice: Wallet) -> None:
+    paid, unsent = await alice.sign_instructions([pay_bob(5), pay_bob(100)])
+    await alice.submit_transactions([paid])
+    receipts = await alice.prove_nonces([paid.nonce, unsent.nonce])
+    assert (receipts[0].id == paid.id, receipts[1].id == unsent.id) == (True, False)
+    assert await alice.resubmit_transactions([unsent]) == [models.Superseded()]

@@ -1,33 +1,41 @@
 //! Field encodings, for use in `#[serde(with = "...")]`.
 
 use std::borrow::Cow;
+use std::fmt::Display;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use serde::de::{Error, Visitor};
+use serde::de::{DeserializeSeed, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// Deserializes a string without copying it and converts it with `parse`.
-fn parse_string<'de, D: Deserializer<'de>, T>(
-    deserializer: D,
+const BASE64_DESCRIPTION: &str = "standard base64 with padding";
+
+/// Passes a string to `parse` without copying it.
+struct StringParser<F> {
     expected: &'static str,
-    parse: fn(&str) -> Result<T, String>,
-) -> Result<T, D::Error> {
-    struct StringVisitor<T>(&'static str, fn(&str) -> Result<T, String>);
-    impl<T> Visitor<'_> for StringVisitor<T> {
-        type Value = T;
+    parse: F,
+}
 
-        fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-            formatter.write_str(self.0)
-        }
+impl<T, C: Display, F: FnOnce(&str) -> Result<T, C>> Visitor<'_> for StringParser<F> {
+    type Value = T;
 
-        fn visit_str<E: Error>(self, text: &str) -> Result<T, E> {
-            self.1(text).map_err(|cause| E::custom(format!("{cause}, expected {}", self.0)))
-        }
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.expected)
     }
-    deserializer.deserialize_str(StringVisitor(expected, parse))
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<T, E> {
+        (self.parse)(text).map_err(|cause| E::custom(format!("{cause}, expected {}", self.expected)))
+    }
+}
+
+impl<'de, T, C: Display, F: FnOnce(&str) -> Result<T, C>> DeserializeSeed<'de> for StringParser<F> {
+    type Value = T;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<T, D::Error> {
+        deserializer.deserialize_str(self)
+    }
 }
 
 /// A `u64` as a decimal string, because JavaScript rounds numbers above 2^53.
@@ -40,9 +48,8 @@ impl Decimal {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-        parse_string(deserializer, "a 64-bit unsigned integer in a string", |text| {
-            text.parse().map_err(|error| format!("{error}"))
-        })
+        StringParser { expected: "a 64-bit unsigned integer in a string", parse: str::parse }
+            .deserialize(deserializer)
     }
 }
 
@@ -58,9 +65,39 @@ impl Serialize for Base64 {
 
 impl<'de> Deserialize<'de> for Base64 {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        parse_string(deserializer, "standard base64 with padding", |text| {
-            STANDARD.decode(text).map(|bytes| Self(bytes.into())).map_err(|error| error.to_string())
-        })
+        let parse = |text: &str| STANDARD.decode(text).map(|bytes| Self(bytes.into()));
+        StringParser { expected: BASE64_DESCRIPTION, parse }.deserialize(deserializer)
+    }
+}
+
+impl Base64 {
+    /// Deserializes a list whose items share one buffer, which saves an allocation per transaction.
+    pub fn deserialize_list<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Self>, D::Error> {
+        struct ListVisitor;
+        impl<'de> Visitor<'de> for ListVisitor {
+            type Value = Vec<Base64>;
+
+            fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.write_str("a list of base64 strings")
+            }
+
+            fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
+                let (mut buffer, mut ranges) = (Vec::new(), Vec::new());
+                loop {
+                    let start = buffer.len();
+                    let parse = |text: &str| STANDARD.decode_vec(text, &mut buffer);
+                    if items
+                        .next_element_seed(StringParser { expected: BASE64_DESCRIPTION, parse })?
+                        .is_none()
+                    {
+                        let buffer = Bytes::from(buffer);
+                        return Ok(ranges.into_iter().map(|range| Base64(buffer.slice(range))).collect());
+                    }
+                    ranges.push(start..buffer.len());
+                }
+            }
+        }
+        deserializer.deserialize_seq(ListVisitor)
     }
 }
 

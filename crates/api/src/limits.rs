@@ -10,6 +10,8 @@ pub const MAX_BATCH_TRANSACTIONS: usize = 2048;
 pub const MAX_PAGE_ITEMS: usize = 1000;
 /// `getRawBlocks` adds no block to a response that has reached this many bytes before base64.
 pub const RAW_BLOCKS_TARGET_BYTES: usize = 4 << 20;
+/// A response takes no further receipt once its receipts hold this many events.
+pub const RESPONSE_EVENT_TARGET: usize = 50_000;
 /// The maximum number of subscriptions on one connection.
 pub const MAX_CONNECTION_SUBSCRIPTIONS: usize = 64;
 /// The default wait of `submitAndWait`.

@@ -64,12 +64,14 @@ define_methods! {
     /// Admits transactions and returns one result for each without waiting for a block.
     "submit": Submit {
         /// Signed transactions.
+        #[serde(deserialize_with = "Base64::deserialize_list")]
         pub transactions: Vec<Base64>,
     } -> Vec<SubmitResult>;
 
     /// Admits transactions and waits until each has a final status at `commitment`, or until the timeout.
     "submitAndWait": SubmitAndWait {
         /// Signed transactions.
+        #[serde(deserialize_with = "Base64::deserialize_list")]
         pub transactions: Vec<Base64>,
         /// The commitment to wait for.
         #[serde(default)]
@@ -83,6 +85,7 @@ define_methods! {
         /// The number that notifications use for the first transaction. The others follow consecutively.
         pub first_sequence: u64,
         /// Signed transactions.
+        #[serde(deserialize_with = "Base64::deserialize_list")]
         pub transactions: Vec<Base64>,
     } -> ();
 
@@ -168,6 +171,14 @@ define_read_methods! {
     "getTransaction": GetTransaction {
         /// The transaction id.
         pub id: TransactionId,
+    } -> Option<TransactionRecord>;
+
+    /// Returns the transaction that consumed a nonce, or null.
+    "getTransactionByNonce": GetTransactionByNonce {
+        /// The sender.
+        pub wallet: WalletId,
+        /// The nonce.
+        pub nonce: u64,
     } -> Option<TransactionRecord>;
 
     /// Returns the status of each transaction.

@@ -3,7 +3,9 @@
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use mesa_api::encoding::Base64;
 use mesa_testnet::{LocalCluster, TestNetwork};
+use mesa_types::{AccountId, Envelope, Instruction, Leg, Slot, TransactionBody, WalletId};
 use serde_json::{Value, json};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_mesa");
@@ -213,4 +215,36 @@ fn adjacent_statements_join_without_gap_or_overlap() {
     assert_eq!(read_balances("--from 2999-01-01"), ["1000321.00"; 2]);
     assert!(shell.run_text("statement bob --asset EUR").contains(",transfer,1,'@SUM(A1),20.00,1000021.00,"));
     shell.assert_failure("statement bob --from 01/02/2027", "expected a date such as");
+}
+
+#[test]
+fn payout_signs_a_row_again_once_its_journaled_transaction_is_proven_unpaid() {
+    let shell = Shell::start(1);
+    shell.write_file("pay.csv", "wallet,amount,asset\n2,1,EUR\n2,20,EUR\n");
+    let (alice, chain_id) = (
+        shell.cluster.directory().read_wallet("alice").unwrap(),
+        shell.cluster.directory().read_genesis().unwrap().compute_chain_id(),
+    );
+    // As if a run had died before sending: the first nonce is then taken, and the second transaction expires.
+    let mut journal =
+        format!("{}\n", json!({ "header": { "version": 1, "chain_id": chain_id, "payer": 1 } }));
+    for (nonce, amount) in [(0, 100), (1, 2000)] {
+        let envelope =
+            Envelope { wallet: WalletId(1), nonce, expiry_slot: Slot(4), fee: 1, fee_account: AccountId(3) };
+        let transfer = Instruction::Transfer {
+            leg: Leg { from: AccountId(4), to: AccountId(7), amount },
+            reference: Default::default(),
+        };
+        let (_, bytes) = TransactionBody::new(envelope, Default::default(), transfer)
+            .encode_signed(&chain_id, |_, id| alice.key.authorize(id));
+        let row = json!({ "payment": { "wallet": 2, "asset": 1, "amount": amount, "reference": "" }, "occurrence": 0 });
+        journal += &format!("{}\n", json!({ "signed": { "row": row, "transaction": Base64(bytes.into()) } }));
+    }
+    shell.write_file("pay.csv.journal", journal);
+    shell.run_text("transfer --key alice --to carol --amount 1 --asset EUR");
+    assert_eq!(shell.run_json("payout pay.csv --key alice --dry-run")["unresolved"], 2);
+    assert_eq!(shell.run_json("payout pay.csv --key alice")["paid"], 2);
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000021.00");
+    // The transfer, one noop and the two payments.
+    assert_eq!(shell.run_json("wallet show alice")["nonce"], 4);
 }

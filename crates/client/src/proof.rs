@@ -1,15 +1,15 @@
 //! Checks balances and receipts against a quorum's signatures, so that one validator cannot forge them.
 
-use mesa_api::methods::{GetAccountProof, GetReceiptProof};
+use mesa_api::methods::{GetAccountProof, GetReceiptProof, GetTransactionByNonce};
 use mesa_api::{
     AccountInfo, AccountProofInfo, Commitment, Context, ReadOptions, Receipt, ReceiptProofInfo, Response,
     ResultProof,
 };
 use mesa_crypto::Committee;
 use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
-use mesa_types::{AccountId, BlockResult, Hash, ReceiptView, TransactionId};
+use mesa_types::{AccountId, BlockResult, Hash, ReceiptView, TransactionId, WalletId};
 
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, SignedTransaction};
 
 fn require(condition: bool, failure: &str) -> Result<(), ClientError> {
     condition.then_some(()).ok_or_else(|| ClientError::InvalidProof(failure.to_owned()))
@@ -114,6 +114,32 @@ impl Client {
         options: ReadOptions,
     ) -> Result<Response<Receipt>, ClientError> {
         self.retry_call(|connection| async move {
+            let proof = connection.read(&GetReceiptProof { id }, options).await?.value;
+            verify_receipt_proof(self.committee(), id, &proof, options.commitment)
+        })
+        .await
+    }
+
+    /// Returns the proven receipt of the transaction that consumed `nonce` of `wallet`. If its id is another
+    /// transaction's, yours has not applied and never will. A validator that cannot prove one is skipped.
+    pub async fn get_verified_nonce_receipt(
+        &self,
+        wallet: WalletId,
+        nonce: u64,
+        options: ReadOptions,
+    ) -> Result<Response<Receipt>, ClientError> {
+        self.retry_call(|connection| async move {
+            let record = connection.read(&GetTransactionByNonce { wallet, nonce }, options).await?.value;
+            let transaction = record.and_then(|record| {
+                SignedTransaction::decode(&self.genesis().chain_id, record.transaction.0).ok()
+            });
+            let transaction =
+                transaction.filter(|found| (found.envelope.wallet, found.envelope.nonce) == (wallet, nonce));
+            let id = transaction.map(|found| found.id).ok_or_else(|| {
+                ClientError::InvalidProof(format!(
+                    "no transaction with nonce {nonce} of wallet {wallet} was shown"
+                ))
+            })?;
             let proof = connection.read(&GetReceiptProof { id }, options).await?.value;
             verify_receipt_proof(self.committee(), id, &proof, options.commitment)
         })

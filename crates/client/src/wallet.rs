@@ -3,7 +3,7 @@
 use mesa_api::encoding::Base64;
 use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 use mesa_api::methods::{GetWallet, Submit};
-use mesa_api::{Commitment, ErrorCode, ReadOptions, RpcError};
+use mesa_api::{Commitment, ErrorCode, ReadOptions, Receipt, Response, RpcError};
 use mesa_crypto::SigningKey;
 use mesa_types::{AccountId, AssetId, Envelope, Instruction, ShortList, Slot, TransactionBody, WalletId};
 use parking_lot::Mutex;
@@ -113,6 +113,30 @@ impl Wallet {
         commitment: Commitment,
     ) -> Result<Vec<Outcome>, ClientError> {
         self.run_submission(transactions, commitment, false).await
+    }
+
+    /// Consumes each of `nonces` with a `noop` unless it is consumed already, and returns the proven receipt of the
+    /// transaction that consumed it. An [`Outcome`] is one validator's word; call this before signing a payment again.
+    pub async fn prove_nonces(
+        &self,
+        nonces: &[u64],
+        commitment: Commitment,
+    ) -> Result<Vec<Response<Receipt>>, ClientError> {
+        let expiry_slot = self.estimate_expiry_slot().await?;
+        let noops: Vec<_> = nonces
+            .iter()
+            .map(|nonce| self.sign_instruction(*nonce, expiry_slot, Instruction::Noop))
+            .collect();
+        for outcome in self.submit_transactions(&noops, commitment).await? {
+            if let Outcome::Refused(error) = outcome {
+                return Err(ClientError::Rpc(error));
+            }
+        }
+        let mut receipts = Vec::new();
+        for nonce in nonces {
+            receipts.push(self.client.get_verified_nonce_receipt(self.id, *nonce, commitment.into()).await?);
+        }
+        Ok(receipts)
     }
 
     async fn run_submission(

@@ -17,7 +17,7 @@ pub struct RpcConfig {
     pub max_awaited_transactions: usize,
     /// The bytes of requests that may be in progress. A request counts as at least 2 KiB.
     pub request_memory_bytes: usize,
-    /// Reads of history are refused while this many bytes of responses are unsent.
+    /// Reads of history and large results are refused while this many bytes of responses are unsent.
     pub response_memory_bytes: usize,
     /// The reads of history that run at once.
     pub history_read_threads: usize,

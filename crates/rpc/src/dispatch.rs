@@ -13,13 +13,15 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
-use crate::backend::{Backend, RpcResult, check_limit};
+use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult, check_limit};
 use crate::history::read_history;
 use crate::state::{self, read_state};
 use crate::{proofs, submission};
 
 /// What a call counts against the request budget at least: its task and its response.
 const MIN_REQUEST_COST: usize = 2048;
+/// While the response budget is exhausted, only results up to this length are sent.
+const MAX_RESPONSE_BYTES_UNDER_PRESSURE: usize = 8 << 10;
 /// Error messages quote the request, so they are cut to this many characters.
 const MAX_MESSAGE_CHARACTERS: usize = 400;
 
@@ -136,12 +138,14 @@ impl Responder {
             error: Option<&'a RpcError>,
         }
         let (result, error) = (result.as_ref().ok(), result.as_ref().err());
-        backend.response_budget.encode_json(&Envelope {
-            jsonrpc: "2.0",
-            id: self.0.as_deref(),
-            result,
-            error,
-        })
+        let budget = &backend.response_budget;
+        let is_under_pressure = budget.is_exhausted();
+        let response = budget.encode_json(&Envelope { jsonrpc: "2.0", id: self.0.as_deref(), result, error });
+        if is_under_pressure && result.is_some() && response.len() > MAX_RESPONSE_BYTES_UNDER_PRESSURE {
+            return self
+                .encode_error(backend, RpcError::from_full_queue("the response buffer", RETRY_AFTER_MS));
+        }
+        response
     }
 
     pub fn encode_error(&self, backend: &Backend, error: RpcError) -> Bytes {
@@ -176,7 +180,7 @@ async fn handle_call(backend: &Arc<Backend>, call: Call<'_>, has_budget: bool) -
     let result = if has_budget {
         route_call(backend, &call).await
     } else {
-        Err(RpcError::from_full_queue("the request buffer", crate::backend::RETRY_AFTER_MS))
+        Err(RpcError::from_full_queue("the request buffer", RETRY_AFTER_MS))
     };
     call.id.map(|_| result.unwrap_or_else(|error| call.get_responder().encode_error(backend, error)))
 }
@@ -235,6 +239,9 @@ async fn route_call(backend: &Arc<Backend>, call: &Call<'_>) -> RpcResult<Bytes>
         GetHolds::NAME => read_blocking::<GetHolds>(backend, call, read_state).await,
         GetTransaction::NAME => read_blocking::<GetTransaction>(backend, call, read_history).await,
         GetTransactionStatuses::NAME => read_blocking(backend, call, Backend::read_statuses).await,
+        GetTransactionByNonce::NAME => {
+            read_blocking::<GetTransactionByNonce>(backend, call, read_history).await
+        }
         GetHistory::NAME => read_blocking::<GetHistory>(backend, call, read_history).await,
         FindTransactions::NAME => read_blocking::<FindTransactions>(backend, call, read_history).await,
         GetBlock::NAME => read_blocking::<GetBlock>(backend, call, read_history).await,

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::{MAX_PAGE_ITEMS, RAW_BLOCKS_TARGET_BYTES};
-use mesa_api::methods::{FindHeight, FindTransactions, GetBlock, GetHistory, GetRawBlocks, GetTransaction};
+use mesa_api::methods::{
+    FindHeight, FindTransactions, GetBlock, GetHistory, GetRawBlocks, GetTransaction, GetTransactionByNonce,
+};
 use mesa_api::{
     BlockSummary, Commitment, Context, EncodedConfirmation, ErrorCode, Page, RawBlock, ReadMethod, Response,
     RpcError, TransactionRecord,
@@ -12,10 +14,8 @@ use mesa_storage::{PageRequest, ReceiptLocation};
 use mesa_types::instruction::MAX_REFERENCE_BYTES;
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, convert_storage_error, to_level};
+use crate::outcomes::EventBudget;
 use crate::state::{format_cursor, parse_cursor, resolve_page_size};
-
-/// A page ends early once its receipts hold this many events.
-const PAGE_EVENT_TARGET: usize = 50_000;
 
 /// A read of the chain up to the block `context`.
 pub(crate) trait HistoryRead: ReadMethod {
@@ -46,12 +46,12 @@ fn convert_page(
     page: mesa_storage::Result<mesa_storage::Page>,
 ) -> RpcResult<Page<TransactionRecord>> {
     let mesa_storage::Page { records, mut next_cursor, .. } = page.map_err(convert_storage_error)?;
-    let (mut items, mut event_count) = (Vec::new(), 0);
+    let (mut items, mut budget) = (Vec::new(), EventBudget::new());
     for record in &records {
         let item = backend.convert_record(record);
-        event_count += item.receipt.events.len();
+        budget.charge_record(&item);
         items.push(item);
-        if event_count >= PAGE_EVENT_TARGET {
+        if budget.is_spent() {
             next_cursor = Some(record.get_location());
             break;
         }
@@ -65,6 +65,19 @@ fn convert_page(
 impl HistoryRead for GetTransaction {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
         let record = backend.store.find_transaction(&self.id).map_err(convert_storage_error)?;
+        Ok(record
+            .filter(|record| record.block.height <= context.height)
+            .map(|record| backend.convert_record(&record)))
+    }
+}
+
+impl HistoryRead for GetTransactionByNonce {
+    fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
+        let wallet = backend.store.read_state(to_level(context.commitment)).get_wallet(self.wallet);
+        if wallet.is_none_or(|wallet| wallet.nonce <= self.nonce) {
+            return Ok(None);
+        }
+        let record = backend.store.find_by_nonce(self.wallet, self.nonce).map_err(convert_storage_error)?;
         Ok(record
             .filter(|record| record.block.height <= context.height)
             .map(|record| backend.convert_record(&record)))

@@ -12,6 +12,8 @@ use tokio::sync::Notify;
 
 /// Producers that can wait do so above this backlog.
 const PAUSE_BYTES: usize = 256 << 10;
+/// A message counts as at least the length of a WebSocket Pong.
+const MIN_MESSAGE_COST: usize = 128;
 /// Above this backlog, a connection is a slow consumer.
 const MAX_BACKLOG_BYTES: usize = 128 << 20;
 /// The same, while the response budget is exhausted.
@@ -71,6 +73,10 @@ impl ResponseBudget {
     }
 }
 
+fn get_cost(message: &Bytes) -> usize {
+    message.len().max(MIN_MESSAGE_COST)
+}
+
 #[derive(Default)]
 struct Backlog {
     messages: VecDeque<Bytes>,
@@ -102,7 +108,7 @@ impl Outbox {
             *backlog = Backlog { is_closed: true, ..Backlog::default() };
             return self.has_closed.notify_one();
         }
-        backlog.byte_count += message.len();
+        backlog.byte_count += get_cost(&message);
         backlog.messages.push_back(message);
         drop(backlog);
         self.has_messages.notify_one();
@@ -141,7 +147,7 @@ impl Outbox {
                 while byte_count < PAUSE_BYTES
                     && let Some(message) = backlog.messages.pop_front()
                 {
-                    byte_count += message.len();
+                    byte_count += get_cost(&message);
                     messages.push(message);
                 }
                 if !messages.is_empty() {

@@ -4,10 +4,11 @@ use std::sync::Weak;
 
 use bytes::Bytes;
 use mesa_api::encoding::Base64;
-use mesa_api::limits::MAX_PAGE_ITEMS;
+use mesa_api::limits::{MAX_PAGE_ITEMS, RESPONSE_EVENT_TARGET};
 use mesa_api::methods::GetTransactionStatuses;
 use mesa_api::{
-    Commitment, Context, Response, SubmitResult, TransactionKey, TransactionRecord, TransactionStatus,
+    Commitment, Context, Response, RpcError, SubmitResult, TransactionKey, TransactionRecord,
+    TransactionStatus,
 };
 use mesa_storage::ReadLevel;
 use mesa_types::{BlockHeader, Envelope, ReceiptView, Slot, Transaction, TransactionId};
@@ -53,6 +54,33 @@ impl RecordPosition {
     }
 }
 
+/// Bounds the size of a response, since one receipt can hold thousands of events.
+pub(crate) struct EventBudget(usize);
+
+impl EventBudget {
+    pub fn new() -> Self {
+        Self(RESPONSE_EVENT_TARGET)
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn charge_record(&mut self, record: &TransactionRecord) {
+        self.0 = self.0.saturating_sub(record.receipt.events.len());
+    }
+
+    /// Returns the record while the budget lasts, and then a refusal that makes the client ask again.
+    pub fn admit_record(&mut self, build_record: impl FnOnce() -> TransactionRecord) -> TransactionStatus {
+        if self.is_spent() {
+            return TransactionStatus::Refused { error: RpcError::from_full_queue("the response", 0) };
+        }
+        let record = build_record();
+        self.charge_record(&record);
+        TransactionStatus::Executed(record.into())
+    }
+}
+
 /// A submitted transaction whose status is known without waiting for a block.
 pub(crate) type SettledSubmission = (u64, SubmitResult);
 
@@ -79,13 +107,14 @@ impl Backend {
         key: &TransactionKey,
         slot: Slot,
         next_nonce: Option<u64>,
+        budget: &mut EventBudget,
     ) -> RpcResult<Option<TransactionStatus>> {
         if next_nonce <= Some(key.nonce) {
             return Ok((key.expiry_slot <= slot).then_some(TransactionStatus::Expired));
         }
         Ok(Some(match self.store.find_by_nonce(key.wallet, key.nonce).map_err(convert_storage_error)? {
             Some(record) if record.get_receipt().id() == key.id => {
-                TransactionStatus::Executed(self.convert_record(&record).into())
+                budget.admit_record(|| self.convert_record(&record))
             }
             _ => TransactionStatus::Superseded,
         }))
@@ -110,6 +139,7 @@ impl Backend {
         let open_statuses: Vec<_> = keys.iter().map(|key| self.find_open_status(&key.id)).collect();
         let (context, nonces) = self.read_nonces(&keys, commitment);
         let (confirmed, confirmed_nonces) = self.read_nonces(&keys, Commitment::Confirmed);
+        let budget = &mut EventBudget::new();
         let statuses = keys.iter().zip(open_statuses).enumerate().map(|(index, (key, open_status))| {
             let awaits_commitment =
                 confirmed_nonces[index] > Some(key.nonce) || key.expiry_slot <= confirmed.slot;
@@ -118,7 +148,10 @@ impl Backend {
             } else {
                 TransactionStatus::Unknown
             };
-            Ok(self.find_final_status(key, context.slot, nonces[index])?.or(open_status).unwrap_or(fallback))
+            Ok(self
+                .find_final_status(key, context.slot, nonces[index], budget)?
+                .or(open_status)
+                .unwrap_or(fallback))
         });
         Ok(Response { context, value: statuses.collect::<RpcResult<_>>()? })
     }
@@ -141,6 +174,7 @@ impl Backend {
         sink: Option<&Weak<dyn OutcomeSink>>,
     ) -> Vec<SettledSubmission> {
         let (mut settled, mut accepted) = (Vec::new(), Vec::with_capacity(results.len()));
+        let budget = &mut EventBudget::new();
         for (offset, (bytes, result)) in (0..).zip(transactions.iter().zip(results)) {
             let sequence = first_sequence.wrapping_add(offset);
             let refusal = match result {
@@ -167,7 +201,7 @@ impl Backend {
                     continue;
                 }
                 // A retry gets its original receipt even if the key has since been rotated or the node has halted.
-                (Some(key), _) => self.find_confirmed_status(&key),
+                (Some(key), _) => self.find_confirmed_status(&key, budget),
             };
             let status = status.unwrap_or_else(|| TransactionStatus::Refused { error: refusal.into() });
             settled.push((sequence, SubmitResult { id: key.map(|key| key.id), status }));
@@ -177,7 +211,7 @@ impl Backend {
             None => accepted,
         };
         settled.extend(unwatched.into_iter().map(|(sequence, key)| {
-            let status = self.find_confirmed_status(&key).or_else(|| self.find_open_status(&key.id));
+            let status = self.find_confirmed_status(&key, budget).or_else(|| self.find_open_status(&key.id));
             let status = status.unwrap_or(TransactionStatus::Pending { missing_nonce: None });
             (sequence, SubmitResult { id: Some(key.id), status })
         }));
@@ -185,9 +219,13 @@ impl Backend {
     }
 
     /// Reports a failure to read the history as a refusal, which tells the client to ask another validator.
-    fn find_confirmed_status(&self, key: &TransactionKey) -> Option<TransactionStatus> {
+    fn find_confirmed_status(
+        &self,
+        key: &TransactionKey,
+        budget: &mut EventBudget,
+    ) -> Option<TransactionStatus> {
         let (context, nonces) = self.read_nonces(&[*key], Commitment::Confirmed);
-        self.find_final_status(key, context.slot, nonces[0])
+        self.find_final_status(key, context.slot, nonces[0], budget)
             .unwrap_or_else(|error| Some(TransactionStatus::Refused { error }))
     }
 }

@@ -74,7 +74,9 @@ async fn write_outbox(
     let write_timeout = backend.config.write_timeout;
     loop {
         let messages = outbox.take_messages().await;
-        let mut frames = futures_util::stream::iter(messages.into_iter().map(|json| Ok(to_frame(json))));
+        let mut frames = futures_util::stream::iter(
+            messages.into_iter().filter(|json| !json.is_empty()).map(|json| Ok(to_frame(json))),
+        );
         match timeout(write_timeout, writer.send_all(&mut frames)).await {
             Ok(result) => result.ok()?,
             Err(_) => {
@@ -97,7 +99,9 @@ impl Session {
                 Ok(Frame::Text(text)) => self.handle_text(text.into()).await,
                 Ok(Frame::Binary(bytes)) => self.handle_text(bytes).await,
                 Ok(Frame::Close(_)) => return None,
-                Ok(Frame::Ping(_) | Frame::Pong(_)) => {}
+                // The library buffers a Pong. The empty message subjects it to the backlog and the write timeout.
+                Ok(Frame::Ping(_)) => self.outbox.push_message(Bytes::new()),
+                Ok(Frame::Pong(_)) => {}
                 Err(error) => {
                     let message =
                         format!("{error}; expected WebSocket messages of at most {MAX_REQUEST_BYTES} bytes");

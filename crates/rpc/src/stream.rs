@@ -49,7 +49,8 @@ impl TransactionStream {
             (params.first_sequence, unwrap_transactions(params.transactions)?);
         let sequences = (0..transactions.len() as u64).map(|offset| first_sequence.wrapping_add(offset));
         let (stream, job_backend) = (self.clone(), backend.clone());
-        let is_queued = backend.tracker.has_capacity()
+        // Each watcher holds one weak reference, and the finality watch holds another.
+        let is_queued = backend.tracker.has_capacity(Arc::weak_count(self) - 1)
             && backend.admission_queue.push_job(transactions, move |transactions, results| {
                 let sink = Arc::downgrade(&stream) as _;
                 let settled =
@@ -118,7 +119,7 @@ fn push_executed(outcomes: &mut BlockOutcomes, sequence: u64, code: u16, entry_i
 }
 
 impl OutcomeSink for TransactionStream {
-    fn handle_endings(&self, block: &ExecutedBlock, endings: &[(u64, Ending<'_>)]) {
+    fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: &[(u64, Ending<'_>)]) {
         let header = block.block.header();
         let mut outcomes = BlockOutcomes { slot: header.slot, height: header.height, ..Default::default() };
         for &(sequence, ending) in endings {

@@ -9,13 +9,12 @@ use mesa_api::limits::{DEFAULT_WAIT_MS, MAX_BATCH_TRANSACTIONS, MAX_WAIT_MS};
 use mesa_api::methods::{Submit, SubmitAndWait};
 use mesa_api::{Commitment, Response, SubmitResult, TransactionStatus};
 use mesa_types::{ExecutedBlock, Transaction};
-use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::admission::OVERLOADED;
 use crate::backend::{Backend, RpcResult, check_limit};
-use crate::outcomes::{RecordPosition, SettledSubmission};
+use crate::outcomes::{EventBudget, RecordPosition, SettledSubmission};
 use crate::tracker::{Ending, OutcomeSink};
 
 pub(crate) fn unwrap_transactions(transactions: Vec<Base64>) -> RpcResult<Vec<Bytes>> {
@@ -30,7 +29,7 @@ async fn admit_transactions(
     sink: Option<Weak<dyn OutcomeSink>>,
 ) -> RpcResult<Vec<SettledSubmission>> {
     let (sender, receiver) = oneshot::channel();
-    if sink.is_none() || backend.tracker.has_capacity() {
+    if sink.is_none() || backend.tracker.has_capacity(0) {
         let job_backend = backend.clone();
         // A job that does not fit the queue drops `sender`.
         backend.admission_queue.push_job(transactions, move |transactions, results| {
@@ -52,47 +51,40 @@ pub(crate) async fn submit_transactions(
     Ok(Response { context: backend.get_context(Commitment::Confirmed), value })
 }
 
-/// Collects the statuses of one `submitAndWait` call.
-struct Waiter {
-    /// Each status with the height that must reach the commitment before it is reported.
-    statuses: Mutex<Vec<Option<(u64, TransactionStatus)>>>,
-    has_changed: Notify,
+/// How a block ended one transaction of a `submitAndWait` call.
+enum BlockEnding {
+    Executed { entry_index: u32, entry: Bytes },
+    Other(TransactionStatus),
 }
 
+/// Hands endings to the call's task, so that no record is built on the validator's thread. The batch size bounds it.
+struct Waiter(mpsc::UnboundedSender<(u64, Arc<ExecutedBlock>, BlockEnding)>);
+
 impl OutcomeSink for Waiter {
-    fn handle_endings(&self, block: &ExecutedBlock, endings: &[(u64, Ending<'_>)]) {
-        let header = block.block.header();
-        let mut statuses = self.statuses.lock();
+    fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: &[(u64, Ending<'_>)]) {
         for &(sequence, ending) in endings {
-            let status = match ending {
+            let ending = match ending {
                 Ending::Executed { entry_index, entry } => {
-                    let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
-                    let position = RecordPosition::new(header, Commitment::Confirmed);
-                    TransactionStatus::Executed(position.build_record(entry_index, entry, receipt).into())
+                    BlockEnding::Executed { entry_index, entry: block.block.payload().slice_ref(entry) }
                 }
-                Ending::Superseded => TransactionStatus::Superseded,
-                Ending::Expired => TransactionStatus::Expired,
+                Ending::Superseded => BlockEnding::Other(TransactionStatus::Superseded),
+                Ending::Expired => BlockEnding::Other(TransactionStatus::Expired),
             };
-            statuses[sequence as usize] = Some((header.height, status));
+            // The call may have timed out.
+            self.0.send((sequence, block.clone(), ending)).ok();
         }
-        self.has_changed.notify_one();
     }
 }
 
-impl Waiter {
-    /// Waits for every status and returns the highest of their heights.
-    async fn wait_for_statuses(&self) -> u64 {
-        loop {
-            let max_height = self
-                .statuses
-                .lock()
-                .iter()
-                .try_fold(0, |height, status| Some(status.as_ref()?.0.max(height)));
-            if let Some(height) = max_height {
-                return height;
-            }
-            self.has_changed.notified().await;
-        }
+impl BlockEnding {
+    fn into_status(self, block: &ExecutedBlock, budget: &mut EventBudget) -> TransactionStatus {
+        let (entry_index, entry) = match self {
+            Self::Executed { entry_index, entry } => (entry_index, entry),
+            Self::Other(status) => return status,
+        };
+        let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
+        let position = RecordPosition::new(block.block.header(), Commitment::Confirmed);
+        budget.admit_record(|| position.build_record(entry_index, &entry, receipt))
     }
 }
 
@@ -106,29 +98,38 @@ pub(crate) async fn submit_and_wait(
     let transactions = unwrap_transactions(params.transactions)?;
     let compute_id = |bytes: &Bytes| Some(Transaction::decode(bytes).ok()?.compute_id(&backend.chain_id));
     let ids: Vec<_> = transactions.iter().map(compute_id).collect();
-    let waiter = Arc::new(Waiter { statuses: vec![None; ids.len()].into(), has_changed: Notify::new() });
+    let (sender, mut endings) = mpsc::unbounded_channel();
+    let waiter = Arc::new(Waiter(sender));
 
     let settled = admit_transactions(backend, transactions, Some(Arc::downgrade(&waiter) as _)).await?;
-    let confirmed_height = backend.get_context(Commitment::Confirmed).height;
+    let (watched_count, confirmed_height) =
+        (ids.len() - settled.len(), backend.get_context(Commitment::Confirmed).height);
+    // Each status with the height that must reach the commitment before it is reported.
+    let mut statuses = vec![None; ids.len()];
     for (sequence, SubmitResult { status, .. }) in settled {
         let height = match &status {
             TransactionStatus::Executed(record) => record.height,
             TransactionStatus::Refused { .. } => 0,
             _ => confirmed_height,
         };
-        waiter.statuses.lock()[sequence as usize] = Some((height, status));
+        statuses[sequence as usize] = Some((height, status));
     }
     let wait = async {
-        let height = waiter.wait_for_statuses().await;
+        let mut budget = EventBudget::new();
+        for _ in 0..watched_count {
+            let (sequence, block, ending) = endings.recv().await.expect("`waiter` holds the sender");
+            statuses[sequence as usize] =
+                Some((block.block.header().height, ending.into_status(&block, &mut budget)));
+        }
         // The store is ahead of the notifications, so a confirmed status needs no further wait.
         if commitment == Commitment::Finalized {
+            let height = statuses.iter().flatten().map(|(height, _)| *height).max().unwrap_or(0);
             backend.wait_for_tip(commitment, |tip| tip.height >= height).await;
         }
     };
     // After a timeout, the unresolved transactions are reported as pending.
     timeout_at(deadline, wait).await.ok();
 
-    let statuses: Vec<_> = waiter.statuses.lock().iter_mut().map(Option::take).collect();
     let context = backend.get_context(commitment);
     let value = ids.into_iter().zip(statuses).map(|(id, status)| {
         let mut status = match status {

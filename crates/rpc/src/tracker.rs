@@ -4,7 +4,7 @@
 //! [`Tracker::watch_transactions`] reads the store while it holds the tracker's lock. A block is therefore either
 //! visible to that read or matched afterwards, and no outcome is lost.
 
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use mesa_api::{TransactionKey, Watermark};
@@ -28,7 +28,7 @@ pub(crate) enum Ending<'a> {
 /// Receives the outcomes of watched transactions. The methods must not block.
 pub(crate) trait OutcomeSink: Send + Sync {
     /// `endings` pairs each transaction's sequence number with how `block` ended it.
-    fn handle_endings(&self, block: &ExecutedBlock, endings: &[(u64, Ending<'_>)]);
+    fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: &[(u64, Ending<'_>)]);
 }
 
 /// Receives the finalized height.
@@ -97,13 +97,14 @@ impl Tracker {
         Self { capacity, table: table.into(), finality_sinks: Mutex::default() }
     }
 
-    /// Whether new submissions may be watched. The submission queue bounds how far the table overshoots.
-    pub fn has_capacity(&self) -> bool {
+    /// Whether a sink that has `own_count` watchers may add more. It gets no more than remains free for the others.
+    /// The submission queue bounds how far the table overshoots.
+    pub fn has_capacity(&self, own_count: usize) -> bool {
         let mut table = self.table.lock();
-        if table.watcher_count >= self.capacity && table.sweep_time.elapsed() >= SWEEP_INTERVAL {
+        if table.watcher_count + own_count >= self.capacity && table.sweep_time.elapsed() >= SWEEP_INTERVAL {
             table.sweep_watchers(Slot(0), &mut Deliveries::default());
         }
-        table.watcher_count < self.capacity
+        table.watcher_count + own_count < self.capacity
     }
 
     /// Reports each of `transactions` to `sink` under its sequence number. Returns, unwatched, those that the
@@ -133,7 +134,7 @@ impl Tracker {
         transactions
     }
 
-    pub fn handle_confirmed(&self, block: &ExecutedBlock) {
+    pub fn handle_confirmed(&self, block: &Arc<ExecutedBlock>) {
         let mut deliveries = Deliveries::default();
         let mut table = self.table.lock();
         for (entry_index, entry) in (0..).zip(block.block.iter_entries()) {

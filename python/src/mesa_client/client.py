@@ -1,12 +1,14 @@
 """Typed calls with retries and failover."""
 
 import asyncio
+import contextlib
 import math
 import time
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Any, Self, TypedDict, TypeVar, Unpack
 
 from . import models
+from .errors import InvalidProofError
 from .failover import ClientOptions, Endpoints
 from .models import Commitment, Page, Response, TransactionRecord
 from .proofs import Committee, verify_account_proof, verify_receipt_proof
@@ -219,6 +221,26 @@ class Client:
                 self._committee, transaction_id, response.value, commitment
             ),
         )
+
+    async def get_verified_nonce_receipt(
+        self, wallet: int, nonce: int, **options: Unpack[ReadOptions]
+    ) -> Response[models.Receipt]:
+        """Returns the proven receipt of the transaction that consumed `nonce` of `wallet`."""
+
+        def compute_id(response: Response[TransactionRecord | None]) -> str:
+            with contextlib.suppress(ValueError):
+                found = SignedTransaction.decode(
+                    self.genesis.chain_id, response.value.transaction if response.value else b""
+                )
+                if (found.wallet, found.nonce) == (wallet, nonce):
+                    return found.id
+            raise InvalidProofError(f"no transaction with nonce {nonce} of wallet {wallet} was shown")
+
+        params = _add_options({"wallet": wallet, "nonce": nonce}, options)
+        transaction_id = await self._call_and_check(
+            "getTransactionByNonce", params, Response[TransactionRecord | None], compute_id
+        )
+        return await self.get_verified_receipt(transaction_id, **options)
 
     async def estimate_slot_after(self, seconds: float) -> int:
         """Returns the slot that is about `seconds` ahead of the confirmed slot."""

@@ -6,10 +6,10 @@ from collections.abc import Iterable, Sequence
 from typing import Self
 
 from .client import Client
-from .errors import MesaError
+from .errors import MesaError, RpcError
 from .instructions import Instruction, noop
 from .keys import SigningKey
-from .models import Commitment, Executed, Response, Superseded, WalletInfo
+from .models import Commitment, Executed, Receipt, Refused, Response, Superseded, WalletInfo
 from .submission import MAX_BATCH_TRANSACTIONS, Outcome, Submission
 from .transactions import SignedTransaction, TransactionBody
 
@@ -75,6 +75,20 @@ class Wallet:
     ) -> list[Outcome]:
         """Like `submit_transactions` if a validator may hold them already. A refusal is then no outcome."""
         return await self._run_submission(transactions, commitment, is_first=False)
+
+    async def prove_nonces(
+        self, nonces: Sequence[int], commitment: Commitment = "finalized"
+    ) -> list[Receipt]:
+        """Consumes each unconsumed nonce with a `noop`, and returns the proven receipt that consumed each."""
+        expiry_slot = await self._estimate_expiry_slot()
+        noops = [self._sign_instruction(nonce, expiry_slot, noop()) for nonce in nonces]
+        for outcome in await self.submit_transactions(noops, commitment):
+            if isinstance(outcome, Refused):
+                raise RpcError(outcome.error)
+        return [
+            (await self.client.get_verified_nonce_receipt(self.id, nonce, commitment=commitment)).value
+            for nonce in nonces
+        ]
 
     async def _run_submission(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_first: bool

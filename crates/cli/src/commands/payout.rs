@@ -7,9 +7,9 @@ use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use mesa_api::methods::{GetSlot, GetWallet};
-use mesa_api::{Commitment, ErrorCode, ReadOptions, WalletInfo};
-use mesa_client::Outcome;
-use mesa_types::{AssetId, Instruction, Leg, Slot, TransactionId, WalletId};
+use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, WalletInfo};
+use mesa_client::{Outcome, SignedTransaction};
+use mesa_types::{AssetId, Code, Instruction, Leg, Slot, TransactionId, WalletId};
 
 use crate::output::OutputFormat;
 use crate::payout::DecimalSeparator;
@@ -296,9 +296,38 @@ impl Payout {
             eprintln!("Resolving {} transactions of an earlier run", rows.len());
             let outcomes =
                 self.sender.wallet.resubmit_transactions(&transactions, Commitment::Confirmed).await?;
-            journal.record_outcomes(&rows, &outcomes)?;
+            self.record_outcomes(journal, &rows, &transactions, &outcomes).await?;
         }
         Ok(())
+    }
+
+    /// Journals the applied transactions, then proves how each other one ended.
+    async fn record_outcomes(
+        &self,
+        journal: &mut Journal,
+        rows: &[&RowKey],
+        transactions: &[SignedTransaction],
+        outcomes: &[Outcome],
+    ) -> anyhow::Result<()> {
+        let get_paid_ending =
+            |index: usize| Some((rows[index], Ending::Paid { slot: outcomes[index].get_applied()?.slot }));
+        journal.record_endings((0..rows.len()).filter_map(get_paid_ending))?;
+        let indexes: Vec<_> =
+            (0..rows.len()).filter(|index| outcomes[*index].get_applied().is_none()).collect();
+        let Some(&first_index) = indexes.first() else { return Ok(()) };
+        let nonces: Vec<_> = indexes.iter().map(|index| transactions[*index].envelope.nonce).collect();
+        let receipts = self.sender.wallet.prove_nonces(&nonces, Commitment::Confirmed).await;
+        let receipts =
+            receipts.with_context(|| format!("cannot prove that a payment is {}", outcomes[first_index]))?;
+        journal.record_endings(indexes.into_iter().zip(receipts).map(
+            |(index, Response { context, value })| {
+                let ending = match (value.id == transactions[index].id, value.code) {
+                    (true, Code::Applied) => Ending::Paid { slot: context.slot },
+                    _ => Ending::Unpaid { cause: outcomes[index].to_string() },
+                };
+                (rows[index], ending)
+            },
+        ))
     }
 
     async fn pay_rows(&self, journal: &mut Journal, summary: &mut Summary) -> anyhow::Result<()> {
@@ -314,8 +343,8 @@ impl Payout {
             let transactions = wallet.sign_instructions(batch.iter().map(build_transfer)).await?;
             journal.record_transactions(&rows, &transactions)?;
             let outcomes = wallet.submit_transactions(&transactions, Commitment::Confirmed).await?;
-            journal.record_outcomes(&rows, &outcomes)?;
             summary.paid += outcomes.iter().filter_map(Outcome::get_applied).count();
+            self.record_outcomes(journal, &rows, &transactions, &outcomes).await?;
             // Later rows would fail for the same cause, and each failure costs a fee.
             if let Some(outcome) = outcomes.iter().find(|outcome| outcome.get_applied().is_none()) {
                 bail!("a payment did not apply: {outcome}");
@@ -360,7 +389,8 @@ impl Payout {
                 Some(Attempt { ending: Some(Ending::Unpaid { cause }), .. }) => {
                     ("unpaid", cause.as_str(), None)
                 }
-                Some(Attempt { refusal, .. }) => ("unresolved", refusal.as_deref().unwrap_or_default(), None),
+                Some(_) => ("unresolved", "", None),
+
                 None => ("unpaid", "not sent", None),
             };
             let (amount, reference) = (

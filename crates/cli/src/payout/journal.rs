@@ -1,7 +1,7 @@
 //! The write-ahead record of a payout, one JSON object per line.
 //!
-//! A transaction is durable here before any validator sees it, and a row is signed again only once the chain has
-//! ended its previous transaction without paying. So no interruption can lead to a second payment.
+//! A transaction is durable here before any validator sees it, and a row is signed again only once a proof shows
+//! that its previous transaction did not pay. So no interruption and no lying validator can lead to a second payment.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use mesa_api::encoding::Base64;
-use mesa_client::{Outcome, SignedTransaction};
+use mesa_client::SignedTransaction;
 use mesa_types::{ChainId, Slot, WalletId};
 use serde::{Deserialize, Serialize};
 
@@ -39,8 +39,6 @@ pub struct Attempt {
     pub transaction: SignedTransaction,
     /// `None` while the transaction may still apply.
     pub ending: Option<Ending>,
-    /// The latest refusal in this run.
-    pub refusal: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -115,7 +113,7 @@ impl Journal {
             }
             Record::Signed { row, transaction } => {
                 let transaction = SignedTransaction::decode(&expected_chain, transaction.0)?;
-                self.attempts.insert(row, Attempt { transaction, ending: None, refusal: None });
+                self.attempts.insert(row, Attempt { transaction, ending: None });
             }
             Record::Ended { row, ending } => {
                 self.attempts.get_mut(&row).context("a row ends before it is signed")?.ending = Some(ending)
@@ -150,10 +148,8 @@ impl Journal {
     ) -> anyhow::Result<()> {
         let mut records = Vec::new();
         for (&row, transaction) in rows.iter().zip(transactions) {
-            let previous = self.attempts.insert(
-                row.clone(),
-                Attempt { transaction: transaction.clone(), ending: None, refusal: None },
-            );
+            let previous =
+                self.attempts.insert(row.clone(), Attempt { transaction: transaction.clone(), ending: None });
             assert!(
                 previous.is_none_or(|attempt| !attempt.may_have_paid()),
                 "a row is signed again only if it is unpaid"
@@ -163,20 +159,15 @@ impl Journal {
         self.append_records(records)
     }
 
-    /// Records the outcomes of the rows' latest transactions. A refusal is not an ending: only the chain can say that.
-    pub fn record_outcomes(&mut self, rows: &[&RowKey], outcomes: &[Outcome]) -> anyhow::Result<()> {
+    /// Records how the rows' latest transactions ended. `Unpaid` needs a proof, since it permits another payment.
+    pub fn record_endings<'a>(
+        &mut self,
+        endings: impl IntoIterator<Item = (&'a RowKey, Ending)>,
+    ) -> anyhow::Result<()> {
         let mut records = Vec::new();
-        for (&row, outcome) in rows.iter().zip(outcomes) {
-            let attempt = self.attempts.get_mut(row).expect("the row's transaction is recorded");
-            let ending = match (outcome, outcome.get_applied()) {
-                (Outcome::Refused(_), _) => {
-                    attempt.refusal = Some(outcome.to_string());
-                    continue;
-                }
-                (_, Some(record)) => Ending::Paid { slot: record.slot },
-                (_, None) => Ending::Unpaid { cause: outcome.to_string() },
-            };
-            attempt.ending = Some(ending.clone());
+        for (row, ending) in endings {
+            self.attempts.get_mut(row).expect("the row's transaction is recorded").ending =
+                Some(ending.clone());
             records.push(Record::Ended { row: row.clone(), ending });
         }
         self.append_records(records)

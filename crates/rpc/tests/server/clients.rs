@@ -135,3 +135,17 @@ async fn validator_of_another_chain_and_a_wrong_key_are_refused() {
     );
     other_chain.close();
 }
+
+#[tokio::test]
+async fn proven_nonces_tell_paid_from_unpaid() {
+    let fixture = Fixture::start().await;
+    let wallet = open_wallet(&fixture.connect_client().await).await;
+    let transactions =
+        wallet.sign_instructions([build_transfer(1, 5), build_transfer(1, 100)]).await.unwrap();
+    fixture.chain.confirm_block(&[transactions[0].bytes.clone()]);
+    let receipts =
+        fixture.run_with_blocks(wallet.prove_nonces(&[0, 1], Commitment::Finalized)).await.unwrap();
+    assert_eq!([0, 1].map(|index| receipts[index].value.id == transactions[index].id), [true, false]);
+    fixture.chain.confirm_block(&[transactions[1].bytes.clone()]);
+    assert_eq!(read_paid_total(wallet.client()).await, 5);
+}

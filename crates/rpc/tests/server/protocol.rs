@@ -91,6 +91,7 @@ async fn every_method_and_notification_conforms_to_the_openrpc_document() {
         ("getOrders", json!({ "market": 0, "wallet": 1 })),
         ("getHolds", json!({ "account": 7 })),
         ("getTransaction", json!({ "id": key.id })),
+        ("getTransactionByNonce", json!({ "wallet": 1, "nonce": 0 })),
         ("getTransactionStatuses", json!({ "transactions": [key] })),
         (
             "getHistory",
@@ -259,4 +260,29 @@ async fn connection_and_request_limits_refuse() {
         Some(mesa_api::ErrorCode::Overloaded)
     );
     assert!(fixture.connection.call(&mesa_api::methods::GetSlot {}).await.is_ok());
+}
+
+#[tokio::test]
+async fn exhausted_response_budget_admits_only_small_results() {
+    let fixture = Fixture::start_with(RpcConfig { response_memory_bytes: 200_000, ..build_config() }).await;
+    let mut calls = vec![build_request("getBalances", json!({ "accounts": vec![0; 1000] })); 20];
+    calls.push(build_request("getSlot", json!({})));
+    let responses = post_text(&fixture, &Value::from(calls).to_string()).await;
+    let refused_count =
+        responses.as_array().unwrap().iter().filter(|response| response["error"]["code"] == 2000).count();
+    // Each result has over 50,000 bytes, so at most four fit.
+    assert!((16..20).contains(&refused_count), "{refused_count}");
+    assert_eq!(responses[20]["result"]["value"], 3);
+}
+
+#[tokio::test]
+async fn client_that_pings_without_reading_is_disconnected() {
+    let write_timeout = std::time::Duration::from_millis(200);
+    let fixture = Fixture::start_with(RpcConfig { write_timeout, ..build_config() }).await;
+    let (mut socket, _) =
+        tokio_tungstenite::connect_async(format!("ws://{}", fixture.server.address)).await.unwrap();
+    let ping = tokio_tungstenite::tungstenite::Message::Ping(vec![0; 125].into());
+    // 250 MB, which is far more than the socket buffers hold.
+    let mut pings = futures_util::stream::repeat(ping).take(2_000_000).map(Ok);
+    assert!(tokio::time::timeout(TEST_TIMEOUT, socket.send_all(&mut pings)).await.unwrap().is_err());
 }

@@ -302,3 +302,53 @@ async fn status_is_never_newer_than_its_context() {
     let response = fixture.connection.read(&request, ReadOptions::CONFIRMED).await.unwrap();
     assert_eq!((get_execution(&response.value[0]).0, response.context.height), (1, 1));
 }
+
+#[tokio::test]
+async fn large_receipts_are_spread_over_several_responses() {
+    let fixture = Fixture::start().await;
+    let leg = mesa_types::Leg { from: mesa_types::AccountId(3), to: mesa_types::AccountId(7), amount: 1 };
+    let legs = mesa_types::ShortList::try_from_iter([leg; 64]).unwrap();
+    let settlement = mesa_types::Instruction::Settle { legs, reference: Default::default() };
+    let batch: Vec<_> =
+        (0..500).map(|nonce| fixture.sign_instruction(1, nonce, settlement.clone())).collect();
+    // Each receipt has 129 events. The first call waits for the block, and the second finds it stored.
+    for _ in 0..2 {
+        let statuses = fixture
+            .run_with_blocks(fixture.submit_and_wait(&batch, Commitment::Confirmed, LONG_WAIT_MS))
+            .await;
+        let refusals: Vec<_> = statuses.iter().filter(|status| !status.is_final()).map(get_refusal).collect();
+        assert!(refusals.len() <= 500 - 50_000usize.div_ceil(129));
+        assert!(refusals.iter().all(|code| *code == ErrorCode::Overloaded));
+    }
+    assert_eq!(
+        fixture.submit_transactions(&batch).await.iter().filter(|status| status.is_final()).count(),
+        50_000usize.div_ceil(129)
+    );
+    let decode = |bytes| mesa_client::SignedTransaction::decode(&fixture.chain.chain_id, bytes).unwrap();
+    let transactions: Vec<_> = batch.into_iter().map(decode).collect();
+    let outcomes = fixture
+        .connect_client()
+        .await
+        .resubmit_transactions(&transactions, Commitment::Confirmed)
+        .await
+        .unwrap();
+    assert!(outcomes.iter().all(|outcome| outcome.get_applied().is_some()));
+}
+
+#[tokio::test]
+async fn one_stream_leaves_half_of_the_watch_table_to_others() {
+    let fixture = Fixture::start_with(RpcConfig { max_awaited_transactions: 10, ..build_config() }).await;
+    let mut batch = vec![fixture.sign_transfer(1, 9, 1); 5];
+    batch.push("junk".into());
+    let (mut sender, mut receiver) = open_stream(&fixture.server.address).await.unwrap();
+    for expected in [ErrorCode::Malformed, ErrorCode::Overloaded] {
+        sender.send_transactions(0, &batch).await.unwrap();
+        assert!(
+            matches!(receive_event(&mut receiver).await, StreamEvent::Refusals(refusals) if refusals.error.name() == expected)
+        );
+    }
+    assert_eq!(
+        fixture.submit_and_wait(&[fixture.sign_transfer(2, 0, 1)], Commitment::Confirmed, 0).await,
+        [PENDING]
+    );
+}
