@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use mesa_consensus::{Core, Faults};
-use mesa_types::Slot;
+use mesa_storage::ReadLevel;
+use mesa_types::transaction::Authorization;
+use mesa_types::{Envelope, Instruction, ShortList, Signature, Slot, TransactionBody, WalletId};
 
 use crate::inbox::Command;
 use crate::node::ValidatorNode;
@@ -43,9 +46,39 @@ pub(crate) fn inject_fault(
         _ => {
             let fault =
                 mesa_guard::Fault { kind: kind.parse()?, from_slot: slot, repeat_interval_transactions };
+            if fault.kind == mesa_guard::FaultKind::ForgedSignature {
+                admit_forged_transaction(node, slot)?;
+            }
             return Ok(node.execution.guard.inject_fault(fault)?);
         }
     };
     node.inbox.post_command(Command::InjectFault(fault, slot));
+    Ok(())
+}
+
+/// Admits a `noop` of the last wallet with an invalid signature, once `slot` is confirmed. Admission shares the
+/// primary executor's verifier, so a bug in that verifier would do the same.
+fn admit_forged_transaction(node: &ValidatorNode, slot: Slot) -> anyhow::Result<()> {
+    let (store, mempool) = (node.store.clone(), node.mempool.clone());
+    let state = node.store.read_state(ReadLevel::Confirmed);
+    let wallet = WalletId(state.get_wallet_count() as u32 - 1);
+    let record = state.get_wallet(wallet).context("the last wallet does not exist")?;
+    let (fee_account, _) = *state.list_accounts(wallet).first().context("the last wallet has no account")?;
+    let (nonce, fee, expiry_slot) =
+        (record.nonce, state.get_global().min_fee, Slot(slot.0.saturating_add(1_000)));
+    let envelope = Envelope { wallet, nonce, expiry_slot, fee, fee_account };
+    let authorization = Authorization { public_key: record.key, signature: Signature([1; 64]) };
+    let (id, bytes) = TransactionBody::new(envelope, ShortList::default(), Instruction::Noop)
+        .encode_signed(&node.chain_id, |_, _| authorization);
+    std::thread::spawn(move || {
+        while store.read_state(ReadLevel::Confirmed).get_position().slot < slot {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let transaction = mesa_mempool::PendingTransaction { id, envelope, bytes: bytes.into() };
+        if let Err(error) = mempool.outbox.lock().insert(transaction, nonce) {
+            tracing::warn!(?error, "the forged transaction was not admitted");
+        }
+        mempool.notify_submitted();
+    });
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! Crashes and disk faults on clusters of real validator processes (rules R1 to R4).
 
+#[cfg(feature = "fault-injection")]
+mod guard;
 mod support;
 
 use std::path::Path;

@@ -31,7 +31,7 @@ pub fn build_tuning() -> Tuning {
 
 pub struct PaymentCluster {
     pub cluster: LocalCluster,
-    runtime: Runtime,
+    pub runtime: Runtime,
     payments: Vec<(TransactionId, TransactionRecord)>,
 }
 

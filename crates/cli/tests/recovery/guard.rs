@@ -1,0 +1,166 @@
+//! A bug that every validator shares never confirms a wrong result (`docs/guard.md`).
+
+use std::process::{Command, Output};
+
+use mesa_client::api::encoding::Base64;
+use mesa_client::api::methods::{GetBalance, Submit};
+use mesa_client::api::{AuditorState, ReadOptions, Readiness, Status};
+use mesa_client::{Client, ClientOptions, Connection, Wallet};
+use mesa_types::{AccountId, Instruction, Leg, Reference, Slot};
+use mesa_validator::Tuning;
+use mesa_validator::admin::AdminRequest;
+use serde_json::{Value, json};
+
+use crate::support::{PROGRAM, PaymentCluster, VALIDATOR_COUNT, list_files};
+
+const OPERATOR_EUR: AccountId = AccountId(1);
+const CAROL_EUR: AccountId = AccountId(10);
+
+fn start_cluster() -> PaymentCluster {
+    let mut network = PaymentCluster::start(Tuning { core_count: Some(1), ..Tuning::default() });
+    network.confirm_payments(0);
+    (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
+    network
+}
+
+/// Activates `kind` at once. The chain is idle, so it first affects the same block on each validator.
+fn inject_fault(network: &PaymentCluster, kind: &str, indexes: std::ops::Range<usize>) {
+    let request =
+        AdminRequest::InjectFault { kind: kind.into(), slot: Slot(0), repeat_interval_transactions: None };
+    indexes.for_each(|index| network.cluster.send_admin_request(index, &request).unwrap());
+}
+
+/// Submits a payment of one cent from carol without waiting, and returns the validator's answer as JSON.
+fn submit_payment(network: &PaymentCluster, index: usize) -> String {
+    let key_file = network.cluster.directory().read_wallet("carol").unwrap();
+    let leg = Leg { from: CAROL_EUR, to: OPERATOR_EUR, amount: 1 };
+    network.runtime.block_on(async {
+        let address = network.cluster.get_rpc_address(index);
+        let client = Client::connect(&[&address], ClientOptions::default()).await.unwrap();
+        let wallet = Wallet::open(client, key_file.wallet.unwrap(), key_file.key).await.unwrap();
+        let transfer = Instruction::Transfer { leg, reference: Reference::default() };
+        let transactions = wallet.sign_instructions(vec![transfer]).await.unwrap();
+        let request = Submit { transactions: vec![Base64(transactions[0].bytes.clone())] };
+        let response = Connection::connect(&address).await.unwrap().call(&request).await.unwrap();
+        serde_json::to_string(&response.value).unwrap()
+    })
+}
+
+fn read_operator_balance(network: &PaymentCluster) -> u64 {
+    network.runtime.block_on(async {
+        let connection = Connection::connect(&network.cluster.get_rpc_address(1)).await.unwrap();
+        connection
+            .read(&GetBalance { account: OPERATOR_EUR }, ReadOptions::CONFIRMED)
+            .await
+            .unwrap()
+            .value
+            .balance
+    })
+}
+
+fn parse_output(output: &Output) -> Value {
+    serde_json::from_slice(&output.stdout)
+        .unwrap_or_else(|error| panic!("{error}: {}", String::from_utf8_lossy(&output.stderr)))
+}
+
+fn wait_until_halted(network: &mut PaymentCluster, index: usize) -> Status {
+    network.wait_for_log_line(index, "the guard halted");
+    network.cluster.wait_until_status(index, |status| status.node.readiness == Readiness::Halted).unwrap()
+}
+
+#[test]
+fn a_logic_bug_halts_the_network_and_a_correct_build_resumes_it() {
+    let mut network = start_cluster();
+    inject_fault(&network, "lost-write", 0..VALIDATOR_COUNT);
+    let initial_balance = read_operator_balance(&network);
+    assert!(submit_payment(&network, 0).contains("pending"));
+    let statuses: Vec<_> = (0..VALIDATOR_COUNT).map(|index| wait_until_halted(&mut network, index)).collect();
+    assert_eq!(read_operator_balance(&network), initial_balance);
+    assert!(submit_payment(&network, 1).contains("halted"));
+
+    // Step 1 of the procedure: examine the bundle with the corrected build.
+    let [bundle] = &list_files(&network.get_data_path(0).join("incidents"), "incident")[..] else {
+        panic!("expected one incident bundle");
+    };
+    let report = parse_output(
+        &Command::new(PROGRAM).args(["incident", "--output", "json"]).arg(bundle).output().unwrap(),
+    );
+    assert_eq!(report["first_differing_transaction"]["index"], 0);
+    assert_eq!(report["replay_matches_auditor"], true);
+    for status in statuses {
+        assert!(status.node.halt_reason.is_some());
+        assert!(status.confirmed_slot.0 < report["slot"].as_u64().unwrap());
+    }
+
+    // Step 2: restart on it. An injected fault ends with its process, so the same binary is a correct build.
+    network.cluster.kill_all().unwrap();
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    network.confirm_payments(2);
+    (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
+    assert_eq!(
+        read_operator_balance(&network),
+        initial_balance + 1,
+        "the vetoed block's payment applies once"
+    );
+}
+
+#[test]
+fn a_validator_with_a_local_bug_stops_alone_and_recovers() {
+    let mut network = start_cluster();
+    inject_fault(&network, "wrong-receipt", 3..4);
+    network.confirm_payments(0);
+    wait_until_halted(&mut network, 3);
+    assert!(submit_payment(&network, 3).contains("halted"));
+    network.confirm_payments(1);
+    network.wait_for_blocks(1, 1);
+
+    network.cluster.kill(3).unwrap();
+    network.cluster.restart(3).unwrap();
+    network.assert_votes(3);
+}
+
+#[test]
+fn a_transient_fault_on_every_validator_is_settled_without_an_operator() {
+    let mut network = start_cluster();
+    inject_fault(&network, "transient-lost-write", 0..VALIDATOR_COUNT);
+    network.confirm_payments(0);
+    for index in 0..VALIDATOR_COUNT {
+        network.assert_has_payments(index);
+        network
+            .cluster
+            .wait_until_status(index, |status| status.node.auditor == AuditorState::Serial)
+            .unwrap();
+        network.cluster.send_admin_request(index, &AdminRequest::EnableParallel).unwrap();
+        network
+            .cluster
+            .wait_until_status(index, |status| status.node.auditor == AuditorState::Agreeing)
+            .unwrap();
+    }
+}
+
+fn run_benchmark(faults: &[&str]) -> (bool, Value) {
+    let mut command = Command::new(PROGRAM);
+    command.args("bench --local 4 --workload one-sender --rate 500 --seconds 6 --fault-at-ms 500".split(' '));
+    command.args("--wallets 1000 --timeout-ms 60000 --tuning core_count=1 --output json".split(' '));
+    let output = command.args(faults.iter().flat_map(|fault| ["--fault", fault])).output().unwrap();
+    (output.status.success(), parse_output(&output))
+}
+
+#[test]
+fn a_shared_scheduler_race_loses_no_transaction() {
+    let (is_success, report) = run_benchmark(&["scheduler-race"]);
+    assert_eq!((is_success, &report["violations"], &report["vetoes"]), (true, &json!([]), &json!(1)));
+    assert_eq!(report["finalized"], report["submitted"]);
+}
+
+#[test]
+fn without_the_gate_the_same_race_is_finalized_and_the_checker_reports_it() {
+    let (is_success, report) = run_benchmark(&["remove-gate", "scheduler-race"]);
+    let violations = report["violations"].as_array().unwrap();
+    assert!(!is_success && report["vetoes"] == 0);
+    assert!(
+        violations.iter().any(|violation| violation["kind"] == "wrong_finalized_result"),
+        "{violations:?}"
+    );
+}
