@@ -140,11 +140,22 @@ pub struct BlockChecker {
 impl BlockChecker {
     /// Decodes a block and verifies its signatures, on the global rayon pool if there are many.
     pub fn check_block(&self, header: &[u8], payload: &[u8]) -> Result<CheckedBlock, BlockError> {
+        self.check_block_on_threads(header, payload, rayon::current_num_threads())
+    }
+
+    /// Like [`check_block`](Self::check_block), with batches sized for `thread_count` threads. Fewer threads take
+    /// longer and use less CPU.
+    pub fn check_block_on_threads(
+        &self,
+        header: &[u8],
+        payload: &[u8],
+        thread_count: usize,
+    ) -> Result<CheckedBlock, BlockError> {
         let (mut block, entry_bytes) = self.decode_block(header, payload)?;
         let signature_count: usize = block.entries.iter().map(Entry::count_signers).sum();
-        let thread_count = rayon::current_num_threads();
+
         let batch_count = (signature_count / MIN_BATCH_SIGNATURES)
-            .min(signature_count.div_ceil(MAX_BATCH_SIGNATURES).next_multiple_of(thread_count));
+            .min(signature_count.div_ceil(MAX_BATCH_SIGNATURES).next_multiple_of(thread_count.max(1)));
         if batch_count <= 1 {
             self.verify_entries(&mut block.entries, &entry_bytes);
         } else {

@@ -1,7 +1,7 @@
 //! The primary executor.
 //!
 //! [`PreparedBlock::new`] does everything that needs no state: it decodes entries, verifies signatures and
-//! builds the lock queues. [`Executor::execute`] then runs the block, serially or on the global rayon pool,
+//! builds the lock queues. [`Executor::execute`] then runs the block, serially or on the current rayon pool,
 //! with the same result either way.
 
 mod dispatch;
@@ -15,4 +15,4 @@ mod scheduler_tests;
 
 pub use executor::{ExecutionReport, Executor};
 pub use prepare::PreparedBlock;
-pub use schedule::Strategy;
+pub use schedule::{Strategy, count_execution_threads};

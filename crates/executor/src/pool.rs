@@ -1,4 +1,4 @@
-//! Runs one segment on the global rayon pool.
+//! Runs one segment on the current rayon pool.
 
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};

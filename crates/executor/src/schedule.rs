@@ -15,6 +15,12 @@ const PARALLEL_FIXED_COST_NS: u64 = 150_000;
 /// Lock queues, cache-line transfers and the merge of receipts, none of which serial execution pays for.
 const PARALLEL_COST_PER_ENTRY_NS: u64 = 300;
 
+/// Returns the number of threads on which blocks should execute. More than four add wake-ups and no speed
+/// (`journal/scheduler.md`).
+pub fn count_execution_threads() -> usize {
+    rayon::current_num_threads().min(4)
+}
+
 /// How a block's transactions are run. Every strategy gives the same result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -66,7 +72,7 @@ impl Schedule {
         if strategy == Strategy::Serial {
             return None;
         }
-        let thread_count = rayon::current_num_threads() as u64;
+        let thread_count = count_execution_threads() as u64;
         let is_barrier =
             |entry: &Entry| entry.as_transaction().is_some_and(VerifiedTransaction::writes_registry);
         let mut start = 0;
@@ -95,7 +101,7 @@ impl Schedule {
             if let Some((predecessor, successor)) = edge {
                 let mut entry_indexes = std::mem::take(&mut segment.entry_indexes);
                 entry_indexes[predecessor..=successor].rotate_right(1);
-                let thread_count = rayon::current_num_threads() as u64;
+                let thread_count = count_execution_threads() as u64;
                 *segment = Segment::new(entries, segment.range.clone(), entry_indexes, thread_count);
                 return;
             }

@@ -47,12 +47,13 @@ pub(crate) struct Executors {
 impl Executors {
     /// Loads both copies of the state, and checks each against `base.result`.
     pub(crate) fn load(chain_id: ChainId, base: &BaseState<'_>) -> Result<Self, StartError> {
-        let primary_pool = (rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads()))
-            .thread_name(|index| format!("executor-{index}"))
-            .build()
-            .map_err(std::io::Error::other)?;
+        let primary_pool = (rayon::ThreadPoolBuilder::new()
+            .num_threads(mesa_executor::count_execution_threads()))
+        .thread_name(|index| format!("executor-{index}"))
+        .build()
+        .map_err(std::io::Error::other)?;
         let load_auditor = || Auditor::load_snapshot_file(base.snapshot_path);
-        let (auditor, state) = run_concurrently(&primary_pool, load_auditor, || State::new(base.tables));
+        let (auditor, state) = rayon::join(load_auditor, || State::new(base.tables));
         let (auditor, state) = (auditor?, state?);
         let head = auditor.get_head();
         for (field, expected, actual) in [

@@ -15,13 +15,13 @@ use parking_lot::Mutex;
 use crate::engine::Engine;
 use crate::executors::Executors;
 use crate::status::GuardStatus;
-use crate::verification::{Verifier, check_block};
+use crate::verification::{AUDITOR_THREAD_COUNT, Verifier, check_block};
 
 const COMMAND_CAPACITY: usize = 4096;
 /// Proofs are refused once this many commands are queued, so that clients cannot displace blocks.
 const PROOF_QUEUE_LIMIT: usize = COMMAND_CAPACITY / 4;
 /// The number of commands by which verification may run ahead of execution.
-const VERIFIED_CAPACITY: usize = 4;
+const VERIFIED_CAPACITY: usize = 10;
 
 /// The guard's settings.
 #[derive(Clone, Debug)]
@@ -122,16 +122,20 @@ impl Guard {
         let executors = Executors::load(chain_id, &base)?;
         let (checker, strategy) = (executors.auditor.get_checker(), config.strategy);
         let (auditor_requests, request_receiver) = bounded(VERIFIED_CAPACITY);
-        let verifier = Verifier { chain_id, checker, auditor_requests };
+        let verifier =
+            Verifier { chain_id, checker, auditor_requests, unchecked_block_count: Arc::default() };
         let mut engine = Engine::new(config, verifier.clone(), executors, Box::new(handle_event));
         let (commands, command_receiver) = bounded(COMMAND_CAPACITY);
         let (operations, operation_receiver) = bounded::<Operation>(VERIFIED_CAPACITY);
         let (status, is_stopping) = (engine.status.clone(), Arc::new(AtomicBool::new(false)));
         let mut guard =
             Self { commands: Some(commands), status, is_stopping: is_stopping.clone(), threads: Vec::new() };
-        guard.spawn_thread("auditor-verify", move || {
-            request_receiver.iter().for_each(|request| check_block(&checker, request))
-        })?;
+        for _ in 0..AUDITOR_THREAD_COUNT {
+            let (requests, block_count) = (request_receiver.clone(), verifier.unchecked_block_count.clone());
+            guard.spawn_thread("auditor-verify", move || {
+                requests.iter().for_each(|request| check_block(&checker, &block_count, request));
+            })?;
+        }
         guard.spawn_thread("guard-verify", move || {
             run_verifier(verifier, strategy, &command_receiver, &operations)
         })?;

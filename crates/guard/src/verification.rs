@@ -1,8 +1,10 @@
 //! The stateless stage of both executors.
 //!
-//! Each executor has its own thread, which decodes a block and hands its signature batches to the global
-//! rayon pool. Neither waits for the other, so the pool stays busy while one of them finishes a block.
+//! Each executor has its own threads, which decode a block and hand its signature batches to the global rayon
+//! pool. None waits for another, so the pool stays busy while the last batch of a block finishes.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
@@ -13,10 +15,19 @@ use mesa_types::{Block, ChainId};
 /// A smaller block is checked on one thread, because a wake-up would take longer than the work.
 pub(crate) const CONCURRENT_ENTRY_COUNT: usize = 16;
 
+/// The number of blocks that the auditor verifies at once. Its library is the slower one.
+pub(crate) const AUDITOR_THREAD_COUNT: usize = 3;
+
 /// The auditor's stateless stage and its duration.
 type AuditorCheck = (Result<CheckedBlock, BlockError>, Duration);
-/// A block for the auditor's thread, and where to send the result.
-pub(crate) type CheckRequest = (Block, Sender<AuditorCheck>);
+
+/// A block for one of the auditor's verification threads.
+pub(crate) struct CheckRequest {
+    block: Block,
+    /// The number of pool threads that the block's batches should occupy.
+    thread_count: usize,
+    reply: Sender<AuditorCheck>,
+}
 
 /// A block that the primary has verified, and that the auditor may still be verifying.
 pub(crate) struct VerifiedBlock {
@@ -33,6 +44,8 @@ pub(crate) struct Verifier {
     pub(crate) chain_id: ChainId,
     pub(crate) checker: BlockChecker,
     pub(crate) auditor_requests: Sender<CheckRequest>,
+    /// The blocks whose signatures the auditor has yet to check.
+    pub(crate) unchecked_block_count: Arc<AtomicUsize>,
 }
 
 impl Verifier {
@@ -44,15 +57,18 @@ impl Verifier {
     ) -> VerifiedBlock {
         let (reply, auditor_check) = crossbeam_channel::bounded(1);
         let is_concurrent = block.entry_count() >= CONCURRENT_ENTRY_COUNT;
-        // Speculation decodes the block twice, so it is skipped when verification is short of CPU.
-        let may_speculate =
-            is_concurrent && self.auditor_requests.is_empty() && rayon::current_num_threads() > 1;
+        // With a backlog, saving CPU matters more than this block's latency. Speculation decodes a block twice,
+        // and small batches cost more per signature.
+        let backlog = self.unchecked_block_count.fetch_add(1, Ordering::Relaxed);
+        let thread_count = rayon::current_num_threads();
+        let may_speculate = is_concurrent && backlog == 0 && thread_count > 1;
+        let thread_count =
+            if backlog > 1 { thread_count.div_ceil(AUDITOR_THREAD_COUNT) } else { thread_count };
+        let request = CheckRequest { block: block.clone(), thread_count, reply };
         if is_concurrent {
-            self.auditor_requests
-                .send((block.clone(), reply))
-                .expect("the auditor's thread outlives its senders");
+            self.auditor_requests.send(request).expect("the auditor's threads outlive their senders");
         } else {
-            check_block(&self.checker, (block.clone(), reply));
+            check_block(&self.checker, &self.unchecked_block_count, request);
         }
         let (prepared, primary_duration) =
             measure_duration(|| PreparedBlock::new(&self.chain_id, block.clone(), strategy));
@@ -61,8 +77,17 @@ impl Verifier {
 }
 
 /// Runs the auditor's stateless stage. The reply is dropped if the block will not be executed.
-pub(crate) fn check_block(checker: &BlockChecker, (block, reply): CheckRequest) {
-    reply.send(measure_duration(|| checker.check_block(&block.header().encode(), block.payload()))).ok();
+pub(crate) fn check_block(
+    checker: &BlockChecker,
+    unchecked_block_count: &AtomicUsize,
+    request: CheckRequest,
+) {
+    let CheckRequest { block, thread_count, reply } = request;
+    let check = measure_duration(|| {
+        checker.check_block_on_threads(&block.header().encode(), block.payload(), thread_count)
+    });
+    unchecked_block_count.fetch_sub(1, Ordering::Relaxed);
+    reply.send(check).ok();
 }
 
 pub(crate) fn measure_duration<T>(function: impl FnOnce() -> T) -> (T, Duration) {

@@ -50,13 +50,20 @@ impl<R: Pod + PartialEq + Sync> Checkpoint<R> {
     /// Returns the changed and appended records, and forgets the unchanged ones.
     pub(crate) fn compute_delta(&mut self, table: &Table<R>) -> TableDelta<R> {
         let mut changes = Vec::with_capacity(self.priors.0.len());
-        self.priors.0.retain(|(index, prior)| {
-            let record = table.read(*index);
-            if record != *prior {
-                changes.push((*index, record));
+        let mut kept_count = 0;
+        for position in 0..self.priors.0.len() {
+            if let Some((upcoming, _)) = self.priors.0.get(position + PREFETCH_DISTANCE) {
+                table.prefetch(*upcoming);
             }
-            record != *prior
-        });
+            let (index, prior) = self.priors.0[position];
+            let record = table.read(index);
+            if record != prior {
+                changes.push((index, record));
+                self.priors.0[kept_count] = (index, prior);
+                kept_count += 1;
+            }
+        }
+        self.priors.0.truncate(kept_count);
         changes.extend(table.copy_records(self.length..table.len()).0);
         TableDelta(changes)
     }
