@@ -4,7 +4,7 @@ The auditor gates every vote, so it is on the latency path, but it is only usefu
 right. It was written from `docs/specification.md` without opening the `types`, `ledger`, `executor`, `guard` or `crypto`
 sources. The only shared file is the list of Ed25519 edge cases.
 
-All figures are from `RAYON_NUM_THREADS=8 cargo run --release -p mesa-auditor --example benchmark`: 3M wallets, 21M
+All figures are from `RAYON_NUM_THREADS=8 cargo run --release -p mesa-auditor --example benchmark_auditor`: 3M wallets, 21M
 accounts, uniformly random transfers (the worst case for Merkle paths), medians of 41 blocks. The machine was a 32-core
 AMD EPYC Zen 5 VM **shared with builds and other benchmarks** (load average 16 to 59), so repeats differ by up to 2x.
 

@@ -1,6 +1,6 @@
 //! Measures snapshot loading and both stages of the auditor.
 //!
-//! `cargo run --release -p mesa-auditor --example benchmark [WALLET_COUNT]`; each wallet has 7 accounts.
+//! `cargo run --release -p mesa-auditor --example benchmark_auditor [WALLET_COUNT]`; each wallet has 7 accounts.
 //! `RAYON_NUM_THREADS` sets the size of the pool.
 
 #[path = "../tests/support/mod.rs"]
