@@ -13,6 +13,9 @@ use crate::history::Outcome;
 use crate::routing::{Purpose, select_index};
 
 const PROBE_INTERVAL_US: u64 = 250_000;
+/// A confirmation that took longer than this many failover timeouts shows a backlog, not a validator worth
+/// moving to. Failing over during an overload would only send the backlog again.
+const MAX_PROGRESS_LATENCY_FACTOR: u64 = 4;
 const MAX_BATCH_LENGTH: usize = 2048;
 
 /// The limits that a sender applies.
@@ -105,7 +108,10 @@ impl Dispatcher {
     }
 
     pub fn handle_outcome(&mut self, endpoint: usize, index: u32, outcome: Outcome, now_us: u64) {
-        self.progress.record_confirmation(now_us);
+        let latency_us = now_us - self.record.schedule.get_entry(index as usize).time_us;
+        if latency_us <= MAX_PROGRESS_LATENCY_FACTOR * self.timeouts.failover_us {
+            self.progress.record_confirmation(now_us);
+        }
         let observation = &mut self.record.observations[index as usize];
         match observation.get_confirmation() {
             Some((first_outcome, _)) if first_outcome == outcome => {}

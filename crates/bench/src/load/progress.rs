@@ -1,4 +1,4 @@
-//! A clock that runs only while the network confirms transactions.
+//! A clock that runs only while the network confirms transactions promptly.
 //!
 //! A validator counts as stalled when it is silent for a while on this clock. A pause of the whole network
 //! therefore causes no failover, and a network with long slots gets a proportionally longer timeout.
