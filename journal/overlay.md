@@ -52,6 +52,9 @@ The last two changes were measured only together. At `--cpu-slowdown 8` the netw
 **A start was quadratic.** R2 asks every validator, which is 9 million routed replies at 3,000. With an intact disk R2 only looks for a stale one, and only neighbors ever see a
 validator's shares, so it now asks them. Recovery from a lost disk (R3) still needs a real quorum.
 
+The first version asked everyone only after 20 window timeouts without 2/3 of the neighbors. The promise checker found that 70 validators, restarted with 23 disks wiped, then
+confirmed nothing for 28 s. The wait now grows with the validator count, from 1.5 timeouts. Some of those requests were also lost, when a relay's random choice led back to the origin. Raising the limit from four relays to twelve did not help alone; relays now skip visited validators.
+
 **Replies chose their own relays.** With 25% silent, a read needs most of the remaining validators, and the request and its reply each had to find a working path. Reads
 timed out. Replies now follow the request's path.
 

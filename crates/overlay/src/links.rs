@@ -58,10 +58,10 @@ impl Links {
         candidates.into_iter().filter(|peer| (self.is_connected)(*peer)).choose(&mut self.random)
     }
 
-    /// Returns a random connected neighbor.
-    pub fn choose_neighbor(&mut self) -> Option<ValidatorId> {
+    /// Returns a random connected neighbor that `is_eligible` accepts.
+    pub fn choose_neighbor(&mut self, is_eligible: impl Fn(&ValidatorId) -> bool) -> Option<ValidatorId> {
         let (row_peers, column_peers) = (self.row_peers.clone(), self.column_peers.clone());
-        self.choose_connected(row_peers.iter().chain(column_peers.iter()).copied())
+        self.choose_connected(row_peers.iter().chain(column_peers.iter()).copied().filter(is_eligible))
     }
 
     /// Queues `item` for `peers`. Items of the shard channel are large, so each is a frame that all peers share.

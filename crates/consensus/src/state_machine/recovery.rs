@@ -16,8 +16,11 @@ use crate::stake::Tally;
 use crate::statement::{Signed, Statement};
 use crate::window::{Window, get_last_slot, get_window};
 
-/// The number of requests to `Config::restart_peers`, about 20 window timeouts, before all validators are asked.
-const MAX_NEIGHBOR_REQUESTS: u32 = 11;
+/// Returns the number of requests to `Config::restart_peers` before all validators are asked: 1.5 window timeouts'
+/// worth up to 749 validators, and 20 at 3,000, where a staggered start would otherwise cost millions of replies.
+fn get_neighbor_request_limit(validator_count: usize) -> u32 {
+    (validator_count / 250).clamp(2, 11) as u32
+}
 
 #[derive(Clone)]
 pub(super) struct Recovery {
@@ -195,8 +198,8 @@ impl Core {
             if self.recovery.request_count == 0 && self.state.is_recovering {
                 self.outbox.request_persist(); // R3's marker.
             }
-            let neighbors =
-                self.get_restart_peers().filter(|_| self.recovery.request_count < MAX_NEIGHBOR_REQUESTS);
+            let request_limit = get_neighbor_request_limit(self.protocol.stakes.get_validator_count());
+            let neighbors = self.get_restart_peers().filter(|_| self.recovery.request_count < request_limit);
             if neighbors.is_none() && self.recovery.replied.get_stake() == 0 {
                 self.outbox.broadcast(Some(request));
             } else {

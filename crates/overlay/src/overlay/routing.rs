@@ -13,7 +13,9 @@ use rustc_hash::FxHashMap;
 use super::{Action, Overlay};
 use crate::wire::{Body, Broadcast, Envelope, Item, Routed};
 
-const MAX_RELAYS: usize = 4;
+/// A relay that is connected to neither common neighbor picks a random one. With a third of the validators down,
+/// that can repeat several times.
+const MAX_RELAYS: usize = 12;
 const READ_RETRY_SLOTS: u32 = 3;
 const MAX_READ_RETRIES: u32 = 12;
 
@@ -92,7 +94,7 @@ impl Overlay {
     /// Returns a route for a repeated request. It varies, because both common neighbors may be faulty.
     fn choose_detour(&mut self) -> Vec<ValidatorId> {
         let relay = match self.links.random.random_range(0..4) {
-            0 => self.links.choose_neighbor(),
+            0 => self.links.choose_neighbor(|_| true),
             1 => self.refresh_shortcut(),
             _ => None,
         };
@@ -111,9 +113,10 @@ impl Overlay {
             [(own_id, destination), (destination, own_id)].map(|(row_member, column_member)| {
                 grid.get_validator(grid.get_row(row_member), grid.get_column(column_member))
             });
-        self.links
-            .choose_connected(common_neighbors.into_iter().flatten())
-            .or_else(|| self.links.choose_neighbor())
+        let is_unvisited =
+            |peer: &ValidatorId| *peer != routed.envelope.origin && !routed.visited.contains(peer);
+        let hop = self.links.choose_connected(common_neighbors.into_iter().flatten().filter(is_unvisited));
+        hop.or_else(|| self.links.choose_neighbor(is_unvisited))
     }
 
     pub(super) fn handle_routed(&mut self, from: ValidatorId, mut routed: Routed) {

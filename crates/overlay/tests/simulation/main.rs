@@ -53,6 +53,14 @@ fn network_confirms_with_just_under_a_third_faulty() {
 }
 
 #[test]
+fn exact_quorum_starts_although_many_lack_two_thirds_of_their_neighbors() {
+    let mut network = build_network(70, 23, Behavior::Crashed);
+    network.run_until(40, |network| {
+        network.iter_honest().all(|node| node.core.get_status().recovery == RecoveryPhase::Active)
+    });
+}
+
+#[test]
 fn corrupted_frames_neither_stop_the_network_nor_grow_its_state() {
     let mut network = build_network(100, 20, Behavior::Corrupting);
     network.run_until(1_500, |network| network.get_confirmed_height() >= 40);
