@@ -41,6 +41,8 @@ pub struct Header {
 pub enum Defect {
     CorruptSignature,
     ForeignKey,
+    /// A transfer that the wallet's trade key signs.
+    TradeKey,
     FeeTooLow,
 }
 

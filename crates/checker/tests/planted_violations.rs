@@ -158,7 +158,10 @@ define_violation_tests! {
         },
     }
     nonce_order: {
-        reordered_nonces => |history| add_to_number(&mut history.find_audit_record(|record| record["nonce"] == 0)["height"], 150),
+        reordered_nonces => |history| {
+            let first_height = history.header.initial_height + 1;
+            history.find_audit_record(|record| record["nonce"].as_u64() > Some(10))["height"] = json!(first_height);
+        },
         nonce_consumed_twice => |history| {
             let statuses = history.get_audit_statuses().clone();
             let index = statuses.iter().rposition(|status| status["status"] == "superseded").unwrap();
@@ -214,6 +217,8 @@ define_violation_tests! {
             let height = history.header.initial_height;
             history.iter_results("getBalances").next().unwrap().1["context"]["height"] = json!(height);
         },
+        wrong_balance => |history| add_to_number(&mut history.find_value("getBalance", |_| true)["held"], 1),
+        missing_trade_key => |history| history.find_value("getWallet", |wallet| wallet["tradeKey"].is_string())["tradeKey"] = Value::Null,
         wrong_nonce => |history| add_to_number(&mut history.find_value("getNonces", |_| true)[0], 1),
         wrong_wallet => |history| add_to_number(&mut history.find_value("getWallet", |_| true)["nonce"], 1),
         missing_price_level => |history| history.find_value("getBook", |book| is_nonempty(&book["bids"]))["bids"] = json!([]),
@@ -222,6 +227,7 @@ define_violation_tests! {
     }
     transaction_lookups: {
         missing_transaction => |history| *history.find_value("getTransaction", Value::is_object) = Value::Null,
+        missing_nonce => |history| *history.find_value("getTransactionByNonce", Value::is_object) = Value::Null,
         missing_reference => |history| history.find_value("findTransactions", |page| is_nonempty(&page["items"]))["items"] = json!([]),
         pending_after_nonce_was_consumed => |history| {
             let status = history.get_audit_statuses().iter_mut().find(|status| status["status"] == "superseded");

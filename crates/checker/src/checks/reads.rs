@@ -6,7 +6,7 @@ use mesa_api::{
     Commitment, EventInfo, HoldInfo, ReadOptions, TransactionKey, TransactionRecord, TransactionStatus,
     WalletInfo,
 };
-use mesa_types::{AccountId, TransactionId};
+use mesa_types::{AccountId, PublicKey, TransactionId};
 
 use crate::model::State;
 use crate::observations::{Answer, Call, Observations};
@@ -62,6 +62,12 @@ fn iter_reads<'a>(
 pub fn check_snapshot_reads(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
     for (&Call { source, ref answer, .. }, state) in iter_reads(observations, replay) {
         match answer {
+            Answer::GetBalance(method, account) => report.require_equal(
+                source,
+                "account",
+                &Some(&**account),
+                &state.find_account(method.account),
+            ),
             Answer::GetBalances(method, accounts) => {
                 let expected: Vec<_> =
                     method.accounts.iter().map(|id| state.find_account(*id).copied()).collect();
@@ -80,6 +86,11 @@ pub fn check_snapshot_reads(observations: &Observations, replay: &Replay<'_>, re
                 let initial = observations.header.wallets.iter().find(|wallet| wallet.id == method.wallet);
                 let expected = initial.map(|initial| WalletInfo {
                     nonce: state.nonces[&initial.id],
+                    trade_key: state
+                        .trade_keys
+                        .get(&initial.id)
+                        .copied()
+                        .filter(|key| *key != PublicKey::ZERO),
                     accounts: state
                         .accounts
                         .iter()
@@ -113,7 +124,7 @@ fn sort_holds(mut holds: Vec<HoldInfo>) -> Vec<HoldInfo> {
     holds
 }
 
-/// A lookup by id or reference finds a transaction exactly if it executed at or below the context.
+/// A lookup by id, nonce or reference finds a transaction exactly if it executed at or below the context.
 pub fn check_transaction_lookups(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
     let ids_by_reference: HashMap<_, _> = (observations.transactions.iter())
         .map(|(id, signed)| (signed.body.instruction.get_reference(), *id))
@@ -131,6 +142,13 @@ pub fn check_transaction_lookups(observations: &Observations, replay: &Replay<'_
                     &actual,
                     &Some(method.id).filter(is_executed),
                 );
+            }
+            Answer::GetTransactionByNonce(method, record) => {
+                let is_consumed =
+                    state.nonces.get(&method.wallet).is_some_and(|next_nonce| method.nonce < *next_nonce);
+                let actual = record.iter().map(|record| (record.wallet, record.nonce)).next();
+                let expected = is_consumed.then_some((Some(method.wallet), Some(method.nonce)));
+                report.require_equal(call.source, "(wallet, nonce)", &actual, &expected);
             }
             Answer::FindTransactions(method, page) => {
                 let actual: Vec<_> = page.items.iter().map(|record| record.receipt.id).collect();

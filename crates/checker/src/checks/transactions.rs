@@ -94,7 +94,7 @@ pub fn check_final_statuses(observations: &Observations, replay: &Replay<'_>, re
     }
 }
 
-/// A transaction with a corrupt signature, another wallet's key or too low a fee never executes.
+/// A transaction with a corrupt signature, a key that may not sign it or too low a fee never executes.
 pub fn check_invalid_transactions(
     observations: &Observations,
     replay: &Replay<'_>,

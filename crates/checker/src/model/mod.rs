@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use mesa_api::{AccountInfo, BalanceEvent, EventInfo, HoldInfo, MarketInfo, Receipt};
 use mesa_types::instruction::Access;
 use mesa_types::receipt::HoldCloseReason;
-use mesa_types::{AccountId, Code, Instruction, Resource, Slot, TransactionBody, TransactionId, WalletId};
+use mesa_types::{
+    AccountId, Code, Instruction, PublicKey, Resource, Slot, TransactionBody, TransactionId, WalletId,
+};
 
 pub use self::market::OrderBook;
 use crate::history::Header;
@@ -33,6 +35,7 @@ pub struct State {
     /// Ordered by id.
     pub accounts: Vec<AccountInfo>,
     pub nonces: BTreeMap<WalletId, u64>,
+    pub trade_keys: BTreeMap<WalletId, PublicKey>,
     pub holds: Vec<HoldInfo>,
     pub book: OrderBook,
     market: MarketInfo,
@@ -46,7 +49,15 @@ impl State {
         accounts.sort_by_key(|account| account.id);
         let nonces = header.wallets.iter().map(|wallet| (wallet.id, wallet.nonce)).collect();
         let (book, market) = (OrderBook::default(), header.market);
-        Self { accounts, nonces, holds: Vec::new(), book, market, events: Vec::new() }
+        Self {
+            accounts,
+            nonces,
+            trade_keys: BTreeMap::new(),
+            holds: Vec::new(),
+            book,
+            market,
+            events: Vec::new(),
+        }
     }
 
     pub fn find_account(&self, id: AccountId) -> Option<&AccountInfo> {
@@ -125,6 +136,7 @@ impl State {
             Instruction::ScheduleCancel { cancel_at_slot, .. } => {
                 self.schedule_cancel(sender, cancel_at_slot)?
             }
+            Instruction::SetTradeKey { key } => drop(self.trade_keys.insert(sender, key)),
             // The workload sends no other instruction with an effect.
             _ => {}
         }

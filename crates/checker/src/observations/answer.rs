@@ -3,9 +3,9 @@
 use anyhow::bail;
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{
-    FindTransactions, GetAccountProof, GetBalances, GetBlock, GetBook, GetHistory, GetHolds, GetNonces,
-    GetOrders, GetReceiptProof, GetSlot, GetStatus, GetTransaction, GetTransactionStatuses, GetWallet,
-    Submit, SubmitAndWait,
+    FindTransactions, GetAccountProof, GetBalance, GetBalances, GetBlock, GetBook, GetHistory, GetHolds,
+    GetNonces, GetOrders, GetReceiptProof, GetSlot, GetStatus, GetTransaction, GetTransactionByNonce,
+    GetTransactionStatuses, GetWallet, Submit, SubmitAndWait,
 };
 use mesa_api::{Method, SubmitResult};
 use mesa_types::{ChainId, Transaction, TransactionId};
@@ -38,6 +38,7 @@ macro_rules! define_answers {
 define_answers!(
     FindTransactions,
     GetAccountProof,
+    GetBalance,
     GetBalances,
     GetBlock,
     GetBook,
@@ -49,6 +50,7 @@ define_answers!(
     GetSlot,
     GetStatus,
     GetTransaction,
+    GetTransactionByNonce,
     GetTransactionStatuses,
     GetWallet
 );

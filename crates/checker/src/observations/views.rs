@@ -23,7 +23,9 @@ impl Call {
 
     fn list_records(&self) -> Vec<&TransactionRecord> {
         match &self.answer {
-            Answer::GetTransaction(_, record) => record.iter().collect(),
+            Answer::GetTransaction(_, record) | Answer::GetTransactionByNonce(_, record) => {
+                record.iter().collect()
+            }
             Answer::GetHistory(_, page) | Answer::FindTransactions(_, page) => page.items.iter().collect(),
             _ => (self.list_statuses().into_iter())
                 .filter_map(|(_, status)| match status {

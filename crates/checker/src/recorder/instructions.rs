@@ -1,8 +1,8 @@
 //! Draws random instructions over the clients' accounts and market. Many of them fail by design.
 
 use mesa_types::{
-    AccountId, Envelope, Funding, Instruction, Leg, Quote, Reference, SelfTrade, ShortList, Side, Slot,
-    TimeInForce, TransactionBody, WalletId,
+    AccountId, Envelope, Funding, Instruction, Leg, PublicKey, Quote, Reference, SelfTrade, ShortList, Side,
+    Slot, TimeInForce, TransactionBody, WalletId,
 };
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -64,7 +64,9 @@ impl<'a> InstructionGenerator<'a> {
         let amount = self.rng.random_range(0..1_500);
         let future_slot = Slot(current_slot.0 + self.rng.random_range(0..MAX_DUE_SLOT_COUNT));
         match (self.rng.random_range(0..100), self.last_hold) {
-            (0..30, _) => Instruction::Transfer {
+            (0..1, _) => Instruction::SetTradeKey { key: PublicKey::ZERO },
+            (1..3, _) => Instruction::SetTradeKey { key: self.setup.signer.trade_key.public_key() },
+            (3..30, _) => Instruction::Transfer {
                 leg: self.draw_leg(self.wallet_index),
                 reference: self.build_reference(),
             },

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_api::methods::{
-    FindTransactions, GetAccountProof, GetBalances, GetBlock, GetBook, GetHistory, GetHolds, GetNonces,
-    GetOrders, GetReceiptProof, GetSlot, GetStatus, GetTransaction, GetTransactionStatuses, GetWallet,
+    FindTransactions, GetAccountProof, GetBalance, GetBalances, GetBlock, GetBook, GetHistory, GetHolds,
+    GetNonces, GetOrders, GetReceiptProof, GetSlot, GetStatus, GetTransaction, GetTransactionByNonce,
+    GetTransactionStatuses, GetWallet,
 };
-use mesa_api::{Commitment, ReadMethod, ReadOptions, Response};
+use mesa_api::{Commitment, ReadMethod, ReadOptions, Response, TransactionKey};
 use mesa_types::Transaction;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -50,17 +51,22 @@ impl Reader {
             session.transport.get_highest_height().saturating_sub(self.rng.random_range(0..200)).max(1);
         match self.rng.random_range(0..100) {
             0..15 => self.read_finalized_sequence().await?,
-            15..30 => drop(self.read_value(&GetBalances { accounts: session.list_accounts() }).await?),
-            30..38 => drop(self.read_value(&GetNonces { wallets: session.list_wallets() }).await?),
-            38..44 => drop(self.read_value(&GetWallet { wallet: wallet.id }).await?),
-            44..50 => drop(self.read_value(&GetBook { market, depth: None }).await?),
-            50..56 => drop(self.read_value(&GetOrders { market, wallet: wallet.id }).await?),
-            56..60 => drop(self.read_value(&GetHolds { account, cursor: None }).await?),
+            15..18 => _ = self.read_value(&GetBalance { account }).await?,
+            18..30 => _ = self.read_value(&GetBalances { accounts: session.list_accounts() }).await?,
+            30..38 => _ = self.read_value(&GetNonces { wallets: session.list_wallets() }).await?,
+            38..44 => _ = self.read_value(&GetWallet { wallet: wallet.id }).await?,
+            44..50 => _ = self.read_value(&GetBook { market, depth: None }).await?,
+            50..56 => _ = self.read_value(&GetOrders { market, wallet: wallet.id }).await?,
+            56..60 => _ = self.read_value(&GetHolds { account, cursor: None }).await?,
             60..70 => {
                 let transactions = transactions.iter().map(|transaction| transaction.key).collect();
                 self.read_value(&GetTransactionStatuses { transactions }).await?;
             }
-            70..76 => drop(self.read_value(&GetTransaction { id: transactions.first()?.key.id }).await?),
+            70..73 => {
+                let TransactionKey { wallet, nonce, .. } = transactions.first()?.key;
+                self.read_value(&GetTransactionByNonce { wallet, nonce }).await?;
+            }
+            73..76 => _ = self.read_value(&GetTransaction { id: transactions.first()?.key.id }).await?,
             76..80 => {
                 let body = Transaction::decode(&transactions.first()?.bytes.0).ok()?.body;
                 let reference = String::from_utf8(body.instruction.get_reference().to_vec()).ok();
@@ -78,8 +84,8 @@ impl Reader {
                 let height = self.rng.random_bool(0.5).then_some(height);
                 self.read_value(&GetBlock { height }).await?;
             }
-            92..94 => drop(self.read_value(&GetAccountProof { account }).await?),
-            94..96 => drop(self.read_value(&GetReceiptProof { id: transactions.first()?.key.id }).await?),
+            92..94 => _ = self.read_value(&GetAccountProof { account }).await?,
+            94..96 => _ = self.read_value(&GetReceiptProof { id: transactions.first()?.key.id }).await?,
             _ => {
                 let validator = session.transport.select_validator(&mut self.rng);
                 session.transport.call_method(validator, &GetStatus {}, Duration::from_secs(5)).await.ok()?;

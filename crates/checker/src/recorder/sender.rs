@@ -26,9 +26,15 @@ pub struct SignedTransaction {
 pub struct Signer {
     pub chain_id: ChainId,
     pub keys: Vec<(WalletId, SigningKey)>,
+    /// The trade key that any of the wallets may register.
+    pub trade_key: SigningKey,
 }
 
 impl Signer {
+    pub fn new(chain_id: ChainId, keys: Vec<(WalletId, SigningKey)>) -> Self {
+        Self { chain_id, keys, trade_key: SigningKey::generate() }
+    }
+
     /// Signs `body`, applies a signature `defect`, and records the transaction.
     pub async fn sign_transaction(
         &self,
@@ -40,6 +46,7 @@ impl Signer {
             let is_foreign = defect == Some(Defect::ForeignKey);
             let (_, key) = (self.keys.iter().find(|(wallet, _)| (*wallet == signer) != is_foreign))
                 .expect("every signer has a key, and there are at least two wallets");
+            let key = if defect == Some(Defect::TradeKey) { &self.trade_key } else { key };
             let mut authorization = key.authorize(id);
             authorization.signature.0[40] ^= u8::from(defect == Some(Defect::CorruptSignature));
             authorization

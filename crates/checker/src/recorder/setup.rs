@@ -128,7 +128,7 @@ async fn create_funder<'a>(
         fee: genesis.min_fee,
         fee_account: wallet.find_account(AssetId::FEE).context("the funding wallet has no fee account")?.id,
     };
-    let signer = Signer { chain_id: genesis.chain_id, keys };
+    let signer = Signer::new(genesis.chain_id, keys);
     Ok(Funder { transport, rng, signer, operator, envelope, last_height: 0 })
 }
 
@@ -213,7 +213,7 @@ pub async fn run_setup(
     let keys = wallets.iter().map(|wallet| wallet.id).zip(keys).collect();
     Ok(Setup {
         initial_height: funder.last_height,
-        signer: Signer { chain_id: genesis.chain_id, keys },
+        signer: Signer::new(genesis.chain_id, keys),
         genesis,
         wallets,
         market: MarketInfo { id, base_asset, quote_asset, tick_size, lot_size },

@@ -126,12 +126,13 @@ impl<'a> Writer<'a> {
 
     async fn submit_defective(&mut self) -> Vec<SignedTransaction> {
         let mut envelope = self.build_envelope(self.next_nonce, DEFAULT_EXPIRY_SLOT_COUNT);
-        let defect = match (self.rng.random_range(0..3), self.session.setup.genesis.min_fee.checked_sub(1)) {
+        let defect = match (self.rng.random_range(0..4), self.session.setup.genesis.min_fee.checked_sub(1)) {
             (0, Some(fee)) => {
                 envelope.fee = fee;
                 Defect::FeeTooLow
             }
             (1, _) => Defect::ForeignKey,
+            (2, _) => Defect::TradeKey,
             _ => Defect::CorruptSignature,
         };
         let body = self.generator.draw_unique_transfer(envelope);

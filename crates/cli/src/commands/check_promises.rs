@@ -134,7 +134,7 @@ fn record_local_cluster(arguments: &Arguments, validator_count: usize) -> anyhow
     let start_load = |rate: u64| {
         let settings = format!(
             "bench --check skip --wallets {LOCAL_WALLET_COUNT} --accounts {LOCAL_ACCOUNT_COUNT} --rate {rate} --seconds {} --rpc {}",
-            arguments.seconds,
+            arguments.seconds.max(1),
             addresses.join(",")
         );
         let mut command = std::process::Command::new(&program);
