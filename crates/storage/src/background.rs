@@ -119,33 +119,26 @@ impl CacheEvictor {
     const STEP_BYTES: u64 = 2 << 20;
 
     /// Evicts the whole steps before `offset`. Dirty pages stay.
-    #[allow(unsafe_code, reason = "the standard library has no posix_fadvise")]
     pub fn evict_before(&mut self, file: &NamedFile, offset: u64) {
         if offset < self.evicted_length + Self::STEP_BYTES {
             return;
         }
         let end = offset / Self::STEP_BYTES * Self::STEP_BYTES;
         let start = std::mem::replace(&mut self.evicted_length, end);
+        // A failure only keeps the pages.
         #[cfg(target_os = "linux")]
-        // SAFETY: the call takes no pointers, and `file` keeps the descriptor open. A failure only keeps the pages.
-        unsafe {
-            use std::os::fd::AsRawFd;
-            libc::posix_fadvise(
-                file.file.as_raw_fd(),
-                start as i64,
-                (end - start) as i64,
-                libc::POSIX_FADV_DONTNEED,
-            );
-        }
+        let _ = rustix::fs::fadvise(
+            &file.file,
+            start,
+            std::num::NonZeroU64::new(end - start),
+            rustix::fs::Advice::DontNeed,
+        );
     }
 }
 
 /// Lowers the scheduling priority of the calling thread and of the threads that it starts.
-#[allow(unsafe_code, reason = "the standard library has no setpriority")]
 pub(crate) fn lower_thread_priority() {
+    // On Linux the priority belongs to the thread. A failure only keeps it.
     #[cfg(target_os = "linux")]
-    // SAFETY: the call takes no pointers. On Linux, id 0 is the calling thread. A failure only keeps the priority.
-    unsafe {
-        libc::setpriority(libc::PRIO_PROCESS, 0, 10);
-    }
+    let _ = rustix::process::setpriority_process(None, 10);
 }

@@ -36,13 +36,9 @@ impl AlignedBuffer {
 }
 
 /// Switches `file` to direct I/O. If the file system refuses, the aligned calls go through the page cache.
-#[allow(unsafe_code, reason = "the standard library cannot change the flags of an open file")]
 fn enable_direct_io(file: &NamedFile) {
     #[cfg(target_os = "linux")]
-    // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
-    unsafe {
-        libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(&file.file), libc::F_SETFL, libc::O_DIRECT);
-    }
+    let _ = rustix::fs::fcntl_setfl(&file.file, rustix::fs::OFlags::DIRECT);
 }
 
 /// Reads a file through one reusable buffer.

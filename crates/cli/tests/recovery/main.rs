@@ -68,14 +68,17 @@ fn a_corrupt_log_and_snapshot_are_repaired_from_peers() {
     network.wait_for_blocks(3, 100);
     network.wait_for_log_line(3, "snapshot published");
     network.confirm_payments(3);
-    network.cluster.kill(3).unwrap();
-    let data_path = network.get_data_path(3);
-    let last_payment = network.get_last_transaction();
+    let (data_path, last_payment) = (network.get_data_path(3), network.get_last_transaction());
+    let segment = &list_files(&data_path.join("log"), "segment")[0];
     let find_payment =
         |bytes: &[u8]| bytes.windows(last_payment.len()).position(|window| window == last_payment);
-    corrupt_file(&list_files(&data_path.join("log"), "segment")[0], |bytes| {
-        find_payment(bytes).unwrap_or(600)
-    });
+    // The other three can confirm a block before this validator has logged it.
+    network
+        .cluster
+        .wait_until_status(3, |_| find_payment(&std::fs::read(segment).unwrap()).is_some())
+        .unwrap();
+    network.cluster.kill(3).unwrap();
+    corrupt_file(segment, |bytes| find_payment(bytes).unwrap());
     corrupt_file(list_files(&data_path.join("snapshots"), "snapshot").last().unwrap(), |_| 300);
     network.cluster.restart(3).unwrap();
     network.wait_for_log_line(3, "withdrawing a damaged snapshot");

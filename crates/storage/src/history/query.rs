@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_types::{AccountId, Confirmation, Slot, TransactionId, WalletId};
+use mesa_types::{AccountId, Confirmation, TransactionId, WalletId};
 
 use super::find_first_height;
 use super::keys::{IndexScan, Query};
@@ -176,13 +176,6 @@ impl ChainStore {
                     u64::from(position.is_some_and(|position| position.timestamp_ms >= timestamp_ms));
             }
             Ok(later_count > radius)
-        })
-    }
-
-    /// Finds the lowest height whose slot is at least `slot`.
-    pub fn find_height_by_slot(&self, slot: Slot) -> Result<Option<u64>> {
-        self.search_heights(|height, _| {
-            Ok(self.read_position(height)?.is_some_and(|position| position.slot >= slot))
         })
     }
 

@@ -76,12 +76,6 @@ impl LogReader {
         self.get_location(block_id).map(|location| self.read_at(&location)).transpose()
     }
 
-    /// Returns the blocks at `height`.
-    pub fn list_block_ids(&self, height: u64) -> Vec<BlockId> {
-        let range = (height, BlockId::ZERO)..=(height, BlockId([u8::MAX; 32]));
-        self.index.lock().heights.range(range).map(|(_, block_id)| *block_id).collect()
-    }
-
     pub(super) fn add_record(&self, record: &LogRecord, location: RecordLocation) {
         if let LogRecord::Proposal { block_id, height, .. } = record {
             let mut index = self.index.lock();

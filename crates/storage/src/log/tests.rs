@@ -223,7 +223,7 @@ fn reader_finds_forks_and_detects_later_damage() {
         bytes: block_id.0.to_vec().into(),
     }))
     .unwrap();
-    assert_eq!((reader.list_block_ids(5), reader.list_block_ids(4)), (ids.to_vec(), vec![]));
+    assert_eq!(reader.read_proposal(&ids[0]), Ok(Some(vec![1; 32].into())));
     assert_eq!(reader.read_proposal(&ids[1]), Ok(Some(vec![2; 32].into())));
     assert_eq!(reader.read_proposal(&BlockId::ZERO), Ok(None));
     NamedFile::open_writable(&log.segment.file.path)

@@ -145,7 +145,7 @@ fn reads_match_the_model_while_runs_are_flushed_and_merged() {
 }
 
 #[test]
-fn time_and_slot_lookups_ignore_a_wrong_clock() {
+fn a_time_lookup_ignores_a_wrong_clock() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(100, 0));
     let mut node = Node::start(path.path(), &model, build_config());
     node.advance_to(&model, 100);
@@ -153,7 +153,6 @@ fn time_and_slot_lookups_ignore_a_wrong_clock() {
     for height in 1..=100 {
         let found = node.store.find_height_by_time(1000 + 20 * height - 5).unwrap().unwrap();
         assert!(found == height || found + 1 == height && height > 50, "height {found}, expected {height}");
-        assert_eq!(node.store.find_height_by_slot(Slot(2 + 2 * height)), Ok(Some(height)));
     }
     assert_eq!(node.store.find_height_by_time(3001), Ok(None));
 }
@@ -185,8 +184,8 @@ fn a_gap_is_an_error_until_it_is_backfilled() {
     let unavailable = StorageError::HistoryUnavailable { first_height: 21, last_height: 60 };
     assert_eq!(node.store.read_block(30), Err(unavailable.clone()));
     assert_eq!(node.store.find_transaction(&TransactionId::ZERO), Err(unavailable.clone()));
-    assert_eq!(node.store.find_height_by_slot(Slot(70)), Err(unavailable.clone()));
-    assert_eq!(node.store.find_height_by_slot(Slot(23)), Ok(Some(10)));
+    assert_eq!(node.store.find_height_by_time(1700), Err(unavailable.clone()));
+    assert_eq!(node.store.find_height_by_time(1200), Ok(Some(10)));
     let mut request = build_request(0..=u64::MAX, true, 10_000);
     request.cursor = node.store.list_by_account(AccountId(5), &request).unwrap().next_cursor;
     assert_eq!(request.cursor.unwrap().height, 61);

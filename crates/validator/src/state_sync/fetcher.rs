@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use borsh::BorshDeserialize;
-use crossbeam_channel::Receiver;
+
 use mesa_types::ValidatorId;
 
-use super::link::SendFrame;
+use super::link::{PeerReceiver, SendFrame};
 use super::protocol::{CHUNK_BYTES, Chunk, Object, Reply, Request, SyncMessage};
 
 const PIPELINED_CHUNKS_PER_PEER: usize = 4;
@@ -20,7 +20,7 @@ const MAX_TIMEOUT_FACTOR: u32 = 64;
 
 pub(super) struct Fetcher {
     send_frame: SendFrame,
-    replies: Receiver<(ValidatorId, Reply)>,
+    replies: PeerReceiver<Reply>,
     next_id: u64,
     base_timeout: Duration,
     /// Multiplies every timeout. It grows while no peer succeeds, so a slow network is only slow.
@@ -29,7 +29,7 @@ pub(super) struct Fetcher {
 
 impl Fetcher {
     /// A peer that answers no request for `timeout` has failed.
-    pub fn new(send_frame: SendFrame, replies: Receiver<(ValidatorId, Reply)>, timeout: Duration) -> Self {
+    pub fn new(send_frame: SendFrame, replies: PeerReceiver<Reply>, timeout: Duration) -> Self {
         Self {
             send_frame,
             replies,
@@ -49,7 +49,7 @@ impl Fetcher {
 
     /// Drops replies that no request is waiting for.
     pub fn discard_replies(&self) {
-        self.replies.try_iter().take(self.replies.len()).for_each(drop);
+        self.replies.discard_messages();
     }
 
     fn send_request(&mut self, peer: ValidatorId, object: &Object, offset: u64) -> u64 {
@@ -76,7 +76,7 @@ impl Fetcher {
             (Vec::new(), Instant::now() + self.base_timeout * self.timeout_factor);
         while !pending.is_empty()
             && Instant::now() < deadline
-            && let Ok((peer, reply)) = self.replies.recv_deadline(deadline)
+            && let Ok((peer, reply)) = self.replies.receive_message(deadline)
         {
             if pending.remove(&(peer, reply.id))
                 && let Some(chunk) = reply.chunk
@@ -143,7 +143,7 @@ impl Fetcher {
             if start_time.elapsed() > allowed_duration {
                 bail!("the transfer of {length} bytes took longer than {allowed_duration:?}");
             }
-            let failed_peer = match self.replies.recv_deadline(deadline) {
+            let failed_peer = match self.replies.receive_message(deadline) {
                 Ok((peer, reply)) => {
                     let Some(source) = sources.get_mut(&peer) else { continue };
                     let Some(&offset) = source.offsets.get(&reply.id) else { continue };

@@ -13,7 +13,7 @@ use mesa_storage::{
     BlockSummary, ChainStore, ConfirmationProof, DataDirectory, DirectReader, StorageError, StoredBlock,
 };
 
-use super::link::{RequestQueue, SendFrame};
+use super::link::{PeerReceiver, SendFrame};
 use super::protocol::{
     BatchBlock, BlockBatch, CHUNK_BYTES, Chunk, Object, Reply, Request, SnapshotOffer, SyncMessage, encode,
 };
@@ -44,20 +44,23 @@ pub(super) struct SyncServer {
     store: Arc<ChainStore>,
     /// The least recently used comes first.
     cache: VecDeque<CachedObject>,
+    /// The size of the object that the current request made the server read. It counts even if the reply is short.
+    loaded_bytes: usize,
 }
 
 impl SyncServer {
     pub fn new(directory: DataDirectory, store: Arc<ChainStore>) -> Self {
-        Self { directory, store, cache: VecDeque::new() }
+        Self { directory, store, cache: VecDeque::new(), loaded_bytes: 0 }
     }
 
-    pub fn run(mut self, requests: RequestQueue, send_frame: SendFrame) {
+    pub fn run(mut self, requests: PeerReceiver<Request>, send_frame: SendFrame) {
         loop {
-            match requests.receive_request(CACHE_TIMEOUT) {
+            match requests.receive_message(Instant::now() + CACHE_TIMEOUT) {
                 Ok((peer, request)) => {
                     let start = Instant::now();
                     let frame = SyncMessage::Reply(self.answer_request(&request)).encode();
-                    let duration = Duration::from_secs_f64(frame.len() as f64 / SERVED_BYTES_PER_SECOND);
+                    let byte_count = frame.len().max(std::mem::take(&mut self.loaded_bytes));
+                    let duration = Duration::from_secs_f64(byte_count as f64 / SERVED_BYTES_PER_SECOND);
                     send_frame(peer, frame);
                     std::thread::sleep(duration.saturating_sub(start.elapsed()));
                 }
@@ -79,7 +82,13 @@ impl SyncServer {
         let index = self.cache.iter().position(|cached| cached.object == *object);
         let mut content = match index.and_then(|index| self.cache.remove(index)) {
             Some(cached) => cached.content,
-            None => self.load_object(object)?,
+            None => {
+                let content = self.load_object(object)?;
+                if let Content::Encoded(bytes) = &content {
+                    self.loaded_bytes = bytes.len();
+                }
+                content
+            }
         };
         let object_length = match &content {
             Content::File(file) => file.get_length()?,

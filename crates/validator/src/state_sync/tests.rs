@@ -256,9 +256,10 @@ fn a_flooding_peer_does_not_crowd_out_another() {
     let frame = SyncMessage::Request(Request { id: 1, object: Object::Offers, offset: 0 }).encode();
     (0..100).for_each(|_| handle.handle_frame(ValidatorId(0), &frame));
     handle.handle_frame(ValidatorId(1), &frame);
-    let peers: Vec<_> = std::iter::from_fn(|| queues.requests.receive_request(Duration::ZERO).ok())
-        .map(|(peer, _)| peer.0)
-        .collect();
+    let peers: Vec<_> =
+        std::iter::from_fn(|| queues.requests.receive_message(std::time::Instant::now()).ok())
+            .map(|(peer, _)| peer.0)
+            .collect();
     assert_eq!(peers, [[0; 16].as_slice(), &[1]].concat());
 }
 
