@@ -38,7 +38,17 @@ In the rows with one validator down, it was not leading when it died. The epoch 
 
 The design asked each peer for its highest voted root with a proof, and waited for the highest. Any quorum will do, so the validator
 waits until some quorum's roots are finalized locally. A liar's high root only excludes the liar, and the proof (27 signatures per reply)
-is unnecessary. Simulated p99 is 6.2 to 6.6 ms, and 8.1 to 9.0 ms with 13 down. The cost is 78 messages per round and at most 250 rounds a second per reading validator.
+is unnecessary. Simulated p99 is 6.2 to 6.6 ms, and 8.1 to 9.0 ms with 13 down.
+
+The first version cost 78 messages per round, five rounds per slot. With reads on all 40 real machines that raised the write p99 from 58 to 90 ms.
+Now one broadcast carries a validator's request and its replies to everyone, and ACK and vote frames carry both. Simulated with reads on all 40, one seed:
+
+| | Packets a second per validator (3,900 are ACKs and votes) | Read p50 / p99 ms |
+| --- | --- | --- |
+| Separate replies | 23,387 | 6.8 / 9.3 |
+| Shared broadcasts | 10,353 | 9.6 / 13.0 |
+
+The simulator charges nothing per message, so it shows the added wait and not the saved CPU. The first three requests of each interval are still answered at once.
 
 ## Reputation without recursion
 
@@ -69,6 +79,11 @@ The first 5,000 seeds passed, which said little. Seed numbers refer to the gener
 | 1 of 12,000 (6006) | A halted validator loaded a snapshot above the vetoed block, which it could then never replay. |
 | The slowest recoveries (7864, 9.8 s) | Catch-up avoided live peers that had pruned the gap, and waited for dead ones with growing timeouts. Now 3.9 s. |
 | The slowest of 100,000 (63052, 25 s) | A snapshot was requested after three "pruned" replies in a row, so one lagging or lying peer could keep resetting the count. Now 1.3 s. |
+
+Seed 32592 was the simulator's own bug: extending a pause reordered the executors' answers.
+
+Found on 70 local processes: with 23 disks lost, a restart stalled for 30 s, because many validators had over 1/3 of their overlay neighbors
+in recovery and asked the rest only after 20 timeouts. A third of the neighbors now suffices after 1.5 timeouts.
 
 Found by reading: a halted validator stopped reading its log 128 blocks above its snapshot, before the block that would end the halt;
 R4 lost a confirmed block when a survivor held the block but no certificate; muting a neighbor could drop a certificate from the overlay.

@@ -85,16 +85,18 @@ pub struct Config {
     /// The peers that are asked for missing blocks. With an overlay, list the direct neighbors.
     pub repair_peers: Vec<ValidatorId>,
     /// With an overlay, the neighbors: only they see our signatures, so only they can reveal a stale disk. A start
-    /// with an intact disk then needs replies from more than 2/3 of their stake, and asks everyone only if those
-    /// do not come. `None` asks everyone. R3 always needs a real quorum.
+    /// with an intact disk then needs replies from over 2/3 of their stake, or soon over 1/3, and asks everyone only
+    /// if those do not come. `None` asks everyone. R3 always needs a real quorum.
     pub restart_peers: Option<Vec<ValidatorId>>,
     /// Whether to sign TIMEOUT at once in the window of a leader that has been silent for a window timeout.
     /// It needs a full mesh, where silence is observable.
     pub skips_silent_leaders: bool,
     /// The lag, in blocks, above which the core asks for a snapshot.
     pub snapshot_lag_blocks: u64,
-    /// The minimum interval between read-barrier rounds.
+    /// The minimum interval between frames that are sent only for read barriers.
     pub read_round_interval: Duration,
+    /// Whether read-barrier requests and replies may share broadcasts. It needs a full mesh.
+    pub coalesces_read_rounds: bool,
     /// The time after which a read barrier fails.
     pub read_timeout: Duration,
 }
@@ -109,7 +111,8 @@ impl Config {
             skips_silent_leaders: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
             restart_peers: None,
             snapshot_lag_blocks: 15_000,
-            read_round_interval: protocol.slot_duration / 5,
+            read_round_interval: protocol.slot_duration / 4,
+            coalesces_read_rounds: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
             read_timeout: protocol.window_timeout * 5,
             protocol,
         }

@@ -73,6 +73,9 @@ pub enum Message {
         /// The height of the highest root that the sender has voted for.
         root_height: u64,
     },
+    /// Answers the [`Message::RootRequest`]s of many validators in one broadcast. Each entry is the requester, its
+    /// nonce, and the `root_height` when its request arrived.
+    RootReplies(Arc<Vec<(ValidatorId, u64, u64)>>),
 }
 
 impl Message {

@@ -75,6 +75,7 @@ fn encodings_match_their_fixtures() {
         })),
         Message::RootRequest { nonce: 6 },
         Message::RootReply { nonce: 6, root_height: 7 },
+        Message::RootReplies(Arc::new(vec![(mesa_types::ValidatorId(2), 6, 7)])),
     ];
     check_format("messages", &messages, &Message::encode_list(&messages), Message::decode_list);
 

@@ -192,6 +192,20 @@ fn an_intact_disk_needs_only_its_overlay_neighbors() {
 }
 
 #[test]
+fn a_start_is_delayed_only_briefly_when_half_of_the_neighbors_are_down() {
+    let neighbors = [1, 2].map(ValidatorId).to_vec();
+    let mut harness = Harness::new(SignatureScheme::Bls, 10, |config| config.restart_peers = Some(neighbors));
+    harness.handle(Input::ReplayFinished);
+    harness.reply_to_restart(1);
+    for expected in
+        [RecoveryPhase::Starting, RecoveryPhase::Starting, RecoveryPhase::Starting, RecoveryPhase::Active]
+    {
+        harness.advance_time(100);
+        assert_eq!(harness.core.get_status().recovery, expected);
+    }
+}
+
+#[test]
 fn restoring_needs_an_unbroken_and_long_enough_chain_of_headers() {
     let (mut harness, mut chain) = (start(), Vec::new());
     (0..220).for_each(|_| assert!(confirm_next(&mut harness, &mut chain).is_some()));

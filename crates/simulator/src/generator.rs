@@ -36,6 +36,7 @@ pub fn generate_scenario(seed: u64, size: Size) -> Scenario {
     scenario.links.jitter = scenario.links.delay;
     scenario.clock_skew_percent = choose(random, &[0, 1, 20]);
     scenario.transaction_interval = millis(choose(random, &[10, 40]));
+    scenario.read_interval = millis(choose(random, &[50, 50, 50, 1]));
     scenario.prunes_history = random.random_bool(0.3);
     scenario.skips_silent_leaders = random.random_bool(0.8);
     if random.random_bool(0.7) {

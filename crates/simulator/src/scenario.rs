@@ -33,6 +33,8 @@ pub struct Scenario {
     pub clock_skew_percent: u32,
     /// The mean interval between client transactions.
     pub transaction_interval: Duration,
+    /// The mean interval between finalized reads, each at a random validator.
+    pub read_interval: Duration,
     /// The time that a leader takes to pack and encode a block.
     pub packing_duration: Duration,
     /// Whether validators delete the blocks below their snapshot.
@@ -125,6 +127,7 @@ impl Scenario {
             clock_skew_percent: 0,
             transaction_interval: millis(10),
             packing_duration: Duration::from_micros(300),
+            read_interval: millis(50),
             prunes_history: false,
             skips_silent_leaders: true,
             uses_overlay: false,

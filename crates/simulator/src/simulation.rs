@@ -24,7 +24,6 @@ use crate::signatures::FakeAuthenticator;
 use crate::{Random, millis};
 
 const INSPECTION_INTERVAL: Duration = millis(100);
-const MEAN_READ_INTERVAL: Duration = millis(50);
 
 pub(crate) enum Event {
     Arrival { from: ValidatorId, process: usize, packet: Packet },
@@ -54,6 +53,8 @@ pub struct Report {
     pub digest: u64,
     /// The number of frames that were sent to all validators.
     pub broadcast_count: u64,
+    /// The number of packets, counting a broadcast once per recipient.
+    pub packet_count: u64,
     /// The number of restarts from a peer's snapshot.
     pub state_sync_count: u64,
     /// The number of erased disks.
@@ -255,6 +256,7 @@ impl Simulation {
             if validator == from || transmission.to.is_some_and(|to| to != validator) {
                 continue;
             }
+            self.report.packet_count += 1;
             for delay in self.network.draw_delays(&mut self.random, sender, process).into_iter().flatten() {
                 let event = Event::Arrival { from, process, packet: transmission.packet.clone() };
                 self.schedule(sent_at + delay, event);
@@ -362,7 +364,7 @@ impl Simulation {
     }
 
     fn submit_read(&mut self) -> Result<(), Violation> {
-        let interval = draw_duration(&mut self.random, MEAN_READ_INTERVAL * 2);
+        let interval = draw_duration(&mut self.random, self.scenario.read_interval * 2);
         self.schedule(self.now + interval, Event::SubmitRead);
         let Some(process) = self.choose_available_process() else { return Ok(()) };
         let request =

@@ -44,6 +44,25 @@ fn steady_state_has_two_broadcasts_per_slot_and_no_gap() {
 }
 
 #[test]
+fn reads_on_every_validator_share_a_few_broadcasts_per_slot() {
+    let mut simulation =
+        start_network(Scenario { read_interval: Duration::from_micros(20), ..Scenario::new(1, 40) });
+    let (first_count, first_read) =
+        (simulation.get_report().packet_count, simulation.list_read_latencies().len());
+    simulation.run_for(millis(1_000)).unwrap();
+    let packets_per_validator = (simulation.get_report().packet_count - first_count) / 40;
+    let mut latencies = simulation.list_read_latencies()[first_read..].to_vec();
+    latencies.sort_unstable();
+    eprintln!(
+        "XX {packets_per_validator} {:?} {:?}",
+        get_percentile(&latencies, 50),
+        get_percentile(&latencies, 99)
+    );
+    assert!(packets_per_validator < 11_000, "{packets_per_validator} packets a second");
+    assert!(get_percentile(&latencies, 99) < millis(15));
+}
+
+#[test]
 fn slow_dissemination_does_not_lengthen_the_handover_between_leaders() {
     let mut simulation = start_network(Scenario { packing_duration: millis(10), ..Scenario::new(1, 7) });
     let height = simulation.list_confirmed_headers().len();

@@ -233,6 +233,7 @@ impl Core {
             Message::RestartReply(reply) => self.handle_restart_reply(from, &reply),
             Message::RootRequest { nonce } => self.serve_root_request(from, nonce),
             Message::RootReply { nonce, root_height } => self.handle_root_reply(from, nonce, root_height),
+            Message::RootReplies(replies) => self.handle_root_replies(from, &replies),
         }
     }
 

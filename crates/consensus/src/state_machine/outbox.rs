@@ -20,6 +20,8 @@ const MAX_DEFERRED_PROOFS: usize = 4;
 #[derive(Clone)]
 pub(super) enum Held {
     Message(Message),
+    /// A vote and the height of its root.
+    Vote(Message, u64),
     Proposal(Proposal),
 }
 
@@ -112,6 +114,14 @@ impl Core {
         match item {
             Held::Message(message) => {
                 self.outbox.broadcast(Some(message.clone()));
+                self.piggyback_read_messages();
+                self.handle_message(self.config.validator, message);
+            }
+            Held::Vote(message, root_height) => {
+                // A round that starts in the vote's own frame need not wait for the vote's root.
+                self.outbox.broadcast(Some(message.clone()));
+                self.piggyback_read_messages();
+                self.voting.voted_root_height = self.voting.voted_root_height.max(Some(root_height));
                 self.handle_message(self.config.validator, message);
             }
             Held::Proposal(proposal) => {

@@ -4,8 +4,12 @@
 //! honest member of that one. So a read may proceed once a quorum, asked after the read arrived, reports voted
 //! roots that are all finalized here. A liar that reports a high root only leaves itself out of that quorum, so
 //! replies need no proof.
+//!
+//! When many validators read, one broadcast carries our request and our replies to all of them, and ACKs and votes
+//! carry them for free. A deferred reply reports the root from when its request arrived, which is after the read.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_types::ValidatorId;
@@ -17,6 +21,8 @@ use crate::message::Message;
 use crate::stake::Tally;
 
 const MAX_OPEN_ROUNDS: usize = 16;
+/// This many requests per round interval are answered at once, so a few reading validators see no added delay.
+const IMMEDIATE_REPLY_COUNT: u32 = 3;
 /// Roots this far above our finalized height cannot be reached before the round times out.
 const MAX_ROOT_LEAD: u64 = 1024;
 
@@ -36,6 +42,10 @@ pub(super) struct ReadBarrier {
     rounds: VecDeque<Round>,
     next_nonce: u64,
     next_round_at: Duration,
+    /// The nonce of each peer's latest unanswered request, and our voted root when it arrived.
+    deferred_replies: BTreeMap<ValidatorId, (u64, u64)>,
+    /// The immediate replies in the current interval, and when that ends.
+    immediate_replies: (u32, Duration),
 }
 
 impl ReadBarrier {
@@ -45,6 +55,8 @@ impl ReadBarrier {
             rounds: VecDeque::new(),
             next_nonce: config.nonce_seed,
             next_round_at: Duration::ZERO,
+            deferred_replies: BTreeMap::new(),
+            immediate_replies: (0, Duration::ZERO),
         }
     }
 
@@ -60,19 +72,39 @@ impl Core {
     }
 
     pub(super) fn serve_root_request(&mut self, from: ValidatorId, nonce: u64) {
-        if let Some(root_height) = self.get_voted_root_height() {
+        let Some(root_height) = self.get_voted_root_height() else { return };
+        let (reply_count, interval_end) = &mut self.reads.immediate_replies;
+        if *interval_end <= self.now {
+            (*reply_count, *interval_end) = (0, self.now + self.config.read_round_interval);
+        }
+        if *reply_count < IMMEDIATE_REPLY_COUNT || !self.config.coalesces_read_rounds {
+            *reply_count += 1;
             self.outbox.send(from, Message::RootReply { nonce, root_height });
+        } else {
+            self.needs_advance |= self.reads.deferred_replies.is_empty();
+            self.reads.deferred_replies.insert(from, (nonce, root_height));
         }
     }
 
+    pub(super) fn handle_root_replies(&mut self, from: ValidatorId, replies: &[(ValidatorId, u64, u64)]) {
+        if let Some((_, nonce, root_height)) =
+            replies.iter().find(|(requester, ..)| *requester == self.config.validator)
+        {
+            self.handle_root_reply(from, *nonce, *root_height);
+        }
+    }
+
+    /// A reply also answers every earlier round, whose reads are older than its request.
     pub(super) fn handle_root_reply(&mut self, from: ValidatorId, nonce: u64, root_height: u64) {
         let (stakes, finalized_height) = (&self.protocol.stakes, self.tree.get_base().height);
-        let Some(round) = self.reads.rounds.iter_mut().find(|round| round.nonce == nonce) else { return };
-        if root_height <= finalized_height + MAX_ROOT_LEAD && round.replied.insert(stakes, from) {
-            *round.stake_by_root_height.entry(root_height.max(finalized_height)).or_default() +=
-                stakes.get_stake(from);
-            self.release_reads();
+        let Some(index) = self.reads.rounds.iter().position(|round| round.nonce == nonce) else { return };
+        for round in self.reads.rounds.range_mut(..=index) {
+            if root_height <= finalized_height + MAX_ROOT_LEAD && round.replied.insert(stakes, from) {
+                *round.stake_by_root_height.entry(root_height.max(finalized_height)).or_default() +=
+                    stakes.get_stake(from);
+            }
         }
+        self.release_reads();
     }
 
     /// Completes the latest round that has its quorum, and with it all earlier ones.
@@ -95,21 +127,52 @@ impl Core {
         while let Some(round) = self.reads.rounds.pop_front_if(|round| round.deadline <= self.now) {
             self.outbox.push(Output::ReadFailed { request: round.last_request });
         }
-        if self.reads.rounds.len() < MAX_OPEN_ROUNDS
-            && self.reads.next_round_at <= self.now
-            && let Some((last_request, since)) = self.reads.waiting.take()
-        {
+        if self.reads.next_round_at <= self.now {
+            self.send_read_messages(false);
+        }
+        let expiry = self.reads.rounds.front().map(|round| round.deadline);
+        expiry.into_iter().chain(self.has_read_messages().then_some(self.reads.next_round_at)).min()
+    }
+
+    fn can_start_read_round(&self) -> bool {
+        self.reads.waiting.is_some() && self.reads.rounds.len() < MAX_OPEN_ROUNDS
+    }
+
+    fn has_read_messages(&self) -> bool {
+        self.can_start_read_round() || !self.reads.deferred_replies.is_empty()
+    }
+
+    /// Adds our request and the deferred replies to the broadcast that was just queued.
+    pub(super) fn piggyback_read_messages(&mut self) {
+        if self.config.coalesces_read_rounds {
+            self.send_read_messages(true);
+        }
+    }
+
+    fn send_read_messages(&mut self, has_broadcast: bool) {
+        if !self.has_read_messages() {
+            return;
+        }
+        self.reads.next_round_at = self.now + self.config.read_round_interval;
+        self.needs_advance = true;
+        let starts_round = self.can_start_read_round();
+        if let Some((last_request, since)) = self.reads.waiting.take_if(|_| starts_round) {
             self.start_read_round(last_request, since);
         }
-        let can_start = self.reads.waiting.is_some() && self.reads.rounds.len() < MAX_OPEN_ROUNDS;
-        let expiry = self.reads.rounds.front().map(|round| round.deadline);
-        expiry.into_iter().chain(can_start.then_some(self.reads.next_round_at)).min()
+        let replies = std::mem::take(&mut self.reads.deferred_replies);
+        if !has_broadcast && !starts_round {
+            for (to, (nonce, root_height)) in replies {
+                self.outbox.send(to, Message::RootReply { nonce, root_height });
+            }
+        } else if !replies.is_empty() {
+            let entries = replies.into_iter().map(|(to, (nonce, root_height))| (to, nonce, root_height));
+            self.outbox.broadcast(Some(Message::RootReplies(Arc::new(entries.collect()))));
+        }
     }
 
     fn start_read_round(&mut self, last_request: u64, waiting_since: Duration) {
         let nonce = self.reads.next_nonce;
         self.reads.next_nonce = nonce.wrapping_add(1);
-        self.reads.next_round_at = self.now + self.config.read_round_interval;
         self.reads.rounds.push_back(Round {
             nonce,
             last_request,

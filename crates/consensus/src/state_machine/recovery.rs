@@ -16,6 +16,10 @@ use crate::stake::Tally;
 use crate::statement::{Signed, Statement};
 use crate::window::{Window, get_last_slot, get_window};
 
+/// From this request on, 1.5 window timeouts after the start, over 1/3 of the stake of `Config::restart_peers` suffices.
+/// With nearly 1/3 of all validators down, many have more than 1/3 of their neighbors down.
+const RELAXED_REQUEST_COUNT: u32 = 3;
+
 /// Returns the number of requests to `Config::restart_peers` before all validators are asked: 1.5 window timeouts'
 /// worth up to 749 validators, and 20 at 3,000, where a staggered start would otherwise cost millions of replies.
 fn get_neighbor_request_limit(validator_count: usize) -> u32 {
@@ -122,7 +126,8 @@ impl Core {
         let peer_stake = self.recovery.replied.get_stake();
         let stake_with_self = peer_stake + stakes.get_stake(self.config.validator);
         let (neighbor_stake, replied_neighbor_stake) = self.sum_neighbor_stakes();
-        let has_neighbor_quorum = replied_neighbor_stake * 3 > neighbor_stake * 2;
+        let required_thirds = if self.recovery.request_count < RELAXED_REQUEST_COUNT { 2 } else { 1 };
+        let has_neighbor_quorum = replied_neighbor_stake * 3 > neighbor_stake * required_thirds;
         let has_all_replies = stake_with_self == stakes.get_total_stake()
             || (has_neighbor_quorum && replied_neighbor_stake == neighbor_stake);
         if self.recovery.phase == RecoveryPhase::CollectingReplies {
@@ -214,6 +219,7 @@ impl Core {
             let interval = self.protocol.window_timeout / 2 * (1 << self.recovery.request_count.min(2));
             self.recovery.next_request_at = self.now + interval;
             self.recovery.request_count += 1;
+            self.needs_advance = true;
         }
         self.recovery.next_request_at
     }

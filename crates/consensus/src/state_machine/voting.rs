@@ -20,7 +20,7 @@ pub(super) struct Voting {
     /// tower. It is requested as soon as the block is known, so the fsync overlaps execution.
     pub votable: BTreeMap<(Slot, BlockId), Option<u64>>,
     pub last_voted_slot: Option<Slot>,
-    /// At least the height of every root that we voted for. `None` from a disk loss until the next vote.
+    /// At least the height of the root of every vote that we sent. `None` from a disk loss until the next vote.
     pub voted_root_height: Option<u64>,
     /// When to resend the ACK of R4.
     pub restart_ack_due_at: Duration,
@@ -128,9 +128,9 @@ impl Core {
             let Some(vote) = self.build_vote(node, root_height) else { continue };
             self.voting.votable.remove(&key);
             self.voting.last_voted_slot = self.voting.last_voted_slot.max(Some(vote.slot));
-            self.voting.voted_root_height = self.voting.voted_root_height.max(Some(root_height));
+
             let vote = self.inject_dissent(vote);
-            self.send_after(sequence, Held::Message(Message::Vote(self.sign(vote))));
+            self.send_after(sequence, Held::Vote(Message::Vote(self.sign(vote)), root_height));
         }
     }
 
