@@ -69,6 +69,7 @@ pub(crate) struct Second {
 pub(crate) struct Measurements {
     /// The length of the schedule.
     pub duration_us: u64,
+    pub warmup_seconds: u64,
     /// The time of the last confirmation that met the timeout.
     pub last_confirmation_us: u64,
     pub longest_confirmation_gap_us: u64,
@@ -86,14 +87,22 @@ pub(crate) struct Measurements {
 }
 
 impl Measurements {
-    pub fn from_record(record: &LoadRecord, duration_us: u64, timeouts: Timeouts) -> Self {
+    pub fn from_record(
+        record: &LoadRecord,
+        duration_us: u64,
+        timeouts: Timeouts,
+        warmup_seconds: u64,
+    ) -> Self {
         let mut total = Self { duration_us, ..Self::default() };
         let mut times_us = list_confirmation_times(record);
         // Confirmations that stop before the schedule ends leave a last gap.
         times_us.push(times_us.last().map_or(0, |last_us| duration_us.max(*last_us)));
         total.longest_confirmation_gap_us = find_longest_gap(&times_us, 0);
-        let parts: Vec<_> =
-            record.senders.par_iter().map(|sender| Self::from_sender(sender, timeouts)).collect();
+        let parts: Vec<_> = record
+            .senders
+            .par_iter()
+            .map(|sender| Self::from_sender(sender, timeouts, warmup_seconds))
+            .collect();
         parts.iter().for_each(|part| total.merge(part));
         for reads in &record.reads {
             total.reads.merge(&reads.latency);
@@ -109,8 +118,9 @@ impl Measurements {
         total
     }
 
-    pub fn from_sender(sender: &SenderRecord, timeouts: Timeouts) -> Self {
+    pub fn from_sender(sender: &SenderRecord, timeouts: Timeouts, warmup_seconds: u64) -> Self {
         let mut total = Self {
+            warmup_seconds,
             refusals_by_reason: sender.refusals_by_reason.clone(),
             scheduling_lag: sender.scheduling_lag.clone(),
             ..Self::default()
@@ -140,7 +150,8 @@ impl Measurements {
         counts.confirmed_after_refusal += u64::from(is_confirmed && observation.was_refused);
         counts.confirmed_after_timeout += u64::from(!is_confirmed && outcome.is_some());
         let class = if entry.class == Class::Payment { &mut self.payment } else { &mut self.market };
-        for latencies in std::iter::once(class).chain(entry.unaffected.then_some(&mut self.unaffected)) {
+        let groups = std::iter::once(class).chain(entry.unaffected.then_some(&mut self.unaffected));
+        for latencies in groups.filter(|_| entry.time_us / SECOND_US >= self.warmup_seconds) {
             latencies.confirm.record(confirm_us.unwrap_or(timeout_us));
             latencies.finalize.record(finalize_us.unwrap_or(timeout_us));
         }
@@ -160,6 +171,7 @@ impl Measurements {
 
     pub fn merge(&mut self, other: &Self) {
         self.duration_us = self.duration_us.max(other.duration_us);
+        self.warmup_seconds = self.warmup_seconds.max(other.warmup_seconds);
         self.last_confirmation_us = self.last_confirmation_us.max(other.last_confirmation_us);
         self.longest_confirmation_gap_us =
             self.longest_confirmation_gap_us.max(other.longest_confirmation_gap_us);

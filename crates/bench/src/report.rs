@@ -20,6 +20,7 @@ pub struct Report {
     pub report_version: u32,
     pub workload: String,
     pub seconds: f64,
+    pub warmup_seconds: u64,
     #[serde(flatten)]
     pub counts: Counts,
     pub confirmed_per_second: f64,
@@ -130,12 +131,17 @@ impl Report {
             report_version: REPORT_VERSION,
             workload,
             seconds: measurements.duration_us as f64 / 1e6,
+            warmup_seconds: measurements.warmup_seconds,
             counts,
             confirmed_per_second: (counts.confirmed as f64 * 1e7 / elapsed_us as f64).round() / 10.0,
             latency: (&all_classes).into(),
             by_class: ClassReport { payment: payment.into(), market: market.into() },
             unaffected: (unaffected.confirm.count_samples() > 0).then(|| unaffected.into()),
-            worst_second_p99_ms: timeline.iter().map(|second| second.p99_ms).fold(0.0, f64::max),
+            worst_second_p99_ms: timeline
+                .iter()
+                .skip(measurements.warmup_seconds as usize)
+                .map(|second| second.p99_ms)
+                .fold(0.0, f64::max),
             longest_confirmation_gap_ms: measurements.longest_confirmation_gap_us as f64 / 1e3,
             scheduling_lag_ms: measurements.scheduling_lag.compute_percentiles(),
             reads: (read_report.submitted > 0).then_some(read_report),
@@ -180,6 +186,8 @@ pub fn merge_reports(reports: &[Report]) -> anyhow::Result<Report> {
         ensure!(actual == expected, "workload is {actual:?}, expected {expected:?} as in the first report");
         let data =
             report.shard.as_ref().context("a report has no histograms; run the benchmark with --shard")?;
+        let (actual, expected) = (report.warmup_seconds, first.warmup_seconds);
+        ensure!(actual == expected, "warmup_seconds is {actual}, expected {expected} as in the first report");
         let (actual, expected) = (reports.len(), data.shard.count);
         ensure!(actual == expected, "there are {actual} reports, expected one for each of {expected} shards");
         ensure!(
@@ -209,6 +217,9 @@ impl fmt::Display for Report {
                 "{submitted} submitted, {confirmed} confirmed ({failed} failed), {finalized} finalized, {refused} refused, {timed_out} timed out"
             ),
         )?;
+        if self.warmup_seconds > 0 {
+            write_row("warm-up", &format!("the percentiles omit the first {} s", self.warmup_seconds))?;
+        }
         write_row("confirmed per second", &self.confirmed_per_second)?;
         write_row("confirm, ms", &self.latency.confirm_ms)?;
         write_row("  payments", &self.by_class.payment.confirm_ms)?;

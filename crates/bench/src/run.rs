@@ -106,6 +106,12 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     let genesis = runtime.block_on(fetch_genesis(&addresses, &layout))?;
     let context = SigningContext { chain_id: genesis.chain_id, layout, fee: genesis.min_fee };
     let (records, duration_us) = sign_workload(&runtime, &addresses, &context, operations, shard, settings)?;
+    ensure!(
+        settings.warmup_seconds == 0 || settings.warmup_seconds * 1_000_000 < duration_us,
+        "--warmup-seconds is {}, expected less than the workload's {:.1} s",
+        settings.warmup_seconds,
+        duration_us as f64 / 1e6
+    );
     let create_checker = || {
         run_step("Loading the genesis state into the checker", || {
             Checker::new(&addresses, &genesis, layout, snapshot_path.as_deref())
@@ -131,7 +137,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     if let Some(cluster) = &mut cluster {
         finish_cluster(cluster, &target, &mut violations)?;
     }
-    let measurements = Measurements::from_record(&record, duration_us, timeouts);
+    let measurements = Measurements::from_record(&record, duration_us, timeouts, settings.warmup_seconds);
     let mut report = Report::new(description, measurements, shard);
     report.faults = faults;
     let iter_history = || record.senders.iter().flat_map(|sender| sender.iter_history(timeouts));

@@ -121,11 +121,6 @@ impl LocalCluster {
         self.validators[index].child.as_ref().map(Child::id)
     }
 
-    /// Sets the program that later starts run, as an upgrade would.
-    pub fn set_program(&mut self, program: impl AsRef<Path>) {
-        self.program = program.as_ref().to_owned();
-    }
-
     /// Sets the timeout of the `wait_until` methods. The default is 180 s.
     pub fn set_wait_timeout(&mut self, timeout: Duration) {
         self.wait_timeout = timeout;

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 
 const DEFAULT_BLOCK_COST_LIMIT: u64 = 8_000_000;
 /// An excluded leader still leads in the first rotation of each epoch (rule S2), so that should be a small share.
+const FULL_MESH_SLOT_DURATION_MS: u64 = 16;
 const ROTATIONS_PER_EPOCH: u64 = 8;
 const MIN_EPOCH_WINDOWS: u64 = 128;
 
@@ -51,8 +52,10 @@ impl ChainParameters {
         validators: Vec<ValidatorInfo>,
     ) -> anyhow::Result<Genesis> {
         let derived = derive_parameters(validators.len());
-        let slot_duration_ms =
-            self.slot_duration_ms.or(derived.map(|derived| derived.slot_duration_ms)).unwrap_or(20);
+        let slot_duration_ms = self
+            .slot_duration_ms
+            .or(derived.map(|derived| derived.slot_duration_ms))
+            .unwrap_or(FULL_MESH_SLOT_DURATION_MS);
         let epoch_length_windows = (ROTATIONS_PER_EPOCH * validators.len() as u64).max(MIN_EPOCH_WINDOWS);
         let genesis = Genesis {
             version: GENESIS_VERSION,

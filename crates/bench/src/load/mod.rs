@@ -45,6 +45,8 @@ pub struct LoadSettings {
     pub sender_thread_count: usize,
     /// Finalized balance reads per second on each validator.
     pub read_rate: u64,
+    /// Transactions scheduled in this many first seconds are counted and checked, but are in no percentile.
+    pub warmup_seconds: u64,
 }
 
 impl LoadSettings {

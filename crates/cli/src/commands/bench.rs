@@ -47,6 +47,9 @@ pub struct Arguments {
     /// The length of the workload.
     #[arg(long, default_value_t = 10.0, conflicts_with = "trace", help_heading = "Workload")]
     seconds: f64,
+    /// Leaves the workload's first seconds out of the confirmation and finality percentiles.
+    #[arg(long, value_name = "SECONDS", default_value_t = 0, help_heading = "Workload")]
+    warmup_seconds: u32,
     /// Selects the busy wallets and every random draw.
     #[arg(long, default_value_t = 1, conflicts_with = "trace", help_heading = "Workload")]
     seed: u64,
@@ -138,6 +141,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
                 .sender_threads
                 .unwrap_or(half_core_count.min(MAX_DEFAULT_SENDER_THREADS)),
             read_rate: arguments.read_rate.into(),
+            warmup_seconds: arguments.warmup_seconds.into(),
         },
         check_mode: arguments.check,
         history_path: arguments.history,

@@ -80,7 +80,7 @@ fn simulate(shard: Shard, get_behavior: impl Fn(usize, u64) -> Behavior) -> Send
 }
 
 fn build_report(record: &SenderRecord, shard: Option<Shard>) -> Report {
-    Report::new(String::new(), Measurements::from_sender(record, TIMEOUTS), shard)
+    Report::new(String::new(), Measurements::from_sender(record, TIMEOUTS, 0), shard)
 }
 
 /// Gives `endpoints` the `behavior` from 500 ms until `end_ms`, and expects no miss.
@@ -147,6 +147,15 @@ fn refusals_by_every_validator_strand_no_nonce_and_cause_no_failover() {
 fn restart_of_every_validator_strands_no_nonce() {
     let (_, report) = simulate_outage(Behavior::Disconnected, 0..ENDPOINT_COUNT, 1000);
     assert!((500.0..800.0).contains(&report.latency.confirm_ms.max), "{report}");
+}
+
+#[test]
+fn warmup_is_counted_and_is_in_no_percentile() {
+    let (record, whole) = simulate_outage(Behavior::Refusing, 0..ENDPOINT_COUNT, 800);
+    let report = Report::new(String::new(), Measurements::from_sender(&record, TIMEOUTS, 1), None);
+    assert_eq!((report.counts, &report.timeline), (whole.counts, &whole.timeline));
+    assert!(whole.latency.confirm_ms.p99 > 200.0, "{whole}");
+    assert!(report.latency.confirm_ms.max < 25.0 && report.worst_second_p99_ms < 25.0, "{report}");
 }
 
 #[test]

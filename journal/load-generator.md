@@ -1,0 +1,72 @@
+# The load generator
+
+## Problem
+
+The headline figure is a p99 from the scheduled send time, at up to 400,000 tx/s, and also while validators
+die. The generator must add almost nothing to that latency and hide none of it. Nonces make this harder: one
+lost or refused transaction blocks every later one of its wallet.
+
+Every figure here is from a 32-core machine that other builds and tests kept at a load average of 40 to 400.
+Counts and CPU times are usable; latencies are not. **The target of under 2 ms of scheduling lag was not shown on
+this machine.** The median lag was 0.6 to 0.9 ms in most runs, and the p99 5 to 13 ms.
+
+## Design
+
+- **Sign first.** Signing 3M transactions took 5.9 s. The price is memory: an estimated 300 bytes per
+  transaction, so a 30-minute run at 50,000 tx/s needs about 27 GB. Signing during the run was not built, because
+  it would put about 10 us per transaction on the sender's cores.
+- **A dispatcher without I/O.** Failover, retries and probes are a state machine that the tests drive on virtual
+  time. Each sender thread owns its wallets, so a transaction takes no lock.
+- **One tick per millisecond**, from a plain thread, with one message per validator and tick. A message costs about
+  60 us on tunnelled networks, so a message per transaction was never an option. The tick adds 0.5 ms on average,
+  which stays in the latency.
+
+The four sender threads together used 0.25 cores at 100,000 tx/s and 0.40 cores at 400,000 tx/s, the latter with
+retries (`mesa bench --local 4 --rate R --seconds 7`, thread CPU time over 4 s, one run each).
+
+## When to give up on a validator
+
+A wall-clock timeout would move every wallet whenever the whole network pauses. The generator therefore measures
+silence on a clock that advances only when some validator confirms, by at most 25 ms at a time.
+
+Two guesses about that clock were wrong.
+
+1. *It scales itself with the slot length.* It does not: among many validators the confirmations of one block
+   are spread out, so the clock runs in real time. With 160 ms slots, `--local 200` made 991 failovers and 408,000
+   resubmissions of 35,000 transactions. The default is now 10 slots or 200 ms, whichever is longer.
+2. *Any confirmation shows a better validator.* Under overload a validator can be silent for 200 ms while
+   another works through its backlog, and each failover sent the whole backlog again. Now only a confirmation
+   within four failover timeouts of its scheduled time advances the clock.
+
+`mesa bench --local 4 --rate 1000000 --seconds 4 --timeout-ms 4000 --check skip`, alternately, load average 94 to 111:
+
+| | Failovers | Resubmitted after failover | Confirmed, late ones included |
+| --- | --- | --- | --- |
+| Any confirmation counts | 12, 23, 19 | 2.8M, 7.4M, 5.0M | 733k, 626k, 918k |
+| Only prompt ones count | 0, 0, 0 | 0, 0, 0 | 526k, 1,178k, 823k |
+
+The throughput difference is within the noise. The price: while every confirmation is slow, a silent validator
+whose connection stays open keeps its wallets.
+
+## Retries
+
+Rounds of at least 512 refused transactions every 10 ms produced 1.24M refusals for 5,200 transactions on a
+halted network. Consecutive refused rounds now back off to 40 ms. A longer backoff would show up in the measured
+time to resume.
+
+A transaction that is refused and then confirmed in time counts as confirmed, with the wait in its latency.
+Counting it as a miss was the alternative. That would score a validator that refuses at once below one that
+silently queues for the same time. `confirmed_after_refusal` lets a reader apply the stricter rule.
+
+Resending everything unanswered for half the timeout also duplicated transactions that were still waiting behind
+TCP backpressure: 7.2M resubmissions of 8M transactions. The timer now waits while the connection is congested.
+
+## A long run that became a starvation test
+
+30 minutes at 10,000 tx/s on 4 validators and 2M accounts, with pruning and `--check live`, ran under `nice -n 19`.
+Other work starved it from minute 2 to minute 11, once for 36 s without any confirmation. 5.0M of 18.0M
+transactions missed the timeout. All 18.0M were confirmed in the end, and the check found no violation. The
+largest validator's memory rose to about 930 MiB under the backlog and stayed between 926 and 947 MiB for the last 16 minutes,
+which had no miss. The run says nothing about flat latency.
+
+Retries of executed transactions got `history_unavailable` 7.8M times, and succeeded later.
