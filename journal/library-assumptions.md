@@ -25,7 +25,8 @@ repeats forever on every honest validator; the refusal was reproduced in a unit 
 
 `tungstenite` 0.29 queues a Pong for each Ping that it reads, and `max_write_buffer_size` defaults to `usize::MAX`. The
 server's outbox limit never saw those bytes. One loopback client that sent 200 MB of Pings and read nothing took a
-one-validator cluster from 47 MB to 441 MB resident in 1.0 s (dev profile, shared 32-core machine).
+one-validator cluster from 47 MB to 441 MB resident in 1.0 s (dev profile, shared 32-core machine). Each Ping now
+puts an empty message in the outbox, so the backlog limit and the write timeout cover the Pongs.
 
 ## Files
 
