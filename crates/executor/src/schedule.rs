@@ -12,8 +12,10 @@ use crate::locks::{DependencyGraph, LockTable};
 const CHUNK_WEIGHT_NS: u64 = 30_000;
 /// Waking the workers and joining them.
 const PARALLEL_FIXED_COST_NS: u64 = 150_000;
-/// Lock queues, cache-line transfers and the merge of receipts, none of which serial execution pays for.
+/// The lock queues and the merge of receipts.
 const PARALLEL_COST_PER_ENTRY_NS: u64 = 300;
+/// How much longer a transaction takes on a worker, whose cache does not hold the previous writes.
+const PARALLEL_SLOWDOWN: u64 = 2;
 
 /// Returns the number of threads on which blocks should execute. More than four add wake-ups and no speed
 /// (`journal/scheduler.md`).
@@ -83,7 +85,10 @@ impl Schedule {
             let overhead_ns = PARALLEL_FIXED_COST_NS + PARALLEL_COST_PER_ENTRY_NS * run.len() as u64;
             let is_selected = |critical_path_ns: u64| match strategy {
                 Strategy::Parallel => run.len() > 1,
-                _ => overhead_ns + critical_path_ns + serial_ns / thread_count < serial_ns,
+                _ => {
+                    overhead_ns + PARALLEL_SLOWDOWN * (critical_path_ns + serial_ns / thread_count)
+                        < serial_ns
+                }
             };
             let entry_indexes = range.start as u32..range.end as u32;
             (is_selected(0).then(|| Segment::new(entries, range, entry_indexes.collect(), thread_count)))

@@ -27,8 +27,8 @@ impl SharedBuffer {
         if self.start + word_count <= self.words.len() {
             return;
         }
-        // Untouched pages use no memory, and the spare capacity makes copies rare.
-        let words: Vec<AtomicU64> = bytemuck::zeroed_vec(2 * word_count + ALIGNMENT_WORDS);
+        // The spare capacity makes copies rare.
+        let words: Vec<AtomicU64> = bytemuck::zeroed_vec(word_count + word_count / 4 + ALIGNMENT_WORDS);
         advise_huge_pages(&words);
         let start = words.as_ptr().align_offset(8 * ALIGNMENT_WORDS);
         for (source, target) in self.words[self.start..].iter().zip(&words[start..]) {

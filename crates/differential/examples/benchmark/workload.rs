@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use mesa_bench::{Workload, WorkloadName};
 use mesa_differential::{CHAIN_ID, Chain};
 use mesa_testnet::{InitialState, StateLayout, derive_wallet_key};
-use mesa_types::{Block, Envelope, Slot, TransactionBody};
+use mesa_types::{Block, Envelope, MarketId, Resource, Slot, TransactionBody};
 use rayon::prelude::*;
 
 #[derive(clap::Args)]
@@ -25,6 +25,9 @@ pub struct WorkloadArguments {
     /// Keep only the market operations of the workload.
     #[arg(long)]
     markets_only: bool,
+    /// Keep only each maker's operations in one market, so that markets share no wallet.
+    #[arg(long, requires = "markets_only")]
+    disjoint_markets: bool,
 }
 
 impl WorkloadArguments {
@@ -45,7 +48,12 @@ impl WorkloadArguments {
             Workload { name, rate: 400_000, duration_us: u64::MAX, seed: 1 }.generate_operations(layout);
         let bodies = operations.unwrap().filter_map(|operation| {
             let (instruction, cosigners) = operation.build_instruction(&layout).unwrap();
-            if self.markets_only && !instruction.permits_trade_key() {
+            let own_market = Resource::Market(MarketId(operation.wallet.0 % layout.market_count));
+            let mut is_own_market = false;
+            instruction.visit_required_resources(|resource, _| is_own_market |= resource == own_market);
+            if self.markets_only && !instruction.permits_trade_key()
+                || self.disjoint_markets && !is_own_market
+            {
                 return None;
             }
             let (wallet, fee_account) = (operation.wallet, layout.get_fee_account(operation.wallet));
