@@ -201,3 +201,51 @@ fn cluster_resumes_its_directory_and_its_validators_die_with_it() {
     assert_eq!(run_and_kill_cluster("cluster")["chain_id"], created["chain_id"]);
     assert_failure(directory.path(), "cluster --validators 3", "--validators is 3, expected 2");
 }
+
+#[cfg(feature = "fault-injection")]
+mod faults {
+    use super::*;
+
+    /// Returns the report and whether the command succeeded. The fault starts long before the load ends.
+    fn run_with_fault(arguments: &str) -> (Value, bool) {
+        let common = "bench --local 4 --wallets 300 --rate 2000 --seconds 6 --fault-at-ms 0";
+        let output = build_command(Path::new("."), &format!("{common} {arguments}")).output().unwrap();
+        let report = serde_json::from_slice(&output.stdout);
+        (
+            report.unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr))),
+            output.status.success(),
+        )
+    }
+
+    #[test]
+    fn process_faults_lose_no_transaction() {
+        for fault in ["kill:1", "wipe:1", "power-loss"] {
+            let report =
+                run_successfully(Path::new("."), &format!("bench --local 4 {SMALL_LOAD} --fault {fault}"));
+            assert_complete_and_checked(&report);
+            assert!(report["faults"][0]["resume_ms"].is_f64(), "{report}");
+        }
+    }
+
+    #[test]
+    fn halting_fault_ends_with_a_report() {
+        let (report, _) = run_with_fault("--timeout-ms 5000 --fault program-bug");
+        assert_eq!(
+            (&report["vetoes"], &report["faults"][0]["resume_ms"]),
+            (&1.into(), &Value::Null),
+            "{report}"
+        );
+        assert!(report["validators"][0]["halt_reason"].is_string(), "{report}");
+        assert_eq!(report["violations"], serde_json::json!([]));
+    }
+
+    #[test]
+    fn scheduler_race_is_vetoed_and_without_the_gate_is_reported_as_finalized() {
+        let (report, is_success) = run_with_fault("--timeout-ms 120000 --fault scheduler-race");
+        assert_complete_and_checked(&report);
+        assert!(is_success && report["vetoes"] == 1, "{report}");
+        let (report, is_success) =
+            run_with_fault("--timeout-ms 120000 --fault remove-gate --fault scheduler-race");
+        assert!(!is_success && report["violations"][0]["kind"] == "wrong_finalized_result", "{report}");
+    }
+}
