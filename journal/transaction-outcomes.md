@@ -20,6 +20,7 @@ change and not the level's new size, which would need the state at an old height
 | Found by | Mistake | Fix |
 | --- | --- | --- |
 | The promise checker, on 4 and on 40 validators | `getTransactionStatuses` read its context and each nonce from separate views, so a status could be newer than the context | One view gives the context and all nonces |
+| The promise checker, with 136 ms slots | A retry's `superseded` or `expired` waited for the current block to finalize, so a timeout shorter than finality returned `pending` for ever | The finalized nonce and slot decide |
 | Review | `mesa payout` signed a row again on one validator's `expired` or `superseded`. A lie would have paid twice | See below |
 | Review | The WebSocket library buffers a Pong per Ping without limit: 47 to 441 MB in 1 s from a client that never reads | A Ping counts against the connection's backlog |
 | Review | One stream could fill the watch table by repeating a transaction behind a nonce gap | A stream gets no more than remains free. Many connections together can still fill it |

@@ -89,6 +89,12 @@ fn build_key(id: TransactionId, envelope: Envelope) -> TransactionKey {
 }
 
 impl Backend {
+    /// Returns `None` if `bytes` is malformed.
+    pub fn decode_key(&self, bytes: &[u8]) -> Option<TransactionKey> {
+        let transaction = Transaction::decode(bytes).ok()?;
+        Some(build_key(transaction.compute_id(&self.chain_id), transaction.body.envelope))
+    }
+
     pub fn convert_record(&self, record: &mesa_storage::TransactionRecord) -> TransactionRecord {
         let mesa_storage::ChainPosition { slot, height, timestamp_ms, .. } = record.block;
         let is_finalized = height <= self.store.get_position(ReadLevel::Finalized).height;
@@ -184,9 +190,7 @@ impl Backend {
                 }
                 Err(refusal) => refusal,
             };
-            let key = Transaction::decode(bytes)
-                .ok()
-                .map(|decoded| build_key(decoded.compute_id(&self.chain_id), decoded.body.envelope));
+            let key = self.decode_key(bytes);
             let status = match (key, &refusal) {
                 (None, _)
                 | (

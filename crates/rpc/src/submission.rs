@@ -7,13 +7,14 @@ use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::{DEFAULT_WAIT_MS, MAX_BATCH_TRANSACTIONS, MAX_WAIT_MS};
 use mesa_api::methods::{Submit, SubmitAndWait};
-use mesa_api::{Commitment, Response, SubmitResult, TransactionStatus};
-use mesa_types::{ExecutedBlock, Transaction};
+use mesa_api::{Commitment, Response, SubmitResult, TransactionKey, TransactionStatus};
+use mesa_storage::{ReadLevel, StateView};
+use mesa_types::ExecutedBlock;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::admission::OVERLOADED;
-use crate::backend::{Backend, RpcResult, check_limit};
+use crate::backend::{Backend, RpcResult, check_limit, to_context, to_level};
 use crate::outcomes::{EventBudget, RecordPosition, SettledSubmission};
 use crate::tracker::{Ending, OutcomeSink};
 
@@ -96,51 +97,76 @@ pub(crate) async fn submit_and_wait(
     check_limit("timeoutMs", timeout_ms as usize, MAX_WAIT_MS as usize)?;
     let deadline = Instant::now() + Duration::from_millis(timeout_ms);
     let transactions = unwrap_transactions(params.transactions)?;
-    let compute_id = |bytes: &Bytes| Some(Transaction::decode(bytes).ok()?.compute_id(&backend.chain_id));
-    let ids: Vec<_> = transactions.iter().map(compute_id).collect();
+    let keys: Vec<_> = transactions.iter().map(|bytes| backend.decode_key(bytes)).collect();
     let (sender, mut endings) = mpsc::unbounded_channel();
     let waiter = Arc::new(Waiter(sender));
 
     let settled = admit_transactions(backend, transactions, Some(Arc::downgrade(&waiter) as _)).await?;
-    let (watched_count, confirmed_height) =
-        (ids.len() - settled.len(), backend.get_context(Commitment::Confirmed).height);
-    // Each status with the height that must reach the commitment before it is reported.
-    let mut statuses = vec![None; ids.len()];
+    let watched_count = keys.len() - settled.len();
+    // What the confirmed chain says. A status is reported once it also holds at `commitment`.
+    let mut statuses = vec![None; keys.len()];
     for (sequence, SubmitResult { status, .. }) in settled {
-        let height = match &status {
-            TransactionStatus::Executed(record) => record.height,
-            TransactionStatus::Refused { .. } => 0,
-            _ => confirmed_height,
-        };
-        statuses[sequence as usize] = Some((height, status));
+        statuses[sequence as usize] = Some(status);
     }
     let wait = async {
         let mut budget = EventBudget::new();
         for _ in 0..watched_count {
             let (sequence, block, ending) = endings.recv().await.expect("`waiter` holds the sender");
-            statuses[sequence as usize] =
-                Some((block.block.header().height, ending.into_status(&block, &mut budget)));
+            statuses[sequence as usize] = Some(ending.into_status(&block, &mut budget));
         }
         // The store is ahead of the notifications, so a confirmed status needs no further wait.
         if commitment == Commitment::Finalized {
-            let height = statuses.iter().flatten().map(|(height, _)| *height).max().unwrap_or(0);
-            backend.wait_for_tip(commitment, |tip| tip.height >= height).await;
+            for (key, status) in keys.iter().zip(statuses.iter().flatten()) {
+                // The closure drops the view, which is a lock, before the wait.
+                let check_finalized =
+                    || check_reached(&backend.store.read_state(ReadLevel::Finalized), *key, status);
+                while let Err(height) = check_finalized() {
+                    backend.wait_for_tip(commitment, |tip| tip.height >= height).await;
+                }
+            }
         }
     };
     // After a timeout, the unresolved transactions are reported as pending.
     timeout_at(deadline, wait).await.ok();
 
-    let context = backend.get_context(commitment);
-    let value = ids.into_iter().zip(statuses).map(|(id, status)| {
-        let mut status = match status {
-            Some((height, status)) if height <= context.height => status,
-            Some(_) => TransactionStatus::Pending { missing_nonce: None },
-            None => id.and_then(|id| backend.find_open_status(&id)).unwrap_or(TransactionStatus::Unknown),
-        };
-        if let TransactionStatus::Executed(record) = &mut status {
-            record.commitment = record.commitment.max(commitment);
+    let view = backend.store.read_state(to_level(commitment));
+    let context = to_context(view.get_position(), commitment);
+    for (key, status) in keys.iter().zip(&mut statuses) {
+        match status {
+            Some(status) if check_reached(&view, *key, status).is_err() => {
+                *status = TransactionStatus::Pending { missing_nonce: None }
+            }
+            Some(TransactionStatus::Executed(record)) => {
+                record.commitment = record.commitment.max(commitment)
+            }
+            _ => {}
         }
+    }
+    drop(view);
+    let value = keys.into_iter().zip(statuses).map(|(key, status)| {
+        let id = key.map(|key| key.id);
+        let status = status.or_else(|| backend.find_open_status(&id?)).unwrap_or(TransactionStatus::Unknown);
         SubmitResult { id, status }
     });
     Ok(Response { context, value: value.collect() })
+}
+
+/// Checks that `status` holds at `view`. Otherwise returns the lowest height at which it may.
+fn check_reached(
+    view: &StateView<'_>,
+    key: Option<TransactionKey>,
+    status: &TransactionStatus,
+) -> Result<(), u64> {
+    let position = view.get_position();
+    let is_reached = match (status, key) {
+        (TransactionStatus::Executed(record), _) if record.height > position.height => {
+            return Err(record.height);
+        }
+        (TransactionStatus::Superseded, Some(key)) => {
+            view.get_wallet(key.wallet).is_some_and(|wallet| wallet.nonce > key.nonce)
+        }
+        (TransactionStatus::Expired, Some(key)) => key.expiry_slot <= position.slot,
+        _ => true,
+    };
+    if is_reached { Ok(()) } else { Err(position.height + 1) }
 }

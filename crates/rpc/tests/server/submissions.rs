@@ -352,3 +352,17 @@ async fn one_stream_leaves_half_of_the_watch_table_to_others() {
         [PENDING]
     );
 }
+
+#[tokio::test]
+async fn superseded_and_expired_are_final_as_soon_as_their_own_block_is() {
+    let fixture = Fixture::start().await;
+    let expiring = fixture
+        .sign_envelope(Envelope { expiry_slot: Slot(5), ..build_envelope(2, 0) }, build_transfer(2, 5));
+    let batch = [fixture.sign_transfer(1, 0, 6), expiring];
+    fixture.chain.confirm_block(&[fixture.sign_transfer(1, 0, 5)]);
+    fixture.confirm_empty_blocks(ROOT_DEPTH - 1);
+    assert_eq!(fixture.submit_and_wait(&batch, Commitment::Finalized, 10).await, [PENDING; 2]);
+    fixture.confirm_empty_blocks(1);
+    let statuses = fixture.submit_and_wait(&batch, Commitment::Finalized, LONG_WAIT_MS).await;
+    assert_eq!(statuses, [TransactionStatus::Superseded, TransactionStatus::Expired]);
+}
