@@ -82,7 +82,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         read_barriers: Arc::default(),
         proof_permits: Arc::new(Semaphore::new(MAX_QUEUED_PROOFS)),
     });
-    let rpc_config = RpcConfig { submission_threads: core_count.div_ceil(4), ..RpcConfig::default() };
+    let rpc_config = build_rpc_config(core_count, Duration::from_millis(identity.genesis.slot_duration_ms));
     let server = RpcServer::new(rpc_config, identity.genesis.clone(), store.clone(), node.clone());
     let monitor = Monitor::new(
         node.clone(),
@@ -159,6 +159,13 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     // The caller exits the process; joining threads that may wait for the failed one would block that.
     std::mem::forget((runtime, transport, directory));
     Err(error)
+}
+
+fn build_rpc_config(core_count: usize, slot_duration: Duration) -> RpcConfig {
+    let defaults = RpcConfig::default();
+    // A finalized proof waits for its block to become the root, which takes `TOWER_DEPTH` slots or more.
+    let read_timeout = defaults.read_timeout.max(slot_duration * 3 * mesa_consensus::TOWER_DEPTH as u32);
+    RpcConfig { submission_threads: core_count.div_ceil(4), read_timeout, ..defaults }
 }
 
 /// Touches and frees `byte_count` bytes, so that a rising load finds mapped memory instead of page faults.
