@@ -28,7 +28,7 @@ fn build_pair() -> ExecutorPair {
     for _ in 0..3 {
         let entries =
             Generator::new(&mut random, PROFILE, &pair.chain).generate_entries(PROFILE.max_entry_count);
-        pair.execute(pair.chain.build_block(&entries), Strategy::Serial);
+        pair.execute_block(pair.chain.build_block(&entries), Strategy::Serial);
     }
     pair
 }
@@ -42,9 +42,9 @@ fn authorize_bodies(chain: &Chain, mut bytes: &[u8]) -> Vec<Vec<u8>> {
             body.envelope.nonce = sender.nonce;
             sender.nonce += 1;
         }
-        PROFILE
-            .signing
-            .sign(&body, |id| wallets.get(id.to_index()).map(|wallet| wallet.key).unwrap_or_default())
+        PROFILE.signing.sign_transaction(&body, |id| {
+            wallets.get(id.to_index()).map(|wallet| wallet.key).unwrap_or_default()
+        })
     };
     bodies.map(authorize).collect()
 }
@@ -56,7 +56,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         // The unchanged input, alone and as a body with one signer, reaches the auditor's decoder even if the
         // primary's decoder refuses it.
         entries.extend([bytes.to_vec(), [bytes, &[0; 96]].concat()]);
-        pair.execute(parent.build_block(&entries), Strategy::Serial);
+        pair.execute_block(parent.build_block(&entries), Strategy::Serial);
         pair.roll_back_to(parent);
     });
 });

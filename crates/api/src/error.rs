@@ -143,7 +143,7 @@ impl RpcError {
     }
 
     /// Returns the cause.
-    pub fn name(&self) -> ErrorCode {
+    pub fn get_name(&self) -> ErrorCode {
         self.data.name
     }
 }

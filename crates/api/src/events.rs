@@ -87,7 +87,7 @@ define_unions! {
 impl From<ReceiptView<'_>> for Receipt {
     fn from(receipt: ReceiptView<'_>) -> Self {
         let events = receipt.iter_events().map(EventInfo::from).collect();
-        Self { id: receipt.id(), code: receipt.code(), index: receipt.index(), events }
+        Self { id: receipt.get_id(), code: receipt.get_code(), index: receipt.get_index(), events }
     }
 }
 

@@ -54,7 +54,7 @@ fn list_instructions() -> Vec<(Instruction, Value)> {
     let (leg, reverse_leg) =
         (Leg { from, to, amount: 1250 }, Leg { from: AccountId(6), to: AccountId(3), amount });
     let reference = Reference::try_from_iter("Café 42".bytes()).unwrap();
-    let key = SigningKey::from_seed([9; 32]).public_key();
+    let key = SigningKey::from_seed([9; 32]).get_public_key();
     let bid = Quote { client_order_id: 77, side: Side::Buy, price: 9950, quantity: 10 };
     let ask = Quote { client_order_id: 78, side: Side::Sell, price: 10050, quantity: 3 };
     let bid_fields = json!({ "client_order_id": "77", "side": "buy", "price": "9950", "quantity": "10" });
@@ -172,7 +172,7 @@ fn signing_vectors_match_the_encoder() {
         let envelope = Envelope { wallet: WalletId(1), nonce, expiry_slot: Slot(1500), fee: 1, fee_account: AccountId(3) };
         let cosigners = matches!(instruction, Instruction::Settle { .. }).then_some(WalletId(2));
         let body = TransactionBody::new(envelope, ShortList::try_from_iter(cosigners).unwrap(), instruction);
-        let (id, bytes) = body.encode_signed(&chain_id, |signer, id| derive_key(signer).authorize(id));
+        let (id, bytes) = body.encode_signed(&chain_id, |signer, id| derive_key(signer).authorize_transaction(id));
         json!({
             "wallet": 1, "nonce": nonce, "expiry_slot": 1500, "fee": "1", "fee_account": 3, "cosigners": body.cosigners.to_vec(),
             "instruction": fields,
@@ -183,7 +183,7 @@ fn signing_vectors_match_the_encoder() {
         })
     });
     let keys = [1, 2].map(WalletId).map(|wallet| {
-        json!({ "wallet": wallet, "seed": hex::encode(derive_key(wallet).seed()), "public_key": derive_key(wallet).public_key() })
+        json!({ "wallet": wallet, "seed": hex::encode(derive_key(wallet).get_seed()), "public_key": derive_key(wallet).get_public_key() })
     });
     let document = json!({
         "description": "Each body declares the required resources once, in the specification's order, without the implicit ones. \

@@ -152,9 +152,9 @@ impl Replay {
         if self.recent_heads.len() > MAX_RECENT_BLOCKS {
             return Err(format!("none of the preceding {MAX_RECENT_BLOCKS} blocks was finalized"));
         }
-        let result = self.auditor.execute(checked).map_err(|error| error.to_string())?;
+        let result = self.auditor.execute_block(checked).map_err(|error| error.to_string())?;
         // An audit never rolls back.
-        self.auditor.finalize(&result.block_id).map_err(|error| error.to_string())?;
+        self.auditor.finalize_block(&result.block_id).map_err(|error| error.to_string())?;
         let head = self.auditor.get_head();
         self.recent_heads.push_back(head);
         self.replayed_entry_count += checked.entry_count as u64;

@@ -54,8 +54,10 @@ fn append_block(chain: &mut Chain, amount: u64) -> EncodedBlock {
     let parent = chain.auditor.get_head();
     let entry = chain.sign_draft(&chain.draft_transaction(1, encode_transfer(4, 7, amount)));
     let (header, payload) = build_block(&parent, 10 * (parent.height + 1), &[entry]);
-    let result =
-        chain.auditor.execute(&chain.auditor.get_checker().check_block(&header, &payload).unwrap()).unwrap();
+    let result = chain
+        .auditor
+        .execute_block(&chain.auditor.get_checker().check_block(&header, &payload).unwrap())
+        .unwrap();
     EncodedBlock {
         header: wrap_bytes(header),
         payload: wrap_bytes(payload),
@@ -71,7 +73,7 @@ fn append_block(chain: &mut Chain, amount: u64) -> EncodedBlock {
 }
 
 impl History {
-    fn build() -> Self {
+    fn build_chain() -> Self {
         let mut snapshot = build_snapshot(&[0, 1, 2, 3].map(derive_key), 3, u64::MAX);
         let validators = [100, 101, 102, 103]
             .map(|seed| json!({"stake": 1, "key": hex::encode(derive_key(seed)), "bls": null}));
@@ -151,7 +153,7 @@ async fn start_server(mut respond: impl FnMut(u64) -> Option<Value> + Send + 'st
 #[tokio::test(flavor = "multi_thread")]
 async fn honest_history_passes_from_genesis_and_from_a_snapshot() {
     for (start_height, block_count, confirmation_count) in [(0, 9, 7), (3, 6, 5)] {
-        let history = History::build();
+        let history = History::build_chain();
         let state_hash = hex::encode(history.heads[9].state_hash);
         let (outcome, report) = history.audit_once(start_height).await;
         outcome.unwrap();
@@ -204,7 +206,7 @@ async fn each_alteration_is_found_at_its_height() {
         }),
     ];
     for (cause, alter) in cases {
-        let mut history = History::build();
+        let mut history = History::build_chain();
         alter(&mut history);
         let (outcome, report) = history.audit_once(0).await;
         let Err(AuditError::Finding(finding)) = outcome else { panic!("{outcome:?}, expected {cause}") };
@@ -215,24 +217,24 @@ async fn each_alteration_is_found_at_its_height() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn blocks_without_a_confirmation_are_never_reported_as_verified() {
-    let mut history = History::build();
+    let mut history = History::build_chain();
     history.blocks[2] = append_block(&mut history.load_chain(2), 2);
     let (outcome, report) = history.audit_once(0).await;
     assert!(matches!(outcome, Err(AuditError::Finding(_))), "{outcome:?}");
     assert_eq!((report.confirmed_height, report.entry_count), (Some(2), 2));
 
-    let mut history = History::build();
+    let mut history = History::build_chain();
     history.blocks[8] = append_block(&mut history.load_chain(8), 2);
     assert!(matches!(history.audit_once(0).await.0, Err(AuditError::Unconfirmed(9))));
 
-    let mut history = History::build();
+    let mut history = History::build_chain();
     history.blocks.truncate(6);
     assert!(matches!(history.audit_once(0).await.0, Err(AuditError::MissingBlock { height: 7, .. })));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn forged_snapshots_are_refused() {
-    let mut history = History::build();
+    let mut history = History::build_chain();
     for height in [0, 5] {
         // Replaces a byte of wallet 0's key.
         history.snapshots[height][216] ^= 1;
@@ -243,12 +245,12 @@ async fn forged_snapshots_are_refused() {
     assert!(matches!(history.start_replay(1), Err(StartError::WrongChain { .. })));
     let (outcome, report) = history.audit_once(5).await;
     assert!(matches!(outcome, Err(AuditError::Finding(_))) && report.confirmed_height.is_none());
-    assert!(matches!(History::build().audit_once(9).await.0, Err(AuditError::Unconfirmed(9))));
+    assert!(matches!(History::build_chain().audit_once(9).await.0, Err(AuditError::Unconfirmed(9))));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn following_survives_a_disconnection_and_stops_at_a_wrong_block() {
-    let mut history = History::build();
+    let mut history = History::build_chain();
     flip_bit(&mut history.blocks[8].receipts, 50);
     let mut replay = history.start_replay(0).unwrap();
     let mut request_count = 0;
@@ -270,6 +272,7 @@ async fn pruned_history_ends_even_a_following_audit() {
     let address =
         start_server(|_| Some(json!({"error": RpcError::new(ErrorCode::HistoryUnavailable, "pruned")})))
             .await;
-    let outcome = audit_history(&mut History::build().start_replay(0).unwrap(), &address, true, |_| ()).await;
+    let outcome =
+        audit_history(&mut History::build_chain().start_replay(0).unwrap(), &address, true, |_| ()).await;
     assert!(matches!(outcome, Err(AuditError::HistoryUnavailable(_))), "{outcome:?}");
 }

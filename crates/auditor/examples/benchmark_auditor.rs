@@ -83,9 +83,9 @@ impl Workload {
         let verdicts = vec![true; entries.len()];
         let block =
             self.auditor.get_checker().check_block_with_verdicts(&header, &payload, &verdicts).unwrap();
-        let (result, elapsed_ms) = measure_ms(|| self.auditor.execute(&block).unwrap());
+        let (result, elapsed_ms) = measure_ms(|| self.auditor.execute_block(&block).unwrap());
         assert!(decode_receipts(&result).iter().all(|receipt| receipt.code == 0));
-        self.auditor.finalize(&result.block_id).unwrap();
+        self.auditor.finalize_block(&result.block_id).unwrap();
         elapsed_ms
     }
 }

@@ -132,8 +132,8 @@ impl Auditor {
         BlockChecker { chain_id: self.head.chain_id, block_cost_limit: self.state.global.block_cost_limit }
     }
 
-    /// Executes a child of the head. Its undo data is kept until [`finalize`](Self::finalize).
-    pub fn execute(&mut self, block: &CheckedBlock) -> Result<BlockResult, ExecuteError> {
+    /// Executes a child of the head. Its undo data is kept until [`Self::finalize_block`].
+    pub fn execute_block(&mut self, block: &CheckedBlock) -> Result<BlockResult, ExecuteError> {
         let parent = self.head;
         if block.header.parent_id != parent.block_id {
             return Err(ExecuteError::WrongParent {
@@ -222,7 +222,7 @@ impl Auditor {
     }
 
     /// Drops the undo data of `block_id` and its ancestors.
-    pub fn finalize(&mut self, block_id: &Hash) -> Result<(), UnknownBlock> {
+    pub fn finalize_block(&mut self, block_id: &Hash) -> Result<(), UnknownBlock> {
         let position = self.find_undo_position(block_id)?;
         self.undo_log.drain(..position);
         Ok(())

@@ -111,7 +111,7 @@ impl Entry {
     }
 }
 
-/// A valid block, ready for [`Auditor::execute`](crate::Auditor::execute).
+/// A valid block, ready for [`Auditor::execute_block`](crate::Auditor::execute).
 pub struct CheckedBlock {
     /// `K(0xB1 || header)`.
     pub block_id: Hash,

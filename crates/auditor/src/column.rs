@@ -27,7 +27,7 @@ impl<T> Default for Column<T> {
 
 impl<T: Pod> Column<T> {
     /// Allocates `length` zeroed items. A large column uses memory only as it is written.
-    pub fn allocate(length: usize) -> io::Result<Self> {
+    pub fn allocate_memory(length: usize) -> io::Result<Self> {
         let size_bytes = length * size_of::<T>();
         if size_bytes <= MAX_HEAP_BYTES {
             return Ok(Self::Heap(vec![T::zeroed(); length]));
@@ -52,7 +52,8 @@ impl<T: Pod> Column<T> {
                 *length = new_length;
             }
             _ => {
-                let mut larger = Self::allocate(new_length).expect("out of memory while growing a table");
+                let mut larger =
+                    Self::allocate_memory(new_length).expect("out of memory while growing a table");
                 larger[..self.len()].copy_from_slice(self);
                 *self = larger;
             }
@@ -90,7 +91,7 @@ mod tests {
 
     #[test]
     fn resize_keeps_items_and_zeroes_new_ones() {
-        let mut column = Column::<u64>::allocate(2).unwrap();
+        let mut column = Column::<u64>::allocate_memory(2).unwrap();
         column[1] = 7;
         for length in [MAX_HEAP_BYTES / 4, MAX_HEAP_BYTES] {
             column.resize(length);

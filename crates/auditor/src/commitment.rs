@@ -39,18 +39,18 @@ pub struct TableTree {
 }
 
 impl TableTree {
-    fn build<T: Pod + Sync>(records: &[T]) -> Self {
+    fn build_commitment<T: Pod + Sync>(records: &[T]) -> Self {
         let length = records.len();
         if is_leaf::<T>() {
             return Self {
                 leaves: Column::default(),
-                tree: Tree::build(bytemuck::cast_slice(records)),
+                tree: Tree::build_tree(bytemuck::cast_slice(records)),
                 length,
             };
         }
         let leaves =
             build_column(length, |start, leaves| hash_records(leaves, |offset| &records[start + offset]));
-        Self { tree: Tree::build(&leaves), leaves, length }
+        Self { tree: Tree::build_tree(&leaves), leaves, length }
     }
 
     pub fn update_records<T: Pod>(&mut self, records: &[T], changed_indexes: &[u32]) {
@@ -80,8 +80,11 @@ struct BookTrees {
 }
 
 impl BookTrees {
-    fn build(book: &Book) -> Self {
-        Self { seats: TableTree::build(&book.seats), orders: TableTree::build(&book.orders) }
+    fn build_commitment(book: &Book) -> Self {
+        Self {
+            seats: TableTree::build_commitment(&book.seats),
+            orders: TableTree::build_commitment(&book.orders),
+        }
     }
 
     fn compute_leaf(&self, market: &Market) -> Hash {
@@ -103,7 +106,7 @@ impl MinorTrees {
         self.assets.update_records(&state.assets, &changes.assets.indexes);
         self.holds.update_records(&state.holds, &changes.holds.indexes);
         self.books.truncate(state.books.len());
-        self.books.extend(state.books[self.books.len()..].iter().map(BookTrees::build));
+        self.books.extend(state.books[self.books.len()..].iter().map(BookTrees::build_commitment));
         self.market_leaves.resize(state.books.len(), ZERO);
         for book_changes in &changes.books {
             let market = book_changes.market as usize;
@@ -126,21 +129,25 @@ pub struct Commitment {
 }
 
 impl Commitment {
-    pub fn build(state: &State) -> Self {
-        let books: Vec<BookTrees> = state.books.iter().map(BookTrees::build).collect();
+    pub fn build_commitment(state: &State) -> Self {
+        let books: Vec<BookTrees> = state.books.iter().map(BookTrees::build_commitment).collect();
         let market_leaves: Vec<Hash> = books
             .iter()
             .zip(state.markets.iter())
             .map(|(trees, market)| trees.compute_leaf(market))
             .collect();
         let minor = MinorTrees {
-            assets: TableTree::build(&state.assets),
-            holds: TableTree::build(&state.holds),
-            markets: TableTree::build(&market_leaves),
+            assets: TableTree::build_commitment(&state.assets),
+            holds: TableTree::build_commitment(&state.holds),
+            markets: TableTree::build_commitment(&market_leaves),
             books,
             market_leaves,
         };
-        Self { wallets: TableTree::build(&state.wallets), accounts: TableTree::build(&state.accounts), minor }
+        Self {
+            wallets: TableTree::build_commitment(&state.wallets),
+            accounts: TableTree::build_commitment(&state.accounts),
+            minor,
+        }
     }
 
     /// Follows `state` after `changes` were either applied or reverted.

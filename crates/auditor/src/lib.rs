@@ -4,7 +4,7 @@
 //! the primary executor is unlikely to be repeated here. Its interface is plain bytes and arrays.
 //!
 //! A block passes two stages. [`BlockChecker`] is stateless: it decodes the block and verifies signatures on
-//! the global rayon pool. [`Auditor::execute`] applies the transactions one at a time, checks the ledger's
+//! the global rayon pool. [`Auditor::execute_block`] applies the transactions one at a time, checks the ledger's
 //! invariants and computes the `result_hash`.
 //!
 //! [`verify_snapshot`] scans a whole state, and [`Genesis`] verifies `genesis.json` and confirmations.

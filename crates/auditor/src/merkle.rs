@@ -101,7 +101,7 @@ pub struct Tree {
 }
 
 impl Tree {
-    pub fn build(leaves: &[Hash]) -> Self {
+    pub fn build_tree(leaves: &[Hash]) -> Self {
         let mut levels: Vec<Column<Hash>> = Vec::with_capacity(DEPTH);
         for _ in 0..DEPTH {
             let children = levels.last().map_or(leaves, |level| level);
@@ -157,7 +157,7 @@ mod tests {
     #[test]
     fn incremental_root_matches_the_definition() {
         let mut leaves: Vec<Hash> = Vec::new();
-        let mut tree = Tree::build(&leaves);
+        let mut tree = Tree::build_tree(&leaves);
         for (round, length) in [1, 4, 5, 300, 17, 16, 1025, 1024, 3, 0, 70].into_iter().enumerate() {
             let (shorter, longer) = (length.min(leaves.len()), length.max(leaves.len()));
             let changed: Vec<u32> =
@@ -171,7 +171,7 @@ mod tests {
             tree.update_paths(&leaves, &changed);
             let expected = compute_reference_root(&leaves, DEPTH as u32);
             assert_eq!(tree.get_root(), expected, "length {length}");
-            assert_eq!(Tree::build(&leaves).get_root(), expected);
+            assert_eq!(Tree::build_tree(&leaves).get_root(), expected);
             assert_eq!(compute_root(&leaves, DEPTH), expected);
         }
     }

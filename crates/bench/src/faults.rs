@@ -83,7 +83,7 @@ pub struct FaultPlan {
 
 impl FaultPlan {
     /// Checks the faults' validator counts against the cluster's.
-    pub fn validate(&self, cluster_size: usize) -> anyhow::Result<()> {
+    pub fn validate_fault(&self, cluster_size: usize) -> anyhow::Result<()> {
         for Fault { specification, validator_count, .. } in &self.faults {
             let count = validator_count.unwrap_or(cluster_size);
             ensure!(
@@ -96,7 +96,7 @@ impl FaultPlan {
 
     /// Injects the faults and re-enables parallel mode after each veto until `is_finished` is set. Then it
     /// restarts the killed validators, so that the history check includes them.
-    pub(crate) fn inject(
+    pub(crate) fn run_schedule(
         &self,
         cluster: &mut LocalCluster,
         context: &LoadContext,
@@ -154,8 +154,8 @@ impl FaultPlan {
 
     /// Returns a description of what happened.
     fn inject_fault(&self, cluster: &mut LocalCluster, fault: &Fault, slot: Slot) -> anyhow::Result<String> {
-        let indexes = fault.list_indexes(cluster.validator_count());
-        let validators = format!("{} of {} validators", indexes.len(), cluster.validator_count());
+        let indexes = fault.list_indexes(cluster.get_validator_count());
+        let validators = format!("{} of {} validators", indexes.len(), cluster.get_validator_count());
         Ok(match &fault.kind {
             FaultKind::Kill => {
                 cluster.kill_together(indexes)?;
@@ -163,22 +163,22 @@ impl FaultPlan {
             }
             FaultKind::Restart => {
                 cluster.kill_together(indexes.clone())?;
-                indexes.clone().try_for_each(|index| cluster.restart(index))?;
+                indexes.clone().try_for_each(|index| cluster.restart_validator(index))?;
                 format!(
                     "killed {validators} at once and restarted them; the page cache survives, so fsync is not tested"
                 )
             }
             FaultKind::Wipe => {
                 cluster.kill_together(indexes.clone())?;
-                indexes
-                    .clone()
-                    .try_for_each(|index| cluster.wipe(index).and_then(|()| cluster.restart(index)))?;
+                indexes.clone().try_for_each(|index| {
+                    cluster.wipe_validator(index).and_then(|()| cluster.restart_validator(index))
+                })?;
                 format!("restarted {validators} with an empty data directory")
             }
             FaultKind::Pause(duration) => {
-                indexes.clone().try_for_each(|index| cluster.pause(index))?;
+                indexes.clone().try_for_each(|index| cluster.pause_validator(index))?;
                 std::thread::sleep(*duration);
-                indexes.clone().try_for_each(|index| cluster.resume(index))?;
+                indexes.clone().try_for_each(|index| cluster.resume_validator(index))?;
                 format!("stopped {validators} for {duration:?}")
             }
             FaultKind::InProcess(kind) => {
@@ -209,7 +209,7 @@ fn poll_validators(cluster: &LocalCluster) -> Vec<Option<Readiness>> {
         }
         Some(status.readiness)
     };
-    (0..cluster.validator_count()).map(poll_validator).collect()
+    (0..cluster.get_validator_count()).map(poll_validator).collect()
 }
 
 /// Sets each `resume_ms` to the longest interval without a confirmation after the injection, unless the
@@ -243,7 +243,7 @@ mod tests {
         assert!("kill".parse::<Fault>().unwrap_err().contains("expected a positive integer"));
         assert!(
             FaultPlan { faults: vec!["kill:5".parse().unwrap()], ..FaultPlan::default() }
-                .validate(4)
+                .validate_fault(4)
                 .is_err()
         );
     }

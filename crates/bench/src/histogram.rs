@@ -20,7 +20,7 @@ pub struct Percentiles {
 
 impl<const DIGITS: u8> LatencyHistogram<DIGITS> {
     /// Adds one sample.
-    pub fn record(&mut self, value_us: u64) {
+    pub fn record_duration(&mut self, value_us: u64) {
         self.record_repeated(value_us, 1);
     }
 
@@ -32,7 +32,7 @@ impl<const DIGITS: u8> LatencyHistogram<DIGITS> {
     }
 
     /// Adds the samples of `other`.
-    pub fn merge(&mut self, other: &Self) {
+    pub fn merge_histogram(&mut self, other: &Self) {
         self.0.add(&other.0).expect("the histogram resizes automatically");
     }
 

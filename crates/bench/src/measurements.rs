@@ -21,7 +21,7 @@ macro_rules! define_counts {
         }
 
         impl Counts {
-            fn merge(&mut self, other: &Self) {
+            fn merge_measurements(&mut self, other: &Self) {
                 $(self.$field += other.$field;)*
             }
         }
@@ -49,9 +49,9 @@ pub(crate) struct Latencies {
 }
 
 impl Latencies {
-    pub fn merge(&mut self, other: &Self) {
-        self.confirm.merge(&other.confirm);
-        self.finalize.merge(&other.finalize);
+    pub fn merge_measurements(&mut self, other: &Self) {
+        self.confirm.merge_histogram(&other.confirm);
+        self.finalize.merge_histogram(&other.finalize);
     }
 }
 
@@ -103,9 +103,9 @@ impl Measurements {
             .par_iter()
             .map(|sender| Self::from_sender(sender, timeouts, warmup_seconds))
             .collect();
-        parts.iter().for_each(|part| total.merge(part));
+        parts.iter().for_each(|part| total.merge_measurements(part));
         for reads in &record.reads {
-            total.reads.merge(&reads.latency);
+            total.reads.merge_histogram(&reads.latency);
             total.missed_read_count += reads.missed_count;
         }
         for validator in &record.validators {
@@ -152,11 +152,11 @@ impl Measurements {
         let class = if entry.class == Class::Payment { &mut self.payment } else { &mut self.market };
         let groups = std::iter::once(class).chain(entry.unaffected.then_some(&mut self.unaffected));
         for latencies in groups.filter(|_| entry.time_us / SECOND_US >= self.warmup_seconds) {
-            latencies.confirm.record(confirm_us.unwrap_or(timeout_us));
-            latencies.finalize.record(finalize_us.unwrap_or(timeout_us));
+            latencies.confirm.record_duration(confirm_us.unwrap_or(timeout_us));
+            latencies.finalize.record_duration(finalize_us.unwrap_or(timeout_us));
         }
         let second = self.get_second((entry.time_us / SECOND_US) as usize);
-        second.confirm.record(confirm_us.unwrap_or(timeout_us));
+        second.confirm.record_duration(confirm_us.unwrap_or(timeout_us));
         second.missed += u64::from(!is_confirmed);
         if let Some(time_us) = confirmed_us {
             self.get_second((time_us / SECOND_US) as usize).arrived += 1;
@@ -169,25 +169,25 @@ impl Measurements {
         &mut self.seconds[index]
     }
 
-    pub fn merge(&mut self, other: &Self) {
+    pub fn merge_measurements(&mut self, other: &Self) {
         self.duration_us = self.duration_us.max(other.duration_us);
         self.warmup_seconds = self.warmup_seconds.max(other.warmup_seconds);
         self.last_confirmation_us = self.last_confirmation_us.max(other.last_confirmation_us);
         self.longest_confirmation_gap_us =
             self.longest_confirmation_gap_us.max(other.longest_confirmation_gap_us);
-        self.counts.merge(&other.counts);
+        self.counts.merge_measurements(&other.counts);
         for (reason, count) in &other.refusals_by_reason {
             *self.refusals_by_reason.entry(reason.clone()).or_default() += count;
         }
-        self.payment.merge(&other.payment);
-        self.market.merge(&other.market);
-        self.unaffected.merge(&other.unaffected);
-        self.scheduling_lag.merge(&other.scheduling_lag);
-        self.reads.merge(&other.reads);
+        self.payment.merge_measurements(&other.payment);
+        self.market.merge_measurements(&other.market);
+        self.unaffected.merge_measurements(&other.unaffected);
+        self.scheduling_lag.merge_histogram(&other.scheduling_lag);
+        self.reads.merge_histogram(&other.reads);
         self.missed_read_count += other.missed_read_count;
         for (index, other_second) in other.seconds.iter().enumerate() {
             let second = self.get_second(index);
-            second.confirm.merge(&other_second.confirm);
+            second.confirm.merge_histogram(&other_second.confirm);
             second.missed += other_second.missed;
             second.arrived += other_second.arrived;
             second.max_memory_bytes = second.max_memory_bytes.max(other_second.max_memory_bytes);

@@ -103,7 +103,7 @@ impl Report {
     pub(crate) fn new(workload: String, measurements: Measurements, shard: Option<Shard>) -> Self {
         let Measurements { counts, ref payment, ref market, ref unaffected, ref reads, .. } = measurements;
         let mut all_classes = payment.clone();
-        all_classes.merge(market);
+        all_classes.merge_measurements(market);
         let timeline: Vec<_> = (measurements.seconds.iter())
             .map(|second| {
                 let Percentiles { p50: p50_ms, p99: p99_ms, max: max_ms, .. } =
@@ -196,11 +196,11 @@ pub fn merge_reports(reports: &[Report]) -> anyhow::Result<Report> {
             data.shard.index
         );
         indexes.push(data.shard.index);
-        measurements.merge(&data.measurements);
+        measurements.merge_measurements(&data.measurements);
     }
     let checks: Option<Vec<_>> = reports.iter().map(|report| report.check).collect();
     Ok(Report {
-        check: checks.and_then(|checks| checks.into_iter().reduce(CheckReport::merge)),
+        check: checks.and_then(|checks| checks.into_iter().reduce(CheckReport::merge_checkers)),
         violations: reports.iter().flat_map(|report| report.violations.clone()).collect(),
         ..Report::new(first.workload.clone(), measurements, None)
     })

@@ -133,7 +133,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         run_timed_phase(&runtime, load_context, records, checker.as_mut(), &target, cluster.as_mut())
     })?;
     let mut violations = Violations::default();
-    record.reads.iter().for_each(|reads| violations.merge(&reads.violations));
+    record.reads.iter().for_each(|reads| violations.merge_violations(&reads.violations));
     if let Some(cluster) = &mut cluster {
         finish_cluster(cluster, &target, &mut violations)?;
     }
@@ -150,15 +150,15 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
             let mut checker = checker.map_or_else(create_checker, Ok)?;
             run_step("Checking the history", || runtime.block_on(checker.check_chain()))?;
             iter_history().for_each(|record| checker.check_record(&record));
-            anyhow::Ok(checker.finish())
+            anyhow::Ok(checker.finish_check())
         };
         match run_check() {
             Ok((check, found)) => {
                 report.check = Some(check);
-                violations.merge(&found);
+                violations.merge_violations(&found);
             }
             // The measurements are kept, and the run still fails.
-            Err(error) => violations.add(ViolationKind::IncompleteCheck, || format!("{error:#}")),
+            Err(error) => violations.add_violation(ViolationKind::IncompleteCheck, || format!("{error:#}")),
         }
     }
     report.violations = violations.0;
@@ -186,7 +186,7 @@ fn open_target(
                 LocalCluster::start(program, TestNetwork { state, ..*network.clone() })
             })?;
             let (addresses, snapshot_path) =
-                (cluster.list_rpc_addresses(), cluster.directory().get_snapshot_path());
+                (cluster.list_rpc_addresses(), cluster.get_directory().get_snapshot_path());
             Ok((Some(cluster), addresses, Some(snapshot_path)))
         }
         Target::Remote { addresses, snapshot_path } => Ok((None, addresses.clone(), snapshot_path.clone())),
@@ -195,7 +195,7 @@ fn open_target(
 
 /// Fetches the chain's parameters, and compares its last benchmark wallet with `layout`.
 async fn fetch_genesis(addresses: &[String], layout: &StateLayout) -> anyhow::Result<GenesisInfo> {
-    let endpoints = Endpoints::connect(addresses).await?;
+    let endpoints = Endpoints::open_connections(addresses).await?;
     let genesis = endpoints.0[0].connection.call(&GetGenesis {}).await?.value;
     for endpoint in &endpoints.0 {
         let (actual, expected) = (endpoint.status.chain_id, genesis.chain_id);
@@ -213,7 +213,7 @@ async fn fetch_genesis(addresses: &[String], layout: &StateLayout) -> anyhow::Re
         endpoints.read(0, &GetWallet { wallet }, ReadOptions::CONFIRMED).await.with_context(advice)?.value;
     let fee_account = info.find_account(AssetId::FEE).map(|account| account.id);
     ensure!(
-        info.key == derive_wallet_key(wallet).public_key()
+        info.key == derive_wallet_key(wallet).get_public_key()
             && fee_account == Some(layout.get_fee_account(wallet)),
         advice()
     );
@@ -250,7 +250,10 @@ fn sign_workload(
     })?;
     let description = format!("Signing {} transactions", groups.iter().map(Vec::len).sum::<usize>());
     let sign_group = |operations: Vec<Operation>| {
-        Ok(SenderRecord::new(Arc::new(Schedule::sign(context, &operations, &mut nonces)?), addresses.len()))
+        Ok(SenderRecord::new(
+            Arc::new(Schedule::sign_operations(context, &operations, &mut nonces)?),
+            addresses.len(),
+        ))
     };
     Ok((run_step(&description, || groups.into_iter().map(sign_group).collect())?, duration_us))
 }
@@ -259,7 +262,7 @@ fn sign_workload(
 async fn wait_for_mempools(addresses: &[String]) -> anyhow::Result<Endpoints> {
     let mut previous_count = u64::MAX;
     loop {
-        let endpoints = Endpoints::connect(addresses).await?;
+        let endpoints = Endpoints::open_connections(addresses).await?;
         let pending_count: u64 =
             endpoints.0.iter().map(|endpoint| endpoint.status.node.pending_transaction_count).sum();
         if pending_count >= previous_count {
@@ -318,7 +321,7 @@ fn run_timed_phase(
             let context = context.clone();
             scope.spawn(move || {
                 faults
-                    .inject(cluster, &context, is_finished)
+                    .run_schedule(cluster, &context, is_finished)
                     .inspect_err(|error| eprintln!("the run will fail: {error:#}"))
             })
         });
@@ -342,7 +345,7 @@ fn finish_cluster(
     violations: &mut Violations,
 ) -> anyhow::Result<()> {
     while let Err(error) = cluster.check_processes() {
-        violations.add(ViolationKind::ValidatorFailure, || format!("{error:#}"));
+        violations.add_violation(ViolationKind::ValidatorFailure, || format!("{error:#}"));
     }
     if let Target::Local { log_directory: Some(directory), .. } = target {
         let copy_log = |index| {
@@ -350,7 +353,7 @@ fn finish_cluster(
                 .map(drop)
         };
         (std::fs::create_dir_all(directory)
-            .and_then(|()| (0..cluster.validator_count()).try_for_each(copy_log)))
+            .and_then(|()| (0..cluster.get_validator_count()).try_for_each(copy_log)))
         .with_context(|| format!("cannot copy the logs to {}", directory.display()))?;
     }
     Ok(())

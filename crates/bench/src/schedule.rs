@@ -46,7 +46,7 @@ pub(crate) struct Schedule {
 
 impl Schedule {
     /// Signs `operations` on all cores. `next_nonces` is indexed by wallet and is advanced.
-    pub fn sign(
+    pub fn sign_operations(
         context: &SigningContext,
         operations: &[Operation],
         next_nonces: &mut [u64],
@@ -96,7 +96,7 @@ fn sign_chunk(context: &SigningContext, operations: &[Operation], nonces: &[u64]
         let signer_count = 1 + cosigners.len() as u8;
         let body = TransactionBody::new(envelope, cosigners, instruction);
         let (_, bytes) = body.encode_signed(&context.chain_id, |signer, id| {
-            keys.entry(signer).or_insert_with(|| derive_wallet_key(signer)).authorize(id)
+            keys.entry(signer).or_insert_with(|| derive_wallet_key(signer)).authorize_transaction(id)
         });
         let (offset, length, class) = (chunk.bytes.len() as u32, bytes.len() as u16, operation.get_class());
         chunk.entries.push(Entry { time_us, nonce, wallet, class, unaffected, offset, length, signer_count });

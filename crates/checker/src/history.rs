@@ -117,7 +117,7 @@ impl HistoryWriter {
     }
 
     /// Writes the buffered entries and the gzip trailer.
-    pub fn finish(self) -> anyhow::Result<()> {
+    pub fn finish_history(self) -> anyhow::Result<()> {
         self.0.into_inner().map_err(|error| error.into_error())?.finish()?;
         Ok(())
     }

@@ -30,7 +30,7 @@ impl CheckReport {
     }
 
     /// Counts one observation, which is a violation unless `condition` holds.
-    pub(crate) fn require(&mut self, condition: bool, describe_violation: impl FnOnce() -> String) {
+    pub(crate) fn require_condition(&mut self, condition: bool, describe_violation: impl FnOnce() -> String) {
         self.observation_count += 1;
         self.violation_count += u64::from(!condition);
         if !condition && self.violations.len() < MAX_LISTED_VIOLATIONS {
@@ -39,7 +39,7 @@ impl CheckReport {
     }
 
     pub(crate) fn require_none(&mut self, violation: Option<String>) {
-        self.require(violation.is_none(), || violation.unwrap_or_default());
+        self.require_condition(violation.is_none(), || violation.unwrap_or_default());
     }
 
     pub(crate) fn require_equal<T: Debug + PartialEq>(
@@ -49,7 +49,7 @@ impl CheckReport {
         actual: &T,
         expected: &T,
     ) {
-        self.require(actual == expected, || {
+        self.require_condition(actual == expected, || {
             format!("{source}: {subject} is {actual:?}, expected {expected:?}")
         });
     }
@@ -118,7 +118,7 @@ fn count_errors(observations: &Observations) -> BTreeMap<String, u64> {
     });
     let mut counts = BTreeMap::from([("transport".to_owned(), observations.transport_error_count)]);
     for error in refusals.chain(observations.failed_calls.iter().map(|call| &call.error)) {
-        *counts.entry(error.name().to_string()).or_default() += 1;
+        *counts.entry(error.get_name().to_string()).or_default() += 1;
     }
     counts
 }

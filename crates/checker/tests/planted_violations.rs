@@ -20,7 +20,7 @@ impl History {
         Self { header, entries: entries.collect::<Result<_, _>>().unwrap() }
     }
 
-    fn check(self) -> Report {
+    fn check_history(self) -> Report {
         check_entries(self.header, self.entries.into_iter().map(Ok)).unwrap()
     }
 
@@ -113,7 +113,7 @@ macro_rules! define_violation_tests {
             fn $test() {
                 let (mut history, plant_violation): (_, fn(&mut History)) = (History::load(), $plant);
                 plant_violation(&mut history);
-                let report = history.check();
+                let report = history.check_history();
                 assert!(list_failed_checks(&report).contains(&stringify!($check)) && !report.passed, "{report}");
             })+
         })+
@@ -283,7 +283,7 @@ fn a_network_that_stops_fails_only_the_recovery_check() {
     for quarter in 1..=4 {
         let mut history = History::load();
         history.entries.truncate(entry_count * quarter / 4);
-        assert_eq!(list_failed_checks(&history.check()), ["recovery"], "after {quarter} quarters");
+        assert_eq!(list_failed_checks(&history.check_history()), ["recovery"], "after {quarter} quarters");
     }
 }
 
@@ -291,7 +291,7 @@ fn a_network_that_stops_fails_only_the_recovery_check() {
 fn a_check_without_observations_fails_the_report() {
     let mut history = History::load();
     history.entries.retain(|entry| !matches!(entry, Entry::Call { method, .. } if method.ends_with("Proof")));
-    let report = history.check();
+    let report = history.check_history();
     assert!(list_failed_checks(&report).is_empty() && !report.passed, "{report}");
     assert!(report.to_string().contains("not exercised"));
 }
@@ -300,7 +300,7 @@ fn a_check_without_observations_fails_the_report() {
 fn an_unknown_version_is_refused() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let header = Header { promise_history_version: 2, ..History::load().header };
-    HistoryWriter::new(file.reopen().unwrap(), &header).unwrap().finish().unwrap();
+    HistoryWriter::new(file.reopen().unwrap(), &header).unwrap().finish_history().unwrap();
     let error = format!("{:#}", check_history(file.path()).unwrap_err());
     assert!(error.ends_with("line 1: promise_history_version is 2, expected 1"), "{error}");
 }

@@ -13,7 +13,7 @@ pub enum OutputFormat {
 
 impl OutputFormat {
     /// Prints `value` as JSON, or the result of `format_text`.
-    pub fn print(
+    pub fn print_result(
         self,
         value: &impl serde::Serialize,
         format_text: impl FnOnce() -> String,

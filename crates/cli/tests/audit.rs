@@ -39,9 +39,9 @@ fn audit_verifies_a_cluster_and_refuses_another_chain() {
     let mut network = TestNetwork::new_local(4);
     (network.tuning.snapshot_interval_blocks, network.tuning.snapshot_min_interval_s) = (40, 0);
     let mut cluster = LocalCluster::start(PROGRAM, network).unwrap();
-    let genesis_path = cluster.directory().get_genesis_path();
-    let snapshot_path = cluster.directory().path().join("copy.snapshot");
-    let snapshot_directory = cluster.directory().get_validator_path(0).join("data/snapshots");
+    let genesis_path = cluster.get_directory().get_genesis_path();
+    let snapshot_path = cluster.get_directory().get_path().join("copy.snapshot");
+    let snapshot_directory = cluster.get_directory().get_validator_path(0).join("data/snapshots");
     cluster.wait_until_status(0, |_| copy_snapshot(&snapshot_directory, &snapshot_path)).unwrap();
     let confirmed_height = cluster.fetch_status(0).unwrap().confirmed_height;
 
@@ -53,7 +53,7 @@ fn audit_verifies_a_cluster_and_refuses_another_chain() {
     }
 
     let other_cluster = LocalCluster::create(PROGRAM, TestNetwork::new_local(4)).unwrap();
-    let (exit_code, report) = run_audit(&cluster, &other_cluster.directory().get_genesis_path(), None);
+    let (exit_code, report) = run_audit(&cluster, &other_cluster.get_directory().get_genesis_path(), None);
     assert_eq!((exit_code, report["finding"]["height"].as_u64()), (Some(1), Some(1)), "{report}");
     assert!(report["error"].as_str().unwrap().contains("another genesis"), "{report}");
 }

@@ -98,22 +98,22 @@ fn the_manual_lists_every_configuration_key() {
 fn readiness_follows_the_quorum_while_liveness_holds() {
     let mut cluster = LocalCluster::create(PROGRAM, build_network(2)).unwrap();
     let fetch = build_fetcher(&cluster);
-    cluster.restart(0).unwrap();
+    cluster.restart_validator(0).unwrap();
     wait_for_state(&mut cluster, "starting");
     assert_eq!(fetch("/health/live").0, 200);
-    cluster.restart(1).unwrap();
+    cluster.restart_validator(1).unwrap();
     wait_for_state(&mut cluster, "ready");
-    cluster.kill(1).unwrap();
+    cluster.kill_validator(1).unwrap();
     wait_for_state(&mut cluster, "stalled");
     assert_eq!(fetch("/health/live").0, 200);
     assert!(fetch("/metrics").1.contains("mesa_state{state=\"stalled\"} 1\n"));
-    cluster.restart(1).unwrap();
+    cluster.restart_validator(1).unwrap();
     wait_for_state(&mut cluster, "ready");
     assert_eq!(count_log_lines(&cluster, "state=\"starting\""), 1);
 
-    cluster.kill(1).unwrap();
-    cluster.wipe(0).unwrap();
-    cluster.restart(0).unwrap();
+    cluster.kill_validator(1).unwrap();
+    cluster.wipe_validator(0).unwrap();
+    cluster.restart_validator(0).unwrap();
     wait_for_state(&mut cluster, "recovering");
 }
 
@@ -130,11 +130,13 @@ fn the_monitoring_port_answers_lookups_and_no_other_method() {
 #[test]
 fn a_validator_notifies_systemd_and_logs_json() {
     let cluster = LocalCluster::create(PROGRAM, build_network(1)).unwrap();
-    let socket_path = cluster.directory().path().join("notify.sock");
+    let socket_path = cluster.get_directory().get_path().join("notify.sock");
     let socket = UnixDatagram::bind(&socket_path).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
     let mut command = Command::new(PROGRAM);
-    command.args(["--output", "json", "validator", "--config"]).arg(cluster.directory().get_config_path(0));
+    command
+        .args(["--output", "json", "validator", "--config"])
+        .arg(cluster.get_directory().get_config_path(0));
     let mut child = command.env("NOTIFY_SOCKET", socket_path).stderr(Stdio::piped()).spawn().unwrap();
     let mut buffer = [0; 1024];
     let mut receive_message = || {
@@ -162,7 +164,7 @@ fn a_halt_is_reported_with_its_reason_and_logged_once() {
     cluster.send_admin_request(0, &request).unwrap();
     let mut command = Command::new(PROGRAM);
     command.args(["transfer", "--to", "2", "--amount", "1", "--rpc", &cluster.get_rpc_address(0), "--key"]);
-    let mut transfer = command.arg(cluster.directory().get_wallet_path("alice")).spawn().unwrap();
+    let mut transfer = command.arg(cluster.get_directory().get_wallet_path("alice")).spawn().unwrap();
     let is_halted = |_: &_| fetch("/metrics").1.contains("mesa_halted{reason=\"tie_break_failed\"} 1\n");
     let result = cluster.wait_until_status(0, is_halted);
     transfer.kill().and_then(|()| transfer.wait()).unwrap();

@@ -109,7 +109,7 @@ fn shards_and_repeated_runs_share_a_running_cluster_and_a_forged_history_is_repo
     }
     let merged = run_successfully(directory, "bench-merge 0.json 1.json");
     assert_eq!(merged["check"], Value::Null);
-    cluster.kill(3).unwrap();
+    cluster.kill_validator(3).unwrap();
     let repeated = run_successfully(directory, &format!("bench {rpc} {SMALL_LOAD}"));
     assert_complete_and_checked(&repeated);
     assert_eq!(merged["confirmed"], repeated["submitted"]);
@@ -149,14 +149,14 @@ fn hosts_build_the_same_genesis_and_only_their_own_validators() {
 #[test]
 fn production_network_starts_from_public_keys() {
     let directory = tempfile::tempdir().unwrap();
-    let ports = PortReservation::reserve(3).unwrap();
+    let ports = PortReservation::reserve_ports(3).unwrap();
     let (validator_key, operator_key) = (SigningKey::generate(), SigningKey::generate());
     let description = format!(
         "operator_key = '{}'\nfee_asset = {{ symbol = 'USD', decimals = 2, initial_supply = 100 }}\n\
          [[validators]]\naddress = '127.0.0.1:{}'\nstake = 5\nkey = '{}'\n",
-        operator_key.public_key(),
+        operator_key.get_public_key(),
         ports.base_port + 2,
-        validator_key.public_key(),
+        validator_key.get_public_key(),
     );
     std::fs::write(directory.path().join("network.toml"), description).unwrap();
     let result = run_successfully(
@@ -179,7 +179,7 @@ fn production_network_starts_from_public_keys() {
 #[test]
 fn cluster_resumes_its_directory_and_its_validators_die_with_it() {
     let directory = tempfile::tempdir().unwrap();
-    let ports = PortReservation::reserve(6).unwrap();
+    let ports = PortReservation::reserve_ports(6).unwrap();
     let run_and_kill_cluster = |arguments: &str| {
         let mut child = build_command(directory.path(), arguments).stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(child.stdout.take().unwrap()).lines().next();

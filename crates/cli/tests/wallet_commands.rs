@@ -24,7 +24,8 @@ impl Shell {
         network.tuning.core_count = Some(2);
         let (cluster, directory) =
             (LocalCluster::start(PROGRAM, network).unwrap(), tempfile::tempdir().unwrap());
-        std::os::unix::fs::symlink(cluster.directory().path(), directory.path().join("mesa-data")).unwrap();
+        std::os::unix::fs::symlink(cluster.get_directory().get_path(), directory.path().join("mesa-data"))
+            .unwrap();
         Self { cluster, directory }
     }
 
@@ -150,7 +151,7 @@ fn payout_pays_each_row_once_through_kills_and_a_failover() {
         child.kill().unwrap();
         child.wait().unwrap();
     }
-    shell.cluster.kill(0).unwrap();
+    shell.cluster.kill_validator(0).unwrap();
     let summary = shell.run_json("payout pay.csv --key alice");
     assert_eq!(
         summary["paid"].as_u64().unwrap() + summary["already_paid"].as_u64().unwrap(),
@@ -222,8 +223,8 @@ fn payout_signs_a_row_again_once_its_journaled_transaction_is_proven_unpaid() {
     let shell = Shell::start(1);
     shell.write_file("pay.csv", "wallet,amount,asset\n2,1,EUR\n2,20,EUR\n");
     let (alice, chain_id) = (
-        shell.cluster.directory().read_wallet("alice").unwrap(),
-        shell.cluster.directory().read_genesis().unwrap().compute_chain_id(),
+        shell.cluster.get_directory().read_wallet("alice").unwrap(),
+        shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id(),
     );
     // As if a run had died before sending: the first nonce is then taken, and the second transaction expires.
     let mut journal =
@@ -236,7 +237,7 @@ fn payout_signs_a_row_again_once_its_journaled_transaction_is_proven_unpaid() {
             reference: Default::default(),
         };
         let (_, bytes) = TransactionBody::new(envelope, Default::default(), transfer)
-            .encode_signed(&chain_id, |_, id| alice.key.authorize(id));
+            .encode_signed(&chain_id, |_, id| alice.key.authorize_transaction(id));
         let row = json!({ "payment": { "wallet": 2, "asset": 1, "amount": amount, "reference": "" }, "occurrence": 0 });
         journal += &format!("{}\n", json!({ "signed": { "row": row, "transaction": Base64(bytes.into()) } }));
     }

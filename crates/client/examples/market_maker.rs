@@ -32,8 +32,8 @@ async fn main() -> anyhow::Result<()> {
         Wallet::open(client.clone(), carol.wallet.context("the key has no wallet")?, carol.key).await?;
 
     // A production maker deposits with its main key, and quotes with a trade key that cannot withdraw.
-    if client.call(&GetOrders { market: MARKET, wallet: wallet.id() }).await?.value.is_none() {
-        let info = client.call(&GetWallet { wallet: wallet.id() }).await?.value;
+    if client.call(&GetOrders { market: MARKET, wallet: wallet.get_id() }).await?.value.is_none() {
+        let info = client.call(&GetWallet { wallet: wallet.get_id() }).await?.value;
         for (asset, amount) in DEPOSITS {
             let account = info.find_account(asset).context("the wallet has no account in the asset")?.id;
             let outcome = wallet
@@ -47,7 +47,7 @@ async fn main() -> anyhow::Result<()> {
     }
 
     let mut fills =
-        client.subscribe(Topic::Fills { wallet: wallet.id() }, Commitment::Confirmed, None).await?;
+        client.subscribe(Topic::Fills { wallet: wallet.get_id() }, Commitment::Confirmed, None).await?;
     let mut middle_price: u64 = 10_000;
     loop {
         let quotes = ShortList::try_from_iter([

@@ -32,7 +32,7 @@ async fn main() -> anyhow::Result<()> {
         let info = client.call(&GetWallet { wallet }).await?.value;
         info.find_account(AssetId::FEE).map(|account| account.id).context("the wallet has no USD account")
     };
-    let leg = Leg { from: find_account(wallet.id()).await?, to: find_account(BOB).await?, amount: 1250 };
+    let leg = Leg { from: find_account(wallet.get_id()).await?, to: find_account(BOB).await?, amount: 1250 };
     let reference = Reference::try_from_iter(*b"INV-1001")?;
 
     // This retries and fails over until the outcome is final.

@@ -120,17 +120,17 @@ impl Client {
     }
 
     /// Returns the chain's parameters.
-    pub fn genesis(&self) -> &GenesisInfo {
+    pub fn get_genesis(&self) -> &GenesisInfo {
         &self.0.genesis
     }
 
     /// Returns the stake table that checks confirmations.
-    pub fn committee(&self) -> &Committee {
+    pub fn get_committee(&self) -> &Committee {
         &self.0.committee
     }
 
     /// Returns the client's settings.
-    pub fn options(&self) -> &ClientOptions {
+    pub fn get_options(&self) -> &ClientOptions {
         &self.0.options
     }
 
@@ -159,7 +159,7 @@ impl Client {
             }
         };
         let duration_ms = duration.saturating_add(read_time.elapsed()).as_millis();
-        let slot_count = duration_ms.div_ceil(self.genesis().genesis.slot_duration_ms.into());
+        let slot_count = duration_ms.div_ceil(self.get_genesis().genesis.slot_duration_ms.into());
         Ok(Slot(slot.0.saturating_add(slot_count.try_into().unwrap_or(u64::MAX))))
     }
 
@@ -204,7 +204,8 @@ impl Client {
                 return Ok::<_, ClientError>(connection.clone());
             }
             let (connection, _) =
-                connect_checked(&endpoint.address, self.options(), Some(self.genesis().chain_id)).await?;
+                connect_checked(&endpoint.address, self.get_options(), Some(self.get_genesis().chain_id))
+                    .await?;
             Ok(slot.insert(connection).clone())
         };
         let connection = tokio::time::timeout(self.0.options.request_timeout, connect)

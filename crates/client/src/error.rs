@@ -27,7 +27,7 @@ impl ClientError {
     /// Returns the server's error code, if the server answered.
     pub fn get_code(&self) -> Option<ErrorCode> {
         match self {
-            Self::Rpc(error) => Some(error.name()),
+            Self::Rpc(error) => Some(error.get_name()),
             _ => None,
         }
     }
@@ -35,7 +35,7 @@ impl ClientError {
     /// Whether the same request may succeed later or on another validator.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::Rpc(error) => error.name().is_retryable(),
+            Self::Rpc(error) => error.get_name().is_retryable(),
             Self::InvalidInput(_) => false,
             _ => true,
         }

@@ -11,7 +11,7 @@ use mesa_types::{AccountId, BlockResult, Hash, ReceiptView, TransactionId, Walle
 
 use crate::{Client, ClientError, SignedTransaction};
 
-fn require(condition: bool, failure: &str) -> Result<(), ClientError> {
+fn require_condition(condition: bool, failure: &str) -> Result<(), ClientError> {
     condition.then_some(()).ok_or_else(|| ClientError::InvalidProof(failure.to_owned()))
 }
 
@@ -23,20 +23,26 @@ fn verify_result(
 ) -> Result<(BlockResult, Context), ClientError> {
     let ResultProof { header, results, confirmation } = proof;
     let result = *results.first().ok_or_else(|| ClientError::InvalidProof("results is empty".into()))?;
-    require(result.block_id == header.compute_id(&committee.chain_id()), "the header is another block's")?;
+    require_condition(
+        result.block_id == header.compute_id(&committee.get_chain_id()),
+        "the header is another block's",
+    )?;
     let mut result_hash = result.compute_hash();
     for descendant in &results[1..] {
-        require(descendant.parent_result_hash == result_hash, "results is not a chain")?;
+        require_condition(descendant.parent_result_hash == result_hash, "results is not a chain")?;
         result_hash = descendant.compute_hash();
     }
     let is_finalized = result_hash == confirmation.vote.root_result_hash;
-    require(
+    require_condition(
         is_finalized || result_hash == confirmation.vote.result_hash,
         "the confirmation names another result",
     )?;
     let commitment = if is_finalized { Commitment::Finalized } else { Commitment::Confirmed };
-    require(commitment >= options.commitment, "the block is confirmed, expected finalized")?;
-    require(Some(header.slot) >= options.min_context_slot, "the block is older than minContextSlot")?;
+    require_condition(commitment >= options.commitment, "the block is confirmed, expected finalized")?;
+    require_condition(
+        Some(header.slot) >= options.min_context_slot,
+        "the block is older than minContextSlot",
+    )?;
     committee
         .verify_confirmation(confirmation)
         .map_err(|error| ClientError::InvalidProof(error.to_string()))?;
@@ -72,7 +78,7 @@ pub fn verify_account_proof(
         return Err(ClientError::InvalidProof("record or state has the wrong length".into()));
     };
     let inclusion = AccountProof { account_id, account, path: proof.path.clone(), commitment, result };
-    require(inclusion.verify(), "the account is not part of the block's state")?;
+    require_condition(inclusion.verify(), "the account is not part of the block's state")?;
     Ok(Response { context, value: AccountInfo::new(account_id, &account) })
 }
 
@@ -87,9 +93,9 @@ pub fn verify_receipt_proof(
     let receipt = ReceiptView::decode_prefix(&mut &proof.receipt.0[..])
         .map_err(|error| ClientError::InvalidProof(error.to_string()))?;
     let root = proof.path.compute_root(proof.entry_index, Hash::digest(&[receipt.as_bytes()]));
-    require(root == result.receipts_hash, "the receipt is not part of the block")?;
-    require(receipt.id() == id, "the receipt is another transaction's")?;
-    require(!receipt.code().is_rejection(), "the receipt is a rejection, which is not final")?;
+    require_condition(root == result.receipts_hash, "the receipt is not part of the block")?;
+    require_condition(receipt.get_id() == id, "the receipt is another transaction's")?;
+    require_condition(!receipt.get_code().is_rejection(), "the receipt is a rejection, which is not final")?;
     Ok(Response { context, value: receipt.into() })
 }
 
@@ -102,7 +108,7 @@ impl Client {
     ) -> Result<Response<AccountInfo>, ClientError> {
         self.retry_call(|connection| async move {
             let proof = connection.read(&GetAccountProof { account }, options).await?.value;
-            verify_account_proof(self.committee(), account, &proof, options)
+            verify_account_proof(self.get_committee(), account, &proof, options)
         })
         .await
     }
@@ -115,7 +121,7 @@ impl Client {
     ) -> Result<Response<Receipt>, ClientError> {
         self.retry_call(|connection| async move {
             let proof = connection.read(&GetReceiptProof { id }, options).await?.value;
-            verify_receipt_proof(self.committee(), id, &proof, options.commitment)
+            verify_receipt_proof(self.get_committee(), id, &proof, options.commitment)
         })
         .await
     }
@@ -131,7 +137,7 @@ impl Client {
         self.retry_call(|connection| async move {
             let record = connection.read(&GetTransactionByNonce { wallet, nonce }, options).await?.value;
             let transaction = record.and_then(|record| {
-                SignedTransaction::decode(&self.genesis().chain_id, record.transaction.0).ok()
+                SignedTransaction::decode(&self.get_genesis().chain_id, record.transaction.0).ok()
             });
             let transaction =
                 transaction.filter(|found| (found.envelope.wallet, found.envelope.nonce) == (wallet, nonce));
@@ -141,7 +147,7 @@ impl Client {
                 ))
             })?;
             let proof = connection.read(&GetReceiptProof { id }, options).await?.value;
-            verify_receipt_proof(self.committee(), id, &proof, options.commitment)
+            verify_receipt_proof(self.get_committee(), id, &proof, options.commitment)
         })
         .await
     }

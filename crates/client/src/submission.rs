@@ -101,14 +101,14 @@ impl<'a> Submission<'a> {
             client,
             transactions,
             commitment,
-            deadline: Instant::now() + client.options().outcome_timeout,
+            deadline: Instant::now() + client.get_options().outcome_timeout,
             outcomes: vec![None; transactions.len()],
             may_be_held: vec![!is_first; transactions.len()],
             last_status: String::new(),
         }
     }
 
-    pub(crate) fn outcomes(&self) -> &[Option<Outcome>] {
+    pub(crate) fn get_outcomes(&self) -> &[Option<Outcome>] {
         &self.outcomes
     }
 
@@ -139,7 +139,7 @@ impl<'a> Submission<'a> {
             transactions: batch.iter().map(|index| Base64(self.transactions[*index].bytes.clone())).collect(),
             commitment: self.commitment,
             timeout_ms: Some(
-                ATTEMPT_TIMEOUT.min(self.client.options().request_timeout / 2).as_millis() as u64
+                ATTEMPT_TIMEOUT.min(self.client.get_options().request_timeout / 2).as_millis() as u64
             ),
         };
         let endpoint_index = self.client.iter_endpoint_indexes().next().expect("a client has an endpoint");
@@ -180,9 +180,9 @@ impl<'a> Submission<'a> {
             TransactionStatus::Refused { error } => {
                 use ErrorCode::{InvalidSignature, Malformed, NonceConflict, NonceTooFarAhead};
                 self.last_status = error.to_string();
-                let is_permanent = matches!(error.name(), Malformed | InvalidSignature);
-                let is_temporary =
-                    error.name().is_retryable() || matches!(error.name(), NonceConflict | NonceTooFarAhead);
+                let is_permanent = matches!(error.get_name(), Malformed | InvalidSignature);
+                let is_temporary = error.get_name().is_retryable()
+                    || matches!(error.get_name(), NonceConflict | NonceTooFarAhead);
                 (is_permanent || !is_temporary && !self.may_be_held[index])
                     .then(|| Outcome::Refused(error.into()))
             }

@@ -26,7 +26,7 @@ struct OpenSocket {
 }
 
 impl OpenSocket {
-    async fn call<M: Method>(
+    async fn call_method<M: Method>(
         &mut self,
         address: &str,
         method: &M,
@@ -47,7 +47,7 @@ impl Client {
     ) -> Result<Subscription, ClientError> {
         let request = Subscribe { subscription: 0, topic, commitment, after_height };
         let mut subscription = Subscription { client: self.clone(), request, socket: None };
-        subscription.reconnect(Instant::now() + self.options().retry_timeout).await?;
+        subscription.reconnect_socket(Instant::now() + self.get_options().retry_timeout).await?;
         Ok(subscription)
     }
 }
@@ -61,11 +61,11 @@ impl Subscription {
     /// Waits for the next notification, reconnecting as needed. It is safe to cancel, and to call again after
     /// an error.
     pub async fn receive_notification(&mut self) -> Result<Notification, ClientError> {
-        let options = *self.client.options();
+        let options = *self.client.get_options();
         let deadline = Instant::now() + options.request_timeout + options.retry_timeout;
         loop {
             let Some(socket) = &mut self.socket else {
-                self.reconnect(deadline).await?;
+                self.reconnect_socket(deadline).await?;
                 continue;
             };
             let index = socket.endpoint_index;
@@ -106,11 +106,12 @@ impl Subscription {
         Ok(notification)
     }
 
-    async fn reconnect(&mut self, deadline: Instant) -> Result<(), ClientError> {
+    async fn reconnect_socket(&mut self, deadline: Instant) -> Result<(), ClientError> {
         loop {
             let mut last_error = None;
             for index in self.client.iter_endpoint_indexes() {
-                let result = timeout(self.client.options().request_timeout, self.subscribe_at(index)).await;
+                let result =
+                    timeout(self.client.get_options().request_timeout, self.subscribe_at(index)).await;
                 match result.unwrap_or_else(|error| {
                     Err(ClientError::from_transport(self.client.get_address(index), error))
                 }) {
@@ -130,9 +131,9 @@ impl Subscription {
         let address = self.client.get_address(endpoint_index);
         let (writer, reader) = open_socket(address).await?;
         let mut socket = OpenSocket { endpoint_index, writer, reader };
-        let info = socket.call(address, &GetGenesis {}).await?.value;
-        check_chain(address, &info, Some(self.client.genesis().chain_id))?;
-        let start_height = socket.call(address, &self.request).await?.context.height;
+        let info = socket.call_method(address, &GetGenesis {}).await?.value;
+        check_chain(address, &info, Some(self.client.get_genesis().chain_id))?;
+        let start_height = socket.call_method(address, &self.request).await?.context.height;
         // A book has no cursor until its snapshot arrives.
         if !matches!(self.request.topic, Topic::Book { .. }) {
             self.request.after_height.get_or_insert(start_height);

@@ -43,7 +43,7 @@ impl Wallet {
     /// Reads the wallet's nonce and checks that `key` is its key or its trade key.
     pub async fn open(client: Client, id: WalletId, key: SigningKey) -> Result<Self, ClientError> {
         let info = client.read(&GetWallet { wallet: id }, ReadOptions::CONFIRMED).await?.value;
-        let public_key = key.public_key();
+        let public_key = key.get_public_key();
         if public_key != info.key && Some(public_key) != info.trade_key {
             let subject = format!("the key for wallet {id}");
             return Err(RpcError::from_values(
@@ -62,12 +62,12 @@ impl Wallet {
     }
 
     /// Returns the wallet id.
-    pub fn id(&self) -> WalletId {
+    pub fn get_id(&self) -> WalletId {
         self.id
     }
 
     /// Returns the client.
-    pub fn client(&self) -> &Client {
+    pub fn get_client(&self) -> &Client {
         &self.client
     }
 
@@ -161,7 +161,7 @@ impl Wallet {
             }
             let missing_nonces = submission.run_attempt().await;
             // In descending order, so that a run of unused nonces at the end is assigned again.
-            for (index, outcome) in submission.outcomes().iter().enumerate().rev() {
+            for (index, outcome) in submission.get_outcomes().iter().enumerate().rev() {
                 if let Some(outcome) = outcome.as_ref().filter(|_| !is_released[index]) {
                     is_released[index] = true;
                     self.release_nonce(transactions[index].envelope.nonce, outcome);
@@ -200,11 +200,11 @@ impl Wallet {
     }
 
     async fn estimate_expiry_slot(&self) -> Result<Slot, ClientError> {
-        self.client.estimate_slot_after(self.client.options().transaction_lifetime).await
+        self.client.estimate_slot_after(self.client.get_options().transaction_lifetime).await
     }
 
     fn sign_instruction(&self, nonce: u64, expiry_slot: Slot, instruction: Instruction) -> SignedTransaction {
-        let genesis = self.client.genesis();
+        let genesis = self.client.get_genesis();
         let envelope = Envelope {
             wallet: self.id,
             nonce,
@@ -213,7 +213,7 @@ impl Wallet {
             fee_account: self.fee_account,
         };
         let body = TransactionBody::new(envelope, ShortList::default(), instruction);
-        let (id, bytes) = body.encode_signed(&genesis.chain_id, |_, id| self.key.authorize(id));
+        let (id, bytes) = body.encode_signed(&genesis.chain_id, |_, id| self.key.authorize_transaction(id));
         SignedTransaction { id, envelope, bytes: bytes.into() }
     }
 }

@@ -41,7 +41,7 @@ impl CommitteeAuthenticator {
 
 impl Authenticator for CommitteeAuthenticator {
     fn sign_proposal(&self, block_id: BlockId) -> Signature {
-        self.keys.signing_key().sign(SigningDomain::Proposal, &block_id.0)
+        self.keys.get_signing_key().sign_digest(SigningDomain::Proposal, &block_id.0)
     }
 
     fn verify_proposal(&self, leader: ValidatorId, block_id: BlockId, signature: &Signature) -> bool {
@@ -49,7 +49,7 @@ impl Authenticator for CommitteeAuthenticator {
     }
 
     fn sign_share(&self, domain: SigningDomain, digest: &[u8; 32]) -> SignatureShare {
-        self.keys.sign_share(self.committee.scheme(), domain, digest)
+        self.keys.sign_share(self.committee.get_scheme(), domain, digest)
     }
 
     fn combine_parts(&self, parts: &[&PartialSignature]) -> Option<QuorumSignature> {

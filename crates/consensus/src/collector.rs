@@ -47,7 +47,7 @@ pub(crate) struct Collector<S> {
     /// Statements at lower positions are ignored.
     floor: u64,
     arrivals: FxHashMap<ValidatorId, VecDeque<(S, PartKey)>>,
-    /// Senders of an invalid part. Their parts are verified on arrival, so they spoil no further batch.
+    /// Senders of an invalid part. Their parts are verified on arrival, so they invalidate no further batch.
     suspects: FxHashSet<ValidatorId>,
     invalid_count: u64,
 }
@@ -81,7 +81,7 @@ impl<S: Statement> Collector<S> {
         }
         let is_suspect = self.suspects.contains(&sender);
         if !self.is_well_formed(&signature)
-            || (is_suspect && self.verify(&statement, &[&signature]).is_none())
+            || (is_suspect && self.verify_parts(&statement, &[&signature]).is_none())
         {
             self.invalid_count += 1;
             return None;
@@ -105,13 +105,17 @@ impl<S: Statement> Collector<S> {
             return None;
         }
         let protocol = self.protocol.clone();
-        let quorum = self.aggregate(&statement, |stake| protocol.stakes.is_quorum(stake))?;
-        self.complete(statement);
+        let quorum = self.aggregate_parts(&statement, |stake| protocol.stakes.is_quorum(stake))?;
+        self.complete_statement(statement);
         Some(quorum)
     }
 
     /// Returns a verified aggregate whose stake satisfies `is_enough`, and drops the invalid parts that it finds.
-    pub fn aggregate(&mut self, statement: &S, is_enough: impl Fn(u64) -> bool) -> Option<QuorumSignature> {
+    pub fn aggregate_parts(
+        &mut self,
+        statement: &S,
+        is_enough: impl Fn(u64) -> bool,
+    ) -> Option<QuorumSignature> {
         loop {
             let entry = self.get_entry(statement)?;
             let (keys, stake) = self.select_disjoint_parts(entry);
@@ -158,7 +162,7 @@ impl<S: Statement> Collector<S> {
     }
 
     /// Stops collecting `statement`, whose quorum is known.
-    pub fn complete(&mut self, statement: S) {
+    pub fn complete_statement(&mut self, statement: S) {
         self.remove_entry(&statement);
         self.completed.insert(statement);
         if self.completed.len() > MAX_COMPLETED_STATEMENTS {
@@ -257,7 +261,7 @@ impl<S: Statement> Collector<S> {
         (keys, signers.get_stake())
     }
 
-    fn verify(&self, statement: &S, signatures: &[&PartialSignature]) -> Option<QuorumSignature> {
+    fn verify_parts(&self, statement: &S, signatures: &[&PartialSignature]) -> Option<QuorumSignature> {
         let digest = statement.compute_digest(&self.protocol.chain_id);
         let aggregate = self.authenticator.combine_parts(signatures)?;
         self.authenticator.verify_aggregate(S::DOMAIN, &digest, &aggregate).then_some(aggregate)
@@ -268,7 +272,7 @@ impl<S: Statement> Collector<S> {
     fn verify_or_trace(&mut self, statement: &S, keys: &[PartKey]) -> Option<QuorumSignature> {
         let entry = self.get_entry(statement)?;
         let signatures: Vec<_> = keys.iter().map(|key| &entry.parts[key].signature).collect();
-        let aggregate = self.verify(statement, &signatures);
+        let aggregate = self.verify_parts(statement, &signatures);
         match (keys, &aggregate) {
             // BLS errors can cancel in a sum, so only a part that was verified alone is known to be valid.
             ([key], Some(_)) => self.get_entry_mut(statement)?.parts.get_mut(key)?.is_verified = true,

@@ -49,7 +49,7 @@ pub struct Faults {
 }
 
 impl Faults {
-    pub(crate) fn enforces(&self, rule: SafetyRule) -> bool {
+    pub(crate) fn enforces_rule(&self, rule: SafetyRule) -> bool {
         !self.is_active(|faults| faults.removed_rules.contains(&rule))
     }
 

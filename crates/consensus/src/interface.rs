@@ -10,7 +10,7 @@ use crate::message::{Message, Proposal};
 use crate::safety_state::{HaltReason, SafetyState};
 use crate::window::Window;
 
-/// An event for [`Core::handle`](crate::Core::handle).
+/// An event for [`Core::handle_input`](crate::Core::handle_input).
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "the variants' comments describe their fields")]
 pub enum Input {
@@ -21,7 +21,7 @@ pub enum Input {
     Certificate(Message),
     /// A proposal that `from` disseminated, relayed or served.
     Proposal { from: ValidatorId, proposal: Proposal },
-    /// [`Core::next_deadline`](crate::Core::next_deadline) has passed.
+    /// [`Core::get_next_deadline`](crate::Core::get_next_deadline) has passed.
     Tick,
     /// Answers [`Output::BuildPayload`] with [`BlockTemplate::build_block`].
     PayloadReady(Block),

@@ -24,8 +24,8 @@ pub(crate) struct Tower {
 }
 
 impl Tower {
-    /// Adopts the tower of `block` if it is higher (L1). The caller has checked [`Tower::permits`].
-    pub fn adopt(&mut self, block: &impl Lineage, depth: u64) {
+    /// Adopts the tower of `block` if it is higher (L1). The caller has checked [`Tower::permits_block`].
+    pub fn adopt_tower(&mut self, block: &impl Lineage, depth: u64) {
         let top_height = block.get_confirmed_height();
         if top_height < self.root_height + self.entries.len() as u64 {
             return;
@@ -37,20 +37,21 @@ impl Tower {
     }
 
     /// Whether an ACK or VOTE for `block` respects every lockout (L2).
-    pub fn permits(&self, block: &impl Lineage) -> bool {
+    pub fn permits_block(&self, block: &impl Lineage) -> bool {
         let Some((slot, _)) = block.get_entry(block.get_height()) else { return false };
         if self.entries.is_empty() {
             return true;
         }
         // The entries form a chain, so a block that conflicts with one conflicts with all higher ones.
-        let locked_index = (1..self.entries.len()).rev().find(|index| self.covers(*index, slot)).unwrap_or(0);
+        let locked_index =
+            (1..self.entries.len()).rev().find(|index| self.covers_slot(*index, slot)).unwrap_or(0);
         let common_height = block.get_height().min(self.root_height + locked_index as u64);
         let Some(index) = common_height.checked_sub(self.root_height) else { return false };
         block.get_entry(common_height).is_none_or(|entry| entry == self.entries[index as usize])
     }
 
     /// Whether the lockout of the entry at `index`, which is not the root, extends to `slot`.
-    fn covers(&self, index: usize, slot: Slot) -> bool {
+    fn covers_slot(&self, index: usize, slot: Slot) -> bool {
         let confirmation_count = (self.entries.len() - index) as u32;
         slot.0 <= self.entries[index].0.0.saturating_add(2u64.saturating_pow(confirmation_count))
     }
@@ -97,7 +98,7 @@ mod tests {
     /// Returns a tower with its top at height 40 and its root at height 9.
     fn build_tower() -> Tower {
         let mut tower = Tower::default();
-        tower.adopt(&Chain::new(42, None), 32);
+        tower.adopt_tower(&Chain::new(42, None), 32);
         tower
     }
 
@@ -107,8 +108,8 @@ mod tests {
         for count in 1..32u8 {
             let abandoned_height = 41 - count;
             let expiry = u64::from(abandoned_height) + (1 << count);
-            assert!(!tower.permits(&Chain::new(abandoned_height, Some(expiry))), "count {count}");
-            assert!(tower.permits(&Chain::new(abandoned_height, Some(expiry + 1))), "count {count}");
+            assert!(!tower.permits_block(&Chain::new(abandoned_height, Some(expiry))), "count {count}");
+            assert!(tower.permits_block(&Chain::new(abandoned_height, Some(expiry + 1))), "count {count}");
         }
     }
 
@@ -116,18 +117,18 @@ mod tests {
     fn root_lockout_never_expires() {
         let tower = build_tower();
         assert_eq!(tower.get_root_height(), Some(9));
-        assert!(!tower.permits(&Chain::new(9, Some(u64::MAX))));
+        assert!(!tower.permits_block(&Chain::new(9, Some(u64::MAX))));
     }
 
     #[test]
     fn ancestors_and_descendants_are_permitted() {
-        assert!((10..50).all(|length| build_tower().permits(&Chain::new(length, None))));
+        assert!((10..50).all(|length| build_tower().permits_block(&Chain::new(length, None))));
     }
 
     #[test]
     fn lower_tower_is_not_adopted() {
         let mut tower = build_tower();
-        tower.adopt(&Chain::new(41, None), 32);
+        tower.adopt_tower(&Chain::new(41, None), 32);
         assert_eq!(tower, build_tower());
     }
 }

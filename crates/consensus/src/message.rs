@@ -164,12 +164,12 @@ pub struct Proposal {
 impl Proposal {
     /// Encodes everything except the payload. The whole encoding is this prefix followed by the payload.
     pub fn encode_prefix(&self) -> Vec<u8> {
-        encode(&(FORMAT_VERSION, self.block.header(), self.leader, self.signature, &self.proofs))
+        encode(&(FORMAT_VERSION, self.block.get_header(), self.leader, self.signature, &self.proofs))
     }
 
     /// Encodes the proposal into one buffer, which copies the payload once.
     pub fn encode(&self) -> Bytes {
-        [self.encode_prefix().as_slice(), self.block.payload()].concat().into()
+        [self.encode_prefix().as_slice(), self.block.get_payload()].concat().into()
     }
 
     /// Decodes `bytes` and checks the payload against the header. The block shares `bytes`.

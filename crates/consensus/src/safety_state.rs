@@ -136,7 +136,7 @@ impl SafetyState {
     /// `existing` is its own state, if that survived. `point` must merge the points of all survivors.
     pub fn from_restart_point(chain_id: &ChainId, existing: Option<Self>, point: RestartPoint) -> Self {
         let mut state = existing.unwrap_or_else(|| Self::for_genesis(chain_id));
-        let point = point.merge(RestartPoint { fence: 0, acked: None, ..state.to_restart_point() });
+        let point = point.merge_points(RestartPoint { fence: 0, acked: None, ..state.to_restart_point() });
         state.highest_certificate = point.certificate;
         state.highest_timeout_certificate = point.timeout_certificate;
         state.restart_block = point.acked;
@@ -161,7 +161,7 @@ pub struct RestartPoint {
 
 impl RestartPoint {
     /// Combines the points of two survivors.
-    pub fn merge(self, other: Self) -> Self {
+    pub fn merge_points(self, other: Self) -> Self {
         let get_timeout_window =
             |proof: &Option<Arc<TimeoutCertificate>>| proof.as_ref().map(|proof| proof.window);
         Self {

@@ -34,7 +34,7 @@ struct MissCount {
 }
 
 impl MissCount {
-    fn record(&mut self, is_missed: bool) {
+    fn record_window(&mut self, is_missed: bool) {
         self.missed += u64::from(is_missed);
         self.total += 1;
     }
@@ -101,9 +101,9 @@ impl Schedule {
         let mut counts: BTreeMap<ValidatorId, [MissCount; 2]> = BTreeMap::new();
         for window in observed_epoch * self.epoch_length..(observed_epoch + 1) * self.epoch_length {
             let [in_epoch, in_first_rotation] = counts.entry(self.get_base_leader(window)).or_default();
-            in_epoch.record(!is_complete(window));
+            in_epoch.record_window(!is_complete(window));
             if self.is_in_first_rotation(window) {
-                in_first_rotation.record(!is_complete(window));
+                in_first_rotation.record_window(!is_complete(window));
             }
         }
         let mut candidates: Vec<_> = counts

@@ -233,7 +233,7 @@ impl BlockTree {
     /// Adds `proposal`, whose signature is valid and whose parent is in the tree, if it obeys B1 to B4.
     /// Whether its `confirmed` ancestor really is confirmed is left to the ACK rule.
     pub fn insert(&mut self, proposal: Proposal, received_at: Duration) -> Option<&mut Node> {
-        let header = *proposal.block.header();
+        let header = *proposal.block.get_header();
         let parent = self.get(header.parent_id)?;
         let (follows_parent, leader) = if is_first_slot(header.slot) {
             (header.slot > parent.slot, self.get_leader(get_window(header.slot), parent))
@@ -247,7 +247,7 @@ impl BlockTree {
             self.iter_entries(parent).take_while(|(height, ..)| *height >= parent.confirmed_height);
         let (confirmed_height, ..) = candidates.find(|(.., id)| *id == header.confirmed_id)?; // B2
         drop(candidates);
-        if proposal.block.payload().len() > self.get_payload_limit(header.height, confirmed_height) {
+        if proposal.block.get_payload().len() > self.get_payload_limit(header.height, confirmed_height) {
             return None;
         }
         let schedule = &self.protocol.schedule;
@@ -257,7 +257,7 @@ impl BlockTree {
             self.compute_exclusions(parent, header.slot)
         };
         let node = Node {
-            id: proposal.block.id(),
+            id: proposal.block.get_id(),
             slot: header.slot,
             height: header.height,
             parent_id: header.parent_id,
@@ -304,7 +304,7 @@ impl BlockTree {
     }
 
     /// Extends the trunk to the viable block `id`, and marks the blocks that conflict with it.
-    pub fn confirm(&mut self, id: BlockId) {
+    pub fn confirm_block(&mut self, id: BlockId) {
         let previous_tip_slot = self.get_trunk_tip().slot;
         let new_nodes = self.iter_ancestors(&self.nodes[&id]).take_while(|node| !self.is_on_trunk(node));
         let new_entries: Vec<_> = new_nodes.map(|node| (node.slot, node.id)).collect();
@@ -323,7 +323,7 @@ impl BlockTree {
     }
 
     /// Makes the trunk block `id` the base, and drops everything that does not descend from it.
-    pub fn finalize(&mut self, id: BlockId) {
+    pub fn finalize_block(&mut self, id: BlockId) {
         let base_height = self.nodes[&id].height;
         for height in self.get_base().height..base_height {
             self.recent_results.push_front(self.get_trunk_node(height).and_then(|node| node.result_hash));

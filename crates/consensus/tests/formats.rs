@@ -35,27 +35,28 @@ fn encodings_match_their_fixtures() {
     let mut proposal = harness.sign_block(&harness.build_template(4, None), 3);
     let (ack, certificate) = (build_ack(&proposal), harness.build_certificate(&proposal));
     harness.receive_proposal(&proposal);
-    let outputs = harness.receive(1, Message::Certificate(certificate.clone()));
+    let outputs = harness.receive_message(1, Message::Certificate(certificate.clone()));
     let vote = find_vote(&outputs).unwrap();
-    let confirmation = Confirmation { vote, signature: harness.aggregate(1..4, vote) };
+    let confirmation = Confirmation { vote, signature: harness.aggregate_shares(1..4, vote) };
     let timeout = Timeout { window: 1, high_slot: Slot(4) };
-    let groups = vec![(timeout.high_slot, harness.aggregate(1..4, timeout))];
+    let groups = vec![(timeout.high_slot, harness.aggregate_shares(1..4, timeout))];
     let timeout_certificate =
         Arc::new(TimeoutCertificate { window: 1, groups, certificate: (*certificate).clone() });
     let history = SignedHistory {
-        proposal: Some((*proposal.block.header(), proposal.signature)),
+        proposal: Some((*proposal.block.get_header(), proposal.signature)),
         ..Default::default()
     };
     let messages = vec![
         Message::Ack(Signed {
             statement: ack,
-            signature: PartialSignature::Aggregate(harness.aggregate(1..3, ack)),
+            signature: PartialSignature::Aggregate(harness.aggregate_shares(1..3, ack)),
         }),
-        Message::Vote(harness.sign(1, vote)),
-        Message::Timeout(harness.sign(1, timeout), certificate.clone()),
-        Message::Veto(
-            harness.sign(1, Veto { slot: ack.slot, block_id: ack.block_id, auditor_result_hash: Hash::ZERO }),
-        ),
+        Message::Vote(harness.sign_statement(1, vote)),
+        Message::Timeout(harness.sign_statement(1, timeout), certificate.clone()),
+        Message::Veto(harness.sign_statement(
+            1,
+            Veto { slot: ack.slot, block_id: ack.block_id, auditor_result_hash: Hash::ZERO },
+        )),
         Message::Certificate(Arc::new(BlockCertificate::Votes(confirmation.clone()))),
         Message::TimeoutCertificate(timeout_certificate.clone()),
         Message::BlockRequest(ack.block_id),
@@ -102,5 +103,5 @@ fn a_decoded_proposal_shares_its_payload() {
     let harness = Harness::start(SignatureScheme::Ed25519, 4);
     let bytes = harness.sign_block(&harness.build_template(4, None), 100).encode();
     let decoded = Proposal::decode(&harness.protocol.get_chain_id(), bytes.clone()).unwrap();
-    assert_eq!(decoded.block.payload().as_ptr_range().end, bytes.as_ptr_range().end);
+    assert_eq!(decoded.block.get_payload().as_ptr_range().end, bytes.as_ptr_range().end);
 }

@@ -18,7 +18,7 @@ fn certify_chain(harness: &mut Harness, count: u64) -> Vec<Proposal> {
     for slot in 4..4 + count {
         let proposal = harness.sign_block(&harness.build_template(slot, chain.last()), 0);
         harness.receive_proposal(&proposal);
-        harness.receive(1, Message::Certificate(harness.build_certificate(&proposal)));
+        harness.receive_message(1, Message::Certificate(harness.build_certificate(&proposal)));
         chain.push(proposal);
     }
     chain
@@ -27,7 +27,7 @@ fn certify_chain(harness: &mut Harness, count: u64) -> Vec<Proposal> {
 fn build_confirmation(harness: &Harness, vote: Vote) -> Message {
     Message::Certificate(Arc::new(BlockCertificate::Votes(Confirmation {
         vote,
-        signature: harness.aggregate(1..4, vote),
+        signature: harness.aggregate_shares(1..4, vote),
     })))
 }
 
@@ -37,9 +37,10 @@ fn confirm_next(harness: &mut Harness, chain: &mut Vec<Proposal>) -> Option<Vote
     template.confirmed_id = template.parent_id;
     let proposal = harness.sign_block(&template, 0);
     harness.receive_proposal(&proposal);
-    let vote = find_vote(&harness.receive(1, Message::Certificate(harness.build_certificate(&proposal))));
+    let vote =
+        find_vote(&harness.receive_message(1, Message::Certificate(harness.build_certificate(&proposal))));
     chain.push(proposal);
-    vote.inspect(|vote| drop(harness.receive(1, build_confirmation(harness, *vote))))
+    vote.inspect(|vote| drop(harness.receive_message(1, build_confirmation(harness, *vote))))
 }
 
 #[test]
@@ -49,7 +50,7 @@ fn blocks_that_break_b1_b2_or_b4_are_not_stored() {
     let mut wrong_leader = harness.sign_block(&valid, 0);
     wrong_leader.leader = ValidatorId((wrong_leader.leader.0 + 1) % 4);
     wrong_leader.signature =
-        harness.build_authenticator(wrong_leader.leader.0).sign_proposal(wrong_leader.block.id());
+        harness.build_authenticator(wrong_leader.leader.0).sign_proposal(wrong_leader.block.get_id());
     let invalid = [
         wrong_leader,
         harness.sign_block(&BlockTemplate { slot: Slot(5), ..valid.clone() }, 0),
@@ -75,11 +76,12 @@ fn an_unproven_confirmed_ancestor_gets_no_ack_until_its_confirmation_arrives() {
     let first = harness.sign_block(&harness.build_template(4, None), 0);
     harness.receive_proposal(&first);
     let vote =
-        find_vote(&harness.receive(1, Message::Certificate(harness.build_certificate(&first)))).unwrap();
+        find_vote(&harness.receive_message(1, Message::Certificate(harness.build_certificate(&first))))
+            .unwrap();
     let template =
-        BlockTemplate { confirmed_id: first.block.id(), ..harness.build_template(5, Some(&first)) };
+        BlockTemplate { confirmed_id: first.block.get_id(), ..harness.build_template(5, Some(&first)) };
     assert!(!has_ack(&harness.receive_proposal(&harness.sign_block(&template, 0))));
-    assert!(has_ack(&harness.receive(1, build_confirmation(&harness, vote))));
+    assert!(has_ack(&harness.receive_message(1, build_confirmation(&harness, vote))));
 }
 
 #[test]
@@ -98,7 +100,7 @@ fn the_root_is_31_blocks_below_the_confirmed_ancestor() {
     let (mut harness, mut chain) = (start(), Vec::new());
     let votes: Vec<_> = (0..34).map(|_| confirm_next(&mut harness, &mut chain).unwrap()).collect();
     assert_eq!(votes[31].root_id, harness.get_genesis_id());
-    assert_eq!(votes[33].root_id, chain[1].block.id());
+    assert_eq!(votes[33].root_id, chain[1].block.get_id());
     assert_eq!(harness.core.get_status().finalized_height, 2);
 }
 
@@ -107,13 +109,15 @@ fn a_veto_holds_finalization_and_covering_votes_until_the_rerun() {
     let (mut harness, mut chain) = (start(), Vec::new());
     (0..32).for_each(|_| assert!(confirm_next(&mut harness, &mut chain).is_some()));
     let Ack { slot, block_id } = build_ack(&chain[0]);
-    let outputs = harness
-        .receive(2, Message::Veto(harness.sign(2, Veto { slot, block_id, auditor_result_hash: Hash::ZERO })));
+    let outputs = harness.receive_message(
+        2,
+        Message::Veto(harness.sign_statement(2, Veto { slot, block_id, auditor_result_hash: Hash::ZERO })),
+    );
     assert!(outputs.iter().any(|output| matches!(output, Output::Recheck(id) if *id == block_id)));
     assert_eq!(confirm_next(&mut harness, &mut chain), None);
 
     let result_hash = Hash(block_id.0);
-    let (slot, tip_id) = (Slot(36), chain[32].block.id());
+    let (slot, tip_id) = (Slot(36), chain[32].block.get_id());
     let vote = Vote {
         slot,
         block_id: tip_id,
@@ -121,10 +125,13 @@ fn a_veto_holds_finalization_and_covering_votes_until_the_rerun() {
         root_id: block_id,
         root_result_hash: result_hash,
     };
-    harness.receive(1, build_confirmation(&harness, vote));
+    harness.receive_message(1, build_confirmation(&harness, vote));
     let status = harness.core.get_status();
     assert_eq!((status.confirmed_height, status.finalized_height), (33, 0));
-    assert_eq!(find_vote(&harness.handle(Input::TieBreakSettled { block_id, result_hash })), Some(vote));
+    assert_eq!(
+        find_vote(&harness.handle_input(Input::TieBreakSettled { block_id, result_hash })),
+        Some(vote)
+    );
     assert_eq!(harness.core.get_status().finalized_height, 1);
 }
 
@@ -134,9 +141,11 @@ fn a_certificate_that_conflicts_with_a_confirmed_block_halts() {
     confirm_next(&mut harness, &mut chain);
     let fork = harness.sign_block(&harness.build_template(8, None), 0);
     harness.receive_proposal(&fork);
-    harness.receive(1, Message::Certificate(harness.build_certificate(&fork)));
-    let expected =
-        HaltReason::ConflictingCertificate { block_id: fork.block.id(), confirmed_id: chain[0].block.id() };
+    harness.receive_message(1, Message::Certificate(harness.build_certificate(&fork)));
+    let expected = HaltReason::ConflictingCertificate {
+        block_id: fork.block.get_id(),
+        confirmed_id: chain[0].block.get_id(),
+    };
     assert_eq!(harness.core.get_status().halt, Some(expected));
 }
 
@@ -147,14 +156,14 @@ fn a_resent_timeout_carries_the_current_entry_proof() {
     let mut chain = certify_chain(&mut harness, 3);
     let certificate = (*harness.build_certificate(&chain[2])).clone();
     let timeout = Timeout { window: 1, high_slot: Slot(6) };
-    let groups = vec![(timeout.high_slot, harness.aggregate(1..4, timeout))];
-    harness.receive(
+    let groups = vec![(timeout.high_slot, harness.aggregate_shares(1..4, timeout))];
+    harness.receive_message(
         1,
         Message::TimeoutCertificate(Arc::new(TimeoutCertificate { window: 1, groups, certificate })),
     );
     harness.advance_time(200);
     chain.push(harness.sign_block(&harness.build_template(7, chain.last()), 0));
-    harness.receive(1, Message::Certificate(harness.build_certificate(&chain[3])));
+    harness.receive_message(1, Message::Certificate(harness.build_certificate(&chain[3])));
     harness.advance_time(20);
     let outputs = harness.advance_time(180);
     let [Message::Timeout(signed, certificate)] = list_broadcasts(&outputs)[..] else {
@@ -169,8 +178,8 @@ fn only_the_leaders_own_timeout_ends_the_wait_for_its_window() {
     let leader = harness.protocol.get_base_leader(1).0;
     let certificate = Arc::new(BlockCertificate::Genesis(harness.get_genesis_id()));
     for (signer, expected_count) in [(leader % 3 + 1, 0), (leader, 1)] {
-        let timeout = harness.sign(signer, Timeout { window: 1, high_slot: Slot::GENESIS });
-        harness.receive(signer, Message::Timeout(timeout, certificate.clone()));
+        let timeout = harness.sign_statement(signer, Timeout { window: 1, high_slot: Slot::GENESIS });
+        harness.receive_message(signer, Message::Timeout(timeout, certificate.clone()));
         assert_eq!(harness.core.get_status().counters.timeout_count, expected_count);
     }
 }
@@ -180,7 +189,7 @@ fn an_intact_disk_needs_only_its_overlay_neighbors() {
     let neighbors = [1, 2].map(ValidatorId).to_vec();
     let mut harness =
         Harness::new(SignatureScheme::Bls, 10, |config| config.restart_peers = Some(neighbors.clone()));
-    let outputs = harness.handle(Input::ReplayFinished);
+    let outputs = harness.handle_input(Input::ReplayFinished);
     let recipients = outputs
         .iter()
         .filter_map(|output| if let Output::Send { to, .. } = output { Some(*to) } else { None });
@@ -195,7 +204,7 @@ fn an_intact_disk_needs_only_its_overlay_neighbors() {
 fn a_start_is_delayed_only_briefly_when_half_of_the_neighbors_are_down() {
     let neighbors = [1, 2].map(ValidatorId).to_vec();
     let mut harness = Harness::new(SignatureScheme::Bls, 10, |config| config.restart_peers = Some(neighbors));
-    harness.handle(Input::ReplayFinished);
+    harness.handle_input(Input::ReplayFinished);
     harness.reply_to_restart(1);
     for expected in
         [RecoveryPhase::Starting, RecoveryPhase::Starting, RecoveryPhase::Starting, RecoveryPhase::Active]
@@ -209,18 +218,21 @@ fn a_start_is_delayed_only_briefly_when_half_of_the_neighbors_are_down() {
 fn restoring_needs_an_unbroken_and_long_enough_chain_of_headers() {
     let (mut harness, mut chain) = (start(), Vec::new());
     (0..220).for_each(|_| assert!(confirm_next(&mut harness, &mut chain).is_some()));
-    let headers: Vec<_> = chain.iter().rev().map(|proposal| *proposal.block.header()).collect();
+    let headers: Vec<_> = chain.iter().rev().map(|proposal| *proposal.block.get_header()).collect();
     let restore = |headers: &[_]| {
         let restore = Restore {
-            base_id: chain[219].block.id(),
+            base_id: chain[219].block.get_id(),
             headers: headers.to_vec(),
             ..Restore::from_genesis(&harness.protocol, None)
         };
-        harness.restore(restore).map(|core| core.get_status().finalized_height)
+        harness.restore_state(restore).map(|core| core.get_status().finalized_height)
     };
     // The base is at slot 223, in epoch 3. Epoch 1 starts at slot 64, which is 160 headers back.
     assert_eq!(restore(&headers[..160]), Ok(220));
-    assert_eq!(restore(&headers[..159]), Err(RestoreError::MissingHeader { block_id: chain[60].block.id() }));
+    assert_eq!(
+        restore(&headers[..159]),
+        Err(RestoreError::MissingHeader { block_id: chain[60].block.get_id() })
+    );
     assert!(matches!(restore(&headers[1..]), Err(RestoreError::BrokenChain { .. })));
 }
 
@@ -230,14 +242,14 @@ fn a_snapshot_that_covers_the_vetoed_block_ends_the_halt() {
     (0..3).for_each(|_| assert!(confirm_next(&mut harness, &mut chain).is_some()));
     let mut halted = start();
     halted.receive_proposal(&chain[0]);
-    let outputs = halted.handle(Input::TieBreakFailed { block_id: chain[0].block.id() });
+    let outputs = halted.handle_input(Input::TieBreakFailed { block_id: chain[0].block.get_id() });
     let Some(Output::Persist { state, .. }) = outputs.last() else { panic!("{outputs:?}") };
     let from_genesis = Restore::from_genesis(&harness.protocol, Some((**state).clone()));
-    let headers = chain.iter().rev().map(|proposal| *proposal.block.header()).collect();
-    let from_snapshot = Restore { base_id: chain[2].block.id(), headers, ..from_genesis.clone() };
+    let headers = chain.iter().rev().map(|proposal| *proposal.block.get_header()).collect();
+    let from_snapshot = Restore { base_id: chain[2].block.get_id(), headers, ..from_genesis.clone() };
     for (restore, stays_halted) in [(from_genesis, true), (from_snapshot, false)] {
-        harness.core = harness.restore(restore).unwrap();
-        harness.handle(Input::ReplayFinished);
+        harness.core = harness.restore_state(restore).unwrap();
+        harness.handle_input(Input::ReplayFinished);
         assert_eq!(harness.core.get_status().halt.is_some(), stays_halted);
     }
 }

@@ -46,7 +46,7 @@ fn main() {
         measure_operation("from_verified_genesis", 3, || Committee::from_verified_genesis(&genesis).unwrap());
         let committee = measure_operation("Committee::new", 3, || Committee::new(&genesis).unwrap());
         measure_operation("sign_share", 101, || keys[0].sign_share(scheme, domain, &digest));
-        let shares: Vec<_> = (0..committee.quorum_stake() as u16)
+        let shares: Vec<_> = (0..committee.get_quorum_stake() as u16)
             .zip(&keys)
             .map(|(index, keys)| (ValidatorId(index), keys.sign_share(scheme, domain, &digest)))
             .collect();

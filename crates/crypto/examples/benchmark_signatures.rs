@@ -47,13 +47,23 @@ fn build_checks(count: usize, use_zipf: bool) -> Vec<SignatureCheck> {
         let wallet = if use_zipf { WALLET_COUNT.powf(rand::rng().random()) as usize } else { index };
         let key = SigningKey::from_seed(Hash::digest(&[&wallet.to_le_bytes()]).0);
         let (domain, digest) = (SigningDomain::Transaction, rand::random());
-        SignatureCheck { public_key: key.public_key(), signature: key.sign(domain, &digest), domain, digest }
+        SignatureCheck {
+            public_key: key.get_public_key(),
+            signature: key.sign_digest(domain, &digest),
+            domain,
+            digest,
+        }
     };
     (0..count).map(build_check).collect()
 }
 
 /// Returns the mean over the threads of the microseconds per signature. The first batch is a warm-up.
-fn time_verifier(checks: &[SignatureCheck], batch_size: usize, thread_count: usize, verify: Verifier) -> f64 {
+fn measure_verifier(
+    checks: &[SignatureCheck],
+    batch_size: usize,
+    thread_count: usize,
+    verify: Verifier,
+) -> f64 {
     let run_thread = || {
         assert!(verify(&checks[..batch_size]), "wrong verdict");
         let start = Instant::now();
@@ -92,7 +102,7 @@ fn main() {
         let mut samples = vec![Vec::new(); verifiers.len()];
         for _ in 0..arguments.rounds {
             for ((_, verify), samples) in verifiers.iter().zip(&mut samples) {
-                samples.push(time_verifier(checks, batch_size, arguments.threads, verify));
+                samples.push(measure_verifier(checks, batch_size, arguments.threads, verify));
             }
         }
         print!("{batch_size:>5}");

@@ -25,7 +25,7 @@ struct Case {
 }
 
 impl Case {
-    fn print(&self, category: &str, is_valid: bool) {
+    fn print_case(&self, category: &str, is_valid: bool) {
         let [key, commitment, response] = [self.key, self.commitment, self.response].map(hex::encode);
         let verdict = if is_valid { "valid" } else { "invalid" };
         println!("{category} {verdict} {key} {commitment}{response} {}", hex::encode(self.message));
@@ -54,7 +54,7 @@ impl Generator {
         self.generate_point(EdwardsPoint::identity())
     }
 
-    fn sign(&mut self, (key, secret): KnownPoint, (commitment, nonce): KnownPoint) -> Case {
+    fn sign_case(&mut self, (key, secret): KnownPoint, (commitment, nonce): KnownPoint) -> Case {
         let message = build_signed_message(SigningDomain::Transaction, &self.generate_bytes());
         let hash = digest(&SHA512, &[&commitment[..], &key, &message].concat());
         let challenge = Scalar::from_bytes_mod_order_wide(hash.as_ref().try_into().expect("64 bytes"));
@@ -63,14 +63,16 @@ impl Generator {
 
     fn generate_regular_case(&mut self) -> Case {
         let (key, commitment) = (self.generate_regular_point(), self.generate_regular_point());
-        self.sign(key, commitment)
+        self.sign_case(key, commitment)
     }
 
     /// Prints two cases that use `encoding` as A and as R, as if it were a point of small order.
     fn print_substitutions(&mut self, category: &str, encoding: Encoding, is_valid: bool) {
         let regular_point = self.generate_regular_point();
-        self.sign((encoding, Scalar::ZERO), regular_point).print(&format!("{category}_key"), is_valid);
-        self.sign(regular_point, (encoding, Scalar::ZERO)).print(&format!("{category}_commitment"), is_valid);
+        self.sign_case((encoding, Scalar::ZERO), regular_point)
+            .print_case(&format!("{category}_key"), is_valid);
+        self.sign_case(regular_point, (encoding, Scalar::ZERO))
+            .print_case(&format!("{category}_commitment"), is_valid);
     }
 }
 
@@ -102,22 +104,24 @@ fn main() {
 
     for &key in &small_order {
         for &commitment in &small_order {
-            generator.sign((key, Scalar::ZERO), (commitment, Scalar::ZERO)).print("small_order_pair", true);
+            generator
+                .sign_case((key, Scalar::ZERO), (commitment, Scalar::ZERO))
+                .print_case("small_order_pair", true);
         }
-        let case = generator.sign((key, Scalar::ZERO), (key, Scalar::ZERO));
-        case.add_to_response(Scalar::ONE).print("small_order_wrong_response", false);
-        Case { response: encode_integer(&order), ..case }.print("response_equal_to_order", false);
+        let case = generator.sign_case((key, Scalar::ZERO), (key, Scalar::ZERO));
+        case.add_to_response(Scalar::ONE).print_case("small_order_wrong_response", false);
+        Case { response: encode_integer(&order), ..case }.print_case("response_equal_to_order", false);
         generator.print_substitutions("small_order", key, true);
         let negated_base_point = (EdwardsPoint::mul_base(&-Scalar::ONE).compress().0, -Scalar::ONE);
-        generator.sign((key, Scalar::ZERO), negated_base_point).print("largest_response", true);
+        generator.sign_case((key, Scalar::ZERO), negated_base_point).print_case("largest_response", true);
     }
     for key_torsion in EIGHT_TORSION {
         for commitment_torsion in EIGHT_TORSION {
             let (key, commitment) =
                 (generator.generate_point(key_torsion), generator.generate_point(commitment_torsion));
-            let case = generator.sign(key, commitment);
-            case.print("mixed_order", true);
-            case.add_to_response(Scalar::ONE).print("mixed_order_wrong_response", false);
+            let case = generator.sign_case(key, commitment);
+            case.print_case("mixed_order", true);
+            case.add_to_response(Scalar::ONE).print_case("mixed_order_wrong_response", false);
         }
     }
     // The logarithm of these points is unknown, or they are not on the curve.
@@ -133,7 +137,7 @@ fn main() {
     for multiple in 1..=15u8 {
         let case = generator.generate_regular_case();
         let response = BigUint::from_bytes_le(&case.response) + &order * multiple;
-        Case { response: encode_integer(&response), ..case }.print("response_plus_order", false);
+        Case { response: encode_integer(&response), ..case }.print_case("response_plus_order", false);
     }
     for bit in [0, 1, 50, 51, 63, 64, 102, 127, 128, 153, 204, 251, 252, 253, 254, 255] {
         for field_index in 0..4 {
@@ -141,14 +145,14 @@ fn main() {
             let fields =
                 [&mut case.key[..], &mut case.commitment, &mut case.response, &mut case.message[6..]];
             fields[field_index][bit / 8] ^= 1 << (bit % 8);
-            case.print("bit_flip", false);
+            case.print_case("bit_flip", false);
         }
     }
     // The errors of two consecutive lines cancel in a sum without random weights.
     for _ in 0..16 {
         let error = Scalar::from_bytes_mod_order(generator.generate_bytes());
-        generator.generate_regular_case().add_to_response(error).print("cancelling_pair", false);
-        generator.generate_regular_case().add_to_response(-error).print("cancelling_pair", false);
-        generator.generate_regular_case().print("regular", true);
+        generator.generate_regular_case().add_to_response(error).print_case("cancelling_pair", false);
+        generator.generate_regular_case().add_to_response(-error).print_case("cancelling_pair", false);
+        generator.generate_regular_case().print_case("regular", true);
     }
 }

@@ -90,32 +90,32 @@ impl Committee {
     }
 
     /// The chain id.
-    pub fn chain_id(&self) -> ChainId {
+    pub fn get_chain_id(&self) -> ChainId {
         self.chain_id
     }
 
     /// The scheme of shares and quorum signatures.
-    pub fn scheme(&self) -> SignatureScheme {
+    pub fn get_scheme(&self) -> SignatureScheme {
         if self.bls_keys.is_some() { SignatureScheme::Bls } else { SignatureScheme::Ed25519 }
     }
 
     /// The number of validators.
-    pub fn validator_count(&self) -> usize {
+    pub fn get_validator_count(&self) -> usize {
         self.stakes.len()
     }
 
     /// The stakes, indexed by validator id.
-    pub fn stakes(&self) -> &[u64] {
+    pub fn get_stakes(&self) -> &[u64] {
         &self.stakes
     }
 
     /// The sum of all stakes.
-    pub fn total_stake(&self) -> u64 {
+    pub fn get_total_stake(&self) -> u64 {
         self.total_stake
     }
 
     /// The lowest stake that is more than 2/3 of the total.
-    pub fn quorum_stake(&self) -> u64 {
+    pub fn get_quorum_stake(&self) -> u64 {
         self.quorum_stake
     }
 
@@ -160,7 +160,7 @@ impl Committee {
         let signers = self.collect_signers(shares.iter().map(|(signer, _)| *signer))?;
         let (mut ed25519_shares, mut bls_shares) = (Vec::new(), Vec::new());
         for (signer, share) in shares {
-            match (share, self.scheme()) {
+            match (share, self.get_scheme()) {
                 (SignatureShare::Ed25519(signature), SignatureScheme::Ed25519) => {
                     ed25519_shares.push((*signer, *signature))
                 }
@@ -253,7 +253,7 @@ impl Committee {
         &self,
         signers: impl IntoIterator<Item = ValidatorId>,
     ) -> Result<SignerSet, QuorumError> {
-        let validator_count = self.validator_count();
+        let validator_count = self.get_validator_count();
         let mut set = SignerSet::new(validator_count);
         let mut is_empty = true;
         for signer in signers {
@@ -270,12 +270,12 @@ impl Committee {
 
     /// Checks the bitmap, the scheme and the signature count of `aggregate`.
     fn check_structure(&self, aggregate: &QuorumSignature) -> Result<(), QuorumError> {
-        let validator_count = self.validator_count();
+        let validator_count = self.get_validator_count();
         if !aggregate.signers.is_well_formed(validator_count) {
             return Err(QuorumError::MalformedSignerSet { validator_count });
         }
         let signer_count = aggregate.signers.iter().count();
-        match (&aggregate.data, self.scheme()) {
+        match (&aggregate.data, self.get_scheme()) {
             _ if signer_count == 0 => Err(QuorumError::NoSigners),
             (SignatureData::Ed25519(signatures), SignatureScheme::Ed25519)
                 if signatures.len() != signer_count =>

@@ -77,8 +77,8 @@ impl KeyFile {
             return Err(KeyFileError::Permissions { path: path.into(), mode });
         }
         let key = SigningKey::from_seed(fields.seed);
-        if key.public_key() != fields.public_key {
-            let (expected, actual) = (key.public_key(), fields.public_key);
+        if key.get_public_key() != fields.public_key {
+            let (expected, actual) = (key.get_public_key(), fields.public_key);
             return Err(KeyFileError::KeyMismatch { path: path.into(), expected, actual });
         }
         Ok(Self { key, wallet: fields.wallet })
@@ -111,8 +111,8 @@ impl KeyFile {
     fn create_file(&self, path: &Path) -> io::Result<()> {
         let fields = KeyFileFields {
             version: KEY_FILE_VERSION,
-            public_key: self.key.public_key(),
-            seed: self.key.seed(),
+            public_key: self.key.get_public_key(),
+            seed: self.key.get_seed(),
             wallet: self.wallet,
         };
         let text = serde_json::to_string_pretty(&fields)? + "\n";

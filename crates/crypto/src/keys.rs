@@ -36,25 +36,25 @@ impl SigningKey {
     }
 
     /// The secret seed.
-    pub fn seed(&self) -> [u8; 32] {
+    pub fn get_seed(&self) -> [u8; 32] {
         self.seed
     }
 
     /// The public key.
-    pub fn public_key(&self) -> PublicKey {
+    pub fn get_public_key(&self) -> PublicKey {
         self.public_key
     }
 
     /// Signs `digest` in `domain`. The signature is deterministic.
-    pub fn sign(&self, domain: SigningDomain, digest: &[u8; 32]) -> Signature {
+    pub fn sign_digest(&self, domain: SigningDomain, digest: &[u8; 32]) -> Signature {
         bytemuck::pod_read_unaligned(self.key_pair.sign(&build_signed_message(domain, digest)).as_ref())
     }
 
     /// Signs a transaction.
-    pub fn authorize(&self, transaction_id: &TransactionId) -> Authorization {
+    pub fn authorize_transaction(&self, transaction_id: &TransactionId) -> Authorization {
         Authorization {
             public_key: self.public_key,
-            signature: self.sign(SigningDomain::Transaction, &transaction_id.0),
+            signature: self.sign_digest(SigningDomain::Transaction, &transaction_id.0),
         }
     }
 }
@@ -93,12 +93,12 @@ impl ValidatorKeys {
     }
 
     /// The Ed25519 key, which signs proposals and shards and authenticates connections.
-    pub fn signing_key(&self) -> &SigningKey {
+    pub fn get_signing_key(&self) -> &SigningKey {
         &self.signing_key
     }
 
     /// The Ed25519 public key.
-    pub fn public_key(&self) -> PublicKey {
+    pub fn get_public_key(&self) -> PublicKey {
         self.signing_key.public_key
     }
 
@@ -110,7 +110,7 @@ impl ValidatorKeys {
         digest: &[u8; 32],
     ) -> SignatureShare {
         match scheme {
-            SignatureScheme::Ed25519 => SignatureShare::Ed25519(self.signing_key.sign(domain, digest)),
+            SignatureScheme::Ed25519 => SignatureShare::Ed25519(self.signing_key.sign_digest(domain, digest)),
             SignatureScheme::Bls => {
                 SignatureShare::Bls(bls::sign_message(&self.bls_key, &build_signed_message(domain, digest)))
             }
@@ -120,7 +120,7 @@ impl ValidatorKeys {
     /// Builds this validator's genesis entry. It has a BLS identity only if `scheme` is BLS.
     pub fn to_validator_info(&self, stake: u64, scheme: SignatureScheme) -> ValidatorInfo {
         let bls = (scheme == SignatureScheme::Bls).then(|| bls::build_identity(&self.bls_key));
-        ValidatorInfo { stake, key: self.public_key(), bls }
+        ValidatorInfo { stake, key: self.get_public_key(), bls }
     }
 }
 
@@ -128,7 +128,7 @@ impl std::fmt::Debug for ValidatorKeys {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter
             .debug_struct("ValidatorKeys")
-            .field("public_key", &self.public_key())
+            .field("public_key", &self.get_public_key())
             .finish_non_exhaustive()
     }
 }

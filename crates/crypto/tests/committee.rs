@@ -46,7 +46,7 @@ fn sign_shares(
 }
 
 fn build_aggregate(committee: &Committee, signers: impl IntoIterator<Item = u16>) -> QuorumSignature {
-    committee.aggregate_shares(&sign_shares(committee.scheme(), &DIGEST, signers)).unwrap()
+    committee.aggregate_shares(&sign_shares(committee.get_scheme(), &DIGEST, signers)).unwrap()
 }
 
 fn build_committees() -> [Committee; 2] {
@@ -86,7 +86,7 @@ fn a_confirmation_needs_more_than_two_thirds_of_the_stake() {
     for committee in build_committees() {
         let confirm = |signers: [u16; 6]| {
             let shares =
-                sign_shares(committee.scheme(), &vote.compute_digest(&committee.chain_id()), signers);
+                sign_shares(committee.get_scheme(), &vote.compute_digest(&committee.get_chain_id()), signers);
             Confirmation { vote, signature: committee.aggregate_shares(&shares).unwrap() }
         };
         let expected = QuorumError::InsufficientStake { expected: 53, actual: 52 };
@@ -121,9 +121,9 @@ fn an_aggregate_with_an_invalid_share_is_refused() {
             let aggregate = committee.aggregate_shares(shares);
             aggregate.and_then(|aggregate| committee.verify_aggregate(DOMAIN, &DIGEST, &aggregate)).is_ok()
         };
-        let mut shares = sign_shares(committee.scheme(), &DIGEST, 0..12);
+        let mut shares = sign_shares(committee.get_scheme(), &DIGEST, 0..12);
         assert!(verify_shares(&shares));
-        shares[2] = sign_shares(committee.scheme(), &[0; 32], [2])[0];
+        shares[2] = sign_shares(committee.get_scheme(), &[0; 32], [2])[0];
         shares[3] = sign_shares(other_scheme, &DIGEST, [3])[0];
         shares[7].1 = SignatureShare::Bls(BlsSignature([0xff; 96]));
         shares[11].0 = ValidatorId(500);

@@ -45,7 +45,7 @@ fn an_existing_key_is_never_replaced() {
 
     KeyFile::record_wallet(&path, WalletId(3)).unwrap();
     let key_file = KeyFile::read(&path).unwrap();
-    assert_eq!((key_file.key.seed(), key_file.wallet), (key.seed(), Some(WalletId(3))));
+    assert_eq!((key_file.key.get_seed(), key_file.wallet), (key.get_seed(), Some(WalletId(3))));
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
 }

@@ -46,7 +46,12 @@ fn build_valid_checks(count: usize, key_count: usize, generator: &mut StdRng) ->
     let build_check = |index: usize| {
         let domain = [SigningDomain::Transaction, SigningDomain::Vote, SigningDomain::Reply][index % 3];
         let (key, digest) = (&keys[index % key_count], generator.random());
-        SignatureCheck { public_key: key.public_key(), signature: key.sign(domain, &digest), domain, digest }
+        SignatureCheck {
+            public_key: key.get_public_key(),
+            signature: key.sign_digest(domain, &digest),
+            domain,
+            digest,
+        }
     };
     (0..count).map(build_check).collect()
 }

@@ -17,10 +17,10 @@ fn list_cases(executed: &ExecutedBlock) -> Vec<String> {
     let cases = executed.receipts.iter().flat_map(|receipt| {
         let transaction = entries.next().and_then(|entry| Transaction::decode(entry).ok());
         let tag = transaction.map(|transaction| std::mem::discriminant(&transaction.body.instruction));
-        let is_applied = receipt.code() == mesa_types::Code::Applied;
+        let is_applied = receipt.get_code() == mesa_types::Code::Applied;
         let events = receipt.iter_events().filter(move |_| is_applied);
         (events.map(move |event| format!("{tag:?} {:?}", std::mem::discriminant(&event))))
-            .chain([format!("{:?}", receipt.code())])
+            .chain([format!("{:?}", receipt.get_code())])
     });
     cases.collect()
 }
@@ -40,17 +40,17 @@ fn main() {
         };
         let parent = pair.chain.clone();
         let entries = Generator::new(&mut random, profile, &parent).generate_entries(3);
-        let executed = pair.execute(parent.build_block(&entries), Strategy::Serial);
+        let executed = pair.execute_block(parent.build_block(&entries), Strategy::Serial);
         let cases = list_cases(&executed);
-        if executed.block.payload().len() > 2_000 || cases.iter().all(|case| covered.contains(case)) {
+        if executed.block.get_payload().len() > 2_000 || cases.iter().all(|case| covered.contains(case)) {
             pair.roll_back_to(parent);
             continue;
         }
         covered.extend(cases);
         blocks.push(json!({
-            "header": hex::encode(executed.block.header().encode()),
-            "payload": hex::encode(executed.block.payload()),
-            "block_id": executed.block.id(),
+            "header": hex::encode(executed.block.get_header().encode()),
+            "payload": hex::encode(executed.block.get_payload()),
+            "block_id": executed.block.get_id(),
             "receipts": Vec::from_iter(executed.receipts.iter().map(|receipt| hex::encode(receipt.as_bytes()))),
             "state_hash": executed.result.state_hash,
             "receipts_hash": executed.result.receipts_hash,

@@ -24,7 +24,7 @@ static KEYS: LazyLock<Vec<SigningKey>> =
 
 /// Returns one of a few keys. At genesis, wallet `i` has key `i`.
 pub fn get_key(index: usize) -> PublicKey {
-    KEYS[index % KEY_COUNT].public_key()
+    KEYS[index % KEY_COUNT].get_public_key()
 }
 
 /// Returns the genesis account of `wallet` in `asset`.
@@ -43,7 +43,7 @@ pub enum Signing {
 
 impl Signing {
     /// Encodes `body` with a signature by `get_signer_key(wallet)` for each signer.
-    pub fn sign(
+    pub fn sign_transaction(
         self,
         body: &TransactionBody,
         mut get_signer_key: impl FnMut(WalletId) -> PublicKey,
@@ -57,7 +57,10 @@ impl Signing {
         }
         let (_, bytes) = body.encode_signed(&CHAIN_ID, |wallet, id| {
             let public_key = get_signer_key(wallet);
-            KEYS.iter().find(|key| key.public_key() == public_key).unwrap_or(&KEYS[0]).authorize(id)
+            KEYS.iter()
+                .find(|key| key.get_public_key() == public_key)
+                .unwrap_or(&KEYS[0])
+                .authorize_transaction(id)
         });
         bytes
     }
@@ -181,7 +184,7 @@ impl Chain {
         let sign = |(wallet, instruction): (u32, Instruction)| {
             let record = &self.tables.wallets[wallet as usize];
             let nonce = *nonces.entry(wallet).and_modify(|nonce| *nonce += 1).or_insert(record.nonce);
-            signing.sign(&self.build_body(wallet, nonce, instruction), |_| record.key)
+            signing.sign_transaction(&self.build_body(wallet, nonce, instruction), |_| record.key)
         };
         instructions.into_iter().map(sign).collect()
     }
@@ -204,10 +207,10 @@ impl Chain {
     }
 
     /// Makes `executed`, a child of the tip, the new tip.
-    pub fn advance(&mut self, executed: &ExecutedBlock) {
+    pub fn advance_chain(&mut self, executed: &ExecutedBlock) {
         self.tables.apply_delta(&executed.delta);
         (self.result, self.slot, self.height) =
-            (executed.result, executed.block.header().slot, self.height + 1);
+            (executed.result, executed.block.get_header().slot, self.height + 1);
     }
 }
 

@@ -71,7 +71,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
     }
 
     /// Returns `valid`, or at the error rate a value at or near a boundary.
-    fn perturb(&mut self, valid: u64) -> u64 {
+    fn perturb_value(&mut self, valid: u64) -> u64 {
         if !self.draw_error() {
             return valid;
         }
@@ -99,12 +99,12 @@ impl<'a, R: RngCore> Generator<'a, R> {
 
     fn draw_amount(&mut self, bound: usize) -> u64 {
         let amount = 1 + self.draw_below(bound) as u64;
-        self.perturb(amount)
+        self.perturb_value(amount)
     }
 
     fn draw_slot(&mut self) -> Slot {
         let slot = self.slot + self.draw_below(6) as u64;
-        Slot(self.perturb(slot))
+        Slot(self.perturb_value(slot))
     }
 
     /// Draws mostly from the genesis wallets, so that the conflict rate stays as configured.
@@ -179,7 +179,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
         let (side, distance) = (self.draw_item([Side::Buy, Side::Sell]), 1 + self.draw_below(12) as u64);
         let ticks =
             if side == Side::Buy { 100 + crossing_ticks - distance } else { 100 - crossing_ticks + distance };
-        let price = self.perturb(market.tick_size.wrapping_mul(ticks));
+        let price = self.perturb_value(market.tick_size.wrapping_mul(ticks));
         Quote { client_order_id, side, price, quantity: self.draw_amount(20) }
     }
 
@@ -189,7 +189,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
         let mut hold =
             self.tables.holds[index..].iter().find(|hold| hold.amount != 0).copied().unwrap_or_default();
         self.add_signer(self.tables.accounts[hold.to.to_index()].wallet);
-        hold.hold_id = self.perturb(hold.hold_id);
+        hold.hold_id = self.perturb_value(hold.hold_id);
         hold
     }
 
@@ -220,7 +220,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
                 let (count, crossing_ticks) =
                     (self.draw_item([0, 1, 2, 4, 4, 8, 32]), self.draw_item([0, 0, 0, 3]));
                 let quotes = ShortList::try_from_iter((0..count).map(|index| {
-                    let id = self.perturb(client_order_id + index);
+                    let id = self.perturb_value(client_order_id + index);
                     self.draw_quote(&record, id, crossing_ticks)
                 }));
                 Instruction::ReplaceQuotes { market, quotes: quotes.expect("at most 32 quotes") }
@@ -237,8 +237,9 @@ impl<'a, R: RngCore> Generator<'a, R> {
             0..3 => Instruction::OpenWallet { key: self.draw_key() },
             3..10 => Instruction::OpenAccount { wallet, asset: self.draw_asset() },
             10 => {
-                let symbol = u128::from(self.perturb(u64::from_le_bytes(*b"AZ09\0\0\0\0"))).to_le_bytes();
-                Instruction::CreateAsset { issuer: wallet, decimals: self.perturb(18) as u8, symbol }
+                let symbol =
+                    u128::from(self.perturb_value(u64::from_le_bytes(*b"AZ09\0\0\0\0"))).to_le_bytes();
+                Instruction::CreateAsset { issuer: wallet, decimals: self.perturb_value(18) as u8, symbol }
             }
             _ => Instruction::CreateMarket {
                 base_asset: self.draw_asset(),
@@ -285,7 +286,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
             89..92 => {
                 let Hold { from, to, hold_id, amount, .. } = self.draw_hold();
                 let amount = self.draw_item([amount, amount / 2]);
-                Instruction::CaptureHold { from, to, hold_id, amount: self.perturb(amount) }
+                Instruction::CaptureHold { from, to, hold_id, amount: self.perturb_value(amount) }
             }
             92..94 => {
                 let Hold { from, to, hold_id, .. } = self.draw_hold();
@@ -344,7 +345,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
         }
         let mut sender_key = Some(sender_key);
         let mut entry = (self.profile.signing)
-            .sign(&body, |wallet| sender_key.take().unwrap_or(self.get_wallet(wallet).key));
+            .sign_transaction(&body, |wallet| sender_key.take().unwrap_or(self.get_wallet(wallet).key));
         let position = self.draw_below(entry.len());
         match rejection {
             Some(6) => *entry.last_mut().expect("an entry has a signature") ^= 1,

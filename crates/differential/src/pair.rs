@@ -35,11 +35,11 @@ impl ExecutorPair {
     }
 
     /// Executes a child of the tip.
-    pub fn execute(&mut self, block: Block, strategy: Strategy) -> ExecutedBlock {
-        let (checker, header) = (self.auditor.get_checker(), block.header().encode());
+    pub fn execute_block(&mut self, block: Block, strategy: Strategy) -> ExecutedBlock {
+        let (checker, header) = (self.auditor.get_checker(), block.get_header().encode());
         let (checked, prepared) = match self.signing {
             Signing::Real => (
-                checker.check_block(&header, block.payload()),
+                checker.check_block(&header, block.get_payload()),
                 PreparedBlock::new(&CHAIN_ID, block, strategy),
             ),
             Signing::Simulated => {
@@ -53,7 +53,7 @@ impl ExecutorPair {
                 };
                 let verdicts: Vec<bool> = block.iter_entries().map(has_valid_signatures).collect();
                 (
-                    checker.check_block_with_verdicts(&header, block.payload(), &verdicts),
+                    checker.check_block_with_verdicts(&header, block.get_payload(), &verdicts),
                     PreparedBlock::with_verifier(&CHAIN_ID, block, strategy, |checks| {
                         checks.iter().map(|check| check.signature.0[63] == 0).collect()
                     }),
@@ -62,11 +62,11 @@ impl ExecutorPair {
         };
         let audit = self
             .auditor
-            .execute(&checked.expect("the auditor accepts the block"))
+            .execute_block(&checked.expect("the auditor accepts the block"))
             .expect("the invariants hold");
         let executed;
-        (executed, self.report) = self.primary.execute(&prepared, false);
-        let slot = executed.block.header().slot;
+        (executed, self.report) = self.primary.execute_block(&prepared, false);
+        let slot = executed.block.get_header().slot;
         for (index, (receipt, mut audited)) in executed.receipts.iter().zip(audit.iter_receipts()).enumerate()
         {
             assert!(
@@ -79,7 +79,7 @@ impl ExecutorPair {
         }
         assert_eq!(executed.result.state_hash.0, audit.state_hash, "state_hash of slot {slot}");
         assert_eq!(executed.result.compute_hash().0, audit.result_hash, "result_hash of slot {slot}");
-        self.chain.advance(&executed);
+        self.chain.advance_chain(&executed);
         executed
     }
 
@@ -88,7 +88,7 @@ impl ExecutorPair {
         &mut self,
         instructions: impl IntoIterator<Item = (u32, Instruction)>,
     ) -> ExecutedBlock {
-        self.execute(
+        self.execute_block(
             self.chain.build_block(&self.chain.sign_all(self.signing, instructions)),
             Strategy::Parallel,
         )
@@ -107,14 +107,14 @@ impl ExecutorPair {
     }
 
     /// Finalizes `ancestor`, an earlier value of `self.chain`.
-    pub fn finalize(&mut self, ancestor: &Chain) {
-        self.primary.finalize(ancestor.result.block_id);
-        self.auditor.finalize(&ancestor.result.block_id.0).expect("the auditor holds the ancestor");
+    pub fn finalize_block(&mut self, ancestor: &Chain) {
+        self.primary.finalize_block(ancestor.result.block_id);
+        self.auditor.finalize_block(&ancestor.result.block_id.0).expect("the auditor holds the ancestor");
     }
 
     /// Reloads both executors from the state that the deltas built, as a restart does. This recomputes every
     /// hash, and the auditor checks the invariants over the whole state.
-    pub fn restart(&mut self) {
+    pub fn restart_executors(&mut self) {
         assert_eq!(mesa_ledger::compute_state_hash(&self.chain.tables), self.chain.result.state_hash);
         *self = Self::new(self.chain.clone(), self.signing);
     }
@@ -122,5 +122,5 @@ impl ExecutorPair {
 
 fn describe_receipt(receipt: ReceiptView<'_>) -> String {
     let events: Vec<_> = receipt.iter_events().take(20).collect();
-    format!("{:?} index {} {events:?}", receipt.code(), receipt.index())
+    format!("{:?} index {} {events:?}", receipt.get_code(), receipt.get_index())
 }

@@ -24,9 +24,9 @@ pub fn run_scenario(random: &mut impl RngCore, profile: Profile, block_count: us
         let entries = Generator::new(random, profile, &pair.chain).generate_entries(entry_count);
         let strategy = [Strategy::Parallel, Strategy::Serial, Strategy::Parallel, Strategy::Auto];
         let executed =
-            pair.execute(pair.chain.build_block(&entries), strategy[random.next_u32() as usize % 4]);
+            pair.execute_block(pair.chain.build_block(&entries), strategy[random.next_u32() as usize % 4]);
         for receipt in executed.receipts.iter().take(entry_count) {
-            *code_counts.entry(receipt.code()).or_default() += 1;
+            *code_counts.entry(receipt.get_code()).or_default() += 1;
         }
         let index = random.next_u32() as usize % ancestors.len();
         match random.next_u32() % 64 {
@@ -36,17 +36,17 @@ pub fn run_scenario(random: &mut impl RngCore, profile: Profile, block_count: us
                 pair.roll_back_to(ancestors[index].clone());
             }
             22..38 => {
-                pair.finalize(&ancestors[index]);
+                pair.finalize_block(&ancestors[index]);
                 ancestors.drain(..index);
             }
             38..42 => pair.chain.slot.0 += u64::from(random.next_u32() % 8),
             42 => {
-                pair.restart();
+                pair.restart_executors();
                 ancestors = vec![pair.chain.clone()];
             }
             _ => {}
         }
     }
-    pair.restart();
+    pair.restart_executors();
     code_counts
 }

@@ -63,7 +63,12 @@ fn build_replace(quote_count: u64, side: Side) -> Instruction {
 }
 
 fn list_codes(executed: &ExecutedBlock) -> Vec<Code> {
-    executed.receipts.iter().take(executed.block.entry_count()).map(|receipt| receipt.code()).collect()
+    executed
+        .receipts
+        .iter()
+        .take(executed.block.get_entry_count())
+        .map(|receipt| receipt.get_code())
+        .collect()
 }
 
 fn count_events(executed: &ExecutedBlock, index: usize) -> usize {
@@ -86,7 +91,7 @@ fn a_market_holds_250_000_orders() {
         (1, build_order(20_000, Side::Sell, 1)),
     ]);
     assert_eq!(list_codes(&executed), [Code::LimitExceeded, Code::Applied, Code::LimitExceeded]);
-    assert_eq!(executed.receipts.get(0).unwrap().index(), 31);
+    assert_eq!(executed.receipts.get(0).unwrap().get_index(), 31);
     assert_eq!(executed.delta.markets[0].orders.0.len(), 31, "the delta lists only the changed orders");
 }
 
@@ -189,8 +194,8 @@ fn a_settlement_has_64_legs_and_32_signers_and_is_atomic() {
         };
         let cosigners = ShortList::try_from_iter((1..32).map(WalletId)).unwrap();
         let body = TransactionBody { cosigners, ..pair.chain.build_body(0, 0, settle) };
-        let entry = Signing::Simulated.sign(&body, |wallet| get_key(wallet.to_index()));
-        let executed = pair.execute(pair.chain.build_block(&[entry]), Strategy::Serial);
+        let entry = Signing::Simulated.sign_transaction(&body, |wallet| get_key(wallet.to_index()));
+        let executed = pair.execute_block(pair.chain.build_block(&[entry]), Strategy::Serial);
         assert_eq!(
             (list_codes(&executed), count_events(&executed, 0)),
             (vec![expected_code], expected_event_count)
@@ -217,6 +222,6 @@ fn the_supply_reaches_the_u64_maximum() {
 #[test]
 fn a_block_holds_32_768_empty_entries() {
     let mut pair = start_pair(|_| {});
-    let executed = pair.execute(pair.chain.build_block(&vec![Vec::new(); 32_768]), Strategy::Parallel);
+    let executed = pair.execute_block(pair.chain.build_block(&vec![Vec::new(); 32_768]), Strategy::Parallel);
     assert_eq!(list_codes(&executed), vec![Code::Malformed; 32_768]);
 }

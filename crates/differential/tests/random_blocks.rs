@@ -81,7 +81,7 @@ fn failing_blocks_have_one_result_at_every_thread_count() {
             let mut pair = ExecutorPair::new(Chain::new(profile.wallet_count, |_| {}), profile.signing);
             for _ in 0..30 {
                 let entries = Generator::new(&mut random, profile, &pair.chain).generate_entries(500);
-                pair.execute(pair.chain.build_block(&entries), Strategy::Parallel);
+                pair.execute_block(pair.chain.build_block(&entries), Strategy::Parallel);
                 assert!(pair.report.is_parallel);
             }
             pair.chain.result.compute_hash()
@@ -100,23 +100,23 @@ fn a_consumed_nonce_is_never_consumed_again() {
         let entries = Generator::new(&mut random, profile, &pair.chain).generate_entries(200);
         let parent = pair.chain.clone();
         // An abandoned fork consumes nothing.
-        pair.execute(parent.build_block(&entries), Strategy::Parallel);
+        pair.execute_block(parent.build_block(&entries), Strategy::Parallel);
         pair.roll_back_to(parent);
         // The entries then repeat in one block, in a later block, and after a restart.
         for repeat_count in [2, 1, 1] {
-            let executed = pair.execute(
+            let executed = pair.execute_block(
                 pair.chain.build_block(&vec![entries.clone(); repeat_count].concat()),
                 Strategy::Parallel,
             );
-            for receipt in executed.receipts.iter().take(executed.block.entry_count()) {
+            for receipt in executed.receipts.iter().take(executed.block.get_entry_count()) {
                 assert!(
-                    receipt.code().is_rejection() || consumed_ids.insert(receipt.id()),
+                    receipt.get_code().is_rejection() || consumed_ids.insert(receipt.get_id()),
                     "{:?}",
-                    receipt.code()
+                    receipt.get_code()
                 );
             }
             if repeat_count == 1 {
-                pair.restart();
+                pair.restart_executors();
             }
         }
     }

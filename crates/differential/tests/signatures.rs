@@ -25,8 +25,9 @@ fn edge_case_signatures_have_one_verdict_in_every_batch() {
     let mut run_in_batches = |batch_size: usize, companions: &[Vec<u8>]| {
         let mut codes = Vec::new();
         for batch in entries.chunks(batch_size) {
-            let executed = pair.execute(genesis.build_block(&[companions, batch].concat()), Strategy::Auto);
-            let mut block_codes = executed.receipts.iter().map(|receipt| receipt.code());
+            let executed =
+                pair.execute_block(genesis.build_block(&[companions, batch].concat()), Strategy::Auto);
+            let mut block_codes = executed.receipts.iter().map(|receipt| receipt.get_code());
             assert!(block_codes.by_ref().take(companions.len()).all(|code| code == Code::Applied));
             codes.extend(block_codes.take(batch.len()));
             pair.roll_back_to(genesis.clone());

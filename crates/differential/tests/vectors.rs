@@ -23,15 +23,15 @@ fn both_executors_reproduce_the_specification_vectors() {
     for vector in vectors["blocks"].as_array().unwrap() {
         let header: BlockHeader = borsh::from_slice(&decode_hex(&vector["header"])).unwrap();
         let block = Block::new(&CHAIN_ID, header, decode_hex(&vector["payload"]).into()).unwrap();
-        let executed = pair.execute(block, Strategy::Parallel);
+        let executed = pair.execute_block(block, Strategy::Parallel);
         let receipts: Vec<_> =
             executed.receipts.iter().map(|receipt| hex::encode(receipt.as_bytes())).collect();
         assert_eq!(Value::from(receipts), vector["receipts"]);
-        assert_eq!(executed.block.id().to_string(), vector["block_id"]);
+        assert_eq!(executed.block.get_id().to_string(), vector["block_id"]);
         assert_eq!(executed.result.state_hash.to_string(), vector["state_hash"]);
         assert_eq!(executed.result.receipts_hash.to_string(), vector["receipts_hash"]);
         assert_eq!(executed.result.compute_hash().to_string(), vector["result_hash"]);
-        codes.extend(executed.receipts.iter().map(|receipt| receipt.code()));
+        codes.extend(executed.receipts.iter().map(|receipt| receipt.get_code()));
     }
     assert_eq!(pair.chain.encode_snapshot(), decode_hex(&vectors["final_snapshot"]));
     let missing: Vec<Code> =

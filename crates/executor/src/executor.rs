@@ -61,9 +61,13 @@ impl Executor {
     }
 
     /// Executes a child of the tip. If `is_serial`, the block's schedule is ignored.
-    pub fn execute(&mut self, prepared: &PreparedBlock, is_serial: bool) -> (ExecutedBlock, ExecutionReport) {
+    pub fn execute_block(
+        &mut self,
+        prepared: &PreparedBlock,
+        is_serial: bool,
+    ) -> (ExecutedBlock, ExecutionReport) {
         let (block, parent) = (&prepared.block, *self.get_tip());
-        assert_eq!(block.header().parent_id, parent.block_id, "the block's parent must be the tip");
+        assert_eq!(block.get_header().parent_id, parent.block_id, "the block's parent must be the tip");
         let start_time = Instant::now();
         let mut segments =
             prepared.schedule.as_ref().filter(|_| !is_serial).map_or(&[][..], |schedule| &schedule.0);
@@ -77,7 +81,7 @@ impl Executor {
                 }
             }
         };
-        self.state.finish_block(block.header().slot, block.id(), &mut output);
+        self.state.finish_block(block.get_header().slot, block.get_id(), &mut output);
         let (receipts, run_duration) = (output.receipts, start_time.elapsed());
 
         let (delta, receipts_hash) = if receipts.len() >= PARALLEL_HASH_RECEIPT_COUNT {
@@ -87,7 +91,7 @@ impl Executor {
         };
         let result = BlockResult {
             parent_result_hash: parent.compute_hash(),
-            block_id: block.id(),
+            block_id: block.get_id(),
             state_hash: self.state.compute_hash(),
             receipts_hash,
         };
@@ -103,7 +107,7 @@ impl Executor {
         prepared: &PreparedBlock,
         segments: &[Segment],
     ) -> Result<ExecutionOutput, CostLimitReached> {
-        let (slot, entries) = (prepared.block.header().slot, &prepared.entries);
+        let (slot, entries) = (prepared.block.get_header().slot, &prepared.entries);
         self.state.begin_block(&prepared.write_set);
         let mut output = ExecutionOutput::with_capacity(entries.len());
         for segment in segments {
@@ -143,7 +147,7 @@ impl Executor {
     ///
     /// # Panics
     /// Unless [`Self::contains_block`] is true.
-    pub fn finalize(&mut self, block_id: BlockId) {
+    pub fn finalize_block(&mut self, block_id: BlockId) {
         assert!(self.contains_block(block_id), "block {block_id} is not on the executed chain");
         while self.results.pop_front_if(|result| result.block_id != block_id).is_some() {
             self.state.discard_oldest_undo();

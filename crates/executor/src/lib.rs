@@ -1,7 +1,7 @@
 //! The primary executor.
 //!
 //! [`PreparedBlock::new`] does everything that needs no state: it decodes entries, verifies signatures and
-//! builds the lock queues. [`Executor::execute`] then runs the block, serially or on the current rayon pool,
+//! builds the lock queues. [`Executor::execute_block`] then runs the block, serially or on the current rayon pool,
 //! with the same result either way.
 
 mod dispatch;

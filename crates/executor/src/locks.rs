@@ -70,7 +70,7 @@ impl LockTable {
         }
     }
 
-    pub(crate) fn finish(self) -> DependencyGraph {
+    pub(crate) fn finish_graph(self) -> DependencyGraph {
         let mut predecessor_counts = vec![0; self.task_count as usize];
         let mut offsets = vec![0; self.task_count as usize + 1];
         for &(predecessor, successor) in &self.edges {

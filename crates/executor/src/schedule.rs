@@ -61,7 +61,7 @@ impl Segment {
         }
         let total_weight: u64 = weights.iter().copied().map(u64::from).sum();
         let chunk_weight = (total_weight / (4 * thread_count)).clamp(1, CHUNK_WEIGHT_NS);
-        Self { range, entry_indexes, weights, chunk_weight, graph: locks.finish() }
+        Self { range, entry_indexes, weights, chunk_weight, graph: locks.finish_graph() }
     }
 }
 

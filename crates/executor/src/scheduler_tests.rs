@@ -48,7 +48,7 @@ fn build_graph(tasks: &[Task]) -> DependencyGraph {
         locks.add_task();
         task.iter().for_each(|(id, access)| locks.request_lock(Resource::Account(AccountId(*id)), *access));
     }
-    locks.finish()
+    locks.finish_graph()
 }
 
 fn have_conflict(first: &Task, second: &Task) -> bool {

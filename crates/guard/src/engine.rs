@@ -66,9 +66,9 @@ impl Engine {
         }
     }
 
-    pub(crate) fn execute(&mut self, verified: VerifiedBlock) -> Result<(), HaltReason> {
+    pub(crate) fn execute_block(&mut self, verified: VerifiedBlock) -> Result<(), HaltReason> {
         let block = verified.prepared.as_block();
-        let (block_id, parent_id) = (block.id(), block.header().parent_id);
+        let (block_id, parent_id) = (block.get_id(), block.get_header().parent_id);
         if let Some(retained) = self.blocks.get(&block_id) {
             (self.emit)(GuardEvent::Executed(retained.executed.clone()));
         } else if self.switch_to(parent_id)? {
@@ -80,27 +80,28 @@ impl Engine {
         Ok(())
     }
 
-    pub(crate) fn finalize(&mut self, block_id: BlockId) -> Result<(), HaltReason> {
-        let Some(height) = self.blocks.get(&block_id).map(|retained| retained.executed.block.header().height)
+    pub(crate) fn finalize_block(&mut self, block_id: BlockId) -> Result<(), HaltReason> {
+        let Some(height) =
+            self.blocks.get(&block_id).map(|retained| retained.executed.block.get_header().height)
         else {
             return Ok(());
         };
         if self.executors.primary.contains_block(block_id) || self.switch_to(block_id)? {
-            self.executors.finalize(block_id);
-            self.blocks.retain(|_, retained| retained.executed.block.header().height > height);
+            self.executors.finalize_block(block_id);
+            self.blocks.retain(|_, retained| retained.executed.block.get_header().height > height);
         }
         Ok(())
     }
 
     /// Rule H2: re-runs a block without the scheduler because another validator dissents.
-    pub(crate) fn recheck(&mut self, block_id: BlockId) -> Result<(), HaltReason> {
+    pub(crate) fn recheck_block(&mut self, block_id: BlockId) -> Result<(), HaltReason> {
         let Some(RetainedBlock { executed, is_settled }) = self.blocks.get(&block_id) else {
             (self.emit)(GuardEvent::Discarded { block_id });
             return Ok(());
         };
         let (executed, tip_id) = (executed.clone(), self.executors.primary.get_tip().block_id);
         if !is_settled {
-            if !self.switch_to(executed.block.header().parent_id)? {
+            if !self.switch_to(executed.block.get_header().parent_id)? {
                 (self.emit)(GuardEvent::Discarded { block_id });
                 return Ok(());
             }
@@ -121,7 +122,7 @@ impl Engine {
         let (mut ancestor_id, mut branch) = (block_id, Vec::new());
         while !self.executors.primary.contains_block(ancestor_id) {
             let Some(retained) = self.blocks.get(&ancestor_id) else { return Ok(false) };
-            ancestor_id = retained.executed.block.header().parent_id;
+            ancestor_id = retained.executed.block.get_header().parent_id;
             branch.push(retained.executed.block.clone());
         }
         if ancestor_id != self.executors.primary.get_tip().block_id {
@@ -141,8 +142,8 @@ impl Engine {
     fn run_block(&mut self, verified: VerifiedBlock, is_serial: bool) -> Result<(), HaltReason> {
         #[cfg(feature = "fault-injection")]
         let (verified, is_serial) = self.arm_faults(verified, is_serial);
-        let mut outcome = self.executors.execute(&verified, is_serial);
-        let (block_id, slot) = (outcome.executed.block.id(), outcome.executed.block.header().slot);
+        let mut outcome = self.executors.execute_block(&verified, is_serial);
+        let (block_id, slot) = (outcome.executed.block.get_id(), outcome.executed.block.get_header().slot);
         let is_vetoed = !outcome.is_agreed();
         #[cfg(feature = "fault-injection")]
         let is_vetoed = self.observe_faults(&outcome, is_vetoed);
@@ -177,10 +178,10 @@ impl Engine {
     /// Vetoes the block and re-runs it serially on the primary. On success, `outcome` holds the agreed result.
     fn break_tie(&mut self, verified: &VerifiedBlock, outcome: &mut Outcome) -> Result<(), HaltReason> {
         let block = verified.prepared.as_block();
-        let (slot, parent_id) = (block.header().slot, block.header().parent_id);
+        let (slot, parent_id) = (block.get_header().slot, block.get_header().parent_id);
         let auditor_result_hash = outcome.get_auditor_hash();
         self.status.lock().veto_count += 1;
-        (self.emit)(GuardEvent::Veto { block_id: block.id(), auditor_result_hash });
+        (self.emit)(GuardEvent::Veto { block_id: block.get_id(), auditor_result_hash });
 
         self.executors.primary.roll_back_to(parent_id);
         let incident = Incident::new(self.verifier.chain_id, &self.executors, &verified.prepared, outcome);
@@ -194,7 +195,8 @@ impl Engine {
                 let verified = self.verifier.verify_block(block, Strategy::Serial, Instant::now());
                 #[cfg(feature = "fault-injection")]
                 let (verified, _) = self.arm_faults(verified, true);
-                (outcome.executed, outcome.report) = self.executors.primary.execute(&verified.prepared, true);
+                (outcome.executed, outcome.report) =
+                    self.executors.primary.execute_block(&verified.prepared, true);
                 if outcome.is_agreed() {
                     self.status.lock().is_serial = true;
                     tracing::error!(%slot, "the tie-break settled a veto; execution is now serial; {bundle}");
@@ -214,10 +216,10 @@ impl Engine {
 
     fn record_block(&self, verified: &VerifiedBlock, outcome: &Outcome) {
         let status = &mut *self.status.lock();
-        status.executed_slot = outcome.executed.block.header().slot;
+        status.executed_slot = outcome.executed.block.get_header().slot;
         status.block_count += 1;
         status.parallel_block_count += u64::from(outcome.report.is_parallel);
-        status.transaction_count += outcome.executed.block.entry_count() as u64;
+        status.transaction_count += outcome.executed.block.get_entry_count() as u64;
         let times = &mut status.stage_times;
         times.primary_verify_us += to_microseconds(verified.primary_duration);
         times.auditor_verify_us += to_microseconds(outcome.audit_times.verify);

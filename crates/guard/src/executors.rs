@@ -69,11 +69,11 @@ impl Executors {
     }
 
     /// Executes a child of the tip on both executors.
-    pub(crate) fn execute(&mut self, block: &VerifiedBlock, is_serial: bool) -> Outcome {
+    pub(crate) fn execute_block(&mut self, block: &VerifiedBlock, is_serial: bool) -> Outcome {
         let mut audit = || audit_block(&mut self.auditor, block);
-        let mut execute = || self.primary.execute(&block.prepared, is_serial);
+        let mut execute = || self.primary.execute_block(&block.prepared, is_serial);
         let ((audit, audit_times), (executed, report)) =
-            match block.prepared.as_block().entry_count() >= CONCURRENT_ENTRY_COUNT {
+            match block.prepared.as_block().get_entry_count() >= CONCURRENT_ENTRY_COUNT {
                 true => run_concurrently(&self.primary_pool, audit, execute),
                 false => (audit(), execute()),
             };
@@ -88,9 +88,9 @@ impl Executors {
         self.auditor.rollback_to(&block_id.0).ok();
     }
 
-    pub(crate) fn finalize(&mut self, block_id: BlockId) {
-        self.primary.finalize(block_id);
-        self.auditor.finalize(&block_id.0).ok();
+    pub(crate) fn finalize_block(&mut self, block_id: BlockId) {
+        self.primary.finalize_block(block_id);
+        self.auditor.finalize_block(&block_id.0).ok();
     }
 }
 
@@ -117,10 +117,10 @@ fn audit_block(auditor: &mut Auditor, verified: &VerifiedBlock) -> (Result<Audit
     let mut speculative_result = None;
     if verified.may_speculate && verified.auditor_check.is_empty() {
         (speculative_result, times.execute) = measure_duration(|| {
-            let (header, verdicts) = (block.header().encode(), vec![true; block.entry_count()]);
+            let (header, verdicts) = (block.get_header().encode(), vec![true; block.get_entry_count()]);
             let assumed =
-                auditor.get_checker().check_block_with_verdicts(&header, block.payload(), &verdicts);
-            auditor.execute(&assumed.ok()?).ok()
+                auditor.get_checker().check_block_with_verdicts(&header, block.get_payload(), &verdicts);
+            auditor.execute_block(&assumed.ok()?).ok()
         });
     }
     let checked;
@@ -129,10 +129,10 @@ fn audit_block(auditor: &mut Auditor, verified: &VerifiedBlock) -> (Result<Audit
         if checked.as_ref().is_ok_and(CheckedBlock::has_only_valid_signatures) {
             return (Ok(result), times);
         }
-        auditor.rollback_to(&block.header().parent_id.0).expect("the auditor was at the parent");
+        auditor.rollback_to(&block.get_header().parent_id.0).expect("the auditor was at the parent");
     }
     let (result, duration) = measure_duration(|| match &checked {
-        Ok(checked) => auditor.execute(checked).map_err(|error| error.to_string()),
+        Ok(checked) => auditor.execute_block(checked).map_err(|error| error.to_string()),
         Err(error) => Err(error.to_string()),
     });
     times.execute += duration;

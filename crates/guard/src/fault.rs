@@ -113,7 +113,8 @@ impl Engine {
     ) -> (VerifiedBlock, bool) {
         let block = verified.prepared.as_block().clone();
         let (mut ledger_fault, mut auditor_fault) = (None, None);
-        for scheduled in self.faults.0.iter().filter(|scheduled| scheduled.is_active(block.header().slot)) {
+        for scheduled in self.faults.0.iter().filter(|scheduled| scheduled.is_active(block.get_header().slot))
+        {
             match scheduled.fault.kind {
                 FaultKind::SchedulerRace => {
                     if scheduled.has_occurred {
@@ -149,7 +150,7 @@ impl Engine {
     pub(crate) fn observe_faults(&mut self, outcome: &Outcome, is_disputed: bool) -> bool {
         let (block, mut is_vetoed) = (&outcome.executed.block, is_disputed);
         for scheduled in &mut self.faults.0 {
-            let is_active = scheduled.is_active(block.header().slot);
+            let is_active = scheduled.is_active(block.get_header().slot);
             let has_occurred = match scheduled.fault.kind {
                 FaultKind::SchedulerRace | FaultKind::Transient(_) => is_active && is_disputed,
                 FaultKind::Stall(_) => is_active,
@@ -160,7 +161,7 @@ impl Engine {
                 scheduled.remaining_transactions =
                     scheduled.fault.repeat_interval_transactions.map(|count| count.max(1));
             } else if let Some(count) = &mut scheduled.remaining_transactions {
-                *count = count.saturating_sub(block.entry_count() as u64);
+                *count = count.saturating_sub(block.get_entry_count() as u64);
             }
             is_vetoed &= !(is_active && scheduled.fault.kind == FaultKind::RemoveGate);
         }

@@ -152,18 +152,18 @@ impl Guard {
     }
 
     /// Executes `block`, whose parent was submitted earlier, on any fork. Repeating it repeats the event.
-    pub fn execute(&self, block: Block) -> Result<(), CommandError> {
+    pub fn execute_block(&self, block: Block) -> Result<(), CommandError> {
         self.send_command(Command::Execute(block, Instant::now()))
     }
 
     /// Drops the undo of `block_id` and its ancestors, and the blocks that do not rise above it.
-    pub fn finalize(&self, block_id: BlockId) -> Result<(), CommandError> {
-        self.send_operation(move |engine| engine.run_operation(|engine| engine.finalize(block_id)))
+    pub fn finalize_block(&self, block_id: BlockId) -> Result<(), CommandError> {
+        self.send_operation(move |engine| engine.run_operation(|engine| engine.finalize_block(block_id)))
     }
 
     /// Re-runs an executed block serially on both executors, because another validator disputes its result.
-    pub fn recheck(&self, block_id: BlockId) -> Result<(), CommandError> {
-        self.send_operation(move |engine| engine.run_operation(|engine| engine.recheck(block_id)))
+    pub fn recheck_block(&self, block_id: BlockId) -> Result<(), CommandError> {
+        self.send_operation(move |engine| engine.run_operation(|engine| engine.recheck_block(block_id)))
     }
 
     /// Calls `reply` with a proof against the latest executed block, or `None` if the account does not exist.
@@ -231,7 +231,7 @@ fn run_verifier(
         let operation: Operation = match command {
             Command::Execute(block, submit_time) => {
                 let verified = verifier.verify_block(&block, strategy, submit_time);
-                Box::new(|engine| engine.run_operation(|engine| engine.execute(verified)))
+                Box::new(|engine| engine.run_operation(|engine| engine.execute_block(verified)))
             }
             Command::Run(operation) => operation,
         };

@@ -56,7 +56,7 @@ impl Verifier {
         submit_time: Instant,
     ) -> VerifiedBlock {
         let (reply, auditor_check) = crossbeam_channel::bounded(1);
-        let is_concurrent = block.entry_count() >= CONCURRENT_ENTRY_COUNT;
+        let is_concurrent = block.get_entry_count() >= CONCURRENT_ENTRY_COUNT;
         // With a backlog, saving CPU matters more than this block's latency. Speculation decodes a block twice,
         // and small batches cost more per signature.
         let backlog = self.unchecked_block_count.fetch_add(1, Ordering::Relaxed);
@@ -84,7 +84,7 @@ pub(crate) fn check_block(
 ) {
     let CheckRequest { block, thread_count, reply } = request;
     let check = measure_duration(|| {
-        checker.check_block_on_threads(&block.header().encode(), block.payload(), thread_count)
+        checker.check_block_on_threads(&block.get_header().encode(), block.get_payload(), thread_count)
     });
     unchecked_block_count.fetch_sub(1, Ordering::Relaxed);
     reply.send(check).ok();

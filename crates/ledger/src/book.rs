@@ -50,7 +50,7 @@ impl Book {
             book.replace_order(index, *order);
         }
         let list_all = |length: usize| (0..length as u32).collect::<Vec<_>>();
-        book.rehash(&list_all(tables.seats.len()), &list_all(tables.orders.len()));
+        book.rehash_tables(&list_all(tables.seats.len()), &list_all(tables.orders.len()));
         book.take_undo();
         book
     }
@@ -164,13 +164,13 @@ impl Book {
     }
 
     /// Hashes the changes since the last commit, and returns them with their undo.
-    pub(crate) fn commit(&mut self) -> (MarketDelta, BookUndo) {
+    pub(crate) fn commit_changes(&mut self) -> (MarketDelta, BookUndo) {
         fn copy_records<R: Copy>(records: &[R], indexes: &[u32]) -> TableDelta<R> {
             TableDelta(indexes.iter().map(|index| (*index, records[*index as usize])).collect())
         }
         let undo = self.take_undo();
         let (changed_seats, changed_orders) = (undo.seats.list_changed(), undo.orders.list_changed());
-        self.rehash(&changed_seats, &changed_orders);
+        self.rehash_tables(&changed_seats, &changed_orders);
         let delta = MarketDelta {
             id: self.id,
             market: self.tables.market,
@@ -199,7 +199,7 @@ impl Book {
         self.tables.orders.truncate(undo.orders.length as usize);
         self.tables.seats.truncate(seat_count);
         self.orders_by_seat.truncate(seat_count);
-        self.rehash(&undo.seats.list_changed(), &undo.orders.list_changed());
+        self.rehash_tables(&undo.seats.list_changed(), &undo.orders.list_changed());
         self.take_undo();
     }
 
@@ -222,10 +222,10 @@ impl Book {
         std::mem::replace(&mut self.undo, empty)
     }
 
-    fn rehash(&mut self, changed_seats: &[u32], changed_orders: &[u32]) {
+    fn rehash_tables(&mut self, changed_seats: &[u32], changed_orders: &[u32]) {
         let MarketTables { seats, orders, .. } = &self.tables;
-        self.seat_tree.update(seats.len() as u32, changed_seats, |index| seats[index as usize]);
-        self.order_tree.update(orders.len() as u32, changed_orders, |index| orders[index as usize]);
+        self.seat_tree.update_tree(seats.len() as u32, changed_seats, |index| seats[index as usize]);
+        self.order_tree.update_tree(orders.len() as u32, changed_orders, |index| orders[index as usize]);
     }
 }
 

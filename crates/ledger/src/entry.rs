@@ -55,8 +55,9 @@ impl Entry {
         let static_cost = transaction.compute_static_cost();
         let Transaction { body, authorizations, .. } = transaction;
         let mut is_declared = true;
-        body.instruction
-            .visit_required_resources(|resource, access| is_declared &= body.declares(resource, access));
+        body.instruction.visit_required_resources(|resource, access| {
+            is_declared &= body.declares_access(resource, access)
+        });
         let transaction = VerifiedTransaction {
             body,
             sender_key: authorizations[0].public_key,

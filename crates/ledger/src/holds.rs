@@ -28,7 +28,7 @@ impl Holds {
         let mut vacancies = VacancySet::default();
         (0..).zip(records).for_each(|(index, hold)| vacancies.set_vacant(index, hold.amount == 0));
         Self {
-            tree: MerkleTree::build(table.as_buffer(), table.len()),
+            tree: MerkleTree::build_tree(table.as_buffer(), table.len()),
             table,
             by_key: iter_live().map(|(index, hold)| (get_key(hold), index)).collect(),
             by_expiry: iter_live().map(|(index, hold)| (hold.expiry_slot, index)).collect(),
@@ -49,7 +49,7 @@ impl Holds {
         self.by_expiry.len()
     }
 
-    pub(crate) fn find(&self, key: HoldKey) -> Option<(u32, Hold)> {
+    pub(crate) fn find_hold(&self, key: HoldKey) -> Option<(u32, Hold)> {
         self.by_key.get(&key).map(|index| (*index, self.table.read(*index)))
     }
 
@@ -60,16 +60,16 @@ impl Holds {
 
     pub(crate) fn insert(&mut self, hold: Hold) {
         let index = self.vacancies.find_lowest().unwrap_or_else(|| self.table.push(&Hold::default()));
-        let prior = self.replace(index, hold);
+        let prior = self.replace_hold(index, hold);
         self.journal.priors.push((index, prior));
     }
 
     pub(crate) fn remove(&mut self, index: u32) {
-        let prior = self.replace(index, Hold::default());
+        let prior = self.replace_hold(index, Hold::default());
         self.journal.priors.push((index, prior));
     }
 
-    fn replace(&mut self, index: u32, hold: Hold) -> Hold {
+    fn replace_hold(&mut self, index: u32, hold: Hold) -> Hold {
         let prior = self.table.read(index);
         if prior.amount != 0 {
             self.by_key.remove(&get_key(&prior));
@@ -85,22 +85,22 @@ impl Holds {
     }
 
     /// Hashes the changes since the last commit, and returns them with their undo.
-    pub(crate) fn commit(&mut self) -> (TableDelta<Hold>, Journal<Hold>) {
+    pub(crate) fn commit_changes(&mut self) -> (TableDelta<Hold>, Journal<Hold>) {
         let journal = std::mem::replace(&mut self.journal, Journal::new(self.table.len() as usize));
         let changed = journal.list_changed();
-        self.tree.update(self.table.as_buffer(), self.table.len(), &changed, |_| {});
+        self.tree.update_tree(self.table.as_buffer(), self.table.len(), &changed, |_| {});
         (self.table.copy_records(changed), journal)
     }
 
     /// Reverts the latest commit.
     pub(crate) fn roll_back(&mut self, journal: &Journal<Hold>) {
         for (index, prior) in journal.priors.iter().rev() {
-            self.replace(*index, *prior);
+            self.replace_hold(*index, *prior);
         }
         (journal.length..self.table.len()).for_each(|index| self.vacancies.set_vacant(index, false));
         self.table.truncate(journal.length);
         self.journal.length = journal.length;
-        self.tree.update(self.table.as_buffer(), journal.length, &journal.list_changed(), |_| {});
+        self.tree.update_tree(self.table.as_buffer(), journal.length, &journal.list_changed(), |_| {});
     }
 }
 

@@ -22,7 +22,7 @@ pub(crate) struct SharedBuffer {
 
 impl SharedBuffer {
     /// Makes `byte_count` bytes, rounded up to the alignment, addressable. New bytes are zero.
-    pub(crate) fn reserve(&mut self, byte_count: usize) {
+    pub(crate) fn reserve_bytes(&mut self, byte_count: usize) {
         let word_count = byte_count.div_ceil(8).next_multiple_of(ALIGNMENT_WORDS);
         if self.start + word_count <= self.words.len() {
             return;
@@ -64,7 +64,7 @@ impl SharedBuffer {
 
     /// Starts loading element `index` into the cache. `index` may be out of range.
     #[inline]
-    pub(crate) fn prefetch<R>(&self, index: usize) {
+    pub(crate) fn prefetch_element<R>(&self, index: usize) {
         let address =
             self.words.as_ptr().wrapping_add(self.start).cast::<R>().wrapping_add(index).cast::<i8>();
         prefetch_line(address);

@@ -26,9 +26,9 @@ pub(crate) struct MerkleTree {
 
 impl MerkleTree {
     /// Builds the tree over `leaf_count` leaves.
-    pub(crate) fn build(leaves: &SharedBuffer, leaf_count: u32) -> Self {
+    pub(crate) fn build_tree(leaves: &SharedBuffer, leaf_count: u32) -> Self {
         let mut tree = Self::default();
-        tree.update(leaves, leaf_count, &(0..leaf_count).step_by(4).collect::<Vec<_>>(), |_| {});
+        tree.update_tree(leaves, leaf_count, &(0..leaf_count).step_by(4).collect::<Vec<_>>(), |_| {});
         tree
     }
 
@@ -38,7 +38,7 @@ impl MerkleTree {
 
     /// Rehashes the ancestors of the sorted `changed` leaves. `refresh_leaves` is called first with disjoint
     /// parts of `changed`, possibly from several threads.
-    pub(crate) fn update(
+    pub(crate) fn update_tree(
         &mut self,
         leaves: &SharedBuffer,
         leaf_count: u32,
@@ -49,7 +49,7 @@ impl MerkleTree {
         let Some(&last_index) = changed.last() else { return };
         let count_nodes = |level: usize| (last_index as usize >> (2 * level)) + 1;
         for (level, nodes) in (1..).zip(&mut self.levels) {
-            nodes.reserve(count_nodes(level) * size_of::<Hash>());
+            nodes.reserve_bytes(count_nodes(level) * size_of::<Hash>());
         }
         let split_level =
             (1..DEPTH).find(|level| count_nodes(*level) <= SERIAL_LEVEL_NODE_COUNT).unwrap_or(1);
@@ -82,8 +82,8 @@ impl MerkleTree {
             let mut upcoming = indexes.iter().map(|index| *index as usize);
             let mut prefetch_batch = || {
                 for index in upcoming.by_ref().take(BATCH_SIZE) {
-                    children.prefetch::<Siblings>(index);
-                    parents.prefetch::<Siblings>(index / 4);
+                    children.prefetch_element::<Siblings>(index);
+                    parents.prefetch_element::<Siblings>(index / 4);
                 }
             };
             prefetch_batch();
@@ -107,7 +107,9 @@ impl MerkleTree {
 
     /// Returns the path of the existing leaf at `index`.
     pub(crate) fn get_path(&self, leaves: &SharedBuffer, index: u32) -> MerklePath {
-        MerklePath::collect(index, |level, node_index| self.get_level(leaves, level).read(node_index))
+        MerklePath::collect_siblings(index, |level, node_index| {
+            self.get_level(leaves, level).read(node_index)
+        })
     }
 }
 
@@ -134,7 +136,12 @@ impl HashedTree {
     }
 
     /// Rehashes the records at the sorted `changed` indexes. An index from `length` on was truncated.
-    pub(crate) fn update<R: Pod>(&mut self, length: u32, changed: &[u32], read: impl Fn(u32) -> R + Sync) {
+    pub(crate) fn update_tree<R: Pod>(
+        &mut self,
+        length: u32,
+        changed: &[u32],
+        read: impl Fn(u32) -> R + Sync,
+    ) {
         self.update_leaves(length, changed, |batch, leaves| {
             hash_records(
                 batch.iter().map(|&index| if index < length { read(index) } else { R::zeroed() }),
@@ -150,11 +157,11 @@ impl HashedTree {
         changed: &[u32],
         compute_leaves: impl Fn(&[u32], &mut [Hash]) + Sync,
     ) {
-        self.leaves.reserve(length as usize * size_of::<Hash>());
-        self.tree.update(&self.leaves, length, changed, |part| {
+        self.leaves.reserve_bytes(length as usize * size_of::<Hash>());
+        self.tree.update_tree(&self.leaves, length, changed, |part| {
             let mut outputs = [Hash::ZERO; BATCH_SIZE];
             for batch in part.chunks(BATCH_SIZE) {
-                batch.iter().for_each(|index| self.leaves.prefetch::<Siblings>(*index as usize / 4));
+                batch.iter().for_each(|index| self.leaves.prefetch_element::<Siblings>(*index as usize / 4));
                 compute_leaves(batch, &mut outputs[..batch.len()]);
                 for (leaf, index) in outputs.iter().zip(batch) {
                     self.leaves.write(*index as usize, leaf);

@@ -71,17 +71,18 @@ impl State {
         let assets = Table::from_records(&tables.assets);
         let mut wallet_tree = HashedTree::default();
         let (account_tree, ()) = rayon::join(
-            || MerkleTree::build(accounts.as_buffer(), accounts.len()),
+            || MerkleTree::build_tree(accounts.as_buffer(), accounts.len()),
             || {
-                wallet_tree
-                    .update(wallets.len(), &Vec::from_iter(0..wallets.len()), |index| wallets.read(index))
+                wallet_tree.update_tree(wallets.len(), &Vec::from_iter(0..wallets.len()), |index| {
+                    wallets.read(index)
+                })
             },
         );
         let books = (tables.markets.par_iter().enumerate())
             .map(|(index, market)| Mutex::new(Book::new(MarketId(index as u32), market)));
         let mut state = Self {
             global: tables.global,
-            asset_tree: MerkleTree::build(assets.as_buffer(), assets.len()),
+            asset_tree: MerkleTree::build_tree(assets.as_buffer(), assets.len()),
             wallets,
             accounts,
             assets,
@@ -156,7 +157,7 @@ impl State {
         let commit_wallets = || {
             let delta = checkpoint.wallets.compute_delta(&self.wallets);
             self.wallet_tree
-                .update(self.wallets.len(), &list_indexes(&delta), |index| self.wallets.read(index));
+                .update_tree(self.wallets.len(), &list_indexes(&delta), |index| self.wallets.read(index));
             delta
         };
         let commit_accounts = || {
@@ -167,13 +168,13 @@ impl State {
             {
                 changed.retain(|index| index / 4 != last_index / 4);
             }
-            self.account_tree.update(self.accounts.as_buffer(), self.accounts.len(), &changed, |_| {});
+            self.account_tree.update_tree(self.accounts.as_buffer(), self.accounts.len(), &changed, |_| {});
             delta
         };
         let mut commit_books = || -> (Vec<MarketDelta>, Vec<BookUndo>) {
             match is_parallel {
-                true => changed_books.par_iter_mut().map(|book| book.commit()).unzip(),
-                false => changed_books.iter_mut().map(|book| book.commit()).unzip(),
+                true => changed_books.par_iter_mut().map(|book| book.commit_changes()).unzip(),
+                false => changed_books.iter_mut().map(|book| book.commit_changes()).unzip(),
             }
         };
         let (accounts, (wallets, (markets, book_undos))) = match is_parallel {
@@ -182,8 +183,13 @@ impl State {
         };
 
         let assets: TableDelta<Asset> = checkpoint.assets.compute_delta(&self.assets);
-        self.asset_tree.update(self.assets.as_buffer(), self.assets.len(), &list_indexes(&assets), |_| {});
-        let (holds, hold_undo) = self.holds.get_mut().commit();
+        self.asset_tree.update_tree(
+            self.assets.as_buffer(),
+            self.assets.len(),
+            &list_indexes(&assets),
+            |_| {},
+        );
+        let (holds, hold_undo) = self.holds.get_mut().commit_changes();
         self.rehash_markets(&Vec::from_iter(markets.iter().map(|market| market.id.0)));
         let books = markets.iter().map(|market| market.id).zip(book_undos).collect();
         self.undo_log.push_back(BlockUndo { checkpoint, holds: hold_undo, books });
@@ -197,12 +203,12 @@ impl State {
     pub fn roll_back_block(&mut self) {
         let undo = self.undo_log.pop_back().expect("a finalized block is never rolled back");
         let BlockCheckpoint { wallets, accounts, assets, market_count } = undo.checkpoint;
-        let changed = wallets.restore(&mut self.wallets);
-        self.wallet_tree.update(self.wallets.len(), &changed, |index| self.wallets.read(index));
-        let changed = accounts.restore(&mut self.accounts);
-        self.account_tree.update(self.accounts.as_buffer(), self.accounts.len(), &changed, |_| {});
-        let changed = assets.restore(&mut self.assets);
-        self.asset_tree.update(self.assets.as_buffer(), self.assets.len(), &changed, |_| {});
+        let changed = wallets.restore_records(&mut self.wallets);
+        self.wallet_tree.update_tree(self.wallets.len(), &changed, |index| self.wallets.read(index));
+        let changed = accounts.restore_records(&mut self.accounts);
+        self.account_tree.update_tree(self.accounts.as_buffer(), self.accounts.len(), &changed, |_| {});
+        let changed = assets.restore_records(&mut self.assets);
+        self.asset_tree.update_tree(self.assets.as_buffer(), self.assets.len(), &changed, |_| {});
         self.holds.get_mut().roll_back(&undo.holds);
         for (id, book_undo) in &undo.books {
             self.books[id.to_index()].get_mut().roll_back(book_undo);

@@ -21,7 +21,7 @@ pub(crate) struct Table<R> {
 impl<R: Pod + Sync> Table<R> {
     pub(crate) fn from_records(records: &[R]) -> Self {
         let mut buffer = SharedBuffer::default();
-        buffer.reserve(size_of_val(records));
+        buffer.reserve_bytes(size_of_val(records));
         records.par_chunks(LOAD_CHUNK_RECORDS).enumerate().for_each(|(chunk_index, chunk)| {
             for (index, record) in (chunk_index * LOAD_CHUNK_RECORDS..).zip(chunk) {
                 buffer.write(index, record);
@@ -56,15 +56,15 @@ impl<R: Pod + Sync> Table<R> {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self, index: u32) {
-        self.buffer.prefetch::<R>(index as usize);
+    pub(crate) fn prefetch_record(&self, index: u32) {
+        self.buffer.prefetch_element::<R>(index as usize);
     }
 
     /// Appends `record` and returns its index.
     pub(crate) fn push(&mut self, record: &R) -> u32 {
         let index = self.length;
         self.length += 1;
-        self.buffer.reserve(self.length as usize * size_of::<R>());
+        self.buffer.reserve_bytes(self.length as usize * size_of::<R>());
         self.write(index, record);
         index
     }

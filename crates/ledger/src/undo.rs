@@ -21,7 +21,7 @@ impl<R: Pod + PartialEq + Sync> Checkpoint<R> {
         let mut priors = Vec::with_capacity(indexes.len() + 1);
         for (position, &index) in indexes.iter().enumerate() {
             if let Some(upcoming) = indexes.get(position + PREFETCH_DISTANCE) {
-                table.prefetch(*upcoming);
+                table.prefetch_record(*upcoming);
             }
             priors.extend(table.get(index).map(|record| (index, record)));
         }
@@ -53,7 +53,7 @@ impl<R: Pod + PartialEq + Sync> Checkpoint<R> {
         let mut kept_count = 0;
         for position in 0..self.priors.0.len() {
             if let Some((upcoming, _)) = self.priors.0.get(position + PREFETCH_DISTANCE) {
-                table.prefetch(*upcoming);
+                table.prefetch_record(*upcoming);
             }
             let (index, prior) = self.priors.0[position];
             let record = table.read(index);
@@ -69,7 +69,7 @@ impl<R: Pod + PartialEq + Sync> Checkpoint<R> {
     }
 
     /// Restores `table` and returns the sorted indexes that changed.
-    pub(crate) fn restore(self, table: &mut Table<R>) -> Vec<u32> {
+    pub(crate) fn restore_records(self, table: &mut Table<R>) -> Vec<u32> {
         self.priors.0.iter().for_each(|(index, prior)| table.write(*index, prior));
         let mut changed = list_indexes(&self.priors);
         changed.extend(self.length..table.len());

@@ -135,7 +135,7 @@ impl LeaderPool {
     /// Extends the prediction if its tip is among `unconfirmed_blocks`, and rebuilds it otherwise.
     fn update_prediction(&mut self, unconfirmed_blocks: &[Block]) {
         let known_count = self.predicted_tip.as_ref().and_then(|(slot, payload)| {
-            let is_tip = |block: &Block| block.header().slot == *slot && block.payload() == payload;
+            let is_tip = |block: &Block| block.get_header().slot == *slot && block.get_payload() == payload;
             Some(unconfirmed_blocks.iter().position(is_tip)? + 1)
         });
         let known_count = known_count.filter(|_| self.prediction.get_wallet_count() < MAX_PREDICTED_WALLETS);
@@ -143,7 +143,8 @@ impl LeaderPool {
             self.prediction.clear();
         }
         self.prediction.record_blocks(&unconfirmed_blocks[known_count.unwrap_or(0)..], |_| true);
-        self.predicted_tip = unconfirmed_blocks.last().map(|tip| (tip.header().slot, tip.payload().clone()));
+        self.predicted_tip =
+            unconfirmed_blocks.last().map(|tip| (tip.get_header().slot, tip.get_payload().clone()));
     }
 
     /// Packs the payload of `slot`. `unconfirmed_blocks` ends with the parent.
@@ -159,7 +160,7 @@ impl LeaderPool {
         }
         // A transfer's static cost is about 5/3 of its length.
         let full_block_bytes = limits.byte_count.min(limits.static_cost as usize * 3 / 5);
-        let unconfirmed_bytes: usize = unconfirmed_blocks.iter().map(|block| block.payload().len()).sum();
+        let unconfirmed_bytes: usize = unconfirmed_blocks.iter().map(|block| block.get_payload().len()).sum();
         let allowed_bytes =
             (MAX_UNCONFIRMED_FULL_BLOCKS * full_block_bytes).saturating_sub(unconfirmed_bytes);
         let frame_bytes = MAX_TRANSACTION_BYTES + PayloadBuilder::FRAME_OVERHEAD_BYTES;
@@ -207,13 +208,13 @@ impl LeaderPool {
 
     /// Bans the origins of forged transactions if `executed` is one of our blocks.
     pub fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
-        let header = executed.block.header();
+        let header = executed.block.get_header();
         self.banned_until.retain(|_, until| *until > header.slot);
         let Some((payload, origins)) = self.packed_blocks.remove(&header.slot) else { return };
         for (origin, receipt) in origins.into_iter().zip(executed.receipts.iter()) {
             let is_forged =
-                matches!(receipt.code(), Code::InvalidSignature | Code::FeeTooLow | Code::UnknownSigner);
-            if is_forged && payload == executed.block.payload() {
+                matches!(receipt.get_code(), Code::InvalidSignature | Code::FeeTooLow | Code::UnknownSigner);
+            if is_forged && payload == executed.block.get_payload() {
                 self.banned_until.insert(origin, Slot(header.slot.0 + BAN_SLOTS));
             }
         }
@@ -234,9 +235,9 @@ struct Packer<'a> {
 
 impl Packer<'_> {
     fn is_full(&self) -> bool {
-        self.payload.byte_count() >= self.limits.byte_count
+        self.payload.get_byte_count() >= self.limits.byte_count
             || self.static_cost >= self.limits.static_cost
-            || self.payload.entry_count() >= MAX_BLOCK_ENTRIES
+            || self.payload.get_entry_count() >= MAX_BLOCK_ENTRIES
     }
 
     /// Packs `entry`, a part of `frames`, if it has its wallet's next nonce, followed by the waiting
@@ -269,7 +270,7 @@ impl Packer<'_> {
         self.static_cost += transaction.compute_static_cost();
         self.payload.push(entry);
         self.origins.push(origin);
-        self.prediction.record(wallet, nonce);
+        self.prediction.record_nonce(wallet, nonce);
         true
     }
 }

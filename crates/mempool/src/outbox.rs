@@ -101,7 +101,7 @@ struct WalletQueue {
 }
 
 impl WalletQueue {
-    fn search(&self, nonce: u64) -> Result<usize, usize> {
+    fn search_nonce(&self, nonce: u64) -> Result<usize, usize> {
         self.transactions.binary_search_by_key(&nonce, |transaction| transaction.envelope.nonce)
     }
 
@@ -175,7 +175,7 @@ impl Outbox {
             return Err(OutboxError::NonceTooFarAhead { limit, actual: nonce });
         }
         let known_queue = self.wallets.get(&wallet);
-        let position = match known_queue.map(|queue| (queue, queue.search(nonce))) {
+        let position = match known_queue.map(|queue| (queue, queue.search_nonce(nonce))) {
             Some((queue, Ok(position))) => {
                 let pending_id = queue.transactions[position].id;
                 return if pending_id == transaction.id {
@@ -228,7 +228,7 @@ impl Outbox {
     pub fn find_pending(&self, id: &TransactionId) -> Option<PendingStatus> {
         let (wallet, nonce) = *self.ids.get(id)?;
         let queue = self.wallets.get(&wallet)?;
-        let position = queue.search(nonce).ok()?;
+        let position = queue.search_nonce(nonce).ok()?;
         let mut expected = (queue.confirmed_nonce..).zip(queue.transactions.range(..=position));
         let missing_nonce =
             expected.find(|(nonce, held)| held.envelope.nonce != *nonce).map(|(nonce, _)| nonce);
@@ -237,14 +237,14 @@ impl Outbox {
 
     /// Drops the transactions whose nonce `executed` consumed, and those whose key it no longer accepts.
     pub fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
-        self.confirmed_slot = executed.block.header().slot;
+        self.confirmed_slot = executed.block.get_header().slot;
         let mut confirmed_byte_count = 0;
         if !self.wallets.is_empty() {
             for (index, record) in &executed.delta.wallets.0 {
                 confirmed_byte_count += self.update_wallet(WalletId(*index), record);
             }
             for (entry, receipt) in executed.block.iter_entries().zip(executed.receipts.iter()) {
-                if receipt.code() == Code::UnauthorizedKey
+                if receipt.get_code() == Code::UnauthorizedKey
                     && let Some(queue) =
                         Envelope::peek(entry).and_then(|envelope| self.wallets.get_mut(&envelope.wallet))
                 {
@@ -301,7 +301,7 @@ impl Outbox {
     fn open_target(&mut self, target_index: usize, window: u64, unconfirmed_blocks: &[Block]) {
         let confirmed_slot = self.confirmed_slot;
         self.wallets.retain(|_, queue| {
-            let is_blocked = queue.search(queue.confirmed_nonce).is_err();
+            let is_blocked = queue.search_nonce(queue.confirmed_nonce).is_err();
             let is_abandoned =
                 is_blocked && confirmed_slot.0.saturating_sub(queue.progress_slot.0) > MAX_GAP_SLOTS;
             self.unit_count -= queue.remove_where(&mut self.ids, |pending| {
@@ -337,13 +337,13 @@ impl Outbox {
         let target = &mut self.targets[target_index];
         let window = target.window?;
         let mut payload = PayloadBuilder::default();
-        while payload.byte_count() < MAX_BATCH_BYTES.min(target.quota_bytes)
+        while payload.get_byte_count() < MAX_BATCH_BYTES.min(target.quota_bytes)
             && let Some(wallet) = target.queued_wallets.pop_front()
         {
             let Some(queue) = self.wallets.get_mut(&wallet) else { continue };
             let mut next_nonce = queue.cursors[target_index].next_nonce.max(queue.confirmed_nonce);
-            let (Ok(position) | Err(position)) = queue.search(next_nonce);
-            let previous_count = payload.entry_count();
+            let (Ok(position) | Err(position)) = queue.search_nonce(next_nonce);
+            let previous_count = payload.get_entry_count();
             for transaction in queue.transactions.range(position..).take(TRANSACTIONS_PER_TURN) {
                 if transaction.envelope.nonce - next_nonce >= MAX_FORWARDED_GAP {
                     break;
@@ -351,11 +351,11 @@ impl Outbox {
                 payload.push(&transaction.bytes);
                 next_nonce = transaction.envelope.nonce + 1;
             }
-            let is_queued = payload.entry_count() - previous_count == TRANSACTIONS_PER_TURN;
+            let is_queued = payload.get_entry_count() - previous_count == TRANSACTIONS_PER_TURN;
             queue.cursors[target_index] = Cursor { next_nonce, is_queued };
             target.queued_wallets.extend(is_queued.then_some(wallet));
         }
-        target.quota_bytes = target.quota_bytes.saturating_sub(payload.byte_count());
-        (payload.entry_count() > 0).then(|| ForwardBatch { window, payload: payload.finish() })
+        target.quota_bytes = target.quota_bytes.saturating_sub(payload.get_byte_count());
+        (payload.get_entry_count() > 0).then(|| ForwardBatch { window, payload: payload.finish() })
     }
 }

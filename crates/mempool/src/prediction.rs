@@ -16,22 +16,24 @@ impl UnconfirmedChain {
     /// Adds `block`, evicting the lowest block at capacity.
     pub fn insert(&mut self, block: Block) {
         if self.blocks.len() >= MAX_BLOCK_COUNT
-            && let Some(lowest) = self.blocks.values().min_by_key(|known| known.header().slot).map(Block::id)
+            && let Some(lowest) =
+                self.blocks.values().min_by_key(|known| known.get_header().slot).map(Block::get_id)
         {
             self.blocks.remove(&lowest);
         }
-        self.blocks.insert(block.id(), block);
+        self.blocks.insert(block.get_id(), block);
     }
 
     /// Drops the blocks at or below the slot of `confirmed`.
     pub fn handle_confirmed(&mut self, confirmed: &Block) {
-        self.blocks.retain(|_, block| block.header().slot > confirmed.header().slot);
+        self.blocks.retain(|_, block| block.get_header().slot > confirmed.get_header().slot);
     }
 
     /// Lists `tip` and its unconfirmed ancestors, oldest first.
     pub fn list_ancestors(&self, tip: BlockId) -> Vec<Block> {
-        let ancestors =
-            std::iter::successors(self.blocks.get(&tip), |block| self.blocks.get(&block.header().parent_id));
+        let ancestors = std::iter::successors(self.blocks.get(&tip), |block| {
+            self.blocks.get(&block.get_header().parent_id)
+        });
         let mut blocks: Vec<Block> = ancestors.cloned().collect();
         blocks.reverse();
         blocks
@@ -49,7 +51,7 @@ impl NoncePrediction {
     pub fn record_blocks(&mut self, blocks: &[Block], is_relevant: impl Fn(WalletId) -> bool) {
         for envelope in blocks.iter().flat_map(Block::iter_entries).filter_map(Envelope::peek) {
             if is_relevant(envelope.wallet) {
-                self.record(envelope.wallet, envelope.nonce);
+                self.record_nonce(envelope.wallet, envelope.nonce);
             }
         }
     }
@@ -65,7 +67,7 @@ impl NoncePrediction {
     }
 
     /// Records that a transaction with `nonce` follows the ones seen so far.
-    pub fn record(&mut self, wallet: WalletId, nonce: u64) {
+    pub fn record_nonce(&mut self, wallet: WalletId, nonce: u64) {
         let run = self.runs.entry(wallet).or_insert(nonce..nonce);
         if run.end != nonce {
             run.start = nonce;

@@ -55,7 +55,7 @@ fn build_executed(block: Block, code: Code, nonces: &[(u32, u64)]) -> ExecutedBl
     let delta = Arc::new(StateDelta { wallets: TableDelta(wallets.collect()), ..StateDelta::default() });
     let result = BlockResult {
         parent_result_hash: Hash::ZERO,
-        block_id: block.id(),
+        block_id: block.get_id(),
         state_hash: Hash::ZERO,
         receipts_hash: Hash::ZERO,
     };
@@ -177,9 +177,9 @@ fn full_block_is_shared_between_origins_and_the_rest_waits() {
         4,
         pool.pack_block(Slot(4), &[], PackingLimits { static_cost: 30_000, ..LIMITS }, &build_wallets()),
     );
-    assert!(first.entry_count() < 200 && list_keys(first.payload()).contains(&(8, 0)));
+    assert!(first.get_entry_count() < 200 && list_keys(first.get_payload()).contains(&(8, 0)));
     let second = pool.pack_block(Slot(5), std::slice::from_ref(&first), LIMITS, &build_wallets());
-    assert_eq!(first.entry_count() + list_keys(&second).len(), 1001);
+    assert_eq!(first.get_entry_count() + list_keys(&second).len(), 1001);
 }
 
 #[test]

@@ -49,7 +49,7 @@ fn start_node(
 ) -> Node {
     let (committee, own_id) = (Arc::new(Committee::new(genesis).unwrap()), ValidatorId(index.into()));
     let config = TransportConfig {
-        chain_id: committee.chain_id(),
+        chain_id: committee.get_chain_id(),
         own_id,
         key_seed: [index; 32],
         validator_keys: genesis.validators.iter().map(|validator| validator.key).collect(),
@@ -115,7 +115,11 @@ fn main() {
     let (mut quorum_delays, mut cpu_time) = (Vec::new(), Duration::ZERO);
     for slot in 0..arguments.proposals {
         let (start_time, start_cpu_time) = (Instant::now(), get_cpu_time());
-        nodes[slot as usize / 4 % nodes.len()].disseminator.disseminate(Slot(slot), proposal.clone(), None);
+        nodes[slot as usize / 4 % nodes.len()].disseminator.disseminate_proposal(
+            Slot(slot),
+            proposal.clone(),
+            None,
+        );
         sleep(Duration::from_millis(20));
         let received: Vec<_> = arrivals.iter().take(nodes.len() - 1).collect();
         cpu_time += get_cpu_time() - start_cpu_time;

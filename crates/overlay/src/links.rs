@@ -95,7 +95,7 @@ impl Links {
     }
 
     /// Releases the deferred frames if they are due, and otherwise returns when they are.
-    pub fn advance(&mut self, now: Duration) -> Option<Duration> {
+    pub fn advance_queues(&mut self, now: Duration) -> Option<Duration> {
         if self.deferred_until.take_if(|deadline| *deadline <= now).is_some() {
             let frames = std::mem::take(&mut self.deferred_frames).into_iter();
             self.closed_frames.extend(frames.map(|((channel, peer), frame)| (channel, peer, frame.into())));

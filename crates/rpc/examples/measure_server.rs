@@ -32,7 +32,7 @@ fn read_cpu_time(is_selected: impl Fn(&str) -> bool) -> Duration {
 }
 
 fn build_transfers(chain_id: &ChainId, count: usize) -> Vec<Bytes> {
-    let keys: Vec<_> = (0..WALLET_COUNT).map(|wallet| derive_key(wallet).public_key()).collect();
+    let keys: Vec<_> = (0..WALLET_COUNT).map(|wallet| derive_key(wallet).get_public_key()).collect();
     let build_transfer = |index: u32| {
         let (wallet, nonce) = (index % WALLET_COUNT * 7919 % WALLET_COUNT, u64::from(index / WALLET_COUNT));
         let envelope = Envelope {
@@ -112,5 +112,5 @@ async fn main() {
         to_microseconds(read_cpu_time(|name| name.starts_with("rpc-submit"))),
         to_microseconds(matching_time.unwrap()),
     );
-    chain.close();
+    chain.close_server();
 }

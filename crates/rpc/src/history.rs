@@ -153,10 +153,10 @@ impl HistoryRead for GetRawBlocks {
             } else {
                 Bytes::copy_from_slice(stored.receipts.as_bytes())
             };
-            byte_count += stored.block.payload().len() + receipts.len();
+            byte_count += stored.block.get_payload().len() + receipts.len();
             blocks.push(RawBlock {
-                header: *stored.block.header(),
-                payload: Base64(stored.block.payload().clone()),
+                header: *stored.block.get_header(),
+                payload: Base64(stored.block.get_payload().clone()),
                 receipts: Base64(receipts),
                 result: stored.result,
                 confirmation: stored.confirmation.map(EncodedConfirmation),

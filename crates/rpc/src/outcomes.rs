@@ -119,7 +119,7 @@ impl Backend {
             return Ok((key.expiry_slot <= slot).then_some(TransactionStatus::Expired));
         }
         Ok(Some(match self.store.find_by_nonce(key.wallet, key.nonce).map_err(convert_storage_error)? {
-            Some(record) if record.get_receipt().id() == key.id => {
+            Some(record) if record.get_receipt().get_id() == key.id => {
                 budget.admit_record(|| self.convert_record(&record))
             }
             _ => TransactionStatus::Superseded,

@@ -21,7 +21,7 @@ use crate::{Node, RpcConfig};
 pub struct RpcServer(Arc<Backend>);
 
 impl RpcServer {
-    /// Starts the submission threads. Everything else runs on the runtime that polls [`Self::serve`].
+    /// Starts the submission threads. Everything else runs on the runtime that polls [`Self::serve_connections`].
     pub fn new(config: RpcConfig, genesis: Genesis, store: Arc<ChainStore>, node: Arc<dyn Node>) -> Self {
         Self(Arc::new(Backend {
             chain_id: genesis.compute_chain_id(),
@@ -43,7 +43,7 @@ impl RpcServer {
     }
 
     /// Serves the API on `/` until the future is dropped.
-    pub async fn serve(self, listener: TcpListener) {
+    pub async fn serve_connections(self, listener: TcpListener) {
         let max_connections = self.0.config.max_connections;
         crate::serve_routes(listener, crate::listener::build_routes(self.0), max_connections).await;
     }

@@ -120,13 +120,13 @@ fn push_executed(outcomes: &mut BlockOutcomes, sequence: u64, code: u16, entry_i
 
 impl OutcomeSink for TransactionStream {
     fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: &[(u64, Ending<'_>)]) {
-        let header = block.block.header();
+        let header = block.block.get_header();
         let mut outcomes = BlockOutcomes { slot: header.slot, height: header.height, ..Default::default() };
         for &(sequence, ending) in endings {
             match ending {
                 Ending::Executed { entry_index, .. } => {
                     let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
-                    push_executed(&mut outcomes, sequence, receipt.code() as u16, entry_index);
+                    push_executed(&mut outcomes, sequence, receipt.get_code() as u16, entry_index);
                 }
                 Ending::Superseded => outcomes.superseded.push(sequence),
                 Ending::Expired => outcomes.expired.push(sequence),

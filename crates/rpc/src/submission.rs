@@ -66,7 +66,7 @@ impl OutcomeSink for Waiter {
         for &(sequence, ending) in endings {
             let ending = match ending {
                 Ending::Executed { entry_index, entry } => {
-                    BlockEnding::Executed { entry_index, entry: block.block.payload().slice_ref(entry) }
+                    BlockEnding::Executed { entry_index, entry: block.block.get_payload().slice_ref(entry) }
                 }
                 Ending::Superseded => BlockEnding::Other(TransactionStatus::Superseded),
                 Ending::Expired => BlockEnding::Other(TransactionStatus::Expired),
@@ -84,7 +84,7 @@ impl BlockEnding {
             Self::Other(status) => return status,
         };
         let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
-        let position = RecordPosition::new(block.block.header(), Commitment::Confirmed);
+        let position = RecordPosition::new(block.block.get_header(), Commitment::Confirmed);
         budget.admit_record(|| position.build_record(entry_index, &entry, receipt))
     }
 }

@@ -86,14 +86,14 @@ impl Subscription {
             backend.wait_for_tip(commitment, |tip| tip.height > height).await;
             height += 1;
             let (slot, update) = match backend.block_cache.get_recent_block(&backend.store, height) {
-                Some(block) => (block.header().slot, block.build_update(&topic, commitment)),
+                Some(block) => (block.get_header().slot, block.build_update(&topic, commitment)),
                 None => {
                     let topic = topic.clone();
                     let read_update = move |backend: &Backend| {
                         let stored = backend.store.read_block(height).map_err(convert_storage_error)?;
                         let block =
                             IndexedBlock::from(stored.ok_or_else(|| build_not_found_error("block", height))?);
-                        Ok((block.header().slot, block.build_update(&topic, commitment)))
+                        Ok((block.get_header().slot, block.build_update(&topic, commitment)))
                     };
                     backend.run_blocking(read_update).await?
                 }

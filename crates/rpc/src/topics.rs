@@ -41,7 +41,7 @@ impl BlockCache {
     /// Returns the block at `height` if the store has it in memory.
     pub fn get_recent_block(&self, store: &ChainStore, height: u64) -> Option<Arc<IndexedBlock>> {
         let entry = &mut self.0.lock()[height as usize % CACHED_BLOCK_COUNT];
-        if entry.as_ref().is_none_or(|block| block.header().height != height) {
+        if entry.as_ref().is_none_or(|block| block.get_header().height != height) {
             *entry = Some(Arc::new(IndexedBlock::new(BlockSource::Recent(store.get_recent_block(height)?))));
         }
         entry.clone()
@@ -71,8 +71,8 @@ impl IndexedBlock {
         }
     }
 
-    pub fn header(&self) -> &BlockHeader {
-        self.get_parts().0.header()
+    pub fn get_header(&self) -> &BlockHeader {
+        self.get_parts().0.get_header()
     }
 
     /// Returns the block's update for `topic`, or `None` if the block does not concern it.
@@ -84,7 +84,7 @@ impl IndexedBlock {
         };
         match topic {
             Topic::Slots => Some(Update::Slot),
-            Topic::Blocks => Some(Update::Block(BlockSummary::new(self.header(), self.get_parts().2))),
+            Topic::Blocks => Some(Update::Block(BlockSummary::new(self.get_header(), self.get_parts().2))),
             Topic::Accounts { accounts } => self.select_transactions(accounts, commitment),
             Topic::Book { market } => {
                 let changes = self.level_changes.get_or_init(|| self.collect_level_changes()).get(market)?;
@@ -115,7 +115,7 @@ impl IndexedBlock {
         }
         indexes.sort_unstable();
         indexes.dedup();
-        let position = RecordPosition::new(block.header(), commitment);
+        let position = RecordPosition::new(block.get_header(), commitment);
         let (mut entries, mut next_index) = (block.iter_entries(), 0);
         let transactions = indexes.into_iter().map(|index| {
             // The block receipt has no entry.
@@ -144,7 +144,7 @@ impl IndexedBlock {
                 let Event::Fill { maker, remaining } = event else { return None };
                 Some(Trade {
                     market: maker.market,
-                    transaction_id: receipt.id(),
+                    transaction_id: receipt.get_id(),
                     price: maker.price,
                     quantity: maker.quantity,
                     maker_side: maker.side,

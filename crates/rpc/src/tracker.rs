@@ -147,9 +147,9 @@ impl Tracker {
                 continue;
             }
             let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
-            if !receipt.code().is_rejection() {
+            if !receipt.get_code().is_rejection() {
                 for watcher in &table.watchers.remove(&key).unwrap_or_default() {
-                    let is_executed = watcher.id == receipt.id();
+                    let is_executed = watcher.id == receipt.get_id();
                     deliveries.push_ending(
                         watcher,
                         if is_executed {
@@ -162,7 +162,7 @@ impl Tracker {
                 }
             }
         }
-        let slot = block.block.header().slot;
+        let slot = block.block.get_header().slot;
         if table.min_expiry_slot <= slot {
             table.sweep_watchers(slot, &mut deliveries);
         }

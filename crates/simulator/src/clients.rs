@@ -10,10 +10,10 @@ use mesa_types::{
     WalletId,
 };
 
+use crate::from_millis;
 use crate::guard::{LedgerState, WALLET_COUNT};
-use crate::millis;
 
-const RETRY_INTERVAL: Duration = millis(500);
+const RETRY_INTERVAL: Duration = from_millis(500);
 /// A wallet stops submitting at this many unconfirmed transactions.
 const MAX_PENDING: usize = 600;
 
@@ -45,7 +45,7 @@ fn build_transaction(wallet: usize, nonce: u64) -> PendingTransaction {
 impl Clients {
     /// Returns a process and the transactions for it. A wallet whose process is gone or makes no progress moves to
     /// `fallback`, and submits everything again.
-    pub fn submit(
+    pub fn submit_transaction(
         &mut self,
         index: usize,
         now: Duration,

@@ -18,7 +18,7 @@ pub(crate) enum Record {
 impl Record {
     fn get_height(&self) -> u64 {
         match self {
-            Self::Proposal(proposal) => proposal.block.header().height,
+            Self::Proposal(proposal) => proposal.block.get_header().height,
             Self::Confirmation(height, _) => *height,
             Self::State(_) => 0,
         }
@@ -61,7 +61,7 @@ impl Disk {
     }
 
     /// Returns the log's length after the write.
-    pub fn append(&mut self, record: Record) -> u64 {
+    pub fn append_record(&mut self, record: Record) -> u64 {
         self.unsynced.push_back(record);
         self.get_length()
     }
@@ -83,7 +83,7 @@ impl Disk {
                 Record::State(state) => self.safety_state = Some(*state),
                 record => {
                     if let Record::Proposal(proposal) = &record {
-                        self.unfinalized.insert(proposal.block.id(), proposal.clone());
+                        self.unfinalized.insert(proposal.block.get_id(), proposal.clone());
                     }
                     self.records.push(record);
                 }
@@ -99,17 +99,17 @@ impl Disk {
 
     pub fn is_durable(&self, block_id: BlockId) -> bool {
         self.unfinalized.contains_key(&block_id)
-            || self.finalized.values().rev().any(|proposal| proposal.block.id() == block_id)
+            || self.finalized.values().rev().any(|proposal| proposal.block.get_id() == block_id)
     }
 
     /// Indexes a finalized block by height.
     pub fn index_finalized(&mut self, block_id: BlockId) {
         let unsynced = self.unsynced.iter().find_map(|record| match record {
-            Record::Proposal(proposal) if proposal.block.id() == block_id => Some(proposal),
+            Record::Proposal(proposal) if proposal.block.get_id() == block_id => Some(proposal),
             _ => None,
         });
         if let Some(proposal) = self.unfinalized.get(&block_id).or(unsynced) {
-            self.finalized.insert(proposal.block.header().height, proposal.clone());
+            self.finalized.insert(proposal.block.get_header().height, proposal.clone());
         }
     }
 
@@ -122,7 +122,7 @@ impl Disk {
         self.sync_up_to(self.get_length());
         let height = snapshot.state.height;
         self.records.retain(|record| record.get_height() > height);
-        self.unfinalized.retain(|_, proposal| proposal.block.header().height > height);
+        self.unfinalized.retain(|_, proposal| proposal.block.get_header().height > height);
         self.first_stored_height = self.first_stored_height.max(first_stored_height);
         self.finalized = self.finalized.split_off(&self.first_stored_height);
         self.snapshot = snapshot;

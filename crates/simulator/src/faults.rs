@@ -32,7 +32,7 @@ impl Simulation {
             }
             Fault::Start(group) => return group.into_iter().try_for_each(|index| self.start_process(index)),
             Fault::Stall(group, scope, duration) => {
-                group.into_iter().for_each(|index| self.stall(index, scope, duration))
+                group.into_iter().for_each(|index| self.stall_process(index, scope, duration))
             }
             Fault::JumpClock(index, duration) => {
                 self.processes[index].clock_offset += duration;
@@ -94,7 +94,7 @@ impl Simulation {
         (0..stakes.len()).filter(is_lost).map(|other| stakes[other]).sum::<u64>() * 3 < stakes.iter().sum()
     }
 
-    fn stall(&mut self, index: usize, scope: StallScope, duration: std::time::Duration) {
+    fn stall_process(&mut self, index: usize, scope: StallScope, duration: std::time::Duration) {
         let Some(running) = &mut self.processes[index].running else { return };
         let until = self.now + duration;
         if matches!(scope, StallScope::Executor | StallScope::Process) {
@@ -114,7 +114,7 @@ impl Simulation {
         let survivors = self.processes.iter().filter_map(|process| process.disk.safety_state.as_ref());
         let point = survivors
             .map(SafetyState::to_restart_point)
-            .reduce(RestartPoint::merge)
+            .reduce(RestartPoint::merge_points)
             .expect("one disk survives");
         for Process { disk, .. } in &mut self.processes {
             let existing = disk.safety_state.take();

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::byzantine::BehaviorKind;
 use crate::scenario::{Fault, LinkQuality, Scenario, StallScope};
-use crate::{Random, millis};
+use crate::{Random, from_millis};
 
 /// The number of validators in generated scenarios.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,23 +20,23 @@ pub enum Size {
     Overlay(usize),
 }
 
-/// Builds the scenario of `seed`. Lying stake stays under 1/3, and every fault ends, so all checkers must pass.
+/// Builds the scenario of `seed`. Byzantine stake stays under 1/3, and every fault ends, so all checkers must pass.
 pub fn generate_scenario(seed: u64, size: Size) -> Scenario {
     let random = &mut Random::seed_from_u64(!seed);
     let validator_count = match size {
-        Size::Small => choose(random, &[1, 2, 3, 4, 4, 4, 4, 4, 4, 5, 6, 7, 7, 7, 10]),
+        Size::Small => choose_item(random, &[1, 2, 3, 4, 4, 4, 4, 4, 4, 5, 6, 7, 7, 7, 10]),
         Size::Exactly(count) | Size::Overlay(count) => count,
     };
     let mut scenario = Scenario::new(seed, validator_count);
     scenario.uses_overlay = matches!(size, Size::Overlay(_));
-    let max_stake = choose(random, &[1, 1, 3, 1_000]);
+    let max_stake = choose_item(random, &[1, 1, 3, 1_000]);
     scenario.stakes.fill_with(|| random.random_range(1..=max_stake));
-    scenario.epoch_length_windows = choose(random, &[12, 16, 24, 1_000]);
-    scenario.links.delay = Duration::from_micros(choose(random, &[100, 1_500, 1_500, 10_000, 30_000]));
+    scenario.epoch_length_windows = choose_item(random, &[12, 16, 24, 1_000]);
+    scenario.links.delay = Duration::from_micros(choose_item(random, &[100, 1_500, 1_500, 10_000, 30_000]));
     scenario.links.jitter = scenario.links.delay;
-    scenario.clock_skew_percent = choose(random, &[0, 1, 20]);
-    scenario.transaction_interval = millis(choose(random, &[10, 40]));
-    scenario.read_interval = millis(choose(random, &[50, 50, 50, 1]));
+    scenario.clock_skew_percent = choose_item(random, &[0, 1, 20]);
+    scenario.transaction_interval = from_millis(choose_item(random, &[10, 40]));
+    scenario.read_interval = from_millis(choose_item(random, &[50, 50, 50, 1]));
     scenario.prunes_history = random.random_bool(0.3);
     scenario.skips_silent_leaders = random.random_bool(0.8);
     if random.random_bool(0.7) {
@@ -45,36 +45,36 @@ pub fn generate_scenario(seed: u64, size: Size) -> Scenario {
     let twin_count = scenario.byzantine.iter().filter(|(_, kind)| *kind == BehaviorKind::Twin).count();
     let process_count = validator_count + twin_count;
     let period_ms =
-        if random.random_bool(0.03) { 20_000 } else { choose(random, &[600, 2_000, 2_000, 5_000]) };
+        if random.random_bool(0.03) { 20_000 } else { choose_item(random, &[600, 2_000, 2_000, 5_000]) };
     for _ in 0..random.random_range(1..=12) {
         let start = Duration::from_micros(random.random_range(0..period_ms * 1_000));
-        let max_length_ms = choose(random, &[30, 300, period_ms]);
-        let length = millis(random.random_range(1..=max_length_ms));
+        let max_length_ms = choose_item(random, &[30, 300, period_ms]);
+        let length = from_millis(random.random_range(1..=max_length_ms));
         let (fault, repair) = generate_fault(random, process_count, length);
         scenario.faults.push((start, fault));
         scenario.faults.extend(repair.map(|repair| (start + length, repair)));
     }
     scenario.faults.sort_by_key(|(time, _)| *time);
-    // Once the liars stop for good, every quorum needs nearly all honest validators.
+    // Once the Byzantine validators stop permanently, every quorum needs nearly all honest validators.
     if random.random_bool(0.4) {
-        let liars =
+        let byzantine_indexes =
             scenario.byzantine.iter().map(|(validator, _)| *validator).chain(validator_count..process_count);
         let end = scenario.faults.last().map_or(Duration::ZERO, |(time, _)| *time);
-        scenario.faults.push((end, Fault::Kill(liars.collect())));
+        scenario.faults.push((end, Fault::Kill(byzantine_indexes.collect())));
     }
     scenario
 }
 
-fn choose<T: Copy>(random: &mut Random, options: &[T]) -> T {
+fn choose_item<T: Copy>(random: &mut Random, options: &[T]) -> T {
     *options.choose(random).expect("options is not empty")
 }
 
 fn add_byzantine_validators(scenario: &mut Scenario, random: &mut Random) {
-    let (mut validators, mut lying_stake) = (scenario.list_validators(), 0);
+    let (mut validators, mut byzantine_stake) = (scenario.list_validators(), 0);
     validators.shuffle(random);
     for validator in validators {
-        if (lying_stake + scenario.stakes[validator]) * 3 < scenario.stakes.iter().sum() {
-            lying_stake += scenario.stakes[validator];
+        if (byzantine_stake + scenario.stakes[validator]) * 3 < scenario.stakes.iter().sum() {
+            byzantine_stake += scenario.stakes[validator];
             let behavior_count = random.random_range(1..=3);
             let kinds = BehaviorKind::ALL.choose_multiple(random, behavior_count);
             scenario.byzantine.extend(kinds.map(|kind| (validator, *kind)));
@@ -85,7 +85,7 @@ fn add_byzantine_validators(scenario: &mut Scenario, random: &mut Random) {
 /// Returns a fault, and the event that ends it after `length` if it does not end by itself.
 fn generate_fault(random: &mut Random, process_count: usize, length: Duration) -> (Fault, Option<Fault>) {
     let process = random.random_range(0..process_count);
-    let share = choose(random, &[0.0, 0.3, 0.5, 1.0]);
+    let share = choose_item(random, &[0.0, 0.3, 0.5, 1.0]);
     let group: Vec<_> =
         (0..process_count).filter(|index| *index == process || random.random_bool(share)).collect();
     let start = Some(Fault::Start(group.clone()));
@@ -94,10 +94,10 @@ fn generate_fault(random: &mut Random, process_count: usize, length: Duration) -
         3 => (Fault::OneWayPartition(group), Some(Fault::HealNetwork)),
         4..=5 => {
             let quality = LinkQuality {
-                delay: millis(1),
-                jitter: millis(choose(random, &[5, 60, 400])),
-                loss: choose(random, &[0.0, 0.05, 0.3]),
-                duplication: choose(random, &[0.0, 0.1]),
+                delay: from_millis(1),
+                jitter: from_millis(choose_item(random, &[5, 60, 400])),
+                loss: choose_item(random, &[0.0, 0.05, 0.3]),
+                duplication: choose_item(random, &[0.0, 0.1]),
             };
             (Fault::DegradeLinks(quality), Some(Fault::HealNetwork))
         }
@@ -106,7 +106,7 @@ fn generate_fault(random: &mut Random, process_count: usize, length: Duration) -
         9..=10 => (Fault::WipeWithinBound(process), Some(Fault::Start(vec![process]))),
         11..=12 => {
             let scopes = [StallScope::Executor, StallScope::Consensus, StallScope::Disk, StallScope::Process];
-            (Fault::Stall(group, choose(random, &scopes), length), None)
+            (Fault::Stall(group, choose_item(random, &scopes), length), None)
         }
         13 => (Fault::JumpClock(process, length * 10), None),
         14 => (Fault::SchedulerRace(group), None),

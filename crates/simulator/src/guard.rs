@@ -7,10 +7,10 @@ use mesa_consensus::Input;
 use mesa_types::{Block, BlockId, Envelope, Hash};
 
 use crate::checkers::Violation;
-use crate::millis;
+use crate::from_millis;
 
 pub(crate) const WALLET_COUNT: usize = 8;
-const TIE_BREAK_DURATION: Duration = millis(5);
+const TIE_BREAK_DURATION: Duration = from_millis(5);
 
 /// The state after one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,8 +31,8 @@ impl LedgerState {
                 *nonce += 1;
             }
         }
-        let result_hash = compute_result_hash(self.result_hash, block.id());
-        Self { block_id: block.id(), height: self.height + 1, result_hash, nonces }
+        let result_hash = compute_result_hash(self.result_hash, block.get_id());
+        Self { block_id: block.get_id(), height: self.height + 1, result_hash, nonces }
     }
 }
 
@@ -89,21 +89,21 @@ impl Guard {
         index.ok_or_else(|| report_misuse(format!("block {block_id} is not on the executors' chain")))
     }
 
-    fn occupy(&mut self, now: Duration, duration: Duration) -> Duration {
+    fn occupy_executor(&mut self, now: Duration, duration: Duration) -> Duration {
         self.busy_until = self.busy_until.max(now) + duration;
         self.busy_until
     }
 
-    pub fn execute(
+    pub fn execute_block(
         &mut self,
         block: &Block,
         faults: &mut GuardFaults,
         now: Duration,
         duration: Duration,
     ) -> Result<Vec<(Duration, Input)>, Violation> {
-        let parent_index = self.find_index(block.header().parent_id)?;
+        let parent_index = self.find_index(block.get_header().parent_id)?;
         if self.chain[parent_index].height < self.confirmed_height {
-            return Err(report_misuse(format!("block {} rolls back a confirmed block", block.id())));
+            return Err(report_misuse(format!("block {} rolls back a confirmed block", block.get_id())));
         }
         self.chain.truncate(parent_index + 1);
         let mut state = self.chain[parent_index].apply_block(block);
@@ -113,24 +113,24 @@ impl Guard {
         self.chain.push_back(state);
         let (block_id, result_hash) = (state.block_id, state.result_hash);
         let veto = Input::Vetoed { block_id, auditor_result_hash: result_hash };
-        let finished_at = self.occupy(now, duration);
+        let finished_at = self.occupy_executor(now, duration);
         Ok(if self.has_failed {
             Vec::new()
         } else if faults.bug_height.is_some_and(|height| state.height >= height) {
             self.has_failed = true;
             vec![
                 (finished_at, veto),
-                (self.occupy(now, TIE_BREAK_DURATION), Input::TieBreakFailed { block_id }),
+                (self.occupy_executor(now, TIE_BREAK_DURATION), Input::TieBreakFailed { block_id }),
             ]
         } else if std::mem::take(&mut faults.has_scheduler_race) {
-            let settled_at = self.occupy(now, TIE_BREAK_DURATION);
+            let settled_at = self.occupy_executor(now, TIE_BREAK_DURATION);
             vec![(finished_at, veto), (settled_at, Input::TieBreakSettled { block_id, result_hash })]
         } else {
             vec![(finished_at, Input::Executed { block_id, result_hash })]
         })
     }
 
-    pub fn recheck(
+    pub fn recheck_block(
         &mut self,
         block_id: BlockId,
         now: Duration,
@@ -140,10 +140,10 @@ impl Guard {
             return Err(report_misuse(format!("block {block_id} is finalized, so it cannot be re-run")));
         }
         let answer = Input::TieBreakSettled { block_id, result_hash: self.chain[index].result_hash };
-        Ok((!self.has_failed).then(|| (self.occupy(now, TIE_BREAK_DURATION), answer)))
+        Ok((!self.has_failed).then(|| (self.occupy_executor(now, TIE_BREAK_DURATION), answer)))
     }
 
-    pub fn confirm(&mut self, block_id: BlockId) -> Result<LedgerState, Violation> {
+    pub fn confirm_block(&mut self, block_id: BlockId) -> Result<LedgerState, Violation> {
         let state = self.chain[self.find_index(block_id)?];
         self.confirmed_height += 1;
         let (expected, actual) = (self.confirmed_height, state.height);
@@ -152,7 +152,7 @@ impl Guard {
             .ok_or_else(|| report_misuse(format!("height {actual} is confirmed, expected {expected}")))
     }
 
-    pub fn finalize(&mut self, block_id: BlockId) -> Result<(), Violation> {
+    pub fn finalize_block(&mut self, block_id: BlockId) -> Result<(), Violation> {
         if self.find_index(block_id)? != 1 || self.chain[1].height > self.confirmed_height {
             return Err(report_misuse(format!("block {block_id} is finalized out of order")));
         }

@@ -29,6 +29,6 @@ pub use simulation::{Report, Simulation};
 type Random = rand_xoshiro::Xoshiro256PlusPlus;
 
 /// Converts milliseconds to virtual time.
-pub const fn millis(count: u64) -> std::time::Duration {
+pub const fn from_millis(count: u64) -> std::time::Duration {
     std::time::Duration::from_millis(count)
 }

@@ -20,7 +20,7 @@ enum Command {
         #[command(flatten)]
         network: NetworkArguments,
     },
-    /// Explores every interleaving of four validators, one of them lying, on every forked block tree.
+    /// Explores every interleaving of four validators, one of them Byzantine, on every forked block tree.
     Model(Bounds),
     /// Prints the scenario of one seed, runs it, and prints every process's final status.
     Replay {

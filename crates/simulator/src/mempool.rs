@@ -68,7 +68,7 @@ impl Mempool {
         let delta = Arc::new(StateDelta { wallets: TableDelta(wallets.collect()), ..StateDelta::default() });
         let result = BlockResult {
             parent_result_hash: Hash::ZERO,
-            block_id: block.id(),
+            block_id: block.get_id(),
             state_hash: Hash::ZERO,
             receipts_hash: Hash::ZERO,
         };

@@ -36,7 +36,7 @@ impl Simulation {
     /// Builds the overlay of a starting process and adjusts its `config`, if the scenario uses one.
     pub(crate) fn start_overlay(&mut self, index: usize, config: &mut Config) -> Option<Overlay> {
         let (context, process) = (self.overlay_context.as_ref()?, &self.processes[index]);
-        configure_core(config, &Grid::new(context.committee.validator_count()), SLOT_DURATION);
+        configure_core(config, &Grid::new(context.committee.get_validator_count()), SLOT_DURATION);
         let overlay_config = OverlayConfig {
             protocol: self.protocol.clone(),
             committee: context.committee.clone(),
@@ -63,7 +63,7 @@ impl Simulation {
     pub(crate) fn feed_overlay(&mut self, index: usize, event: Event) {
         let reading = self.processes[index].read_clock(self.now);
         if let Some(overlay) = &mut self.get_running(index).overlay {
-            overlay.handle(reading, event);
+            overlay.handle_event(reading, event);
         }
     }
 
@@ -83,13 +83,13 @@ impl Simulation {
                 let payload = [&window.to_le_bytes(), payload.as_ref()].concat().into();
                 self.feed_overlay(index, Event::ForwardTransactions { leader, payload })
             }
-            _ => self.route(index, transmission),
+            _ => self.route_packet(index, transmission),
         }
     }
 
     pub(crate) fn handle_overlay_action(&mut self, index: usize, action: Action) {
         match action {
-            Action::Send { to, frame, .. } => self.route(
+            Action::Send { to, frame, .. } => self.route_packet(
                 index,
                 Transmission { to: Some(to), packet: Packet::Frame(frame), delay: Duration::ZERO },
             ),

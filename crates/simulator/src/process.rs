@@ -13,17 +13,17 @@ use rand::Rng;
 use crate::byzantine::{Behavior, Transmission};
 use crate::checkers::Violation;
 use crate::disk::{Disk, Record, Snapshot};
+use crate::from_millis;
 use crate::guard::{Guard, GuardFaults};
 use crate::mempool::Mempool;
-use crate::millis;
 use crate::network::{Packet, draw_duration};
 use crate::signatures::FakeAuthenticator;
 use crate::simulation::{Event, LocalEvent, Simulation};
 
 const SNAPSHOT_INTERVAL_BLOCKS: u64 = 48;
 const SNAPSHOT_LAG_BLOCKS: u64 = 200;
-const MAX_FSYNC_DURATION: Duration = millis(3);
-const MAX_EXECUTION_DURATION: Duration = millis(6);
+const MAX_FSYNC_DURATION: Duration = from_millis(3);
+const MAX_EXECUTION_DURATION: Duration = from_millis(6);
 
 /// What survives a process's crash.
 pub(crate) struct Process {
@@ -63,9 +63,9 @@ impl Running {
     /// Returns the clock reading at which the core or the overlay needs a tick.
     pub fn get_deadline(&self) -> Option<Duration> {
         self.core
-            .next_deadline()
+            .get_next_deadline()
             .into_iter()
-            .chain(self.overlay.as_ref().and_then(Overlay::next_deadline))
+            .chain(self.overlay.as_ref().and_then(Overlay::get_next_deadline))
             .min()
     }
 }
@@ -129,7 +129,7 @@ impl Simulation {
         let process = &mut self.processes[index];
         let reading = process.read_clock(self.now);
         if let Some(running) = &mut process.running {
-            running.core.handle(reading, input);
+            running.core.handle_input(reading, input);
         }
     }
 
@@ -178,7 +178,7 @@ impl Simulation {
 
     fn schedule_local(&mut self, index: usize, time: Duration, event: LocalEvent) {
         let incarnation = self.processes[index].incarnation;
-        self.schedule(time, Event::Local { process: index, incarnation, event });
+        self.schedule_event(time, Event::Local { process: index, incarnation, event });
     }
 
     fn schedule_inputs(&mut self, index: usize, inputs: impl IntoIterator<Item = (Duration, Input)>) {
@@ -195,22 +195,24 @@ impl Simulation {
         let Some(running) = &mut process.running else { return Ok(()) };
         match output {
             Output::Send { to, message } => {
-                self.transmit(index, Some(to), Packet::Messages(Rc::new(vec![message])))
+                self.transmit_packet(index, Some(to), Packet::Messages(Rc::new(vec![message])))
             }
             Output::Broadcast(messages) => {
                 process.is_recovering &= !messages.iter().any(|message| matches!(message, Message::Vote(_)));
                 self.report.broadcast_count += 1;
-                self.transmit(index, None, Packet::Messages(Rc::new(messages)));
+                self.transmit_packet(index, None, Packet::Messages(Rc::new(messages)));
             }
-            Output::Disseminate(proposal) => self.transmit(index, None, Packet::Proposal(Rc::new(proposal))),
+            Output::Disseminate(proposal) => {
+                self.transmit_packet(index, None, Packet::Proposal(Rc::new(proposal)))
+            }
             Output::SendProposal { to, proposal } => {
-                self.transmit(index, Some(to), Packet::Proposal(Rc::new(proposal)))
+                self.transmit_packet(index, Some(to), Packet::Proposal(Rc::new(proposal)))
             }
             Output::ServeStored { to, heights } => {
                 for height in heights {
                     let proposal = self.processes[index].disk.read_finalized(height).cloned();
                     proposal.into_iter().for_each(|proposal| {
-                        self.transmit(index, Some(to), Packet::Proposal(Rc::new(proposal)))
+                        self.transmit_packet(index, Some(to), Packet::Proposal(Rc::new(proposal)))
                     });
                 }
             }
@@ -223,10 +225,10 @@ impl Simulation {
             }
             Output::StoreProposal(proposal) => {
                 running.mempool.chain.insert(proposal.block.clone());
-                process.disk.append(Record::Proposal(proposal));
+                process.disk.append_record(Record::Proposal(proposal));
             }
             Output::Persist { sequence, state } => {
-                let length = process.disk.append(Record::State(state));
+                let length = process.disk.append_record(Record::State(state));
                 let time =
                     running.disk_busy_until.max(now + draw_duration(&mut self.random, MAX_FSYNC_DURATION));
                 running.disk_busy_until = time;
@@ -234,11 +236,12 @@ impl Simulation {
             }
             Output::Execute(block) => {
                 let duration = draw_duration(&mut self.random, MAX_EXECUTION_DURATION);
-                let answers = running.guard.execute(&block, &mut process.guard_faults, now, duration)?;
+                let answers =
+                    running.guard.execute_block(&block, &mut process.guard_faults, now, duration)?;
                 self.schedule_inputs(index, answers);
             }
             Output::Recheck(block_id) => {
-                let answer = running.guard.recheck(block_id, now)?;
+                let answer = running.guard.recheck_block(block_id, now)?;
                 self.schedule_inputs(index, answer);
             }
             Output::Confirmed(settled) => self.commit_confirmed(index, settled)?,
@@ -261,10 +264,10 @@ impl Simulation {
     fn commit_confirmed(&mut self, index: usize, settled: SettledBlock) -> Result<(), Violation> {
         let SettledBlock { block, confirmation, .. } = settled;
         let running = self.get_running(index);
-        let state = running.guard.confirm(block.id())?;
+        let state = running.guard.confirm_block(block.get_id())?;
         running.mempool.handle_confirmed(block, &state);
         if confirmation.vote.block_id == state.block_id && running.replay.is_none() {
-            self.processes[index].disk.append(Record::Confirmation(state.height, confirmation));
+            self.processes[index].disk.append_record(Record::Confirmation(state.height, confirmation));
         }
         self.clients.observe_confirmed(index, &state, self.now);
         Ok(())
@@ -272,9 +275,9 @@ impl Simulation {
 
     fn commit_finalized(&mut self, index: usize, settled: &SettledBlock) -> Result<(), Violation> {
         let Process { disk, running: Some(running), .. } = &mut self.processes[index] else { return Ok(()) };
-        running.guard.finalize(settled.block.id())?;
-        running.headers.push_back(*settled.block.header());
-        disk.index_finalized(settled.block.id());
+        running.guard.finalize_block(settled.block.get_id())?;
+        running.headers.push_back(*settled.block.get_header());
+        disk.index_finalized(settled.block.get_id());
         let state = *running.guard.get_finalized();
         if !state.height.is_multiple_of(SNAPSHOT_INTERVAL_BLOCKS) {
             return Ok(());
@@ -309,12 +312,12 @@ impl Simulation {
     pub(crate) fn forward_transactions(&mut self, index: usize) {
         let validator = self.processes[index].get_validator();
         while let Some((leader, packet)) = self.get_running(index).mempool.poll_forward(validator) {
-            self.transmit(index, Some(leader), packet);
+            self.transmit_packet(index, Some(leader), packet);
         }
     }
 
     /// Sends `packet` to one validator or to all, through the process's Byzantine behaviors.
-    fn transmit(&mut self, index: usize, to: Option<ValidatorId>, packet: Packet) {
+    fn transmit_packet(&mut self, index: usize, to: Option<ValidatorId>, packet: Packet) {
         let mut transmissions = vec![Transmission { to, packet, delay: Duration::ZERO }];
         let Process { behaviors, authenticator, .. } = &mut self.processes[index];
         for behavior in behaviors {

@@ -9,9 +9,9 @@ use mesa_types::transaction::MAX_TRANSACTION_BYTES;
 use mesa_types::{Genesis, Hash, SignatureScheme, ValidatorInfo};
 
 use crate::byzantine::BehaviorKind;
-use crate::millis;
+use crate::from_millis;
 
-pub(crate) const SLOT_DURATION: Duration = millis(20);
+pub(crate) const SLOT_DURATION: Duration = from_millis(20);
 
 /// Returns a validator's genesis key. Only the overlay signs with it.
 pub(crate) fn derive_key(validator: usize) -> SigningKey {
@@ -43,7 +43,7 @@ pub struct Scenario {
     pub skips_silent_leaders: bool,
     /// Whether messages travel through the grid overlay instead of a full mesh.
     pub uses_overlay: bool,
-    /// The lying validators. One may have several behaviors.
+    /// The Byzantine validators. One may have several behaviors.
     pub byzantine: Vec<(usize, BehaviorKind)>,
     /// Rules that no validator enforces.
     pub removed_rules: Vec<SafetyRule>,
@@ -91,7 +91,7 @@ pub enum Fault {
     CutPower(Vec<usize>),
     /// Kills processes and erases their disks.
     Wipe(Vec<usize>),
-    /// Like [`Fault::Wipe`], unless lying and recovering stake would reach 1/3 and so halt the ledger.
+    /// Like [`Fault::Wipe`], unless Byzantine and recovering stake would reach 1/3 and so halt the ledger.
     WipeWithinBound(usize),
     /// Copies a disk, for a later [`Fault::RestoreBackup`].
     BackUp(usize),
@@ -125,9 +125,9 @@ impl Scenario {
             epoch_length_windows: 1_000,
             links: LinkQuality { delay, jitter: delay, loss: 0.0, duplication: 0.0 },
             clock_skew_percent: 0,
-            transaction_interval: millis(10),
+            transaction_interval: from_millis(10),
             packing_duration: Duration::from_micros(300),
-            read_interval: millis(50),
+            read_interval: from_millis(50),
             prunes_history: false,
             skips_silent_leaders: true,
             uses_overlay: false,
@@ -145,7 +145,7 @@ impl Scenario {
     pub(crate) fn build_genesis(&self) -> Genesis {
         let build_validator = |(index, stake): (usize, &u64)| ValidatorInfo {
             stake: *stake,
-            key: derive_key(index).public_key(),
+            key: derive_key(index).get_public_key(),
             bls: None,
         };
         Genesis {

@@ -29,7 +29,7 @@ fn compute_value(signer: ValidatorId, domain: SigningDomain, digest: &[u8; 32]) 
 }
 
 impl FakeAuthenticator {
-    pub fn sign<S: Statement>(&self, chain_id: &ChainId, statement: S) -> Signed<S> {
+    pub fn sign_statement<S: Statement>(&self, chain_id: &ChainId, statement: S) -> Signed<S> {
         let share = self.sign_share(S::DOMAIN, &statement.compute_digest(chain_id));
         Signed { statement, signature: PartialSignature::Share(self.validator, share) }
     }
@@ -38,7 +38,7 @@ impl FakeAuthenticator {
     pub fn sign_as_all<S: Statement>(&self, chain_id: &ChainId, statement: S) -> QuorumSignature {
         let validators = (0..self.validator_count as u16).map(ValidatorId);
         let parts: Vec<_> = validators
-            .map(|validator| Self { validator, ..*self }.sign(chain_id, statement).signature)
+            .map(|validator| Self { validator, ..*self }.sign_statement(chain_id, statement).signature)
             .collect();
         self.combine_parts(&parts.iter().collect::<Vec<_>>()).expect("the signers are distinct")
     }

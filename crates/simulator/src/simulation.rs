@@ -21,9 +21,9 @@ use crate::overlay::OverlayContext;
 use crate::process::{Process, Running};
 use crate::scenario::{Fault, Scenario};
 use crate::signatures::FakeAuthenticator;
-use crate::{Random, millis};
+use crate::{Random, from_millis};
 
-const INSPECTION_INTERVAL: Duration = millis(100);
+const INSPECTION_INTERVAL: Duration = from_millis(100);
 
 pub(crate) enum Event {
     Arrival { from: ValidatorId, process: usize, packet: Packet },
@@ -129,10 +129,10 @@ impl Simulation {
             .for_each(|validator| simulation.add_process(validator));
         let start = (Duration::ZERO, Fault::Start((0..simulation.processes.len()).collect()));
         for (time, fault) in std::iter::once(start).chain(scenario.faults) {
-            simulation.schedule(time, Event::Fault(Box::new(fault)));
+            simulation.schedule_event(time, Event::Fault(Box::new(fault)));
         }
         for event in [Event::SubmitTransaction, Event::SubmitRead, Event::Inspect] {
-            simulation.schedule(Duration::ZERO, event);
+            simulation.schedule_event(Duration::ZERO, event);
         }
         simulation
     }
@@ -158,7 +158,7 @@ impl Simulation {
             core_faults,
             guard_faults: Default::default(),
             is_recovering: false,
-            clock_offset: draw_duration(&mut self.random, millis(1_000_000)),
+            clock_offset: draw_duration(&mut self.random, from_millis(1_000_000)),
             clock_rate_percent: self.random.random_range(100 - skew..=100 + skew),
             incarnation: 0,
             running: None,
@@ -189,7 +189,7 @@ impl Simulation {
             self.report.event_count += 1;
             self.free_indexes.push(index);
             let event = self.events[index as usize].take().expect("every queue entry has an event");
-            self.dispatch(event, sequence)?;
+            self.dispatch_event(event, sequence)?;
         }
         self.now = end;
         Ok(())
@@ -228,7 +228,7 @@ impl Simulation {
         &self.checkers.reads.latencies
     }
 
-    pub(crate) fn schedule(&mut self, time: Duration, event: Event) {
+    pub(crate) fn schedule_event(&mut self, time: Duration, event: Event) {
         self.enqueue(time, self.next_sequence, event);
         self.next_sequence += 1;
     }
@@ -243,7 +243,7 @@ impl Simulation {
     }
 
     /// Schedules the arrival of `transmission` at every process of its recipients.
-    pub(crate) fn route(&mut self, sender: usize, transmission: Transmission) {
+    pub(crate) fn route_packet(&mut self, sender: usize, transmission: Transmission) {
         let from = self.processes[sender].get_validator();
         let mut sent_at = self.now + transmission.delay;
         // A disseminated block travels as shards, which other validators relay.
@@ -259,12 +259,12 @@ impl Simulation {
             self.report.packet_count += 1;
             for delay in self.network.draw_delays(&mut self.random, sender, process).into_iter().flatten() {
                 let event = Event::Arrival { from, process, packet: transmission.packet.clone() };
-                self.schedule(sent_at + delay, event);
+                self.schedule_event(sent_at + delay, event);
             }
         }
     }
 
-    fn dispatch(&mut self, event: Event, sequence: u64) -> Result<(), Violation> {
+    fn dispatch_event(&mut self, event: Event, sequence: u64) -> Result<(), Violation> {
         if let Event::Arrival { process, .. } | Event::Local { process, .. } = &event {
             let Process { running: Some(running), incarnation: current, .. } = &self.processes[*process]
             else {
@@ -319,11 +319,11 @@ impl Simulation {
                 let is_due =
                     |running: &Running| running.get_deadline().is_some_and(|deadline| deadline <= reading);
                 if is_due(running) {
-                    running.core.handle(reading, Input::Tick);
+                    running.core.handle_input(reading, Input::Tick);
                     running
                         .overlay
                         .iter_mut()
-                        .for_each(|overlay| overlay.handle(reading, mesa_overlay::Event::Tick));
+                        .for_each(|overlay| overlay.handle_event(reading, mesa_overlay::Event::Tick));
                     if is_due(running) {
                         return Err(Violation::BusyLoop { process });
                     }
@@ -345,11 +345,11 @@ impl Simulation {
 
     fn submit_transaction(&mut self) -> Result<(), Violation> {
         let interval = draw_duration(&mut self.random, self.scenario.transaction_interval * 2);
-        self.schedule(self.now + interval, Event::SubmitTransaction);
+        self.schedule_event(self.now + interval, Event::SubmitTransaction);
         let wallet = self.random.random_range(0..WALLET_COUNT);
         let Some(fallback) = self.choose_available_process() else { return Ok(()) };
         let is_running = |index: usize| self.processes[index].running.is_some();
-        let (process, transactions) = self.clients.submit(wallet, self.now, fallback, is_running);
+        let (process, transactions) = self.clients.submit_transaction(wallet, self.now, fallback, is_running);
         let running = self.get_running(process);
         let state = *running.guard.get_confirmed();
         let results = transactions
@@ -365,7 +365,7 @@ impl Simulation {
 
     fn submit_read(&mut self) -> Result<(), Violation> {
         let interval = draw_duration(&mut self.random, self.scenario.read_interval * 2);
-        self.schedule(self.now + interval, Event::SubmitRead);
+        self.schedule_event(self.now + interval, Event::SubmitRead);
         let Some(process) = self.choose_available_process() else { return Ok(()) };
         let request =
             self.checkers.reads.record_request(process, self.checkers.agreement.finalized_height, self.now);
@@ -374,7 +374,7 @@ impl Simulation {
     }
 
     fn inspect_memory(&mut self) -> Result<(), Violation> {
-        self.schedule(self.now + INSPECTION_INTERVAL, Event::Inspect);
+        self.schedule_event(self.now + INSPECTION_INTERVAL, Event::Inspect);
         self.update_connections();
         for (index, process) in self.processes.iter().enumerate().filter(|(_, process)| process.is_honest) {
             if let Some(running) = &process.running {

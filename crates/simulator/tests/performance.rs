@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use mesa_simulator::{Fault, Scenario, Simulation, StallScope, millis};
+use mesa_simulator::{Fault, Scenario, Simulation, StallScope, from_millis};
 use rayon::prelude::*;
 
-const WARM_UP: Duration = millis(1_000);
+const WARM_UP: Duration = from_millis(1_000);
 
 fn start_network(scenario: Scenario) -> Simulation {
     let mut simulation = Simulation::new(scenario);
@@ -31,16 +31,16 @@ fn steady_state_has_two_broadcasts_per_slot_and_no_gap() {
         (simulation.list_confirmed_headers().len() as u64, broadcast_count)
     };
     let (first_height, first_count) = count_progress(&simulation);
-    simulation.run_for(millis(3_000)).unwrap();
+    simulation.run_for(from_millis(3_000)).unwrap();
     let (height, broadcast_count) = count_progress(&simulation);
     assert!((147..=153).contains(&(height - first_height)), "{} blocks in 150 slots", height - first_height);
     assert!(broadcast_count - first_count <= 2 * 40 * (height - first_height + 1));
     assert_eq!(count_skipped_slots(&simulation), 0);
     assert!(height - simulation.get_finalized_height() <= 34);
-    assert!(get_percentile(&simulation.list_latencies(WARM_UP), 100) < millis(45));
+    assert!(get_percentile(&simulation.list_latencies(WARM_UP), 100) < from_millis(45));
     let mut read_latencies = simulation.list_read_latencies()[5..].to_vec();
     read_latencies.sort_unstable();
-    assert!(get_percentile(&read_latencies, 99) < millis(15));
+    assert!(get_percentile(&read_latencies, 99) < from_millis(15));
 }
 
 #[test]
@@ -49,7 +49,7 @@ fn reads_on_every_validator_share_a_few_broadcasts_per_slot() {
         start_network(Scenario { read_interval: Duration::from_micros(20), ..Scenario::new(1, 40) });
     let (first_count, first_read) =
         (simulation.get_report().packet_count, simulation.list_read_latencies().len());
-    simulation.run_for(millis(1_000)).unwrap();
+    simulation.run_for(from_millis(1_000)).unwrap();
     let packets_per_validator = (simulation.get_report().packet_count - first_count) / 40;
     let mut latencies = simulation.list_read_latencies()[first_read..].to_vec();
     latencies.sort_unstable();
@@ -59,14 +59,14 @@ fn reads_on_every_validator_share_a_few_broadcasts_per_slot() {
         get_percentile(&latencies, 99)
     );
     assert!(packets_per_validator < 11_000, "{packets_per_validator} packets a second");
-    assert!(get_percentile(&latencies, 99) < millis(15));
+    assert!(get_percentile(&latencies, 99) < from_millis(15));
 }
 
 #[test]
 fn slow_dissemination_does_not_lengthen_the_handover_between_leaders() {
-    let mut simulation = start_network(Scenario { packing_duration: millis(10), ..Scenario::new(1, 7) });
+    let mut simulation = start_network(Scenario { packing_duration: from_millis(10), ..Scenario::new(1, 7) });
     let height = simulation.list_confirmed_headers().len();
-    simulation.run_for(millis(10_000)).unwrap();
+    simulation.run_for(from_millis(10_000)).unwrap();
     let block_count = simulation.list_confirmed_headers().len() - height;
     assert!((490..=510).contains(&block_count), "{block_count} blocks in 500 slots");
 }
@@ -75,12 +75,14 @@ fn slow_dissemination_does_not_lengthen_the_handover_between_leaders() {
 fn a_leader_killed_at_any_slot_costs_under_400_ms_once() {
     (0..8).into_par_iter().for_each(|offset| {
         let mut simulation = start_network(Scenario::new(offset, 10));
-        simulation.run_for(millis(offset * 10)).unwrap();
+        simulation.run_for(from_millis(offset * 10)).unwrap();
         let leader = simulation.get_status(0).unwrap().leader;
         simulation.inject_fault(Fault::Kill(vec![leader.to_index()])).unwrap();
-        simulation.run_for(millis(5_000)).unwrap();
-        assert!(get_percentile(&simulation.list_latencies(WARM_UP), 100) < millis(400));
-        assert!(get_percentile(&simulation.list_latencies(WARM_UP + millis(500)), 100) < millis(60));
+        simulation.run_for(from_millis(5_000)).unwrap();
+        assert!(get_percentile(&simulation.list_latencies(WARM_UP), 100) < from_millis(400));
+        assert!(
+            get_percentile(&simulation.list_latencies(WARM_UP + from_millis(500)), 100) < from_millis(60)
+        );
     });
 }
 
@@ -88,14 +90,14 @@ fn a_leader_killed_at_any_slot_costs_under_400_ms_once() {
 fn thirteen_of_forty_down_stay_fast_and_fourteen_stop_finalization() {
     let mut simulation = start_network(Scenario::new(2, 40));
     simulation.inject_fault(Fault::Kill((0..13).collect())).unwrap();
-    simulation.run_for(millis(4_000)).unwrap();
-    assert!(get_percentile(&simulation.list_latencies(WARM_UP), 100) < millis(400));
-    assert!(get_percentile(&simulation.list_latencies(WARM_UP + millis(600)), 99) < millis(150));
+    simulation.run_for(from_millis(4_000)).unwrap();
+    assert!(get_percentile(&simulation.list_latencies(WARM_UP), 100) < from_millis(400));
+    assert!(get_percentile(&simulation.list_latencies(WARM_UP + from_millis(600)), 99) < from_millis(150));
 
     simulation.inject_fault(Fault::Kill(vec![13])).unwrap();
-    simulation.run_for(millis(50)).unwrap();
+    simulation.run_for(from_millis(50)).unwrap();
     let finalized_height = simulation.get_finalized_height();
-    simulation.run_for(millis(3_000)).unwrap();
+    simulation.run_for(from_millis(3_000)).unwrap();
     assert_eq!(simulation.get_finalized_height(), finalized_height);
     simulation.inject_fault(Fault::Start(vec![13])).unwrap();
     simulation.check_liveness().unwrap();
@@ -106,11 +108,11 @@ fn thirteen_of_forty_down_stay_fast_and_fourteen_stop_finalization() {
 fn a_leader_that_is_catching_up_hands_over_its_window_at_once() {
     let mut simulation = start_network(Scenario::new(5, 7));
     simulation.inject_fault(Fault::Kill(vec![0])).unwrap();
-    simulation.inject_fault(Fault::Stall(vec![1], StallScope::Executor, millis(10_000))).unwrap();
-    simulation.run_for(millis(9_000)).unwrap();
+    simulation.inject_fault(Fault::Stall(vec![1], StallScope::Executor, from_millis(10_000))).unwrap();
+    simulation.run_for(from_millis(9_000)).unwrap();
     assert!(simulation.get_status(1).unwrap().is_catching_up);
     let height = simulation.list_confirmed_headers().len();
-    simulation.run_for(millis(1_000)).unwrap();
+    simulation.run_for(from_millis(1_000)).unwrap();
     assert!(simulation.list_confirmed_headers().len() >= height + 45);
 }
 
@@ -130,13 +132,13 @@ fn reputation_removes_a_dead_leader_until_it_returns() {
             / 4
     };
     simulation.inject_fault(Fault::Kill(vec![2])).unwrap();
-    simulation.run_for(millis(18_000)).unwrap();
+    simulation.run_for(from_millis(18_000)).unwrap();
     assert_eq!([1, 3, 4, 5].map(|epoch| count_missed(&simulation, epoch)), [4, 1, 1, 1]);
     simulation.inject_fault(Fault::Start(vec![2])).unwrap();
-    simulation.run_for(millis(12_000)).unwrap();
+    simulation.run_for(from_millis(12_000)).unwrap();
     let mut led_windows = std::collections::BTreeSet::new();
     for _ in 0..28 * 4 {
-        simulation.run_for(millis(20)).unwrap();
+        simulation.run_for(from_millis(20)).unwrap();
         let status = simulation.get_status(0).unwrap();
         led_windows.extend((status.leader.0 == 2).then_some(status.window));
     }
@@ -145,18 +147,18 @@ fn reputation_removes_a_dead_leader_until_it_returns() {
 
 /// Stalls all 40 validators at once, for each length at each slot of a window.
 fn run_identical_stalls(scope: StallScope, check: impl Fn(&Simulation, Duration, Duration) + Sync) {
-    [1, 5, 20, 100, 500].map(millis).into_par_iter().for_each(|length| {
+    [1, 5, 20, 100, 500].map(from_millis).into_par_iter().for_each(|length| {
         let scenario = Scenario::new(4, 40);
         let (validators, mut simulation) = (scenario.list_validators(), Simulation::new(scenario));
-        simulation.run_for(millis(100)).unwrap();
+        simulation.run_for(from_millis(100)).unwrap();
         for position in 0..4 {
             while simulation.list_confirmed_headers().last().unwrap().slot.0 % 4 != position {
-                simulation.run_for(millis(1)).unwrap();
+                simulation.run_for(from_millis(1)).unwrap();
             }
             let (start, height) =
                 (simulation.get_report().duration, simulation.list_confirmed_headers().len());
             simulation.inject_fault(Fault::Stall(validators.clone(), scope, length)).unwrap();
-            simulation.run_for(length + millis(300)).unwrap();
+            simulation.run_for(length + from_millis(300)).unwrap();
             assert!(simulation.list_confirmed_headers().len() >= height + 8, "{scope:?} stall of {length:?}");
             check(&simulation, start, length);
         }
@@ -167,8 +169,10 @@ fn run_identical_stalls(scope: StallScope, check: impl Fn(&Simulation, Duration,
 fn identical_executor_stalls_skip_no_slot_and_add_only_their_length() {
     run_identical_stalls(StallScope::Executor, |simulation, start, length| {
         assert_eq!(count_skipped_slots(simulation), 0);
-        let baseline = millis(45);
-        assert!(get_percentile(&simulation.list_latencies(start), 100) <= baseline + length + millis(50));
+        let baseline = from_millis(45);
+        assert!(
+            get_percentile(&simulation.list_latencies(start), 100) <= baseline + length + from_millis(50)
+        );
     });
 }
 

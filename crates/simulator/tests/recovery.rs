@@ -1,19 +1,19 @@
 //! Restarts, disk loss (R1 to R4), halts (H1) and dissent (H2).
 
 use mesa_consensus::{HaltReason, RecoveryPhase};
-use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, millis};
+use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, from_millis};
 
 /// Applies each fault, and then runs for the given number of milliseconds.
 fn run_steps(simulation: &mut Simulation, steps: impl IntoIterator<Item = (Fault, u64)>) {
     for (fault, duration_ms) in steps {
         simulation.inject_fault(fault).unwrap();
-        simulation.run_for(millis(duration_ms)).unwrap();
+        simulation.run_for(from_millis(duration_ms)).unwrap();
     }
 }
 
 fn start_network(scenario: Scenario) -> Simulation {
     let mut simulation = Simulation::new(scenario);
-    simulation.run_for(millis(1_500)).unwrap();
+    simulation.run_for(from_millis(1_500)).unwrap();
     simulation
 }
 
@@ -57,7 +57,7 @@ fn losing_a_third_of_the_disks_halts_until_operators_apply_a_restart_point() {
         let mut simulation = start_network(Scenario::new(4, 4));
         run_steps(&mut simulation, [(Fault::Wipe(lost.clone()), 100), (Fault::Start(lost), 100)]);
         let confirmed_count = simulation.list_confirmed_headers().len();
-        simulation.run_for(millis(5_000)).unwrap();
+        simulation.run_for(from_millis(5_000)).unwrap();
         assert_eq!(simulation.list_confirmed_headers().len(), confirmed_count);
         assert_eq!(get_phase(&simulation, 0), RecoveryPhase::CollectingReplies);
         run_steps(&mut simulation, [(Fault::ApplyRestartPoint, 0), (Fault::Start(vec![0, 1, 2, 3]), 0)]);
@@ -71,11 +71,11 @@ fn a_restart_point_keeps_a_confirmed_block_whose_certificates_are_all_lost() {
     let mut uncertified_count = 0;
     for seed in 0..40 {
         let mut simulation = start_network(Scenario::new(seed, 4));
-        simulation.run_for(millis(seed) / 2).unwrap();
+        simulation.run_for(from_millis(seed) / 2).unwrap();
         let height = simulation.list_confirmed_headers().len();
         run_steps(&mut simulation, [(Fault::Partition(vec![3]), 6)]);
         while simulation.list_confirmed_headers().len() == height {
-            simulation.run_for(millis(1)).unwrap();
+            simulation.run_for(from_millis(1)).unwrap();
         }
         let confirmed_slot = simulation.list_confirmed_headers().last().unwrap().slot;
         let survivor = simulation.get_status(3).unwrap();
@@ -105,7 +105,7 @@ fn a_shared_scheduler_race_is_vetoed_and_service_resumes_at_once() {
     run_steps(&mut simulation, [(Fault::SchedulerRace(validators), 1_000)]);
     let status = simulation.get_status(0).unwrap();
     assert_eq!((status.counters.veto_count, status.halt), (1, None));
-    assert!(*simulation.list_latencies(millis(1_000)).last().unwrap() < millis(100));
+    assert!(*simulation.list_latencies(from_millis(1_000)).last().unwrap() < from_millis(100));
 }
 
 #[test]
@@ -140,12 +140,12 @@ fn a_validator_with_a_wrong_result_halts_alone_and_stays_halted() {
     assert_eq!(simulation.get_status(0).unwrap().counters.recheck_count, 1);
 }
 
-/// Runs 13 liars among 40 validators, and returns the number of re-runs that one honest validator performs.
-fn count_rechecks(liars: impl Iterator<Item = usize>, kind: BehaviorKind) -> u64 {
-    let byzantine = liars.take(13).map(|liar| (liar, kind)).collect();
+/// Runs 13 Byzantine validators among 40, and returns the number of re-runs that one honest validator performs.
+fn count_rechecks(indexes: impl Iterator<Item = usize>, kind: BehaviorKind) -> u64 {
+    let byzantine = indexes.take(13).map(|index| (index, kind)).collect();
     let mut simulation = start_network(Scenario { byzantine, ..Scenario::new(8, 40) });
     simulation.check_liveness().unwrap();
-    assert!(*simulation.list_latencies(millis(500)).last().unwrap() < millis(100));
+    assert!(*simulation.list_latencies(from_millis(500)).last().unwrap() < from_millis(100));
     simulation.get_status(38).unwrap().counters.recheck_count
 }
 

@@ -30,14 +30,14 @@ const READS_PER_MILLISECOND: usize = 20;
 struct Samples(Vec<Duration>);
 
 impl Samples {
-    fn record<T>(&mut self, run: impl FnOnce() -> T) -> T {
+    fn record_sample<T>(&mut self, run: impl FnOnce() -> T) -> T {
         let start = Instant::now();
         let value = run();
         self.0.push(start.elapsed());
         value
     }
 
-    fn print(mut self, name: &str) {
+    fn print_summary(mut self, name: &str) {
         self.0.sort();
         let get_quantile =
             |quantile: f64| self.0.get(((self.0.len() as f64 - 1.0) * quantile) as usize).copied();
@@ -95,8 +95,9 @@ fn build_block(parent: &BlockResult, confirmed_id: BlockId, height: u64, entry_c
         payload_hash,
     };
     let block = Block::new(&CHAIN_ID, header, payload).expect("the block is within the limits");
-    receipts.push(TransactionId(block.id().0), Code::Applied, 0, &[]);
-    let result = BlockResult { parent_result_hash: parent.compute_hash(), block_id: block.id(), ..*parent };
+    receipts.push(TransactionId(block.get_id().0), Code::Applied, 0, &[]);
+    let result =
+        BlockResult { parent_result_hash: parent.compute_hash(), block_id: block.get_id(), ..*parent };
     ExecutedBlock { block, result, receipts, delta: Arc::new(delta) }
 }
 
@@ -175,29 +176,30 @@ fn run_writer(
     let (start, mut ids) = (Instant::now(), Vec::new());
     let state = LogRecord::SafetyState(vec![1; 2500].into());
     for (executed, confirmation) in blocks {
-        let (block, height) = (&executed.block, executed.block.header().height);
+        let (block, height) = (&executed.block, executed.block.get_header().height);
         std::thread::sleep((BLOCK_INTERVAL * height as u32).saturating_sub(start.elapsed()));
-        let proposal = LogRecord::Proposal { block_id: block.id(), height, bytes: block.payload().clone() };
-        block_appends.record(|| log.append(&[proposal, state.clone()]))?;
-        state_appends.record(|| log.append(std::slice::from_ref(&state)))?;
+        let proposal =
+            LogRecord::Proposal { block_id: block.get_id(), height, bytes: block.get_payload().clone() };
+        block_appends.record_sample(|| log.append_records(&[proposal, state.clone()]))?;
+        state_appends.record_sample(|| log.append_records(std::slice::from_ref(&state)))?;
         ids.extend(
             executed
                 .receipts
                 .get(height as usize % executed.receipts.len().saturating_sub(1).max(1))
-                .map(|receipt| receipt.id()),
+                .map(|receipt| receipt.get_id()),
         );
         if let Some(store) = store {
-            commits.record(|| {
-                store.confirm(executed.clone())?;
+            commits.record_sample(|| {
+                store.confirm_block(executed.clone())?;
                 store.record_confirmation(&confirmation);
-                store.finalize(&confirmation.vote.root_id)
+                store.finalize_block(&confirmation.vote.root_id)
             })?;
         }
     }
     println!("{} transactions in {:.1?}", rate * seconds, start.elapsed());
-    block_appends.print("append of a block");
-    state_appends.print("append of a safety state");
-    commits.print("confirm and finalize");
+    block_appends.print_summary("append of a block");
+    state_appends.print_summary("append of a safety state");
+    commits.print_summary("confirm and finalize");
     Ok(ids)
 }
 
@@ -205,7 +207,9 @@ fn run_reader(store: &ChainStore, is_finished: &AtomicBool) -> Samples {
     let mut samples = Samples::default();
     while !is_finished.load(Ordering::Relaxed) {
         for id in (0..READS_PER_MILLISECOND).map(|_| AccountId(draw_index(ACCOUNT_COUNT))) {
-            assert!(samples.record(|| store.read_state(ReadLevel::Confirmed).get_account(id)).is_some());
+            assert!(
+                samples.record_sample(|| store.read_state(ReadLevel::Confirmed).get_account(id)).is_some()
+            );
         }
         std::thread::sleep(Duration::from_millis(1));
     }
@@ -223,15 +227,15 @@ fn measure_history(store: &ChainStore, ids: &[TransactionId]) -> Result<()> {
     };
     for id in ids.iter().step_by(ids.len().div_ceil(1000)) {
         assert_eq!(
-            hits.record(|| store.find_transaction(id))?.map(|record| record.get_receipt().id()),
+            hits.record_sample(|| store.find_transaction(id))?.map(|record| record.get_receipt().get_id()),
             Some(*id)
         );
-        assert_eq!(misses.record(|| store.find_transaction(&TransactionId(rand::random())))?, None);
-        pages.record(|| store.list_by_account(AccountId(draw_index(ACCOUNT_COUNT)), &request))?;
+        assert_eq!(misses.record_sample(|| store.find_transaction(&TransactionId(rand::random())))?, None);
+        pages.record_sample(|| store.list_by_account(AccountId(draw_index(ACCOUNT_COUNT)), &request))?;
     }
-    hits.print("lookup by id");
-    misses.print("lookup of an absent id");
-    pages.print("account page of up to 100");
+    hits.print_summary("lookup by id");
+    misses.print_summary("lookup of an absent id");
+    pages.print_summary("account page of up to 100");
     Ok(())
 }
 
@@ -266,7 +270,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let reader = scope.spawn(|| run_reader(&store, &is_finished));
         let ids = run_writer(&mut log, Some(&store), genesis, rate, seconds);
         is_finished.store(true, Ordering::Relaxed);
-        reader.join().expect("the reader does not panic").print("confirmed account read");
+        reader.join().expect("the reader does not panic").print_summary("confirmed account read");
         ids
     })?;
     for (name, time) in read_thread_times() {

@@ -20,7 +20,7 @@ pub(crate) struct StopSignal {
 
 impl StopSignal {
     /// Raises the signal and returns whether this call was the first.
-    pub fn raise(&self, reason: StorageError) -> bool {
+    pub fn raise_signal(&self, reason: StorageError) -> bool {
         let mut current = self.reason.lock();
         let is_first = current.is_none();
         current.get_or_insert(reason);
@@ -29,13 +29,13 @@ impl StopSignal {
     }
 
     /// Fails if the signal is raised.
-    pub fn check(&self) -> Result<()> {
+    pub fn check_signal(&self) -> Result<()> {
         self.reason.lock().clone().map_or(Ok(()), Err)
     }
 
     fn sleep_until(&self, deadline: Instant) -> Result<()> {
         self.condition.wait_while_until(&mut self.reason.lock(), |reason| reason.is_none(), deadline);
-        self.check()
+        self.check_signal()
     }
 }
 
@@ -53,11 +53,11 @@ impl<'a> PacedWriter<'a> {
         let piece_interval =
             Duration::from_secs_f64(WRITE_PIECE_BYTES as f64 / bytes_per_second.max(1) as f64);
         let mut buffer = AppendBuffer::default();
-        buffer.attach(file, 0)?;
+        buffer.attach_file(file, 0)?;
         Ok(Self { file, stop, piece_interval, next_piece_time: Instant::now(), buffer })
     }
 
-    pub fn append(&mut self, mut bytes: &[u8]) -> Result<()> {
+    pub fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
             let (head, tail) =
                 bytes.split_at(bytes.len().min(WRITE_PIECE_BYTES - self.buffer.get_buffered_length()));

@@ -9,7 +9,7 @@ use crate::history::memory::MemoryIndex;
 
 use crate::{BlockSummary, ChainPosition, ReadLevel};
 
-/// A confirmed block. The first reader that needs its index builds it, so `confirm` does not.
+/// A confirmed block. The first reader that needs its index builds it, so `confirm_block` does not.
 pub(crate) struct ChainEntry {
     pub executed: Arc<ExecutedBlock>,
     /// The confirmation of this block.
@@ -25,11 +25,11 @@ impl ChainEntry {
     }
 
     pub fn get_position(&self) -> ChainPosition {
-        ChainPosition::new(self.executed.block.id(), self.executed.block.header())
+        ChainPosition::new(self.executed.block.get_id(), self.executed.block.get_header())
     }
 
     pub fn get_summary(&self) -> BlockSummary {
-        BlockSummary { header: *self.executed.block.header(), result: self.executed.result }
+        BlockSummary { header: *self.executed.block.get_header(), result: self.executed.result }
     }
 
     pub fn get_index(&self) -> &MemoryIndex {
@@ -76,7 +76,7 @@ impl Chain {
     }
 
     pub fn find_entry(&self, block_id: &BlockId) -> Option<&Arc<ChainEntry>> {
-        self.entries.iter().rev().find(|entry| entry.executed.block.id() == *block_id)
+        self.entries.iter().rev().find(|entry| entry.executed.block.get_id() == *block_id)
     }
 
     /// Removes the blocks up to `height` and returns them.

@@ -130,7 +130,7 @@ pub(crate) struct AppendBuffer {
 
 impl AppendBuffer {
     /// Prepares to append to `file` at `offset`, and switches it to direct I/O.
-    pub fn attach(&mut self, file: &NamedFile, offset: u64) -> Result<()> {
+    pub fn attach_file(&mut self, file: &NamedFile, offset: u64) -> Result<()> {
         self.length = offset as usize % ALIGNMENT;
         self.start = offset - self.length as u64;
         file.read_into(self.buffer.reserve_bytes(self.length), self.start)?;
@@ -182,7 +182,7 @@ mod tests {
         let mut expected = b"existing".to_vec();
         std::fs::write(&path, &expected).unwrap();
         let (file, mut buffer) = (NamedFile::open_writable(&path).unwrap(), AppendBuffer::default());
-        buffer.attach(&file, 8).unwrap();
+        buffer.attach_file(&file, 8).unwrap();
         for length in [0, 1, 4087, 4096, 5000, 3 << 20, 7] {
             let bytes: Vec<_> = (0..length).map(|index| (index % 251) as u8).collect();
             buffer.push(&bytes);

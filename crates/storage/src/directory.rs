@@ -112,10 +112,10 @@ impl DataDirectory {
         let sidecar = SnapshotSidecar::read_file(&path.with_extension("sidecar"))?;
         // The header has no checksum of its own, so any value that the sidecar contradicts is damage.
         let header = SnapshotHeader::read(&path).map_err(|error| match error {
-            StorageError::Version { .. } => StorageError::corrupt(&path, error),
+            StorageError::Version { .. } => StorageError::from_corruption(&path, error),
             error => error,
         })?;
-        sidecar.validate(&header).map_err(|reason| StorageError::corrupt(&path, reason))?;
+        sidecar.validate(&header).map_err(|reason| StorageError::from_corruption(&path, reason))?;
         self.check_chain_id(&path, header.chain_id)?;
         Ok(StoredSnapshot { path, header, sidecar })
     }
@@ -125,10 +125,10 @@ impl DataDirectory {
     pub fn publish_snapshot(&self, source: &Path, sidecar: SnapshotSidecar) -> Result<StoredSnapshot> {
         let header = SnapshotHeader::read(source)?;
         self.check_chain_id(source, header.chain_id)?;
-        sidecar.validate(&header).map_err(|reason| StorageError::corrupt(source, reason))?;
+        sidecar.validate(&header).map_err(|reason| StorageError::from_corruption(source, reason))?;
         let path = self.get_snapshot_path(header.height);
         sidecar.write_file(&path.with_extension("sidecar"))?;
-        NamedFile::open(source)?.publish(&path)?;
+        NamedFile::open(source)?.publish_file(&path)?;
         for height in self.list_snapshot_heights()?.into_iter().skip(RETAINED_SNAPSHOT_COUNT) {
             self.remove_snapshot(height)?;
         }

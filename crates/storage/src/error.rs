@@ -37,7 +37,7 @@ pub enum StorageError {
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
 impl StorageError {
-    pub(crate) fn corrupt(path: &Path, reason: impl ToString) -> Self {
+    pub(crate) fn from_corruption(path: &Path, reason: impl ToString) -> Self {
         Self::Corrupt { path: path.to_owned(), reason: reason.to_string() }
     }
 
@@ -55,7 +55,7 @@ pub(crate) trait IoContext<T> {
 impl<T> IoContext<T> for io::Result<T> {
     fn add_context(self, operation: &'static str, path: &Path) -> Result<T> {
         self.map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => StorageError::corrupt(path, "the file is truncated"),
+            io::ErrorKind::UnexpectedEof => StorageError::from_corruption(path, "the file is truncated"),
             kind => StorageError::Io { operation, path: path.to_owned(), kind, message: error.to_string() },
         })
     }

@@ -32,7 +32,7 @@ impl NamedFile {
         Self::open_with(path, OpenOptions::new().write(true).create(true))
     }
 
-    /// Creates an empty file that [`Self::publish`] later renames to `path`.
+    /// Creates an empty file that [`Self::publish_file`] later renames to `path`.
     pub fn create_temporary(path: &Path) -> Result<Self> {
         let mut name = path.as_os_str().to_owned();
         name.push(TEMPORARY_SUFFIX);
@@ -40,7 +40,7 @@ impl NamedFile {
     }
 
     /// Makes the content durable and then renames the file to `path`, durably.
-    pub fn publish(self, path: &Path) -> Result<Self> {
+    pub fn publish_file(self, path: &Path) -> Result<Self> {
         self.sync_data()?;
         rename_durably(&self.path, path)?;
         Ok(Self { file: self.file, path: path.to_owned() })
@@ -122,11 +122,12 @@ pub(crate) trait Metadata: BorshSerialize + BorshDeserialize {
         let framed = bytes.split_last_chunk().filter(|(framed, checksum)| {
             framed.starts_with(Self::MAGIC) && crc32c::crc32c(framed).to_le_bytes() == **checksum
         });
-        let (version, body) = framed
-            .and_then(|(framed, _)| framed[Self::MAGIC.len()..].split_first_chunk())
-            .ok_or_else(|| StorageError::corrupt(path, "the magic number or the checksum does not match"))?;
+        let (version, body) =
+            framed.and_then(|(framed, _)| framed[Self::MAGIC.len()..].split_first_chunk()).ok_or_else(
+                || StorageError::from_corruption(path, "the magic number or the checksum does not match"),
+            )?;
         check_version(path, Self::VERSION, u32::from_le_bytes(*version))?;
-        borsh::from_slice(body).map_err(|error| StorageError::corrupt(path, error))
+        borsh::from_slice(body).map_err(|error| StorageError::from_corruption(path, error))
     }
 
     fn read_file(path: &Path) -> Result<Self> {
@@ -137,7 +138,7 @@ pub(crate) trait Metadata: BorshSerialize + BorshDeserialize {
     fn write_file(&self, path: &Path) -> Result<()> {
         let file = NamedFile::create_temporary(path)?;
         file.write_at(&self.encode_framed(), 0)?;
-        file.publish(path).map(drop)
+        file.publish_file(path).map(drop)
     }
 }
 

@@ -22,7 +22,7 @@ use crate::{
     StoreHooks, StoredBlock,
 };
 
-/// `finalize` blocks while a background thread is this many blocks behind.
+/// `finalize_block` blocks while a background thread is this many blocks behind.
 const QUEUE_BLOCKS: usize = 256;
 
 struct Queues {
@@ -118,22 +118,22 @@ impl ChainStore {
         let shared = self.shared.clone();
         let thread = std::thread::Builder::new()
             .name(name.to_owned())
-            .spawn(move || run(&shared).unwrap_or_else(|error| shared.fail(error)));
+            .spawn(move || run(&shared).unwrap_or_else(|error| shared.report_failure(error)));
         self.threads.lock().push(thread.add_context("start a thread for", self.shared.directory.get_path())?);
         Ok(())
     }
 
     /// Appends the child of the confirmed block. A block at or below the confirmed height is ignored.
-    pub fn confirm(&self, block: Arc<ExecutedBlock>) -> Result<()> {
-        self.shared.stop.check()?;
-        let (height, parent_id) = (block.block.header().height, block.block.header().parent_id);
+    pub fn confirm_block(&self, block: Arc<ExecutedBlock>) -> Result<()> {
+        self.shared.stop.check_signal()?;
+        let (height, parent_id) = (block.block.get_header().height, block.block.get_header().parent_id);
         let _writer_guard = self.queues.lock();
         let chain = self.shared.load_chain();
         let tip = chain.get_position(ReadLevel::Confirmed);
         if height <= tip.height {
-            return match chain.get_entry(height).map(|entry| entry.executed.block.id()) {
-                Some(expected) if expected != block.block.id() => {
-                    Err(StorageError::Conflict { height, expected, actual: block.block.id() })
+            return match chain.get_entry(height).map(|entry| entry.executed.block.get_id()) {
+                Some(expected) if expected != block.block.get_id() => {
+                    Err(StorageError::Conflict { height, expected, actual: block.block.get_id() })
                 }
                 _ => Ok(()),
             };
@@ -148,8 +148,8 @@ impl ChainStore {
         Ok(())
     }
 
-    /// Keeps a verified confirmation for proofs and snapshots. Call it after `confirm` of the block that it names
-    /// and before `finalize` of its root.
+    /// Keeps a verified confirmation for proofs and snapshots. Call it after `confirm_block` of the block that it names
+    /// and before `finalize_block` of its root.
     pub fn record_confirmation(&self, confirmation: &Confirmation) {
         let (chain, vote) = (self.shared.load_chain(), &confirmation.vote);
         let find_entry = |block_id, result_hash| {
@@ -165,8 +165,8 @@ impl ChainStore {
 
     /// Finalizes a confirmed block and its ancestors. A block that is not above the finalized one is ignored.
     /// The call blocks while the background queues are full.
-    pub fn finalize(&self, block_id: &BlockId) -> Result<()> {
-        self.shared.stop.check()?;
+    pub fn finalize_block(&self, block_id: &BlockId) -> Result<()> {
+        self.shared.stop.check_signal()?;
         let queues = self.queues.lock();
         let queues = queues.as_ref().ok_or(StorageError::Closed)?;
         let entries = {
@@ -193,13 +193,16 @@ impl ChainStore {
             wait_for_queue(&queues.state);
             wait_for_queue(&queues.history);
         }
-        self.shared.stop.check()?;
-        self.shared.history.checkpoint(&self.shared.stop).inspect_err(|error| self.shared.fail(error.clone()))
+        self.shared.stop.check_signal()?;
+        self.shared
+            .history
+            .write_checkpoint(&self.shared.stop)
+            .inspect_err(|error| self.shared.report_failure(error.clone()))
     }
 
     /// Stops and joins the background threads. Unfinished work is discarded, as in a crash.
     pub fn close(&self) {
-        self.shared.stop.raise(StorageError::Closed);
+        self.shared.stop.raise_signal(StorageError::Closed);
         self.queues.lock().take();
         self.shared.history.request_maintenance();
         for thread in self.threads.lock().drain(..) {
@@ -247,16 +250,16 @@ impl ChainStore {
     /// Stores a finalized block that the history lacks or has damaged. The caller has verified it.
     pub fn backfill_block(&self, stored: &StoredBlock) -> Result<()> {
         let _guard = self.backfill_lock.lock();
-        self.shared.stop.check()?;
+        self.shared.stop.check_signal()?;
         let StoredBlock { block, result, receipts, confirmation } = stored;
-        if !(1..=self.shared.get_history_height()).contains(&block.header().height) {
+        if !(1..=self.shared.get_history_height()).contains(&block.get_header().height) {
             return Ok(());
         }
         let parts = BlockParts { block, result, receipts, confirmation: confirmation.as_ref() };
         self.shared
             .history
             .store_block(parts, None, &self.shared.stop)
-            .inspect_err(|error| self.shared.fail(error.clone()))
+            .inspect_err(|error| self.shared.report_failure(error.clone()))
     }
 }
 

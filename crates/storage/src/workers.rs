@@ -62,8 +62,8 @@ impl Shared {
     }
 
     /// Stops the store, and reports `error` unless it was already stopped.
-    pub fn fail(&self, error: StorageError) {
-        if self.stop.raise(error.clone()) {
+    pub fn report_failure(&self, error: StorageError) {
+        if self.stop.raise_signal(error.clone()) {
             tracing::error!(%error, "storage failed");
             (self.hooks.handle_event)(StorageEvent::Failed(error));
         }
@@ -74,9 +74,9 @@ impl Shared {
     fn consume_queue(&self, queue: Receiver<Task>, mut process_block: impl FnMut(&ChainEntry) -> Result<()>) {
         for task in queue {
             match task {
-                Task::Block(entry) => match self.stop.check().and_then(|()| process_block(&entry)) {
+                Task::Block(entry) => match self.stop.check_signal().and_then(|()| process_block(&entry)) {
                     Ok(()) => self.release_blocks(),
-                    Err(error) => self.fail(error),
+                    Err(error) => self.report_failure(error),
                 },
                 Task::Barrier(sender) => drop(sender),
             }
@@ -104,7 +104,7 @@ impl Shared {
             let summary = entry.get_summary();
             self.base.write().apply_delta(&entry.executed.delta);
             self.state_height.store(summary.header.height, Ordering::Release);
-            schedule.add_block(summary, entry.executed.block.entry_count());
+            schedule.add_block(summary, entry.executed.block.get_entry_count());
             if let Some(finality) = entry.finality.get()
                 && schedule.offer_candidate(summary.header.slot)
                 && !self.is_snapshot_running.swap(true, Ordering::AcqRel)
@@ -138,7 +138,7 @@ impl Shared {
                 entry.index.get().map(|index| index.get_entries()),
                 &self.stop,
             )?;
-            let height = executed.block.header().height;
+            let height = executed.block.get_header().height;
             self.history_height.store(height, Ordering::Release);
 
             self.log.evict_below(height.saturating_sub(INDEXED_FINALIZED_PROPOSALS));
@@ -149,8 +149,8 @@ impl Shared {
     pub fn run_maintenance_thread(&self, requests: Receiver<()>) -> Result<()> {
         lower_thread_priority();
         for () in requests {
-            self.stop.check()?;
-            while self.history.maintain(self.get_history_height(), &self.stop)? {}
+            self.stop.check_signal()?;
+            while self.history.maintain_volumes(self.get_history_height(), &self.stop)? {}
         }
         Ok(())
     }
@@ -200,8 +200,8 @@ impl Shared {
         }
         // A restart replays only the blocks above the snapshot, so history must be durable up to it.
         wait_for_queue(history_queue);
-        self.stop.check()?;
-        self.history.checkpoint(&self.stop)?;
+        self.stop.check_signal()?;
+        self.history.write_checkpoint(&self.stop)?;
         self.directory.publish_snapshot(&file.path, capture.sidecar)?;
         self.history.request_maintenance();
         Ok(StorageEvent::SnapshotPublished { height, duration: capture.start_time.elapsed() })

@@ -55,10 +55,10 @@ impl LocalCluster {
     /// Like [`Self::start`], but starts no process.
     pub fn create(program: impl AsRef<Path>, network: TestNetwork) -> anyhow::Result<Self> {
         let ports =
-            PortReservation::reserve(PORTS_PER_VALIDATOR.saturating_mul(network.validators_per_host))?;
+            PortReservation::reserve_ports(PORTS_PER_VALIDATOR.saturating_mul(network.validators_per_host))?;
         let temporary_directory =
             TemporaryDirectory::create().context("cannot create a temporary directory")?;
-        let directory = NetworkDirectory::new(temporary_directory.path());
+        let directory = NetworkDirectory::new(temporary_directory.get_path());
         TestNetwork { base_port: ports.base_port, ..network }.write_all(&directory)?;
         let mut cluster = Self::open(program, directory)?;
         cluster._temporary_resources = Some((temporary_directory, ports));
@@ -73,7 +73,7 @@ impl LocalCluster {
         };
         let validators: Vec<_> =
             directory.list_validators()?.into_iter().map(load_validator).collect::<Result<_, _>>()?;
-        ensure!(!validators.is_empty(), "{} has no validator-*/config.toml", directory.path().display());
+        ensure!(!validators.is_empty(), "{} has no validator-*/config.toml", directory.get_path().display());
         let program = program.as_ref().to_owned();
         Ok(Self {
             program,
@@ -85,12 +85,12 @@ impl LocalCluster {
     }
 
     /// Returns the network's files.
-    pub fn directory(&self) -> &NetworkDirectory {
+    pub fn get_directory(&self) -> &NetworkDirectory {
         &self.directory
     }
 
     /// Returns the number of validators on this machine.
-    pub fn validator_count(&self) -> usize {
+    pub fn get_validator_count(&self) -> usize {
         self.validators.len()
     }
 
@@ -130,15 +130,15 @@ impl LocalCluster {
     pub fn start_stopped(&mut self) -> anyhow::Result<()> {
         for index in 0..self.validators.len() {
             if self.validators[index].child.is_none() {
-                self.restart(index)?;
+                self.restart_validator(index)?;
             }
         }
         Ok(())
     }
 
     /// Kills a validator if it is running, and starts it on its existing data and configuration file.
-    pub fn restart(&mut self, index: usize) -> anyhow::Result<()> {
-        self.kill(index)?;
+    pub fn restart_validator(&mut self, index: usize) -> anyhow::Result<()> {
+        self.kill_validator(index)?;
         let log_path = self.get_log_path(index);
         let log = (File::options().create(true).append(true).open(&log_path))
             .with_context(|| format!("cannot open {}", log_path.display()))?;
@@ -153,7 +153,7 @@ impl LocalCluster {
     }
 
     /// Sends SIGKILL to a validator, if it is running, and waits until it has exited.
-    pub fn kill(&mut self, index: usize) -> anyhow::Result<()> {
+    pub fn kill_validator(&mut self, index: usize) -> anyhow::Result<()> {
         self.validators[index].is_paused = false;
         if let Some(mut child) = self.validators[index].child.take() {
             child.kill()?;
@@ -167,7 +167,7 @@ impl LocalCluster {
         for index in indexes.clone() {
             self.validators[index].child.as_mut().map_or(Ok(()), Child::kill)?;
         }
-        indexes.try_for_each(|index| self.kill(index))
+        indexes.try_for_each(|index| self.kill_validator(index))
     }
 
     /// Kills every validator at once.
@@ -176,20 +176,20 @@ impl LocalCluster {
     }
 
     /// Kills a validator and leaves its data directory empty, as after a disk replacement.
-    pub fn wipe(&mut self, index: usize) -> anyhow::Result<()> {
-        self.kill(index)?;
+    pub fn wipe_validator(&mut self, index: usize) -> anyhow::Result<()> {
+        self.kill_validator(index)?;
         let path = &self.get_config(index).data_directory;
         (fs::remove_dir_all(path).and_then(|()| fs::create_dir(path)))
             .with_context(|| format!("cannot wipe {}", path.display()))
     }
 
     /// Stops a validator with SIGSTOP. Its connections stay open.
-    pub fn pause(&mut self, index: usize) -> anyhow::Result<()> {
+    pub fn pause_validator(&mut self, index: usize) -> anyhow::Result<()> {
         self.set_paused(index, true)
     }
 
     /// Continues a paused validator.
-    pub fn resume(&mut self, index: usize) -> anyhow::Result<()> {
+    pub fn resume_validator(&mut self, index: usize) -> anyhow::Result<()> {
         self.set_paused(index, false)
     }
 

@@ -35,7 +35,7 @@ impl NetworkDirectory {
     }
 
     /// Returns the directory's path.
-    pub fn path(&self) -> &Path {
+    pub fn get_path(&self) -> &Path {
         &self.0
     }
 

@@ -8,9 +8,9 @@
 //! # use mesa_testnet::{LocalCluster, TestNetwork};
 //! # fn main() -> anyhow::Result<()> {
 //! let mut cluster = LocalCluster::start("target/release/mesa", TestNetwork::new_local(4))?;
-//! let alice = cluster.directory().read_wallet("alice")?;
-//! cluster.kill(3)?;
-//! cluster.restart(3)?;
+//! let alice = cluster.get_directory().read_wallet("alice")?;
+//! cluster.kill_validator(3)?;
+//! cluster.restart_validator(3)?;
 //! cluster.wait_until_ready()?;
 //! # Ok(())
 //! # }

@@ -20,7 +20,7 @@ pub struct PortReservation {
 
 impl PortReservation {
     /// Reserves `port_count` consecutive ports until the result is dropped.
-    pub fn reserve(port_count: usize) -> anyhow::Result<Self> {
+    pub fn reserve_ports(port_count: usize) -> anyhow::Result<Self> {
         let try_reserve = |_| {
             let first_block =
                 rand::random_range(0..=BLOCK_COUNT.checked_sub(port_count.div_ceil(BLOCK_LENGTH))?);

@@ -103,7 +103,7 @@ fn build_demo_tables(global: Global, seed: &str) -> StateTables {
     let mut tables = StateTables { global, assets: assets.into(), markets, ..StateTables::default() };
     for wallet in (0..DEMO_WALLET_NAMES.len() as u32).map(WalletId) {
         let balances = (0..).map(AssetId).zip(DEMO_ASSETS.map(|(_, _, balance)| balance));
-        append_wallet(&mut tables, derive_demo_key(seed, wallet).public_key(), balances);
+        append_wallet(&mut tables, derive_demo_key(seed, wallet).get_public_key(), balances);
     }
     tables
 }
@@ -118,7 +118,7 @@ fn build_benchmark_tables(global: Global, layout: &StateLayout) -> StateTables {
     tables.accounts.reserve_exact(layout.count_accounts_before(layout.wallet_count) as usize);
     let keys: Vec<_> = (0..layout.wallet_count)
         .into_par_iter()
-        .map(|index| derive_wallet_key(WalletId(index)).public_key())
+        .map(|index| derive_wallet_key(WalletId(index)).get_public_key())
         .collect();
     for (wallet, key) in (0..).map(WalletId).zip(keys) {
         let balance =
@@ -162,6 +162,6 @@ mod tests {
             totals[0] += seats.iter().map(|seat| seat.quote_free).sum::<u64>();
         }
         assert_eq!(tables.assets.iter().map(|asset| asset.supply).collect::<Vec<_>>(), totals);
-        assert_eq!(tables.wallets[199].key, derive_wallet_key(WalletId(199)).public_key());
+        assert_eq!(tables.wallets[199].key, derive_wallet_key(WalletId(199)).get_public_key());
     }
 }

@@ -22,14 +22,14 @@ impl TemporaryDirectory {
         Ok(Self(directory))
     }
 
-    pub fn path(&self) -> &Path {
+    pub fn get_path(&self) -> &Path {
         self.0.path()
     }
 }
 
 impl Drop for TemporaryDirectory {
     fn drop(&mut self) {
-        LIVE_PATHS.lock().retain(|path| path != self.path());
+        LIVE_PATHS.lock().retain(|path| path != self.get_path());
     }
 }
 

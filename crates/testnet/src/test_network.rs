@@ -92,7 +92,7 @@ impl TestNetwork {
         let first_index = host_index * self.validators_per_host;
         (first_index..first_index + self.validators_per_host).into_par_iter().try_for_each(|index| {
             let key = self.derive_validator_key(index);
-            let (actual, expected) = (key.public_key(), genesis.validators[index].key);
+            let (actual, expected) = (key.get_public_key(), genesis.validators[index].key);
             ensure!(
                 actual == expected,
                 "the seed gives validator {index} the key {actual}, expected {expected}"

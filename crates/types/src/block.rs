@@ -100,22 +100,22 @@ impl Block {
     }
 
     /// Returns `block_id`.
-    pub fn id(&self) -> BlockId {
+    pub fn get_id(&self) -> BlockId {
         self.id
     }
 
     /// Returns the header.
-    pub fn header(&self) -> &BlockHeader {
+    pub fn get_header(&self) -> &BlockHeader {
         &self.header
     }
 
     /// Returns the framed entries.
-    pub fn payload(&self) -> &Bytes {
+    pub fn get_payload(&self) -> &Bytes {
         &self.payload
     }
 
     /// Returns the number of entries.
-    pub fn entry_count(&self) -> usize {
+    pub fn get_entry_count(&self) -> usize {
         self.entry_count
     }
 
@@ -178,12 +178,12 @@ impl PayloadBuilder {
     }
 
     /// Returns the payload length so far.
-    pub fn byte_count(&self) -> usize {
+    pub fn get_byte_count(&self) -> usize {
         self.bytes.len()
     }
 
     /// Returns the number of entries so far.
-    pub fn entry_count(&self) -> usize {
+    pub fn get_entry_count(&self) -> usize {
         self.entry_count
     }
 

@@ -1,4 +1,4 @@
-//! Encoding helpers. Borsh provides the little-endian layout; this module adds `T[n]` lists and hexadecimal text.
+//! Shared encodings. Borsh provides the little-endian layout; this module adds `T[n]` lists and hexadecimal text.
 
 use std::io::{self, Read, Write};
 

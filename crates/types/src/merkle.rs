@@ -24,7 +24,7 @@ pub struct MerklePath(pub [[Hash; ARITY - 1]; DEPTH]);
 
 impl MerklePath {
     /// Collects the path of the leaf at `index`. `get_node(level, index)` returns a node; level 0 holds the leaves.
-    pub fn collect(index: u32, get_node: impl Fn(usize, usize) -> Hash) -> Self {
+    pub fn collect_siblings(index: u32, get_node: impl Fn(usize, usize) -> Hash) -> Self {
         Self(std::array::from_fn(|level| {
             let node_index = index as usize >> (2 * level);
             let position = node_index % ARITY;
@@ -45,7 +45,9 @@ impl MerklePath {
             });
             levels.push(parents.collect());
         }
-        Self::collect(index, |level, node_index| levels[level].get(node_index).copied().unwrap_or_default())
+        Self::collect_siblings(index, |level, node_index| {
+            levels[level].get(node_index).copied().unwrap_or_default()
+        })
     }
 
     /// Computes the root of the tree that has `leaf` at `index`.

@@ -183,16 +183,16 @@ impl<'a> ReceiptView<'a> {
         self.0
     }
 
-    pub fn id(&self) -> TransactionId {
+    pub fn get_id(&self) -> TransactionId {
         *bytemuck::from_bytes(&self.0[..32])
     }
 
-    pub fn code(&self) -> Code {
+    pub fn get_code(&self) -> Code {
         Code::from_number(u16::from_le_bytes([self.0[32], self.0[33]])).expect("the code was validated")
     }
 
     /// Returns the index of the failing leg or quote.
-    pub fn index(&self) -> u16 {
+    pub fn get_index(&self) -> u16 {
         u16::from_le_bytes([self.0[34], self.0[35]])
     }
 

@@ -83,7 +83,7 @@ impl TransactionBody {
         let (mut writes, mut reads) = (Vec::new(), Vec::new());
         body.instruction.visit_required_resources(|resource, access| {
             let list = if access == Access::Write { &mut writes } else { &mut reads };
-            if !body.declares(resource, access) && !list.contains(&resource) {
+            if !body.declares_access(resource, access) && !list.contains(&resource) {
                 list.push(resource);
             }
         });
@@ -93,7 +93,7 @@ impl TransactionBody {
     }
 
     /// Whether the body declares `access` to `resource`, explicitly or implicitly.
-    pub fn declares(&self, resource: Resource, access: Access) -> bool {
+    pub fn declares_access(&self, resource: Resource, access: Access) -> bool {
         let is_written = resource == Resource::Wallet(self.envelope.wallet)
             || resource == Resource::Account(self.envelope.fee_account)
             || self.writes.contains(&resource);

@@ -36,7 +36,7 @@ impl Committer {
         for commit in commits {
             match commit {
                 Commit::Confirmed(executed, confirmation) => {
-                    self.store.confirm(executed.clone())?;
+                    self.store.confirm_block(executed.clone())?;
                     if let Some(confirmation) = confirmation {
                         self.store.record_confirmation(&confirmation);
                     }
@@ -44,7 +44,7 @@ impl Committer {
                     self.mempool.notify_confirmed(executed);
                 }
                 Commit::Finalized(block_id) => {
-                    self.store.finalize(&block_id)?;
+                    self.store.finalize_block(&block_id)?;
                     self.server.notify_finalized();
                 }
                 Commit::ReadBarrier { request, is_ready } => {

@@ -54,7 +54,7 @@ impl Driver {
         let mut next_status = Instant::now();
         loop {
             self.replay_stored_records()?;
-            if self.core.next_deadline().is_some_and(|deadline| deadline <= self.start.elapsed()) {
+            if self.core.get_next_deadline().is_some_and(|deadline| deadline <= self.start.elapsed()) {
                 self.handle_input(Input::Tick);
             }
             while let Some(output) = self.core.poll_output() {
@@ -71,7 +71,7 @@ impl Driver {
             }
             let deadline = self
                 .core
-                .next_deadline()
+                .get_next_deadline()
                 .map_or(next_status, |deadline| next_status.min(self.start + deadline));
             self.inbox.receive_batch(&mut commands, deadline);
             for command in commands.drain(..) {
@@ -88,12 +88,12 @@ impl Driver {
         if let Input::Executed { block_id, .. } = &input
             && let Some(executed) = self.execution.get_result(block_id)
         {
-            self.timer.record_stage(executed.block.header().slot, Stage::UntilExecuted);
+            self.timer.record_stage(executed.block.get_header().slot, Stage::UntilExecuted);
         }
         if let Input::Message { from, message } = &input {
             self.health.record_veto(*from, message);
         }
-        self.core.handle(self.start.elapsed(), input);
+        self.core.handle_input(self.start.elapsed(), input);
     }
 
     fn replay_stored_records(&mut self) -> anyhow::Result<()> {
@@ -130,7 +130,7 @@ impl Driver {
             Output::ServeStored { to, heights } => drop(self.block_requests.try_send((to, heights))),
             Output::BuildPayload(template) => self.mempool.request_payload(template),
             Output::StoreProposal(proposal) => {
-                self.timer.record_arrival(proposal.block.header());
+                self.timer.record_arrival(proposal.block.get_header());
                 self.mempool.notify_block_stored(proposal.block.clone());
                 self.log_batch.writes.push(LogWrite::Proposal(proposal));
             }
@@ -138,20 +138,20 @@ impl Driver {
                 self.log_batch.writes.push(LogWrite::Record(LogRecord::SafetyState(state.encode().into())));
                 self.log_batch.sequence = Some(sequence);
             }
-            Output::Execute(block) => self.execution.guard.execute(block)?,
+            Output::Execute(block) => self.execution.guard.execute_block(block)?,
             Output::Recheck(block_id) => {
                 tracing::warn!(%block_id, "re-running a block that another validator disputes");
-                self.execution.guard.recheck(block_id)?;
+                self.execution.guard.recheck_block(block_id)?;
             }
             Output::Confirmed(settled) => self.commit_confirmed(settled)?,
             Output::Finalized(SettledBlock { block, .. }) => {
-                self.execution.guard.finalize(block.id())?;
-                self.post_commit(Commit::Finalized(block.id()))?;
+                self.execution.guard.finalize_block(block.get_id())?;
+                self.post_commit(Commit::Finalized(block.get_id()))?;
             }
             Output::ViewChanged(view) => {
                 #[cfg(feature = "fault-injection")]
                 for (_, fault) in self.scheduled_faults.extract_if(.., |(slot, _)| *slot <= view.next_slot) {
-                    fault.activate(&mut self.core);
+                    fault.activate_fault(&mut self.core);
                 }
                 self.router.update_view(&view);
                 self.health.update_leaders(&view.leaders);
@@ -180,7 +180,7 @@ impl Driver {
         &mut self,
         SettledBlock { block, result_hash, confirmation }: SettledBlock,
     ) -> anyhow::Result<()> {
-        let (slot, height) = (block.header().slot, block.header().height);
+        let (slot, height) = (block.get_header().slot, block.get_header().height);
         let executed =
             self.execution.take_confirmed_result(&block).context("a confirmed block has no result")?;
         assert_eq!(
@@ -189,7 +189,7 @@ impl Driver {
             "slot {slot} was confirmed with another result"
         );
         self.timer.record_stage(slot, Stage::UntilConfirmed);
-        let confirmation = (confirmation.vote.block_id == block.id()).then_some(confirmation);
+        let confirmation = (confirmation.vote.block_id == block.get_id()).then_some(confirmation);
         if let Some(confirmation) = confirmation.clone().filter(|_| self.stored_records.is_none()) {
             self.log_batch.writes.push(LogWrite::Record(LogRecord::Confirmation { height, confirmation }));
         }

@@ -53,8 +53,8 @@ impl Execution {
     /// Returns the result of `block`, and drops those of blocks that can no longer be confirmed.
     pub fn take_confirmed_result(&self, block: &Block) -> Option<Arc<ExecutedBlock>> {
         let mut results = self.results.lock();
-        let executed = results.remove(&block.id());
-        results.retain(|_, other| other.block.header().height > block.header().height);
+        let executed = results.remove(&block.get_id());
+        results.retain(|_, other| other.block.get_header().height > block.get_header().height);
         executed
     }
 }
@@ -69,7 +69,7 @@ impl EventTranslator {
     fn translate_event(&mut self, event: GuardEvent) -> Option<Input> {
         match event {
             GuardEvent::Executed(executed) => {
-                let (block_id, result_hash) = (executed.block.id(), executed.result.compute_hash());
+                let (block_id, result_hash) = (executed.block.get_id(), executed.result.compute_hash());
                 self.results.lock().insert(block_id, executed);
                 Some(match self.vetoed_block.take_if(|vetoed| *vetoed == block_id) {
                     Some(_) => Input::TieBreakSettled { block_id, result_hash },

@@ -18,7 +18,7 @@ pub(crate) enum ConsensusFault {
 }
 
 impl ConsensusFault {
-    pub fn activate(self, core: &mut Core) {
+    pub fn activate_fault(self, core: &mut Core) {
         match self {
             Self::Misbehave(faults) => core.set_faults(faults),
             Self::Stall(duration) => std::thread::sleep(duration),

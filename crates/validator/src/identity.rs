@@ -36,11 +36,15 @@ impl Identity {
         let genesis = read_genesis(config)?;
         let committee = Arc::new(Committee::new(&genesis)?);
         let keys = ValidatorKeys::new(KeyFile::read(&config.key_file)?.key);
-        let validator = committee.find_validator(&keys.public_key()).with_context(|| {
-            format!("key {} of {} is not a genesis validator", keys.public_key(), config.key_file.display())
+        let validator = committee.find_validator(&keys.get_public_key()).with_context(|| {
+            format!(
+                "key {} of {} is not a genesis validator",
+                keys.get_public_key(),
+                config.key_file.display()
+            )
         })?;
         let peer_addresses = read_json(&config.peers_file)?;
-        Ok(Self { chain_id: committee.chain_id(), genesis, committee, validator, keys, peer_addresses })
+        Ok(Self { chain_id: committee.get_chain_id(), genesis, committee, validator, keys, peer_addresses })
     }
 }
 

@@ -61,7 +61,7 @@ impl Inbox {
                 if usage.payload_bytes >= MAX_PAYLOAD_BYTES_PER_PEER {
                     continue;
                 }
-                usage.payload_bytes += proposal.block.payload().len();
+                usage.payload_bytes += proposal.block.get_payload().len();
             }
             usage.input_count += 1;
             commands.push_back(Command::Handle(input));

@@ -51,13 +51,14 @@ pub(crate) fn run_log_writer(
             records.extend(batch.writes.into_iter().map(|write| match write {
                 LogWrite::Record(record) => record,
                 LogWrite::Proposal(proposal) => LogRecord::Proposal {
-                    block_id: proposal.block.id(),
-                    height: proposal.block.header().height,
+                    block_id: proposal.block.get_id(),
+                    height: proposal.block.get_header().height,
                     bytes: proposal.encode(),
                 },
             }));
         }
-        log.append(&records).context("cannot write the block log, so the validator signs nothing more")?;
+        log.append_records(&records)
+            .context("cannot write the block log, so the validator signs nothing more")?;
         if let Some(sequence) = sequence {
             inbox.post_local(Input::Durable { sequence });
         }

@@ -63,7 +63,7 @@ impl Metrics {
         STAGE_NAMES.into_iter().zip(totals)
     }
 
-    pub fn register(&self, registry: &mut Registry) {
+    pub fn register_histograms(&self, registry: &mut Registry) {
         for (name, histogram) in STAGE_NAMES.into_iter().zip(&self.stages) {
             let labelled = registry.sub_registry_with_label(("stage".into(), name.into()));
             labelled.register("stage_seconds", "The duration of a step on a block's path", histogram.clone());

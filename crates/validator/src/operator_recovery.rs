@@ -46,7 +46,7 @@ pub fn clear_halt(config: &Config) -> anyhow::Result<String> {
     let mut state = decode_safety_state(stored, &identity.chain_id)?.context("the signer state is lost")?;
     let reason = state.get_halt().context("the validator is not halted")?.to_string();
     state.clear_halt();
-    log.append(&[LogRecord::SafetyState(state.encode().into())])?;
+    log.append_records(&[LogRecord::SafetyState(state.encode().into())])?;
     Ok(reason)
 }
 
@@ -86,7 +86,7 @@ pub fn apply_restart_points(
         );
     }
     let state = SafetyState::from_restart_point(&identity.chain_id, existing, point);
-    log.append(&[LogRecord::SafetyState(state.encode().into())])?;
+    log.append_records(&[LogRecord::SafetyState(state.encode().into())])?;
     Ok(slot)
 }
 
@@ -96,7 +96,7 @@ fn merge_exports(
     lost_validators: &[ValidatorId],
 ) -> anyhow::Result<RestartPoint> {
     let mut unlisted: BTreeSet<_> =
-        (0..committee.validator_count()).map(|index| ValidatorId(index as u16)).collect();
+        (0..committee.get_validator_count()).map(|index| ValidatorId(index as u16)).collect();
     for validator in exports.iter().map(|export| &export.validator).chain(lost_validators) {
         ensure!(unlisted.remove(validator), "validator {validator} is listed twice or is not in the genesis");
     }
@@ -107,11 +107,11 @@ fn merge_exports(
     }
     let surviving_stake: u64 = exports.iter().map(|export| committee.get_stake(export.validator)).sum();
     ensure!(
-        surviving_stake < committee.quorum_stake(),
+        surviving_stake < committee.get_quorum_stake(),
         "the survivors are a quorum; start every validator normally"
     );
     let decode_point = |export: &RestartExport| {
-        let expected = committee.chain_id();
+        let expected = committee.get_chain_id();
         ensure!(export.chain_id == expected, "its chain is {}, expected {expected}", export.chain_id);
         let point = RestartPoint::decode(&export.point)?;
         verify_point(committee, &point).map(|()| point)
@@ -123,7 +123,7 @@ fn merge_exports(
     points
         .collect::<anyhow::Result<Vec<_>>>()?
         .into_iter()
-        .reduce(RestartPoint::merge)
+        .reduce(RestartPoint::merge_points)
         .context("no validator survives")
 }
 
@@ -134,20 +134,20 @@ fn verify_point(committee: &Committee, point: &RestartPoint) -> anyhow::Result<(
     let mut signers = BTreeSet::new();
     for (high_slot, group) in &proof.groups {
         let digest =
-            Timeout { window: proof.window, high_slot: *high_slot }.compute_digest(&committee.chain_id());
+            Timeout { window: proof.window, high_slot: *high_slot }.compute_digest(&committee.get_chain_id());
         committee.verify_aggregate(Timeout::DOMAIN, &digest, group)?;
         signers.extend(group.signers.iter());
     }
     let stake: u64 = signers.into_iter().map(|signer| committee.get_stake(signer)).sum();
     ensure!(
-        stake >= committee.quorum_stake(),
+        stake >= committee.get_quorum_stake(),
         "the timeout certificate has stake {stake}, expected a quorum"
     );
     Ok(())
 }
 
 fn verify_certificate(committee: &Committee, certificate: &BlockCertificate) -> anyhow::Result<()> {
-    let chain_id = committee.chain_id();
+    let chain_id = committee.get_chain_id();
     match certificate {
         BlockCertificate::Genesis(block_id) => {
             ensure!(block_id.0 == chain_id.0, "the genesis block is {block_id}, expected {chain_id}")

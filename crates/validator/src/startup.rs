@@ -55,7 +55,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         restore_state(config, &identity, &protocol, &directory, &inbox, &supervisor)?;
     prefault_heap(store.read_state(ReadLevel::Confirmed).get_account_count() * HEAP_BYTES_PER_ACCOUNT);
     let (mempool, mempool_queues) = MempoolHandle::new(&identity, &config.tuning);
-    let (sync, sync_queues) = SyncHandle::new(identity.committee.validator_count());
+    let (sync, sync_queues) = SyncHandle::new(identity.committee.get_validator_count());
     let mut core_config = mesa_consensus::Config::new(protocol.clone(), validator, rand::random());
     core_config.snapshot_lag_blocks = state_sync::LAG_BLOCKS;
     let authenticator = CommitteeAuthenticator::new(identity.committee.clone(), identity.keys.clone());
@@ -187,7 +187,7 @@ fn start_client_services(config: &Config, server: &RpcServer, monitor: Monitor) 
             .block_on(tokio::net::TcpListener::bind(address))
             .with_context(|| format!("cannot bind {key} {address}"))
     };
-    runtime.spawn(server.clone().serve(bind("rpc_listen", config.rpc_listen)?));
+    runtime.spawn(server.clone().serve_connections(bind("rpc_listen", config.rpc_listen)?));
     let monitoring_listener = config.monitoring_listen.map(|address| bind("monitoring_listen", address));
     runtime.spawn(monitor.run(monitoring_listener.transpose()?));
     Ok(runtime)

@@ -14,8 +14,8 @@ fn main() {
     let checks: Vec<_> = (0..8192)
         .map(|_| SigningKey::generate())
         .map(|key| SignatureCheck {
-            public_key: key.public_key(),
-            signature: key.sign(domain, &digest),
+            public_key: key.get_public_key(),
+            signature: key.sign_digest(domain, &digest),
             domain,
             digest,
         })

@@ -83,7 +83,7 @@ fn prepare_block(block: &Block, strategy: Strategy) -> (PreparedBlock, Duration)
 fn print_median(name: &str, mut samples: Vec<[Duration; 2]>, block: &Block) {
     let [planning, running] = [0, 1].map(|stage| {
         samples.sort_by_key(|sample| sample[stage]);
-        samples[samples.len() / 2][stage].as_nanos() / block.entry_count() as u128
+        samples[samples.len() / 2][stage].as_nanos() / block.get_entry_count() as u128
     });
     print!("  {name} {planning}+{running}");
 }
@@ -93,7 +93,7 @@ fn measure_executor(genesis: &Chain, executor: &mut Executor, blocks: &[Block], 
         prepare_block(block, Strategy::Serial);
         let ((_, serial_duration), (prepared, duration)) =
             (prepare_block(block, Strategy::Serial), prepare_block(block, strategy));
-        [duration.saturating_sub(serial_duration), executor.execute(&prepared, false).1.run_duration]
+        [duration.saturating_sub(serial_duration), executor.execute_block(&prepared, false).1.run_duration]
     });
     print_median(&format!("{strategy:?}"), samples.collect(), &blocks[0]);
     let state_hash = executor.get_tip().state_hash;
@@ -105,7 +105,7 @@ fn measure_plan(name: &str, state: &mut State, blocks: &[Block], build_plan: fn(
     let (mut stage_count, mut largest_group) = (0, 0);
     let samples = blocks.iter().map(|block| {
         let (prepared, _) = prepare_block(block, Strategy::Serial);
-        let (entries, slot) = (prepared.as_entries(), block.header().slot);
+        let (entries, slot) = (prepared.as_entries(), block.get_header().slot);
         let (write_set, start_time) = (WriteSet::new(entries), Instant::now());
         let plan = build_plan(entries);
         let planning = start_time.elapsed();
@@ -118,7 +118,7 @@ fn measure_plan(name: &str, state: &mut State, blocks: &[Block], build_plan: fn(
             });
             output.fee_total += outputs.map(|output| output.fee_total).sum::<u64>();
         }
-        state.finish_block(slot, block.id(), &mut output);
+        state.finish_block(slot, block.get_id(), &mut output);
         let running = start_time.elapsed() - planning;
         state.commit_block();
         (stage_count, largest_group) = (plan.len(), plan.iter().flatten().map(Vec::len).max().unwrap());

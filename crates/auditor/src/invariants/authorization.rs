@@ -1,6 +1,6 @@
 //! Invariant 5: an account or seat loses no more than its owner signed for.
 
-use super::{Executed, Violation, ensure_invariant, subtract};
+use super::{Executed, Violation, ensure_invariant, subtract_amount};
 use crate::records::{Account, BUY, Order, is_vacant};
 use crate::state::{State, StateChanges};
 use crate::transaction::{Instruction, NewOrder};
@@ -73,7 +73,7 @@ pub fn check_accounts(state: &State, changes: &StateChanges, executed: &[Execute
     let mut allowances = collect_allowances(state, executed)?;
     allowances.sort_unstable_by_key(|allowance| allowance.account);
     let mut allowances = allowances.iter().peekable();
-    let compute_available = |account: &Account| subtract(account.balance, account.held);
+    let compute_available = |account: &Account| subtract_amount(account.balance, account.held);
     for (id, before, after) in changes.accounts.iter_pairs(&state.accounts) {
         let keeps_owner = id >= changes.accounts.old_length || before.wallet == after.wallet;
         ensure_invariant!(
@@ -89,7 +89,7 @@ pub fn check_accounts(state: &State, changes: &StateChanges, executed: &[Execute
             balance_limit += if allowance.lowers_balance { amount } else { 0 };
             available_limit += if allowance.lowers_available { amount } else { 0 };
         }
-        let loss = subtract(before.balance, after.balance);
+        let loss = subtract_amount(before.balance, after.balance);
         ensure_invariant!(
             5,
             loss <= balance_limit,

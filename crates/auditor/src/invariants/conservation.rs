@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
-use super::{Executed, Violation, ensure_invariant, subtract};
+use super::{Executed, Violation, ensure_invariant, subtract_amount};
 use crate::records::{BUY, Funds, MAX_ASSETS, SELL, is_vacant};
 use crate::state::{BookChanges, State, StateChanges};
 use crate::transaction::Instruction;
@@ -25,7 +25,7 @@ pub fn check_supplies(state: &State, changes: &StateChanges, executed: &[Execute
             before.asset,
             after.asset
         );
-        deltas[after.asset as usize].funds += subtract(after.balance, before.balance);
+        deltas[after.asset as usize].funds += subtract_amount(after.balance, before.balance);
     }
     for (id, before, after) in changes.markets.iter_pairs(&state.markets) {
         let [old_terms, new_terms] =
@@ -38,7 +38,7 @@ pub fn check_supplies(state: &State, changes: &StateChanges, executed: &[Execute
         );
     }
     let subtract_funds = |after: Funds, before: Funds| {
-        subtract(after.free, before.free) + subtract(after.locked, before.locked)
+        subtract_amount(after.free, before.free) + subtract_amount(after.locked, before.locked)
     };
     for book_changes in &changes.books {
         let market = &state.markets[book_changes.market as usize];
@@ -58,7 +58,7 @@ pub fn check_supplies(state: &State, changes: &StateChanges, executed: &[Execute
             before.issuer,
             after.issuer
         );
-        deltas[id as usize].supply = subtract(after.supply, before.supply);
+        deltas[id as usize].supply = subtract_amount(after.supply, before.supply);
     }
     for Executed { entry_index, transaction, .. } in executed.iter().filter(|entry| entry.is_applied) {
         let (id, issued) = match transaction.instruction {
@@ -97,7 +97,7 @@ pub fn check_holds(state: &State, changes: &StateChanges) -> Result<(), Violatio
             after.balance
         );
         if before.held != after.held {
-            differences.insert(id, subtract(after.held, before.held));
+            differences.insert(id, subtract_amount(after.held, before.held));
         }
     }
     for (_, before, after) in changes.holds.iter_pairs(&state.holds) {
@@ -120,10 +120,12 @@ pub fn check_book(state: &State, changes: &BookChanges) -> Result<(), Violation>
     // For each seat, the change of (order count, locked base, locked quote) less that of its orders.
     let mut differences: FxHashMap<u32, [i128; 3]> = FxHashMap::default();
     for (index, before, after) in changes.seats.iter_pairs(&book.seats) {
-        let count_delta = subtract(after.order_count.into(), before.order_count.into());
-        let base_delta = subtract(after.base.locked, before.base.locked);
-        differences
-            .insert(index, [count_delta, base_delta, subtract(after.quote.locked, before.quote.locked)]);
+        let count_delta = subtract_amount(after.order_count.into(), before.order_count.into());
+        let base_delta = subtract_amount(after.base.locked, before.base.locked);
+        differences.insert(
+            index,
+            [count_delta, base_delta, subtract_amount(after.quote.locked, before.quote.locked)],
+        );
     }
     for (index, before, after) in changes.orders.iter_pairs(&book.orders) {
         for (order, sign) in [(before, 1), (after, -1)].into_iter().filter(|(order, _)| !is_vacant(*order)) {

@@ -66,7 +66,7 @@ pub fn check_block(
     authorization::check_seats(state, changes, &executed)
 }
 
-fn subtract(after: u64, before: u64) -> i128 {
+fn subtract_amount(after: u64, before: u64) -> i128 {
     i128::from(after) - i128::from(before)
 }
 

@@ -2,7 +2,7 @@
 
 use bytemuck::Zeroable;
 
-use super::{Outcome, require};
+use super::{Outcome, require_condition};
 use crate::receipts::{Code, EventTag, Receipts};
 use crate::records::{BUY, Market, Order, Seat};
 use crate::state::Book;
@@ -60,8 +60,11 @@ impl Venue<'_> {
 
     /// Returns the quote's requirement.
     pub fn check_quote(&self, quote: &Quote) -> Outcome<u64> {
-        require(quote.quantity != 0, Code::InvalidAmount)?;
-        require(quote.price != 0 && quote.price.is_multiple_of(self.market.tick_size), Code::InvalidPrice)?;
+        require_condition(quote.quantity != 0, Code::InvalidAmount)?;
+        require_condition(
+            quote.price != 0 && quote.price.is_multiple_of(self.market.tick_size),
+            Code::InvalidPrice,
+        )?;
         quote.quantity.checked_mul(quote.price.max(self.market.lot_size)).ok_or(Code::Overflow)?;
         Ok(self.compute_payment(quote.side, quote.price, quote.quantity))
     }

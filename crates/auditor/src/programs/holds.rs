@@ -2,7 +2,7 @@
 
 use bytemuck::Zeroable;
 
-use super::{Interpreter, Outcome, require};
+use super::{Interpreter, Outcome, require_condition};
 use crate::receipts::{CloseReason, Code, EventTag};
 use crate::records::Hold;
 use crate::transaction::{HoldKey, Leg, Transaction};
@@ -13,10 +13,10 @@ const MAX_EXPIRIES_PER_BLOCK: usize = 4096;
 impl Interpreter<'_> {
     pub(super) fn place_hold(&mut self, transaction: &Transaction, leg: Leg, expiry_slot: u64) -> Outcome {
         let account = self.check_route(transaction, leg)?;
-        require(expiry_slot >= self.slot, Code::HoldExpired)?;
-        require(account.wallet == transaction.sender.wallet, Code::NotAuthorized)?;
+        require_condition(expiry_slot >= self.slot, Code::HoldExpired)?;
+        require_condition(account.wallet == transaction.sender.wallet, Code::NotAuthorized)?;
         let lookup = self.state.holds.get_lookup();
-        require(lookup.by_id.len() < MAX_LIVE_HOLDS, Code::LimitExceeded)?;
+        require_condition(lookup.by_id.len() < MAX_LIVE_HOLDS, Code::LimitExceeded)?;
         let vacant_index = lookup.vacant.first().copied();
         let (Leg { from, to, amount }, hold_id) = (leg, transaction.nonce);
         self.state.accounts.update_record(from, |account| account.held += amount);
@@ -34,15 +34,18 @@ impl Interpreter<'_> {
             .by_id
             .get(&(key.from, key.to, key.hold_id))
             .ok_or(Code::UnknownHold)?;
-        require(transaction.has_signer(self.state.accounts[key.to as usize].wallet), Code::NotAuthorized)?;
+        require_condition(
+            transaction.has_signer(self.state.accounts[key.to as usize].wallet),
+            Code::NotAuthorized,
+        )?;
         Ok(*index)
     }
 
     pub(super) fn capture_hold(&mut self, transaction: &Transaction, key: HoldKey, amount: u64) -> Outcome {
         let index = self.find_authorized_hold(transaction, key)?;
         let hold = &self.state.holds[index as usize];
-        require(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
-        require((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
+        require_condition(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
+        require_condition((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
         self.close_hold(index, CloseReason::Captured);
         self.debit_account(key.from, amount);
         self.credit_account(key.to, amount);

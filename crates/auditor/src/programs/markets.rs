@@ -3,7 +3,7 @@
 use bytemuck::Zeroable;
 
 use super::book::{Venue, crosses_price, get_opposite};
-use super::{EVENT_COST, Interpreter, Outcome, require};
+use super::{EVENT_COST, Interpreter, Outcome, require_condition};
 use crate::receipts::Code;
 use crate::records::{Account, BUY, SELL, Seat};
 use crate::transaction::{NewOrder, Quote, TimeInForce};
@@ -33,10 +33,13 @@ impl Interpreter<'_> {
         amount: u64,
     ) -> Outcome<(Account, u8)> {
         let market = self.state.markets.find_record(market_id).ok_or(Code::UnknownMarket)?;
-        require(amount != 0, Code::InvalidAmount)?;
+        require_condition(amount != 0, Code::InvalidAmount)?;
         let account = self.get_account(account_id)?;
-        require(account.wallet == sender, Code::NotAuthorized)?;
-        require([market.base_asset, market.quote_asset].contains(&account.asset), Code::AssetMismatch)?;
+        require_condition(account.wallet == sender, Code::NotAuthorized)?;
+        require_condition(
+            [market.base_asset, market.quote_asset].contains(&account.asset),
+            Code::AssetMismatch,
+        )?;
         Ok((account, if account.asset == market.base_asset { SELL } else { BUY }))
     }
 
@@ -48,7 +51,7 @@ impl Interpreter<'_> {
         amount: u64,
     ) -> Outcome {
         let (account, side) = self.check_seat_transfer(sender, market_id, account_id, amount)?;
-        require(account.get_available() >= amount, Code::InsufficientFunds)?;
+        require_condition(account.get_available() >= amount, Code::InsufficientFunds)?;
         let venue = self.get_venue(market_id)?;
         let seat_index = match venue.find_seat(sender) {
             Ok((index, _)) => index,
@@ -69,7 +72,7 @@ impl Interpreter<'_> {
         let (_, side) = self.check_seat_transfer(sender, market_id, account_id, amount)?;
         let venue = self.get_venue(market_id)?;
         let (seat_index, mut seat) = venue.find_seat(sender)?;
-        require(seat.get_funds_mut(side).free >= amount, Code::InsufficientFunds)?;
+        require_condition(seat.get_funds_mut(side).free >= amount, Code::InsufficientFunds)?;
         venue.book.seats.update_record(seat_index, |seat| seat.get_funds_mut(side).free -= amount);
         self.credit_account(account_id, amount);
         Ok(())
@@ -89,17 +92,23 @@ impl Interpreter<'_> {
         let (seat_index, mut seat) = venue.find_seat(sender)?;
         let can_rest = order.time_in_force != TimeInForce::ImmediateOrCancel;
         if can_rest {
-            require(venue.find_order(sender, quote.client_order_id).is_none(), Code::DuplicateOrderId)?;
+            require_condition(
+                venue.find_order(sender, quote.client_order_id).is_none(),
+                Code::DuplicateOrderId,
+            )?;
             let order_count = venue.book.orders.get_lookup().count_orders();
-            require(
+            require_condition(
                 order_count < MAX_MARKET_ORDERS && seat.order_count < MAX_SEAT_ORDERS,
                 Code::LimitExceeded,
             )?;
         }
-        require(seat.get_funds_mut(quote.side).free >= requirement, Code::InsufficientFunds)?;
+        require_condition(seat.get_funds_mut(quote.side).free >= requirement, Code::InsufficientFunds)?;
         if order.time_in_force == TimeInForce::PostOnly {
             let best_order = venue.iter_orders(get_opposite(quote.side)).next();
-            require(best_order.is_none_or(|best| !crosses_price(&quote, best.price)), Code::WouldCross)?;
+            require_condition(
+                best_order.is_none_or(|best| !crosses_price(&quote, best.price)),
+                Code::WouldCross,
+            )?;
         }
         let result = venue.match_order(sender, order);
         if result.paid > 0 {
@@ -121,17 +130,17 @@ impl Interpreter<'_> {
         requirement: u64,
         [base_id, quote_id]: [u32; 2],
     ) -> Outcome {
-        require(order.time_in_force == TimeInForce::ImmediateOrCancel, Code::InvalidParameter)?;
+        require_condition(order.time_in_force == TimeInForce::ImmediateOrCancel, Code::InvalidParameter)?;
         let (base, quote) = (self.get_account(base_id)?, self.get_account(quote_id)?);
-        require(base.wallet == sender && quote.wallet == sender, Code::NotAuthorized)?;
+        require_condition(base.wallet == sender && quote.wallet == sender, Code::NotAuthorized)?;
         let mut venue = self.get_venue(order.market)?;
-        require(
+        require_condition(
             (base.asset, quote.asset) == (venue.market.base_asset, venue.market.quote_asset),
             Code::AssetMismatch,
         )?;
         let (source, source_id, destination_id) =
             if order.quote.side == BUY { (quote, quote_id, base_id) } else { (base, base_id, quote_id) };
-        require(source.get_available() >= requirement, Code::InsufficientFunds)?;
+        require_condition(source.get_available() >= requirement, Code::InsufficientFunds)?;
         let result = venue.match_order(sender, order);
         if result.paid > 0 {
             self.debit_account(source_id, result.paid);
@@ -196,8 +205,8 @@ fn check_replacement(venue: &Venue, mut seat: Seat, quotes: &[Quote]) -> Result<
         let requirement = venue.check_quote(quote)?;
         let is_unique =
             quotes[..position].iter().all(|earlier| earlier.client_order_id != quote.client_order_id);
-        require(is_unique, Code::DuplicateOrderId)?;
-        require(other_order_count + position < MAX_MARKET_ORDERS, Code::LimitExceeded)?;
+        require_condition(is_unique, Code::DuplicateOrderId)?;
+        require_condition(other_order_count + position < MAX_MARKET_ORDERS, Code::LimitExceeded)?;
         let funds = seat.get_funds_mut(quote.side);
         funds.free = funds.free.checked_sub(requirement).ok_or(Code::InsufficientFunds)?;
         Ok(())

@@ -24,7 +24,7 @@ const PRELOAD_ENTRY_COUNT: usize = 32;
 
 type Outcome<T = ()> = Result<T, Code>;
 
-fn require(condition: bool, code: Code) -> Outcome {
+fn require_condition(condition: bool, code: Code) -> Outcome {
     if condition { Ok(()) } else { Err(code) }
 }
 
@@ -101,18 +101,18 @@ impl Interpreter<'_> {
 
     fn run_transaction(&mut self, entry: &Entry) -> Outcome {
         let transaction = entry.transaction.as_ref().ok_or(Code::Malformed)?;
-        require(entry.has_valid_signatures, Code::InvalidSignature)?;
+        require_condition(entry.has_valid_signatures, Code::InvalidSignature)?;
         self.check_admission(transaction)?;
         self.state.wallets.update_record(transaction.sender.wallet, |wallet| wallet.nonce += 1);
         self.take_fee(transaction)?;
-        require(transaction.is_declared, Code::UndeclaredResource)?;
+        require_condition(transaction.is_declared, Code::UndeclaredResource)?;
         self.run_instruction(transaction)
     }
 
     fn check_admission(&self, transaction: &Transaction) -> Outcome {
         let (wallets, min_fee) = (&self.state.wallets, self.state.global.min_fee);
-        require(self.slot <= transaction.expiry_slot, Code::Expired)?;
-        require(transaction.fee >= min_fee, Code::FeeTooLow)?;
+        require_condition(self.slot <= transaction.expiry_slot, Code::Expired)?;
+        require_condition(transaction.fee >= min_fee, Code::FeeTooLow)?;
         let sender = wallets.find_record(transaction.sender.wallet).ok_or(Code::UnknownSigner)?;
         let mut cosigner_keys_match = true;
         for cosigner in &transaction.cosigners {
@@ -124,21 +124,27 @@ impl Interpreter<'_> {
                 && sender.trade_key != ZERO
                 && transaction.fee == min_fee
                 && permits_trade_key(&transaction.instruction));
-        require(sender_key_matches && cosigner_keys_match, Code::UnauthorizedKey)?;
-        require(transaction.nonce == sender.nonce && transaction.nonce != u64::MAX, Code::WrongNonce)
+        require_condition(sender_key_matches && cosigner_keys_match, Code::UnauthorizedKey)?;
+        require_condition(
+            transaction.nonce == sender.nonce && transaction.nonce != u64::MAX,
+            Code::WrongNonce,
+        )
     }
 
     fn take_fee(&mut self, transaction: &Transaction) -> Outcome {
         let account =
             self.state.accounts.find_record(transaction.fee_account).ok_or(Code::InvalidFeeAccount)?;
-        require(account.wallet == transaction.sender.wallet && account.asset == 0, Code::InvalidFeeAccount)?;
+        require_condition(
+            account.wallet == transaction.sender.wallet && account.asset == 0,
+            Code::InvalidFeeAccount,
+        )?;
         let fee = transaction.fee.saturating_sub(Fault::WrongFee.is_enabled(self.fault).into());
         let amount = fee.min(account.get_available());
         if amount > 0 {
             self.lower_balance(EventTag::Fee, transaction.fee_account, amount);
             self.collected_fees += amount;
         }
-        require(amount == fee, Code::InsufficientFeeFunds)
+        require_condition(amount == fee, Code::InsufficientFeeFunds)
     }
 
     fn run_instruction(&mut self, transaction: &Transaction) -> Outcome {

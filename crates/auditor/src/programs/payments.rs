@@ -1,6 +1,6 @@
 //! `transfer`, `settle`, `mint` and `burn`.
 
-use super::{Interpreter, Outcome, require};
+use super::{Interpreter, Outcome, require_condition};
 use crate::fault::Fault;
 use crate::receipts::Code;
 use crate::records::{Account, Asset};
@@ -9,13 +9,13 @@ use crate::transaction::{Leg, Transaction};
 impl Interpreter<'_> {
     /// Returns the account `leg.from`.
     pub(super) fn check_route(&self, transaction: &Transaction, leg: Leg) -> Outcome<Account> {
-        require(leg.amount != 0, Code::InvalidAmount)?;
+        require_condition(leg.amount != 0, Code::InvalidAmount)?;
         let (from, to) = (self.get_account(leg.from)?, self.get_account(leg.to)?);
-        require(from.asset == to.asset, Code::AssetMismatch)?;
+        require_condition(from.asset == to.asset, Code::AssetMismatch)?;
         let is_authorized =
             transaction.has_signer(from.wallet) || Fault::SkipOwnerCheck.is_enabled(self.fault);
-        require(is_authorized, Code::NotAuthorized)?;
-        require(from.get_available() >= leg.amount, Code::InsufficientFunds)?;
+        require_condition(is_authorized, Code::NotAuthorized)?;
+        require_condition(from.get_available() >= leg.amount, Code::InsufficientFunds)?;
         Ok(from)
     }
 
@@ -30,7 +30,7 @@ impl Interpreter<'_> {
     }
 
     pub(super) fn settle_legs(&mut self, transaction: &Transaction, legs: &[Leg]) -> Outcome {
-        require(!legs.is_empty(), Code::InvalidAmount)?;
+        require_condition(!legs.is_empty(), Code::InvalidAmount)?;
         let (log_length, savepoint) = (self.state.accounts.get_log_length(), self.receipts.get_savepoint());
         for (index, leg) in (0..).zip(legs) {
             if let Err(code) = self.check_route(transaction, *leg) {
@@ -52,11 +52,11 @@ impl Interpreter<'_> {
         account_id: u32,
         amount: u64,
     ) -> Outcome<(Asset, Account)> {
-        require(amount != 0, Code::InvalidAmount)?;
+        require_condition(amount != 0, Code::InvalidAmount)?;
         let asset = *self.state.assets.find_record(asset_id).ok_or(Code::UnknownAsset)?;
         let account = self.get_account(account_id)?;
-        require(account.asset == asset_id, Code::AssetMismatch)?;
-        require(transaction.has_signer(asset.issuer), Code::NotAuthorized)?;
+        require_condition(account.asset == asset_id, Code::AssetMismatch)?;
+        require_condition(transaction.has_signer(asset.issuer), Code::NotAuthorized)?;
         Ok((asset, account))
     }
 
@@ -82,8 +82,8 @@ impl Interpreter<'_> {
         amount: u64,
     ) -> Outcome {
         let (_, account) = self.check_issuance(transaction, asset_id, account_id, amount)?;
-        require(transaction.has_signer(account.wallet), Code::NotAuthorized)?;
-        require(account.get_available() >= amount, Code::InsufficientFunds)?;
+        require_condition(transaction.has_signer(account.wallet), Code::NotAuthorized)?;
+        require_condition(account.get_available() >= amount, Code::InsufficientFunds)?;
         self.state.assets.update_record(asset_id, |asset| asset.supply = asset.supply.wrapping_sub(amount));
         self.debit_account(account_id, amount);
         Ok(())

@@ -1,6 +1,6 @@
 //! Instructions that append wallets, accounts, assets and markets, and those that set keys.
 
-use super::{Interpreter, Outcome, require};
+use super::{Interpreter, Outcome, require_condition};
 use crate::ZERO;
 use crate::column::Column;
 use crate::receipts::{Code, EventTag};
@@ -34,8 +34,8 @@ fn is_valid_symbol(symbol: &[u8; 16]) -> bool {
 
 impl Interpreter<'_> {
     pub(super) fn open_wallet(&mut self, key: [u8; 32]) -> Outcome {
-        require(!is_weak_key(key), Code::InvalidKey)?;
-        require(
+        require_condition(!is_weak_key(key), Code::InvalidKey)?;
+        require_condition(
             self.state.wallets.len().max(self.state.accounts.len()) < MAX_TABLE_LENGTH,
             Code::LimitExceeded,
         )?;
@@ -51,10 +51,10 @@ impl Interpreter<'_> {
         self.state.assets.find_record(asset).ok_or(Code::UnknownAsset)?;
         while account_id != NONE {
             let account = &self.state.accounts[account_id as usize];
-            require(account.asset != asset, Code::AccountExists)?;
+            require_condition(account.asset != asset, Code::AccountExists)?;
             account_id = account.previous_account;
         }
-        require(self.state.accounts.len() < MAX_TABLE_LENGTH, Code::LimitExceeded)?;
+        require_condition(self.state.accounts.len() < MAX_TABLE_LENGTH, Code::LimitExceeded)?;
         self.append_account(wallet, asset);
         Ok(())
     }
@@ -74,10 +74,10 @@ impl Interpreter<'_> {
         decimals: u8,
         symbol: [u8; 16],
     ) -> Outcome {
-        require(transaction.has_signer(self.state.global.operator), Code::NotAuthorized)?;
+        require_condition(transaction.has_signer(self.state.global.operator), Code::NotAuthorized)?;
         self.state.wallets.find_record(issuer).ok_or(Code::UnknownWallet)?;
-        require(decimals <= MAX_DECIMALS && is_valid_symbol(&symbol), Code::InvalidParameter)?;
-        require(self.state.assets.len() < MAX_ASSETS, Code::LimitExceeded)?;
+        require_condition(decimals <= MAX_DECIMALS && is_valid_symbol(&symbol), Code::InvalidParameter)?;
+        require_condition(self.state.assets.len() < MAX_ASSETS, Code::LimitExceeded)?;
         let asset =
             self.state.assets.append_record(Asset { issuer, decimals, pad: [0; 3], supply: 0, symbol });
         self.receipts.emit_event(EventTag::AssetCreated, &[asset], &[]);
@@ -91,10 +91,13 @@ impl Interpreter<'_> {
         tick_size: u64,
         lot_size: u64,
     ) -> Outcome {
-        require(transaction.has_signer(self.state.global.operator), Code::NotAuthorized)?;
+        require_condition(transaction.has_signer(self.state.global.operator), Code::NotAuthorized)?;
         self.state.assets.find_record(base_asset.max(quote_asset)).ok_or(Code::UnknownAsset)?;
-        require(base_asset != quote_asset && tick_size != 0 && lot_size != 0, Code::InvalidParameter)?;
-        require(self.state.markets.len() < MAX_MARKETS, Code::LimitExceeded)?;
+        require_condition(
+            base_asset != quote_asset && tick_size != 0 && lot_size != 0,
+            Code::InvalidParameter,
+        )?;
+        require_condition(self.state.markets.len() < MAX_MARKETS, Code::LimitExceeded)?;
         let record = Market { base_asset, quote_asset, tick_size, lot_size, next_sequence: 0 };
         let market = self.state.markets.append_record(record);
         self.state.books.push(Book::new(Column::default(), Column::default()));
@@ -103,13 +106,13 @@ impl Interpreter<'_> {
     }
 
     pub(super) fn rotate_key(&mut self, sender: u32, key: [u8; 32]) -> Outcome {
-        require(!is_weak_key(key), Code::InvalidKey)?;
+        require_condition(!is_weak_key(key), Code::InvalidKey)?;
         self.state.wallets.update_record(sender, |wallet| (wallet.key, wallet.trade_key) = (key, ZERO));
         Ok(())
     }
 
     pub(super) fn set_trade_key(&mut self, sender: u32, key: [u8; 32]) -> Outcome {
-        require(key == ZERO || !is_weak_key(key), Code::InvalidKey)?;
+        require_condition(key == ZERO || !is_weak_key(key), Code::InvalidKey)?;
         self.state.wallets.update_record(sender, |wallet| wallet.trade_key = key);
         Ok(())
     }

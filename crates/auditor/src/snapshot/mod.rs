@@ -95,7 +95,7 @@ impl<R: Read> Source<R> {
     }
 
     fn read_table<T: Pod>(&mut self, max_length: usize) -> Result<Column<T>, SnapshotError> {
-        let mut records = Column::allocate(self.read_length(max_length)?)?;
+        let mut records = Column::allocate_memory(self.read_length(max_length)?)?;
         self.read_records(&mut records)?;
         Ok(records)
     }
@@ -103,7 +103,7 @@ impl<R: Read> Source<R> {
     /// Like `read_table`, but takes the page faults on the rayon pool, because they cost more than the copy. It
     /// proceeds in steps so that a false length commits little memory.
     fn read_large_table<T: Pod>(&mut self) -> Result<Column<T>, SnapshotError> {
-        let mut records = Column::allocate(self.read_length(MAX_TABLE_LENGTH)?)?;
+        let mut records = Column::allocate_memory(self.read_length(MAX_TABLE_LENGTH)?)?;
         for step in bytemuck::cast_slice_mut::<T, u8>(&mut records).chunks_mut(LOAD_STEP_BYTES) {
             step.par_chunks_mut(HUGE_PAGE_BYTES)
                 .for_each(|page| page.iter_mut().step_by(4096).for_each(|byte| *byte = 0));
@@ -204,7 +204,7 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
     let state = State { global, wallets, accounts, assets, holds, markets, books };
     let (scan_result, commitment) = rayon::join(
         || scan.visit_accounts(&state.accounts).and_then(|()| scan.visit_holds(&state.holds)),
-        || Commitment::build(&state),
+        || Commitment::build_commitment(&state),
     );
     scan_result?;
     check_state_hash(&head, commitment.compute_state_hash(&global))?;

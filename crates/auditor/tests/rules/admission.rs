@@ -92,7 +92,7 @@ fn receipts_carry_the_transaction_and_block_ids() {
         encode![ZERO, 2u16, 0u16, 0u32],
         encode![block_id, 0u16, 0u16, 1u32, 2u8, 0u32, 9u64, INITIAL_BALANCE + 9],
     ];
-    assert_eq!(chain.auditor.execute(&block).unwrap().receipt_bytes, expected.concat());
+    assert_eq!(chain.auditor.execute_block(&block).unwrap().receipt_bytes, expected.concat());
 }
 
 #[test]

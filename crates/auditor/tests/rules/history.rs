@@ -66,7 +66,7 @@ fn random_history_with_forks_matches_a_reloaded_snapshot() {
         }
         let block =
             chain.check_entries(&drafts.iter().map(|draft| chain.sign_draft(draft)).collect::<Vec<_>>());
-        let expected = Auditor::load_snapshot(&snapshot[..]).unwrap().execute(&block).unwrap();
+        let expected = Auditor::load_snapshot(&snapshot[..]).unwrap().execute_block(&block).unwrap();
         ancestors.push((chain.auditor.get_head().block_id, snapshot));
         let receipts = chain.run_block(&block);
         assert_eq!(chain.auditor.get_head().compute_result_hash(), expected.result_hash);
@@ -92,12 +92,12 @@ fn finalized_blocks_cannot_be_rolled_back() {
         chain.auditor.get_head().block_id
     });
     let auditor = &mut chain.auditor;
-    assert!(matches!(auditor.execute(&stale_block), Err(ExecuteError::WrongParent { .. })));
-    auditor.finalize(&ids[1]).unwrap();
-    auditor.finalize(&ids[1]).unwrap();
+    assert!(matches!(auditor.execute_block(&stale_block), Err(ExecuteError::WrongParent { .. })));
+    auditor.finalize_block(&ids[1]).unwrap();
+    auditor.finalize_block(&ids[1]).unwrap();
     assert_eq!(auditor.rollback_to(&ids[0]), Err(UnknownBlock(ids[0])));
     auditor.rollback_to(&ids[1]).unwrap();
-    assert_eq!(auditor.finalize(&ids[2]), Err(UnknownBlock(ids[2])));
+    assert_eq!(auditor.finalize_block(&ids[2]), Err(UnknownBlock(ids[2])));
     assert_eq!(auditor.get_balance(4), Some(INITIAL_BALANCE - 2));
 }
 
@@ -126,9 +126,9 @@ fn injected_faults_are_caught_or_change_the_result() {
         let mut chain = Chain::new();
         let block = chain
             .check_entries(&[chain.sign_draft(&chain.draft_transaction(1, encode_transfer(from, 7, 5)))]);
-        let expected = Chain::new().auditor.execute(&block).unwrap();
+        let expected = Chain::new().auditor.execute_block(&block).unwrap();
         chain.auditor.set_fault(Some(fault));
-        match chain.auditor.execute(&block) {
+        match chain.auditor.execute_block(&block) {
             Err(ExecuteError::Violation(violation)) => assert_eq!(Some(violation.invariant), invariant),
             result => {
                 assert!(invariant.is_none() && result.unwrap().result_hash != expected.result_hash);
@@ -136,6 +136,6 @@ fn injected_faults_are_caught_or_change_the_result() {
             }
         }
         chain.auditor.set_fault(None);
-        assert_eq!(chain.auditor.execute(&block).unwrap(), expected);
+        assert_eq!(chain.auditor.execute_block(&block).unwrap(), expected);
     }
 }

@@ -230,7 +230,7 @@ impl Chain {
     /// Executes a block, and checks its hashes against the definitions, the full scan and a rollback.
     pub fn run_block(&mut self, block: &CheckedBlock) -> Vec<Receipt> {
         let (parent, parent_snapshot) = (self.auditor.get_head(), self.write_snapshot());
-        let result = self.auditor.execute(block).unwrap();
+        let result = self.auditor.execute_block(block).unwrap();
         let mut snapshot = self.write_snapshot();
         seal_snapshot(&mut snapshot);
         assert_eq!(verify_snapshot(&snapshot[..]).unwrap(), self.auditor.get_head());
@@ -241,7 +241,7 @@ impl Chain {
 
         self.auditor.rollback_to(&parent.block_id).unwrap();
         assert!(self.write_snapshot() == parent_snapshot, "the rollback did not restore the state");
-        assert_eq!(self.auditor.execute(block).unwrap(), result);
+        assert_eq!(self.auditor.execute_block(block).unwrap(), result);
         self.slot += 1;
         let mut receipts = decode_receipts(&result);
         self.block_receipt = receipts.pop();

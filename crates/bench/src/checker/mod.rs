@@ -44,7 +44,7 @@ pub struct CheckReport {
 
 impl CheckReport {
     /// Combines the checks of two shards, which replay the same chain.
-    pub(crate) fn merge(self, other: Self) -> Self {
+    pub(crate) fn merge_checkers(self, other: Self) -> Self {
         Self {
             blocks: self.blocks.max(other.blocks),
             entries: self.entries.max(other.entries),
@@ -96,7 +96,7 @@ impl Checker {
 
     /// Replays the blocks that any validator has finalized.
     pub async fn replay_finalized_blocks(&mut self) -> anyhow::Result<Arc<Endpoints>> {
-        let endpoints = Arc::new(Endpoints::connect(&self.addresses).await?);
+        let endpoints = Arc::new(Endpoints::open_connections(&self.addresses).await?);
         let status = endpoints.find_highest_status(|status| status.finalized_height);
         let options = ReadOptions::FINALIZED.with_min_slot(status.finalized_slot);
         self.replay_blocks(&endpoints, status.finalized_height, options).await?;
@@ -121,7 +121,7 @@ impl Checker {
         self.replay.check_record(record);
     }
 
-    pub fn finish(self) -> (CheckReport, Violations) {
+    pub fn finish_check(self) -> (CheckReport, Violations) {
         (self.replay.report, self.replay.violations)
     }
 
@@ -242,7 +242,9 @@ pub fn check_history_files(
     let layout = histories.first().context("there are 0 history files, expected at least 1")?.0.layout;
     let runtime = tokio::runtime::Runtime::new()?;
     let genesis = runtime.block_on(async {
-        anyhow::Ok(Endpoints::connect(addresses).await?.0[0].connection.call(&GetGenesis {}).await?.value)
+        anyhow::Ok(
+            Endpoints::open_connections(addresses).await?.0[0].connection.call(&GetGenesis {}).await?.value,
+        )
     })?;
     for (path, (header, _)) in history_paths.iter().zip(&histories) {
         let (actual, expected) = (header.chain_id, genesis.chain_id);
@@ -256,6 +258,6 @@ pub fn check_history_files(
             Ok(())
         })?;
     }
-    let (report, violations) = checker.finish();
+    let (report, violations) = checker.finish_check();
     Ok((report, violations.0))
 }

@@ -87,8 +87,8 @@ impl Replay {
     pub fn apply_block(&mut self, block: PreparedBlock, commitment: Commitment) {
         let (height, slot) = (self.get_height() + 1, block.raw.header.slot);
         let execution = block.checked.and_then(|checked| {
-            let result = self.auditor.execute(&checked).map_err(|error| error.to_string())?;
-            self.auditor.finalize(&result.block_id).map_err(|error| error.to_string())?;
+            let result = self.auditor.execute_block(&checked).map_err(|error| error.to_string())?;
+            self.auditor.finalize_block(&result.block_id).map_err(|error| error.to_string())?;
             Ok((
                 Hash(result.result_hash),
                 ReceiptList::decode(result.receipt_bytes).map_err(|error| error.to_string())?,
@@ -100,7 +100,7 @@ impl Replay {
                 self.is_broken = true;
                 return self
                     .violations
-                    .add(ViolationKind::InvalidBlock, || format!("height {height}: {cause}"));
+                    .add_violation(ViolationKind::InvalidBlock, || format!("height {height}: {cause}"));
             }
         };
         let actual = block.raw.result.compute_hash();
@@ -110,13 +110,13 @@ impl Replay {
                 Commitment::Confirmed => ViolationKind::WrongConfirmedResult,
             };
             self.violations
-                .add(kind, || format!("slot {slot} has result_hash {actual}, expected {expected}"));
+                .add_violation(kind, || format!("slot {slot} has result_hash {actual}, expected {expected}"));
         }
         let served_receipts = block.receipts.unwrap_or_default();
         if served_receipts.as_bytes() != receipts.as_bytes() {
             let index =
                 receipts.iter().zip(served_receipts.iter()).take_while(|(own, served)| own == served).count();
-            self.violations.add(ViolationKind::WrongReceipt, || {
+            self.violations.add_violation(ViolationKind::WrongReceipt, || {
                 format!("slot {slot}: served receipt {index} differs from the replay")
             });
         }
@@ -127,8 +127,9 @@ impl Replay {
             }
         }
         let entry_receipts = receipts.iter().take(receipts.len() - 1);
-        let entries: Box<[_]> =
-            entry_receipts.map(|receipt| (get_id_prefix(&receipt.id().0), receipt.code() as u16)).collect();
+        let entries: Box<[_]> = entry_receipts
+            .map(|receipt| (get_id_prefix(&receipt.get_id().0), receipt.get_code() as u16))
+            .collect();
         self.report.blocks += 1;
         self.report.entries += entries.len() as u64;
         self.blocks.push(ReplayedBlock { slot, result_hash: expected, entries });
@@ -139,7 +140,7 @@ impl Replay {
         self.served_nonces.resize(wallet_count, 0);
         let executed = Entries::new(payload)
             .zip(served_receipts.iter())
-            .filter(|(_, receipt)| !receipt.code().is_rejection());
+            .filter(|(_, receipt)| !receipt.get_code().is_rejection());
         for Envelope { wallet, nonce, .. } in executed.filter_map(|(entry, _)| Envelope::peek(entry)) {
             // Executing for a wallet that does not exist is already reported as a wrong receipt.
             let Some(next_nonce) = self.served_nonces.get_mut(wallet.to_index()) else { continue };
@@ -151,7 +152,7 @@ impl Replay {
                 } else {
                     ViolationKind::NonceOrder
                 };
-                self.violations.add(kind, || {
+                self.violations.add_violation(kind, || {
                     format!("slot {slot}: wallet {wallet} executed nonce {nonce}, expected {expected}")
                 });
             }
@@ -168,10 +169,10 @@ impl Replay {
             Some(&(prefix, expected)) if prefix == get_id_prefix(&id.0) => {
                 if outcome.code != expected {
                     let describe = || format!("transaction {id} was reported with code {}, expected {expected}", outcome.code);
-                    self.violations.add(ViolationKind::WrongReceipt, describe);
+                    self.violations.add_violation(ViolationKind::WrongReceipt, describe);
                 }
             }
-            _ => self.violations.add(ViolationKind::MissingTransaction, || {
+            _ => self.violations.add_violation(ViolationKind::MissingTransaction, || {
                 format!("transaction {id} was confirmed as entry {index} of slot {slot}, where the chain does not have it")
             }),
         }
@@ -198,7 +199,7 @@ impl Replay {
             let describe = || {
                 format!("account {account} has balance {actual:?} at height {height}, expected {expected:?}")
             };
-            self.violations.add(ViolationKind::WrongBalance, describe);
+            self.violations.add_violation(ViolationKind::WrongBalance, describe);
         }
     }
 
@@ -210,7 +211,7 @@ impl Replay {
             let describe = || {
                 format!("{address} finalized result_hash {actual} at height {height}, expected {expected}")
             };
-            self.violations.add(ViolationKind::Disagreement, describe);
+            self.violations.add_violation(ViolationKind::Disagreement, describe);
         }
     }
 }

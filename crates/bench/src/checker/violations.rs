@@ -54,13 +54,13 @@ impl std::fmt::Display for Violation {
 pub(crate) struct Violations(pub Vec<Violation>);
 
 impl Violations {
-    pub fn add(&mut self, kind: ViolationKind, describe: impl FnOnce() -> String) {
+    pub fn add_violation(&mut self, kind: ViolationKind, describe: impl FnOnce() -> String) {
         if self.0.iter().filter(|violation| violation.kind == kind).count() < MAX_VIOLATIONS_PER_KIND {
             self.0.push(Violation { kind, detail: describe() });
         }
     }
 
-    pub fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|violation| self.add(violation.kind, || violation.detail.clone()));
+    pub fn merge_violations(&mut self, other: &Self) {
+        other.0.iter().for_each(|violation| self.add_violation(violation.kind, || violation.detail.clone()));
     }
 }

@@ -75,20 +75,20 @@ impl Dispatcher {
         (0..self.endpoints.len()).for_each(|endpoint| self.check_endpoint(endpoint, now_us));
         for index in self.retry_queue.take_due(now_us) {
             if self.record.observations[index as usize].status == Status::Queued {
-                self.send(index, now_us);
+                self.send_transaction(index, now_us);
             }
         }
         let first_index = self.next_index;
         while self.next_index < self.record.observations.len() {
             let entry = *self.record.schedule.get_entry(self.next_index);
             let Some(lag_us) = now_us.checked_sub(entry.time_us) else { break };
-            self.record.scheduling_lag.record(lag_us);
+            self.record.scheduling_lag.record_duration(lag_us);
             if self.retry_queue.contains_wallet(entry.wallet) {
                 // The wallet's earlier refusal is the reason if this transaction misses its timeout.
                 self.record.observations[self.next_index].was_refused = true;
                 self.enqueue_retry(self.next_index as u32);
             } else {
-                self.send(self.next_index as u32, now_us);
+                self.send_transaction(self.next_index as u32, now_us);
             }
             self.next_index += 1;
         }
@@ -158,8 +158,8 @@ impl Dispatcher {
     }
 
     pub fn handle_finalized(&mut self, endpoint: usize, slot: Slot, now_us: u64) {
-        self.record.finality_logs[endpoint].record(slot, now_us);
-        self.record.earliest_finality_log.record(slot, now_us);
+        self.record.finality_logs[endpoint].record_slot(slot, now_us);
+        self.record.earliest_finality_log.record_slot(slot, now_us);
     }
 
     /// Moves the wallets and unanswered transactions of `endpoint` to the other endpoints. Returns whether
@@ -176,7 +176,7 @@ impl Dispatcher {
         indexes.sort_unstable();
         indexes.dedup();
         self.record.resubmitted_after_failover += indexes.len() as u64;
-        indexes.into_iter().for_each(|index| self.send(index, now_us));
+        indexes.into_iter().for_each(|index| self.send_transaction(index, now_us));
         was_in_use
     }
 
@@ -205,7 +205,7 @@ impl Dispatcher {
         self.available_endpoints[select_index(wallet, Purpose::Failover, self.available_endpoints.len())]
     }
 
-    fn send(&mut self, index: u32, now_us: u64) {
+    fn send_transaction(&mut self, index: u32, now_us: u64) {
         let endpoint = self.select_endpoint(self.record.schedule.get_entry(index as usize).wallet);
         self.record.observations[index as usize].set_in_flight(endpoint);
         let state = &mut self.endpoints[endpoint];

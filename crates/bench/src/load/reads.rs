@@ -66,9 +66,9 @@ pub(super) async fn run_reader(
             }
             Some((scheduled_us, finalized_slot, result)) = reads.next() => match result.map(|response| response.context) {
                 Ok(Context { slot, .. }) => {
-                    record.latency.record(context.get_time_us() - scheduled_us);
+                    record.latency.record_duration(context.get_time_us() - scheduled_us);
                     if slot.0 < finalized_slot {
-                        record.violations.add(ViolationKind::StaleRead, || {
+                        record.violations.add_violation(ViolationKind::StaleRead, || {
                             format!("{address} answered a finalized read at slot {slot}, expected at least {finalized_slot}")
                         });
                     }

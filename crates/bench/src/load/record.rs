@@ -58,7 +58,7 @@ impl Observation {
 pub(crate) struct FinalityLog(Vec<(Slot, u64)>);
 
 impl FinalityLog {
-    pub fn record(&mut self, slot: Slot, time_us: u64) {
+    pub fn record_slot(&mut self, slot: Slot, time_us: u64) {
         if self.0.last().is_none_or(|(last_slot, _)| *last_slot < slot) {
             self.0.push((slot, time_us));
         }

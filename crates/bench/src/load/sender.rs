@@ -145,7 +145,7 @@ impl Sender {
                 }
             }
             StreamEvent::Refusals(refusals) => {
-                let name = refusals.error.name();
+                let name = refusals.error.get_name();
                 let retry_after_us = refusals.error.data.retry_after_ms.unwrap_or(0).saturating_mul(1000);
                 let is_retryable = name.is_retryable() || name == ErrorCode::NonceTooFarAhead;
                 handle_refusals(&refusals.sequences, &name, is_retryable.then_some(retry_after_us))?;

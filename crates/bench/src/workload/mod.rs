@@ -156,7 +156,7 @@ mod tests {
     use super::*;
     use crate::operation::Class;
 
-    fn generate(name: WorkloadName, seed: u64) -> Vec<Operation> {
+    fn generate_workload(name: WorkloadName, seed: u64) -> Vec<Operation> {
         let workload = Workload { name, rate: 50_000, duration_us: 1_000_000, seed };
         workload.generate_operations(StateLayout::new(10_000, 66_666).unwrap()).unwrap().collect()
     }
@@ -177,28 +177,36 @@ mod tests {
 
     #[test]
     fn reference_has_the_stated_rate_market_share_and_skew() {
-        let operations = generate(WorkloadName::Reference, 1);
+        let operations = generate_workload(WorkloadName::Reference, 1);
         assert!(operations.len().abs_diff(50_000) < 1_000);
         assert_share(&operations, MARKET_SHARE, |operation| operation.get_class() == Class::Market);
         assert!(count_busiest_sender(&operations) > 4_000);
-        assert!(count_busiest_sender(&generate(WorkloadName::Uniform, 1)) < 30);
+        assert!(count_busiest_sender(&generate_workload(WorkloadName::Uniform, 1)) < 30);
     }
 
     #[test]
     fn seed_determines_the_operations() {
-        assert_eq!(generate(WorkloadName::Reference, 1), generate(WorkloadName::Reference, 1));
-        assert_ne!(generate(WorkloadName::Reference, 1), generate(WorkloadName::Reference, 2));
+        assert_eq!(
+            generate_workload(WorkloadName::Reference, 1),
+            generate_workload(WorkloadName::Reference, 1)
+        );
+        assert_ne!(
+            generate_workload(WorkloadName::Reference, 1),
+            generate_workload(WorkloadName::Reference, 2)
+        );
     }
 
     #[test]
     fn stress_patterns_have_the_stated_shares() {
-        let operations = generate(WorkloadName::HotAccount, 1);
+        let operations = generate_workload(WorkloadName::HotAccount, 1);
         assert_share(&operations, 0.5, |operation| {
             matches!(operation.action, Action::Transfer { to: WalletId(9_998), .. })
         });
         assert_share(&operations, 0.5, |operation| operation.unaffected);
-        assert_share(&generate(WorkloadName::OneSender, 1), 0.95, |operation| operation.wallet.0 == 9_998);
-        assert_share(&generate(WorkloadName::Bursts, 1), 0.25, |operation| {
+        assert_share(&generate_workload(WorkloadName::OneSender, 1), 0.95, |operation| {
+            operation.wallet.0 == 9_998
+        });
+        assert_share(&generate_workload(WorkloadName::Bursts, 1), 0.25, |operation| {
             BURST_RANGE_US.contains(&operation.time_us)
         });
     }

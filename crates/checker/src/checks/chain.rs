@@ -13,7 +13,7 @@ pub fn check_block_agreement(observations: &Observations, _: &Replay<'_>, report
     let (mut slots, mut blocks) = (HashMap::new(), HashMap::new());
     for (source, context) in observations.list_contexts() {
         if let Some((other_source, other_slot)) = slots.insert(context.height, (source, context.slot)) {
-            report.require(context.slot == other_slot, || {
+            report.require_condition(context.slot == other_slot, || {
                 let (height, slot) = (context.height, context.slot);
                 format!("{source}: height {height} has slot {slot}, but {other_slot} at {other_source}")
             });
@@ -21,8 +21,9 @@ pub fn check_block_agreement(observations: &Observations, _: &Replay<'_>, report
     }
     for (source, block) in observations.list_blocks() {
         if let Some((other_source, other)) = blocks.insert(block.height, (source, block)) {
-            report
-                .require(block == other, || format!("{source}: {block:?}, but {other:?} at {other_source}"));
+            report.require_condition(block == other, || {
+                format!("{source}: {block:?}, but {other:?} at {other_source}")
+            });
         }
     }
 }
@@ -41,6 +42,6 @@ pub fn check_block_chain(observations: &Observations, _: &Replay<'_>, report: &m
             Hash::digest(&[b"mesa-result", &parent.result_hash.0, &block.id.0, state, receipts]);
         let is_child =
             block.parent_id == parent.id && block.slot > parent.slot && block.result_hash == result_hash;
-        report.require(is_child, || format!("{source}: {block:?} does not extend {parent:?}"));
+        report.require_condition(is_child, || format!("{source}: {block:?} does not extend {parent:?}"));
     }
 }

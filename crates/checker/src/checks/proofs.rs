@@ -25,7 +25,7 @@ struct Verifier<'a> {
 pub fn check_proofs(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
     let committee = match Committee::from_verified_genesis(&observations.header.genesis.genesis) {
         Ok(committee) => committee,
-        Err(error) => return report.require(false, || format!("the genesis is invalid: {error}")),
+        Err(error) => return report.require_condition(false, || format!("the genesis is invalid: {error}")),
     };
     let blocks = observations.list_blocks().into_iter().map(|(_, block)| (block.height, block)).collect();
     let verifier = Verifier { committee, replay, blocks };
@@ -47,7 +47,7 @@ impl Verifier<'_> {
     fn verify_block(&self, proof: &ResultProof, commitment: Commitment) -> anyhow::Result<BlockResult> {
         let ResultProof { header, results, confirmation } = proof;
         let (first, last) = results.first().zip(results.last()).context("results is empty")?;
-        let (actual, expected) = (first.block_id, header.compute_id(&self.committee.chain_id()));
+        let (actual, expected) = (first.block_id, header.compute_id(&self.committee.get_chain_id()));
         ensure!(actual == expected, "the first block id is {actual}, expected {expected}");
         let is_linked = results.windows(2).all(|pair| pair[1].parent_result_hash == pair[0].compute_hash());
         ensure!(is_linked, "a parent_result_hash differs from the preceding result_hash");

@@ -22,7 +22,7 @@ pub fn check_linearizable_reads(observations: &Observations, _: &Replay<'_>, rep
     for call in observations.calls.iter().filter(|call| call.options == Some(ReadOptions::FINALIZED)) {
         let earlier_count = contexts.partition_point(|(source, _)| source.time_us < call.invoked_us);
         let Some((source, context)) = contexts[..earlier_count].last() else { continue };
-        report.require(call.context.height >= context.height, || {
+        report.require_condition(call.context.height >= context.height, || {
             format!(
                 "{}: a read sent at {} us has height {}, expected at least {} of {source}",
                 call.source, call.invoked_us, call.context.height, context.height
@@ -44,7 +44,7 @@ pub fn check_read_context(observations: &Observations, _: &Replay<'_>, report: &
         };
         let is_requested =
             context.commitment >= options.commitment && Some(context.slot) >= options.min_context_slot;
-        report.require(is_requested && is_value_consistent, || {
+        report.require_condition(is_requested && is_value_consistent, || {
             format!("{source}: {context:?} does not match the value or {options:?}")
         });
     }
@@ -158,7 +158,7 @@ pub fn check_transaction_lookups(observations: &Observations, replay: &Replay<'_
             Answer::GetTransactionStatuses(method, statuses) => {
                 for (key, status) in method.transactions.iter().zip(statuses.iter()) {
                     let is_valid = is_status_valid(call, state, key, is_executed(&key.id), status);
-                    report.require(is_valid, || {
+                    report.require_condition(is_valid, || {
                         let execution_height = replay.find_record(&key.id).map(|record| record.height);
                         let (source, context, next_nonce) = (call.source, call.context, state.nonces.get(&key.wallet));
                         format!("{source}: {key:?} has execution height {execution_height:?}, and the next nonce is {next_nonce:?} at {context:?}, but the status is {status:?}")

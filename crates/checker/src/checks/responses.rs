@@ -11,12 +11,12 @@ use crate::report::CheckReport;
 /// Responses match the schema, and no valid request or transaction gets an error that blames it.
 pub fn check_valid_responses(observations: &Observations, _: &Replay<'_>, report: &mut CheckReport) {
     for (source, cause) in &observations.malformed_responses {
-        report.require(false, || format!("{source}: {cause}"));
+        report.require_condition(false, || format!("{source}: {cause}"));
     }
     for FailedCall { source, method, error } in &observations.failed_calls {
         // A validator that lags may not have the block, the transaction or the clients' wallets yet.
-        let is_permitted = error.name().is_retryable() || error.name() == ErrorCode::NotFound;
-        report.require(is_permitted && error.code == error.name() as i32, || {
+        let is_permitted = error.get_name().is_retryable() || error.get_name() == ErrorCode::NotFound;
+        report.require_condition(is_permitted && error.code == error.get_name() as i32, || {
             format!("{source}: {method} failed with {error}")
         });
     }
@@ -48,7 +48,7 @@ fn find_defect(observations: &Observations, call: &Call) -> Option<String> {
         TransactionStatus::Refused { error } if observations.transactions.get(&id)?.defect.is_none() => {
             use ErrorCode::{FeeTooLow, InvalidSignature, Malformed, UnauthorizedKey};
             let blames_transaction =
-                matches!(error.name(), Malformed | InvalidSignature | FeeTooLow | UnauthorizedKey);
+                matches!(error.get_name(), Malformed | InvalidSignature | FeeTooLow | UnauthorizedKey);
             blames_transaction.then(|| format!("valid transaction {id} was refused with {error}"))
         }
         _ => None,
@@ -60,16 +60,16 @@ pub fn check_recovery(observations: &Observations, replay: &Replay<'_>, report: 
     if observations.audit_start_us.is_none() {
         let cause =
             "the audit did not start: a transaction got no final status, or no validator served the blocks";
-        return report.require(false, || cause.to_owned());
+        return report.require_condition(false, || cause.to_owned());
     }
     let audit_calls = observations.calls.iter().filter(|call| call.is_audit);
     let statuses = audit_calls.clone().flat_map(Call::list_statuses);
     let audited_ids: HashSet<_> = statuses.map(|(id, _)| id).collect();
     let missing_count = observations.transactions.keys().filter(|id| !audited_ids.contains(id)).count();
-    report.require(missing_count == 0, || {
+    report.require_condition(missing_count == 0, || {
         format!("no validator returned the status of {missing_count} transactions")
     });
-    report.require(replay.complete_height == u64::MAX, || {
+    report.require_condition(replay.complete_height == u64::MAX, || {
         format!(
             "a block or the transaction that consumed a nonce is missing above height {}",
             replay.complete_height
@@ -82,7 +82,7 @@ pub fn check_recovery(observations: &Observations, replay: &Replay<'_>, report: 
     let is_tolerated =
         addresses.len().saturating_sub(recovered.len()) <= observations.header.max_unreachable_count;
     for (validator, address) in addresses.iter().enumerate() {
-        report.require(is_tolerated || recovered.contains(&validator), || {
+        report.require_condition(is_tolerated || recovered.contains(&validator), || {
             format!("validator {validator} at {address} was not ready or did not serve the final state")
         });
     }

@@ -28,7 +28,7 @@ fn list_outcomes(message: &ServerMessage) -> Vec<(u64, Outcome)> {
             executed.chain(ended.map(|sequence| (*sequence, Outcome::NeverExecutes))).collect()
         }
         ServerMessage::Refusals(refusals) => {
-            let is_expired = refusals.error.name() == ErrorCode::Expired;
+            let is_expired = refusals.error.get_name() == ErrorCode::Expired;
             let build_outcome = || if is_expired { Outcome::NeverExecutes } else { Outcome::Undetermined };
             refusals.sequences.iter().map(|sequence| (*sequence, build_outcome())).collect()
         }
@@ -43,7 +43,7 @@ pub fn check_stream_outcomes(observations: &Observations, replay: &Replay<'_>, r
         for (source, message) in &socket.messages {
             for (sequence, outcome) in list_outcomes(message) {
                 let Some(id) = unreported.remove(&sequence) else {
-                    report.require(false, || {
+                    report.require_condition(false, || {
                         format!("{source}: sequence {sequence} is unknown or reported twice")
                     });
                     continue;

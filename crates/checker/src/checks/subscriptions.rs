@@ -40,7 +40,7 @@ pub fn check_subscription_continuity(observations: &Observations, _: &Replay<'_>
                 _ => context.height > *previous_height,
             };
             let is_linked = expects_snapshot || cursor == Some(*previous_height);
-            report.require(is_in_order && is_linked && context.commitment >= method.commitment, || {
+            report.require_condition(is_in_order && is_linked && context.commitment >= method.commitment, || {
                 format!("{source}: {context:?} with previousHeight {previous_height} follows height {cursor:?} in {method:?}")
             });
             (cursor, expects_snapshot) = (Some(context.height), false);
@@ -61,7 +61,7 @@ pub fn check_subscription_content(
                 (Topic::Slots, _) => {}
                 (Topic::Blocks, _) => {
                     let is_block = matches!(update, Update::Block(block) if block.height == context.height);
-                    report.require(is_block, || {
+                    report.require_condition(is_block, || {
                         format!("{source}: {update:?}, expected the block of {context:?}")
                     });
                 }

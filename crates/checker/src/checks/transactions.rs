@@ -18,12 +18,12 @@ pub fn check_confirmed_durability(
         match replay.records.get(&record.receipt.id) {
             Some((final_source, _)) if final_source.line_number == source.line_number => {}
             Some((final_source, final_record)) => report
-                .require(is_same_execution(record, final_record), || {
+                .require_condition(is_same_execution(record, final_record), || {
                     format!("{source}: {record:?} changed to {final_record:?} at {final_source}")
                 }),
-            None => {
-                report.require(false, || format!("{source}: {record:?} is not executed in the final audit"))
-            }
+            None => report.require_condition(false, || {
+                format!("{source}: {record:?} is not executed in the final audit")
+            }),
         }
     }
 }
@@ -44,7 +44,7 @@ pub fn check_nonce_order(observations: &Observations, replay: &Replay<'_>, repor
     for (source, record) in replay.list_ordered_records() {
         let (id, slot, height) = (record.receipt.id, record.slot, record.height);
         let Some(signed) = observations.transactions.get(&id) else {
-            report.require(false, || format!("{source}: no client signed {record:?}"));
+            report.require_condition(false, || format!("{source}: no client signed {record:?}"));
             continue;
         };
         let envelope = signed.body.envelope;
@@ -79,7 +79,7 @@ pub fn check_final_statuses(observations: &Observations, replay: &Replay<'_>, re
         for (id, status) in call.list_statuses() {
             let is_ended = match status {
                 TransactionStatus::Superseded | TransactionStatus::Expired => true,
-                TransactionStatus::Refused { error } => error.name() == ErrorCode::Expired,
+                TransactionStatus::Refused { error } => error.get_name() == ErrorCode::Expired,
                 _ => false,
             };
             if is_ended {
@@ -122,7 +122,7 @@ pub fn check_idempotent_retries(observations: &Observations, _: &Replay<'_>, rep
             let Some((source, original)) = original else { continue };
             let is_original =
                 matches!(status, TransactionStatus::Executed(record) if is_same_execution(record, original));
-            report.require(is_original, || {
+            report.require_condition(is_original, || {
                 format!("{}: {status:?}, expected {original:?} of {source}", call.source)
             });
         }

@@ -99,12 +99,12 @@ impl<'a> FaultInjector<'a> {
                 self.sleep_randomly();
             }
             FaultKind::Pause => {
-                targets.iter().try_for_each(|&index| self.cluster.pause(index))?;
+                targets.iter().try_for_each(|&index| self.cluster.pause_validator(index))?;
                 self.sleep_randomly();
-                targets.iter().try_for_each(|&index| self.cluster.resume(index))?;
+                targets.iter().try_for_each(|&index| self.cluster.resume_validator(index))?;
             }
             FaultKind::Wipe => {
-                targets.iter().try_for_each(|&index| self.cluster.wipe(index))?;
+                targets.iter().try_for_each(|&index| self.cluster.wipe_validator(index))?;
                 self.sleep_randomly();
             }
             FaultKind::StaleDisk => self.restore_stale_disks(&targets)?,
@@ -131,7 +131,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn select_targets(&mut self, kind: FaultKind) -> Vec<usize> {
-        let validator_count = self.cluster.validator_count();
+        let validator_count = self.cluster.get_validator_count();
         let max_faulty_count = (validator_count - 1) / 3;
         let target_count = match kind {
             FaultKind::Kill | FaultKind::Pause => self.rng.random_range(1..=validator_count),
@@ -158,7 +158,7 @@ impl<'a> FaultInjector<'a> {
         self.cluster.wait_until_ready()?;
         self.sleep_randomly();
         for (&index, path) in targets.iter().zip(paths) {
-            self.cluster.wipe(index)?;
+            self.cluster.wipe_validator(index)?;
             std::fs::rename(path.with_extension("copy"), path)?;
         }
         Ok(())
@@ -184,7 +184,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn run_admin_command(&self, index: usize, arguments: &[&str]) -> anyhow::Result<()> {
-        let config_path = self.cluster.directory().get_config_path(index);
+        let config_path = self.cluster.get_directory().get_config_path(index);
         let output = Command::new(self.program)
             .args(["admin", "--config"])
             .arg(config_path)

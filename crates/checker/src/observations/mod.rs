@@ -86,7 +86,7 @@ pub struct Observations {
 }
 
 impl Observations {
-    pub fn collect(
+    pub fn collect_observations(
         header: Header,
         entries: impl IntoIterator<Item = anyhow::Result<Entry>>,
     ) -> anyhow::Result<Self> {

@@ -65,7 +65,7 @@ impl<'a> InstructionGenerator<'a> {
         let future_slot = Slot(current_slot.0 + self.rng.random_range(0..MAX_DUE_SLOT_COUNT));
         match (self.rng.random_range(0..100), self.last_hold) {
             (0..1, _) => Instruction::SetTradeKey { key: PublicKey::ZERO },
-            (1..3, _) => Instruction::SetTradeKey { key: self.setup.signer.trade_key.public_key() },
+            (1..3, _) => Instruction::SetTradeKey { key: self.setup.signer.trade_key.get_public_key() },
             (3..30, _) => Instruction::Transfer {
                 leg: self.draw_leg(self.wallet_index),
                 reference: self.build_reference(),

@@ -147,7 +147,7 @@ async fn run_session(options: RecorderOptions, run_workload: impl FnOnce()) -> a
         while let Some(entry) = entry_receiver.blocking_recv() {
             writer.write_entry(&entry)?;
         }
-        writer.finish()
+        writer.finish_history()
     });
     let session = Arc::new(Session {
         transport,

@@ -47,7 +47,7 @@ impl Signer {
             let (_, key) = (self.keys.iter().find(|(wallet, _)| (*wallet == signer) != is_foreign))
                 .expect("every signer has a key, and there are at least two wallets");
             let key = if defect == Some(Defect::TradeKey) { &self.trade_key } else { key };
-            let mut authorization = key.authorize(id);
+            let mut authorization = key.authorize_transaction(id);
             authorization.signature.0[40] ^= u8::from(defect == Some(Defect::CorruptSignature));
             authorization
         });
@@ -86,7 +86,7 @@ pub async fn wait_for_final_status(
     commitment: Commitment,
 ) -> Vec<Option<TransactionStatus>> {
     let select_final = |status| match status {
-        TransactionStatus::Refused { error } if error.name() == ErrorCode::Expired => {
+        TransactionStatus::Refused { error } if error.get_name() == ErrorCode::Expired => {
             Some(TransactionStatus::Expired)
         }
         TransactionStatus::Executed(record) if record.commitment < commitment => None,

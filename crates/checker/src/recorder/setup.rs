@@ -94,7 +94,7 @@ async fn find_last_benchmark_wallet(transport: &Transport, rng: &mut StdRng) -> 
     while lower_count < upper_count {
         let wallet = WalletId(lower_count.midpoint(upper_count));
         let exists = transport.read_with_retries(rng, &GetNonces { wallets: vec![wallet] }).await != [None];
-        let expected_key = derive_wallet_key(wallet).public_key();
+        let expected_key = derive_wallet_key(wallet).get_public_key();
         if exists && transport.read_with_retries(rng, &GetWallet { wallet }).await.key == expected_key {
             lower_count = wallet.0 + 1;
         } else {
@@ -119,7 +119,7 @@ async fn create_funder<'a>(
             .into(),
     };
     let wallet = transport.read_with_retries(rng, &GetWallet { wallet: keys[0].0 }).await;
-    let (actual, expected) = (keys[0].1.public_key(), wallet.key);
+    let (actual, expected) = (keys[0].1.get_public_key(), wallet.key);
     ensure!(actual == expected, "the key of wallet {} is {actual}, expected {expected}", wallet.id);
     let envelope = Envelope {
         wallet: wallet.id,
@@ -164,8 +164,8 @@ pub async fn run_setup(
     let (issuer, fee_account) = (funder.envelope.wallet, funder.envelope.fee_account);
     let keys: Vec<_> = (0..wallet_count).map(|_| SigningKey::generate()).collect();
 
-    let openings = keys.iter().map(|key| Instruction::OpenWallet { key: key.public_key() });
-    let tag = Hash::digest(&[&keys[0].public_key().0]).to_string().to_uppercase();
+    let openings = keys.iter().map(|key| Instruction::OpenWallet { key: key.get_public_key() });
+    let tag = Hash::digest(&[&keys[0].get_public_key().0]).to_string().to_uppercase();
     let creations = ["CHECKB", "CHECKQ"].map(|prefix| {
         let mut symbol = [0; 16];
         symbol[..12].copy_from_slice(format!("{prefix}{}", &tag[..6]).as_bytes());
@@ -176,7 +176,7 @@ pub async fn run_setup(
     for event in &events {
         match (*event, keys.get(wallets.len())) {
             (EventInfo::WalletOpened { wallet: id }, Some(key)) => {
-                let key = key.public_key();
+                let key = key.get_public_key();
                 wallets.push(WalletInfo { id, key, trade_key: None, nonce: 0, accounts: Vec::new() });
             }
             (EventInfo::AssetCreated { asset }, _) => assets.push(asset),

@@ -43,5 +43,5 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         }
     };
     send_admin_request(&Config::load(&arguments.config)?.get_admin_socket_path(), &request)?;
-    output.print(&serde_json::json!({ "accepted": request }), || "accepted".into())
+    output.print_result(&serde_json::json!({ "accepted": request }), || "accepted".into())
 }

@@ -73,7 +73,7 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
     run_future(async {
         match command {
             Command::List => {
-                let assets = Catalog::read(&network.connect().await?).await?.assets;
+                let assets = Catalog::read(&network.connect_client().await?).await?.assets;
                 let rows = assets.iter().map(|asset| {
                     let supply = format_amount(asset.supply, asset.decimals);
                     [
@@ -84,7 +84,7 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                         supply,
                     ]
                 });
-                output.print(&assets, || {
+                output.print_result(&assets, || {
                     format_table([">ID", "SYMBOL", ">DECIMALS", ">ISSUER", ">SUPPLY"], rows)
                 })
             }
@@ -95,23 +95,23 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                     sender.catalog.assets.iter().all(|asset| asset.symbol != name),
                     "asset {name} already exists"
                 );
-                let issuer = issuer.unwrap_or(sender.wallet.id());
+                let issuer = issuer.unwrap_or(sender.wallet.get_id());
                 sender
                     .execute_instruction(Instruction::CreateAsset { issuer, decimals, symbol }, output)
                     .await
             }
             Command::Mint { to, funds, signer } => {
                 let sender = signer.open_sender(&network).await?;
-                let (asset, amount) = funds.resolve(&sender.catalog)?;
+                let (asset, amount) = funds.resolve_funds(&sender.catalog)?;
                 let account =
-                    find_account(sender.client(), to.unwrap_or(sender.wallet.id()), asset).await?.id;
+                    find_account(sender.get_client(), to.unwrap_or(sender.wallet.get_id()), asset).await?.id;
                 sender
                     .execute_instruction(Instruction::Mint { asset: asset.id, account, amount }, output)
                     .await
             }
             Command::Burn { funds, signer } => {
                 let sender = signer.open_sender(&network).await?;
-                let (asset, amount) = funds.resolve(&sender.catalog)?;
+                let (asset, amount) = funds.resolve_funds(&sender.catalog)?;
                 let account = sender.find_own_account(asset).await?;
                 sender
                     .execute_instruction(Instruction::Burn { asset: asset.id, account, amount }, output)

@@ -56,7 +56,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let report = replay.get_report();
     let finding = if let Err(AuditError::Finding(finding)) = &outcome { Some(finding) } else { None };
     let error = outcome.as_ref().err().map(ToString::to_string);
-    output.print(&Summary { report, finding, error }, || format_report(report))?;
+    output.print_result(&Summary { report, finding, error }, || format_report(report))?;
     Ok(outcome?)
 }
 

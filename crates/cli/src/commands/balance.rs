@@ -40,7 +40,7 @@ async fn show_balances(arguments: Arguments, output: OutputFormat) -> anyhow::Re
     let client = if arguments.verify {
         network.connect_with_trusted_chain().await?
     } else {
-        network.connect().await?
+        network.connect_client().await?
     };
     let options = ReadOptions::from(Commitment::from(arguments.commitment));
     let Response { context, value: mut info } = client.read(&GetWallet { wallet }, options).await?;
@@ -75,7 +75,7 @@ async fn show_balances(arguments: Arguments, output: OutputFormat) -> anyhow::Re
     }
     let (commitment, verified) = (context.commitment, arguments.verify);
     let result = json!({ "wallet": wallet, "nonce": info.nonce, "commitment": commitment, "verified": verified, "accounts": objects });
-    output.print(&result, || {
+    output.print_result(&result, || {
         let proof = if verified { ", verified against the signatures of over 2/3 of the stake" } else { "" };
         let table = format_table(["ASSET", ">BALANCE", ">HELD", ">ACCOUNT", ">SLOT"], rows);
         format!("Wallet {wallet}, {commitment}{proof}\n{table}")

@@ -115,7 +115,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         let mut count = 0;
         mesa_bench::write_json_lines(path, &layout, operations.inspect(|_| count += 1))?;
         let result = serde_json::json!({"trace": path, "operation_count": count});
-        return output.print(&result, || format!("wrote {count} operations to {}", path.display()));
+        return output.print_result(&result, || format!("wrote {count} operations to {}", path.display()));
     }
     let parse_start_time = |seconds| {
         let time = Duration::try_from_secs_f64(seconds)
@@ -151,7 +151,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
 
 /// Prints `report`, and fails if it has a violation or no confirmation.
 pub fn print_report(report: &Report, output: OutputFormat) -> anyhow::Result<()> {
-    output.print(report, || report.to_string())?;
+    output.print_result(report, || report.to_string())?;
     ensure!(
         report.violations.is_empty(),
         "the report has {} violations, expected 0",
@@ -210,7 +210,7 @@ fn build_target(arguments: &Arguments) -> anyhow::Result<Target> {
         repeat_interval_transactions: arguments.fault_repeat,
     };
     #[cfg(feature = "fault-injection")]
-    faults.validate(validator_count)?;
+    faults.validate_fault(validator_count)?;
     mesa_testnet::remove_clusters_on_interrupt()?;
     Ok(Target::Local {
         program: std::env::current_exe()?,

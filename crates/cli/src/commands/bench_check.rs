@@ -25,7 +25,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         &arguments.history,
         arguments.genesis_snapshot.as_deref(),
     )?;
-    output.print(&serde_json::json!({"check": check, "violations": violations}), || {
+    output.print_result(&serde_json::json!({"check": check, "violations": violations}), || {
         let details: String = violations.iter().map(|violation| format!("\n  {violation}")).collect();
         format!("checked {check}\n{} violations{details}", violations.len())
     })?;

@@ -88,7 +88,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         record_during(&arguments, arguments.rpc.clone(), || std::thread::sleep(duration))?;
     }
     let report = check_history(&arguments.history)?;
-    output.print(&report, || report.to_string())?;
+    output.print_result(&report, || report.to_string())?;
     fault_result?;
     ensure!(report.passed, "a check found a violation or was not exercised");
     Ok(())

@@ -33,13 +33,13 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let directory = NetworkDirectory::new(&arguments.directory);
     if directory.get_genesis_path().exists() {
-        eprintln!("Resuming {}", directory.path().display());
+        eprintln!("Resuming {}", directory.get_path().display());
         if arguments.overrides != OverrideArguments::default() || arguments.state != StateArguments::default()
         {
             eprintln!("warning: an existing network keeps its state, chain parameters and tuning");
         }
     } else {
-        eprintln!("Creating {}", directory.path().display());
+        eprintln!("Creating {}", directory.get_path().display());
         let network =
             arguments.overrides.build_network(arguments.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT))?;
         let base_port = arguments.base_port.unwrap_or(network.base_port);
@@ -58,7 +58,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
 fn check_arguments(arguments: &Arguments, cluster: &LocalCluster) -> anyhow::Result<()> {
     let port = usize::from(cluster.get_config(0).rpc_listen.port());
     for (flag, requested, expected) in [
-        ("--validators", arguments.validators, cluster.validator_count()),
+        ("--validators", arguments.validators, cluster.get_validator_count()),
         ("--base-port", arguments.base_port.map(usize::from), port),
     ] {
         let (actual, path) = (requested.unwrap_or(expected), arguments.directory.display());
@@ -68,10 +68,10 @@ fn check_arguments(arguments: &Arguments, cluster: &LocalCluster) -> anyhow::Res
 }
 
 fn print_cluster(cluster: &LocalCluster, output: OutputFormat) -> anyhow::Result<()> {
-    let chain_id = cluster.directory().read_genesis()?.compute_chain_id();
+    let chain_id = cluster.get_directory().read_genesis()?.compute_chain_id();
     let mut lines = vec![format!("chain {chain_id}")];
     let mut validators = Vec::new();
-    for index in 0..cluster.validator_count() {
+    for index in 0..cluster.get_validator_count() {
         let (rpc, log) = (format!("http://{}", cluster.get_rpc_address(index)), cluster.get_log_path(index));
         let monitoring =
             cluster.get_config(index).monitoring_listen.map(|address| format!("http://{address}"));
@@ -83,12 +83,13 @@ fn print_cluster(cluster: &LocalCluster, output: OutputFormat) -> anyhow::Result
         ));
         validators.push(json!({"rpc": rpc, "monitoring": monitoring, "pid": process_id, "log": log}));
     }
-    let wallet_paths = DEMO_WALLET_NAMES.map(|name| cluster.directory().get_wallet_path(name));
+    let wallet_paths = DEMO_WALLET_NAMES.map(|name| cluster.get_directory().get_wallet_path(name));
     let wallets: Vec<_> = wallet_paths.into_iter().filter(|path| path.exists()).collect();
     lines.extend(wallets.iter().enumerate().map(|(id, path)| format!("wallet {id}  key {}", path.display())));
-    output.print(&json!({"chain_id": chain_id, "validators": validators, "wallets": wallets}), || {
-        lines.join("\n")
-    })?;
+    output
+        .print_result(&json!({"chain_id": chain_id, "validators": validators, "wallets": wallets}), || {
+            lines.join("\n")
+        })?;
     eprintln!("The cluster is ready. Press Ctrl-C to stop it.");
     Ok(())
 }
@@ -96,13 +97,13 @@ fn print_cluster(cluster: &LocalCluster, output: OutputFormat) -> anyhow::Result
 /// Runs until every validator has exited. The rest of the cluster outlives a single exit.
 fn report_exits(cluster: &mut LocalCluster) -> anyhow::Result<()> {
     loop {
-        for index in 0..cluster.validator_count() {
+        for index in 0..cluster.get_validator_count() {
             if let Some(status) = cluster.take_exit_status(index)? {
                 eprintln!("A validator exited with {status}; see {}", cluster.get_log_path(index).display());
             }
         }
         ensure!(
-            (0..cluster.validator_count()).any(|index| cluster.get_process_id(index).is_some()),
+            (0..cluster.get_validator_count()).any(|index| cluster.get_process_id(index).is_some()),
             "every validator has exited"
         );
         std::thread::sleep(POLL_INTERVAL);

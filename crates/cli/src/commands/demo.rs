@@ -53,7 +53,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let cluster =
         LocalCluster::start(std::env::current_exe()?, TestNetwork::new_local(arguments.validators))?;
     let (steps, balances) = tokio::runtime::Runtime::new()?.block_on(run_steps(&cluster))?;
-    output.print(&serde_json::json!({"steps": steps, "balances": balances}), || {
+    output.print_result(&serde_json::json!({"steps": steps, "balances": balances}), || {
         let mut lines = vec![format!("{:<60}{:>12}{:>12}", "", "confirmed", "finalized")];
         for Step { description, confirm_ms, finalize_ms, .. } in &steps {
             lines.push(format!("{description:<60}{confirm_ms:>9.0} ms{finalize_ms:>9.0} ms"));
@@ -69,7 +69,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
 async fn run_steps(cluster: &LocalCluster) -> anyhow::Result<(Vec<Step>, Vec<Balance>)> {
     let client = Client::connect(&cluster.list_rpc_addresses(), ClientOptions::default()).await?;
     let open_wallet = async |name| {
-        let key_file = cluster.directory().read_wallet(name)?;
+        let key_file = cluster.get_directory().read_wallet(name)?;
         let id = key_file.wallet.context("the demo key file has no wallet id")?;
         anyhow::Ok(Wallet::open(client.clone(), id, key_file.key).await?)
     };
@@ -139,7 +139,7 @@ async fn run_step(
     let record =
         outcome.get_applied().with_context(|| format!("{description}: the transaction {outcome}"))?;
     let options = ReadOptions::FINALIZED.with_min_slot(record.slot);
-    wallet.client().read(&GetBlock { height: Some(record.height) }, options).await?;
+    wallet.get_client().read(&GetBlock { height: Some(record.height) }, options).await?;
     let fill_count =
         record.receipt.events.iter().filter(|event| matches!(event, EventInfo::Fill { .. })).count();
     Ok(Step { description, slot: record.slot.0, fill_count, confirm_ms, finalize_ms: get_elapsed_ms() })

@@ -77,11 +77,11 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let result = json!({
         "chain_id": chain_id,
         "validator_count": validator_count,
-        "directory": directory.path(),
+        "directory": directory.get_path(),
         "configs": configs,
     });
-    output.print(&result, || {
-        let path = directory.path().display();
+    output.print_result(&result, || {
+        let path = directory.get_path().display();
         format!("chain {chain_id} has {validator_count} validators\n{path} holds the genesis and {} configurations", configs.len())
     })
 }

@@ -33,7 +33,7 @@ pub fn run(
     output: OutputFormat,
 ) -> anyhow::Result<()> {
     run_future(async {
-        let (wallet, client) = (owner.get_wallet()?, network.connect().await?);
+        let (wallet, client) = (owner.get_wallet()?, network.connect_client().await?);
         let catalog = Catalog::read(&client).await?;
         let asset = catalog.find_asset(asset.as_deref())?;
         let account = find_account(&client, wallet, asset).await?.id;
@@ -50,11 +50,15 @@ pub fn run(
             page.items.iter().flat_map(|record| list_postings(record, account).into_iter().rev()).collect();
         resolve_counterparties(&client, &mut postings).await?;
         let rows: Vec<_> = postings.iter().map(|posting| posting.to_row(asset.decimals)).collect();
-        output.print(&json!({ "asset": asset.symbol, "rows": rows, "next_cursor": page.next_cursor }), || {
-            let header = ["TIME", "TYPE", ">WALLET", "REFERENCE", ">AMOUNT", ">BALANCE", "TRANSACTION"];
-            let continuation = page.next_cursor.map(|cursor| format!("\nContinue with --cursor {cursor}"));
-            format_table(header, rows.into_iter().map(format_cells)) + &continuation.unwrap_or_default()
-        })
+        output.print_result(
+            &json!({ "asset": asset.symbol, "rows": rows, "next_cursor": page.next_cursor }),
+            || {
+                let header = ["TIME", "TYPE", ">WALLET", "REFERENCE", ">AMOUNT", ">BALANCE", "TRANSACTION"];
+                let continuation =
+                    page.next_cursor.map(|cursor| format!("\nContinue with --cursor {cursor}"));
+                format_table(header, rows.into_iter().map(format_cells)) + &continuation.unwrap_or_default()
+            },
+        )
     })
 }
 

@@ -115,8 +115,8 @@ async fn list_holds<'a>(
 
 impl HoldArguments {
     async fn find_hold<'a>(&self, sender: &'a Sender) -> anyhow::Result<ResolvedHold<'a>> {
-        let (from, id, to) = (self.from, self.id, sender.wallet.id());
-        let mut holds = list_holds(sender.client(), &sender.catalog, from).await?.into_iter();
+        let (from, id, to) = (self.from, self.id, sender.wallet.get_id());
+        let mut holds = list_holds(sender.get_client(), &sender.catalog, from).await?.into_iter();
         let hold = holds.find(|found| (found.from, found.to, found.hold.hold_id) == (from, to, id));
         hold.with_context(|| format!("wallet {from} has no live hold {id} for wallet {to}"))
     }
@@ -128,7 +128,7 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
             Command::Place { payment, expires_in, signer } => {
                 let sender = signer.open_sender(&network).await?;
                 let leg = payment.resolve_leg(&sender).await?;
-                let expiry_slot = sender.client().estimate_slot_after(expires_in).await?;
+                let expiry_slot = sender.get_client().estimate_slot_after(expires_in).await?;
                 sender
                     .execute_instruction(
                         Instruction::PlaceHold { leg, expiry_slot, reference: payment.reference },
@@ -150,7 +150,9 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                 let HoldInfo { from, to, hold_id, .. } = hold.find_hold(&sender).await?.hold;
                 sender.execute_instruction(Instruction::VoidHold { from, to, hold_id }, output).await
             }
-            Command::List(owner) => show_holds(owner.get_wallet()?, &network.connect().await?, output).await,
+            Command::List(owner) => {
+                show_holds(owner.get_wallet()?, &network.connect_client().await?, output).await
+            }
         }
     })
 }
@@ -171,5 +173,7 @@ async fn show_holds(wallet: WalletId, client: &Client, output: OutputFormat) -> 
             expiry_slot.to_string(),
         ]);
     }
-    output.print(&objects, || format_table([">ID", ">FROM", ">TO", ">AMOUNT", "ASSET", ">EXPIRY SLOT"], rows))
+    output.print_result(&objects, || {
+        format_table([">ID", ">FROM", ">TO", ">AMOUNT", "ASSET", ">EXPIRY SLOT"], rows)
+    })
 }

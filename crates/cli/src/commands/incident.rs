@@ -17,9 +17,9 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
-    let replay_file = || anyhow::Ok(Incident::decode(&std::fs::read(&arguments.file)?)?.replay()?);
+    let replay_file = || anyhow::Ok(Incident::decode(&std::fs::read(&arguments.file)?)?.replay_incident()?);
     let report = replay_file().with_context(|| format!("cannot replay {}", arguments.file.display()))?;
-    output.print(&report, || format_report(&report))
+    output.print_result(&report, || format_report(&report))
 }
 
 fn format_report(report: &ReplayReport) -> String {

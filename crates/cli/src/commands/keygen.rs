@@ -28,7 +28,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let key = KeyFile::read(&arguments.file)?.key;
     let scheme = if arguments.validator { SignatureScheme::Bls } else { SignatureScheme::Ed25519 };
     let info = ValidatorKeys::new(key).to_validator_info(0, scheme);
-    output.print(
+    output.print_result(
         &json!({ "file": arguments.file.to_string_lossy(), "key": info.key, "bls": info.bls }),
         || match info.bls {
             Some(bls) => format!(

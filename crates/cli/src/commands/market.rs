@@ -42,13 +42,14 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
     run_future(async {
         match command {
             Command::List => {
-                let catalog = Catalog::read(&network.connect().await?).await?;
+                let catalog = Catalog::read(&network.connect_client().await?).await?;
                 let rows = catalog.markets.iter().map(|market| {
                     let lot = catalog.format_funds(market.base_asset, market.lot_size);
                     let tick = catalog.format_funds(market.quote_asset, market.tick_size);
                     [market.id.to_string(), catalog.format_market_name(market), lot, tick]
                 });
-                output.print(&catalog.markets, || format_table([">ID", "MARKET", ">LOT", ">TICK"], rows))
+                output
+                    .print_result(&catalog.markets, || format_table([">ID", "MARKET", ">LOT", ">TICK"], rows))
             }
             Command::Create { pair, lot_size, tick_size, signer } => {
                 let (base, quote) = pair

@@ -131,7 +131,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         match &arguments.command {
             Command::Deposit(signed) => {
                 arguments
-                    .execute(signed, output, async |funds, sender, market| {
+                    .execute_order(signed, output, async |funds, sender, market| {
                         let (account, amount) = resolve_market_funds(funds, sender, market).await?;
                         Ok(Instruction::Deposit { market: market.id, account, amount })
                     })
@@ -139,16 +139,16 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
             }
             Command::Withdraw(signed) => {
                 arguments
-                    .execute(signed, output, async |funds, sender, market| {
+                    .execute_order(signed, output, async |funds, sender, market| {
                         let (account, amount) = resolve_market_funds(funds, sender, market).await?;
                         Ok(Instruction::Withdraw { market: market.id, account, amount })
                     })
                     .await
             }
-            Command::Place(signed) => arguments.execute(signed, output, build_order).await,
-            Command::Cancel(signed) => arguments.execute(signed, output, build_cancellation).await,
-            Command::Replace(signed) => arguments.execute(signed, output, build_replacement).await,
-            Command::ScheduleCancel(signed) => arguments.execute(signed, output, build_schedule).await,
+            Command::Place(signed) => arguments.execute_order(signed, output, build_order).await,
+            Command::Cancel(signed) => arguments.execute_order(signed, output, build_cancellation).await,
+            Command::Replace(signed) => arguments.execute_order(signed, output, build_replacement).await,
+            Command::ScheduleCancel(signed) => arguments.execute_order(signed, output, build_schedule).await,
             Command::Book { depth } => arguments.show_book(*depth, output).await,
             Command::List(owner) => arguments.show_orders(owner, output).await,
         }
@@ -164,7 +164,7 @@ impl Arguments {
         }
     }
 
-    async fn execute<T: clap::Args>(
+    async fn execute_order<T: clap::Args>(
         &self,
         signed: &Signed<T>,
         output: OutputFormat,
@@ -177,13 +177,13 @@ impl Arguments {
     }
 
     async fn show_book(&self, depth: u32, output: OutputFormat) -> anyhow::Result<()> {
-        let client = self.network.connect().await?;
+        let client = self.network.connect_client().await?;
         let catalog = Catalog::read(&client).await?;
         let market = self.select_market(&catalog)?;
         let decimals = catalog.get_asset(market.quote_asset)?.decimals;
         let method = GetBook { market: market.id, depth: Some(depth) };
         let response = client.read(&method, mesa_api::ReadOptions::CONFIRMED).await?;
-        output.print(&response, || {
+        output.print_result(&response, || {
             let build_row = |side: &str, level: &PriceLevel| {
                 [side.to_owned(), format_amount(level.price, decimals), level.quantity.to_string()]
             };
@@ -202,13 +202,13 @@ impl Arguments {
     }
 
     async fn show_orders(&self, owner: &OwnerArguments, output: OutputFormat) -> anyhow::Result<()> {
-        let (wallet, client) = (owner.get_wallet()?, self.network.connect().await?);
+        let (wallet, client) = (owner.get_wallet()?, self.network.connect_client().await?);
         let catalog = Catalog::read(&client).await?;
         let market = self.select_market(&catalog)?;
         let decimals = catalog.get_asset(market.quote_asset)?.decimals;
         let response =
             client.read(&GetOrders { market: market.id, wallet }, mesa_api::ReadOptions::CONFIRMED).await?;
-        output.print(&response, || {
+        output.print_result(&response, || {
             let Some(seat) = &response.value else {
                 return format!("Wallet {wallet} has no deposit in {}", catalog.format_market_name(market));
             };
@@ -244,7 +244,7 @@ async fn resolve_market_funds(
     sender: &Sender,
     market: &MarketInfo,
 ) -> anyhow::Result<(mesa_types::AccountId, u64)> {
-    let (asset, amount) = funds.resolve(&sender.catalog)?;
+    let (asset, amount) = funds.resolve_funds(&sender.catalog)?;
     let name = sender.catalog.format_market_name(market);
     ensure!(
         [market.base_asset, market.quote_asset].contains(&asset.id),
@@ -334,7 +334,7 @@ async fn build_schedule(
     market: &MarketInfo,
 ) -> anyhow::Result<Instruction> {
     let cancel_at_slot = match schedule.after {
-        Some(delay) => sender.client().estimate_slot_after(delay).await?,
+        Some(delay) => sender.get_client().estimate_slot_after(delay).await?,
         None => Slot(0),
     };
     Ok(Instruction::ScheduleCancel { market: market.id, cancel_at_slot })

@@ -104,19 +104,20 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         );
         if arguments.dry_run {
             let summary = payout.simulate_run(&journal_path).await?;
-            return output
-                .print(&summary, || format!("Dry run: nothing was paid\n{}", format_summary(&summary)));
+            return output.print_result(&summary, || {
+                format!("Dry run: nothing was paid\n{}", format_summary(&summary))
+            });
         }
         let mut journal = payout.open_journal(&journal_path)?;
         let mut summary = Summary::default();
         let result = payout.pay_rows(&mut journal, &mut summary).await;
-        if journal.attempts().is_empty() {
+        if journal.get_attempts().is_empty() {
             return result;
         }
-        payout.count_rows(journal.attempts(), &mut summary);
-        payout.write_results(journal.attempts(), &result_path)?;
+        payout.count_rows(journal.get_attempts(), &mut summary);
+        payout.write_results(journal.get_attempts(), &result_path)?;
         summary.result_file = Some(result_path.to_string_lossy().into_owned());
-        output.print(&summary, || format_summary(&summary))?;
+        output.print_result(&summary, || format_summary(&summary))?;
         result.context("the payout stopped; run the same command again to continue")?;
         let remaining_count = summary.unpaid + summary.unresolved;
         ensure!(
@@ -189,10 +190,16 @@ impl Payout {
 
     /// Refuses a file whose paid rows have changed, because an edited row would count as a new payment.
     fn open_journal(&self, path: &Path) -> anyhow::Result<Journal> {
-        let journal = Journal::open(path, self.sender.client().genesis().chain_id, self.sender.wallet.id())?;
+        let journal = Journal::open(
+            path,
+            self.sender.get_client().get_genesis().chain_id,
+            self.sender.wallet.get_id(),
+        )?;
         let rows: HashSet<_> = self.rows.iter().map(|(_, row)| row).collect();
-        if let Some((row, _)) =
-            journal.attempts().iter().find(|(row, attempt)| attempt.may_have_paid() && !rows.contains(row))
+        if let Some((row, _)) = journal
+            .get_attempts()
+            .iter()
+            .find(|(row, attempt)| attempt.may_have_paid() && !rows.contains(row))
         {
             let Payment { wallet, asset, amount, reference } = &row.payment;
             bail!(
@@ -223,7 +230,7 @@ impl Payout {
         let progress = start_progress_bar("Checking recipients", ids.len());
         let read_wallet = async |wallet| match self
             .sender
-            .client()
+            .get_client()
             .read(&GetWallet { wallet }, ReadOptions::CONFIRMED)
             .await
         {
@@ -240,7 +247,7 @@ impl Payout {
         attempts: &HashMap<RowKey, Attempt>,
         summary: &mut Summary,
     ) -> anyhow::Result<Vec<(&RowKey, Leg)>> {
-        let (catalog, payer) = (&self.sender.catalog, self.sender.wallet.id());
+        let (catalog, payer) = (&self.sender.catalog, self.sender.wallet.get_id());
         let unpaid: Vec<_> = self
             .rows
             .iter()
@@ -268,7 +275,7 @@ impl Payout {
             *totals.entry(asset).or_default() += i128::from(amount);
         }
         report_line_errors(&errors)?;
-        let fees = i128::from(self.sender.client().genesis().min_fee) * transfers.len() as i128;
+        let fees = i128::from(self.sender.get_client().get_genesis().min_fee) * transfers.len() as i128;
         let formatted_totals =
             totals.iter().map(|(asset, total)| catalog.format_funds(*asset, *total)).collect();
         *totals.entry(AssetId::FEE).or_default() += fees;
@@ -287,7 +294,7 @@ impl Payout {
 
     /// Resubmits the transactions that an interrupted run left without an outcome, until the chain ends each.
     async fn resolve_attempts(&self, journal: &mut Journal) -> anyhow::Result<()> {
-        let attempts = self.rows.iter().filter_map(|(_, row)| Some((row, journal.attempts().get(row)?)));
+        let attempts = self.rows.iter().filter_map(|(_, row)| Some((row, journal.get_attempts().get(row)?)));
         let mut open_attempts: Vec<_> = attempts.filter(|(_, attempt)| attempt.ending.is_none()).collect();
         open_attempts.sort_by_key(|(_, attempt)| attempt.transaction.envelope.nonce);
         let (rows, transactions): (Vec<_>, Vec<_>) =
@@ -332,7 +339,7 @@ impl Payout {
 
     async fn pay_rows(&self, journal: &mut Journal, summary: &mut Summary) -> anyhow::Result<()> {
         self.resolve_attempts(journal).await?;
-        let transfers = self.plan_transfers(journal.attempts(), summary).await?;
+        let transfers = self.plan_transfers(journal.get_attempts(), summary).await?;
         let (wallet, progress) = (&self.sender.wallet, start_progress_bar("Paying", transfers.len()));
         for batch in transfers.chunks(BATCH_ROWS) {
             let build_transfer = |&(row, leg): &(&RowKey, Leg)| Instruction::Transfer {
@@ -352,14 +359,14 @@ impl Payout {
             progress.inc(batch.len() as u64);
         }
         progress.finish_and_clear();
-        let paid_slots = journal.attempts().values().filter_map(|attempt| match attempt.ending {
+        let paid_slots = journal.get_attempts().values().filter_map(|attempt| match attempt.ending {
             Some(Ending::Paid { slot }) => Some(slot),
             _ => None,
         });
         if let Some(slot) = paid_slots.max() {
             let options = ReadOptions::from(self.sender.commitment).with_min_slot(slot);
             wallet
-                .client()
+                .get_client()
                 .read(&GetSlot {}, options)
                 .await
                 .context("the payments are confirmed, but not yet finalized")?;
@@ -413,6 +420,6 @@ impl Payout {
         }
         writer.flush()?;
         drop(writer);
-        file.commit()
+        file.commit_file()
     }
 }

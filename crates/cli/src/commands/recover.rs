@@ -56,20 +56,20 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     match arguments.step {
         Step::ClearHalt { config } => {
             let reason = clear_halt(&Config::load(&config)?)?;
-            output.print(&serde_json::json!({ "cleared": reason }), || format!("cleared: {reason}"))
+            output.print_result(&serde_json::json!({ "cleared": reason }), || format!("cleared: {reason}"))
         }
         Step::Export { config, file } => {
             let export = export_restart_point(&Config::load(&config)?)?;
             std::fs::write(&file, serde_json::to_vec_pretty(&export)?)
                 .with_context(|| format!("cannot write {}", file.display()))?;
-            output.print(&export, || {
+            output.print_result(&export, || {
                 format!("validator {} has a certificate for slot {}", export.validator, export.certified_slot)
             })
         }
         Step::Apply { config, lost, files } => {
             let exports = files.iter().map(read_export).collect::<anyhow::Result<Vec<_>>>()?;
             let slot = apply_restart_points(&Config::load(&config)?, &exports, &lost)?;
-            output.print(&serde_json::json!({ "certified_slot": slot }), || {
+            output.print_result(&serde_json::json!({ "certified_slot": slot }), || {
                 format!("the validator will resume from slot {slot}")
             })
         }

@@ -105,7 +105,7 @@ impl Settlement {
     fn read(path: &Path, client: &Client) -> anyhow::Result<Self> {
         let read = || {
             let file: SettlementFile = serde_json::from_slice(&std::fs::read(path)?)?;
-            let chain_id = client.genesis().chain_id;
+            let chain_id = client.get_genesis().chain_id;
             ensure!(file.version == FILE_VERSION, "version is {}, expected {FILE_VERSION}", file.version);
             ensure!(file.chain_id == chain_id, "chain_id is {}, expected {chain_id}", file.chain_id);
             let body = TransactionBody::decode_prefix(&mut &file.body.0[..])?;
@@ -143,9 +143,11 @@ impl Settlement {
             catalog.format_funds(AssetId::FEE, fee),
             self.list_missing_signers(),
         );
-        let remaining_seconds =
-            expiry_slot.0.saturating_sub(slot.0).saturating_mul(client.genesis().genesis.slot_duration_ms)
-                / 1000;
+        let remaining_seconds = expiry_slot
+            .0
+            .saturating_sub(slot.0)
+            .saturating_mul(client.get_genesis().genesis.slot_duration_ms)
+            / 1000;
         let text = format!(
             "Settlement {}\n{}\nReference: {}\nWallet {wallet} pays the fee of {fee} with nonce {nonce}\n\
              Expires at slot {expiry_slot}, in about {remaining_seconds} s\nMissing signatures: {}",
@@ -174,7 +176,7 @@ fn format_wallets(wallets: &[WalletId]) -> String {
 
 pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
-        let client = network.connect().await?;
+        let client = network.connect_client().await?;
         let path = match command {
             Command::Create(arguments) => {
                 create_settlement(&client, &arguments).await.map(|()| arguments.file)?
@@ -186,12 +188,13 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
             Command::Submit { files, commitment } => {
                 let transaction = combine_signatures(&client, &files)?;
                 let catalog = Catalog::read(&client).await?;
-                let report = ExecutionReport::submit(&client, transaction, commitment.into()).await?;
-                return report.print(&client, &catalog, output).await;
+                let report =
+                    ExecutionReport::submit_transaction(&client, transaction, commitment.into()).await?;
+                return report.print_outcome(&client, &catalog, output).await;
             }
         };
         let (object, text) = Settlement::read(&path, &client)?.describe_terms(&client).await?;
-        output.print(&object, || text)
+        output.print_result(&object, || text)
     })
 }
 
@@ -219,7 +222,7 @@ async fn create_settlement(client: &Client, arguments: &CreateArguments) -> anyh
         wallet,
         nonce: client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value.nonce,
         expiry_slot: client.estimate_slot_after(arguments.expires_in).await?,
-        fee: client.genesis().min_fee,
+        fee: client.get_genesis().min_fee,
         fee_account: find_account(client, wallet, catalog.get_asset(AssetId::FEE)?).await?.id,
     };
     let cosigners: BTreeSet<_> = payers.into_iter().filter(|payer| *payer != wallet).collect();
@@ -232,7 +235,7 @@ async fn create_settlement(client: &Client, arguments: &CreateArguments) -> anyh
     );
     let file = SettlementFile {
         version: FILE_VERSION,
-        chain_id: client.genesis().chain_id,
+        chain_id: client.get_genesis().chain_id,
         body: Base64(body.encode().into()),
         signatures: BTreeMap::new(),
     };
@@ -257,9 +260,9 @@ async fn sign_settlement(
     );
     let expected = client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value.key;
     ensure!(
-        key.public_key() == expected,
+        key.get_public_key() == expected,
         "the key for wallet {wallet} is {}, expected {expected}",
-        key.public_key()
+        key.get_public_key()
     );
     if !is_approved {
         ensure!(std::io::stdin().is_terminal(), "check the terms with `mesa settle show`, then pass --yes");
@@ -270,11 +273,11 @@ async fn sign_settlement(
             "the settlement was not signed"
         );
     }
-    let Authorization { public_key, signature } = key.authorize(&settlement.id);
+    let Authorization { public_key, signature } = key.authorize_transaction(&settlement.id);
     settlement.file.signatures.insert(wallet, (public_key, signature));
     let mut file = PendingFile::create(path)?;
     serde_json::to_writer_pretty(file.get_writer(), &settlement.file)?;
-    file.commit()
+    file.commit_file()
 }
 
 fn combine_signatures(client: &Client, paths: &[PathBuf]) -> anyhow::Result<SignedTransaction> {

@@ -186,7 +186,7 @@ impl Ledger<'_> {
 pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     ensure!(arguments.from.zip(arguments.to).is_none_or(|(from, to)| from < to), "--from is later than --to");
     run_future(async {
-        let (wallet, client) = (arguments.owner.get_wallet()?, arguments.network.connect().await?);
+        let (wallet, client) = (arguments.owner.get_wallet()?, arguments.network.connect_client().await?);
         let catalog = Catalog::read(&client).await?;
         let asset = catalog.find_asset(arguments.asset.as_deref())?;
         let account = find_account(&client, wallet, asset).await?.id;
@@ -197,7 +197,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
             (Some(path), _) => {
                 let mut file = PendingFile::create(path)?;
                 let summary = ledger.export_csv(&arguments, file.get_writer()).await?;
-                file.commit().map(|()| summary)?
+                file.commit_file().map(|()| summary)?
             }
             (None, OutputFormat::Json) => {
                 let mut rows = Vec::new();
@@ -213,7 +213,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
                 return Ok(());
             }
         };
-        output.print(&summary, || format_summary(&summary))
+        output.print_result(&summary, || format_summary(&summary))
     })
 }
 

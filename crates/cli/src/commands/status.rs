@@ -16,8 +16,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let status =
-        run_future(async { Ok(arguments.network.connect().await?.call(&GetStatus {}).await?.value) })?;
-    output.print(&status, || format_status(&status))?;
+        run_future(async { Ok(arguments.network.connect_client().await?.call(&GetStatus {}).await?.value) })?;
+    output.print_result(&status, || format_status(&status))?;
     let readiness = status.node.readiness;
     anyhow::ensure!(
         readiness == Readiness::Ready,

@@ -38,7 +38,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         let client = if arguments.verify {
             network.connect_with_trusted_chain().await?
         } else {
-            network.connect().await?
+            network.connect_client().await?
         };
         let catalog = Catalog::read(&client).await?;
         if let Some(id) = arguments.id {
@@ -54,7 +54,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
                 eprintln!("The receipt is verified against the signatures of over 2/3 of the stake");
             }
             let text = format_record(&client, &catalog, &record).await?;
-            return output.print(&record, || text);
+            return output.print_result(&record, || text);
         }
         let reference = arguments.reference.unwrap_or_default();
         let method = FindTransactions { reference, cursor: arguments.cursor, limit: None };
@@ -69,7 +69,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
             paragraphs.push(format_record(&client, &catalog, record).await?);
         }
         paragraphs.extend(page.next_cursor.iter().map(|cursor| format!("Continue with --cursor {cursor}")));
-        output.print(&page, || paragraphs.join("\n\n"))
+        output.print_result(&page, || paragraphs.join("\n\n"))
     })
 }
 

@@ -34,9 +34,11 @@ pub struct PaymentArguments {
 
 impl PaymentArguments {
     pub async fn resolve_leg(&self, sender: &Sender) -> anyhow::Result<Leg> {
-        let (asset, amount) = self.funds.resolve(&sender.catalog)?;
-        let (from, to) =
-            (sender.find_own_account(asset).await?, find_account(sender.client(), self.to, asset).await?.id);
+        let (asset, amount) = self.funds.resolve_funds(&sender.catalog)?;
+        let (from, to) = (
+            sender.find_own_account(asset).await?,
+            find_account(sender.get_client(), self.to, asset).await?.id,
+        );
         Ok(Leg { from, to, amount })
     }
 }

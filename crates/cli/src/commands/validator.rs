@@ -27,7 +27,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     if arguments.initialize {
         mesa_validator::initialize_data_directory(&config)?;
         let result = serde_json::json!({ "data_directory": config.data_directory });
-        return output.print(&result, || format!("initialized {}", config.data_directory.display()));
+        return output.print_result(&result, || format!("initialized {}", config.data_directory.display()));
     }
     crate::allocator::retain_freed_memory();
     let logger = tracing_subscriber::fmt()

@@ -83,7 +83,7 @@ struct NewKeyArguments {
 /// Records `wallet` in the key file before the chain knows the key, so that an interruption cannot strand it.
 fn link_new_key(path: &Path, wallet: WalletId) -> anyhow::Result<PublicKey> {
     read_unlinked_key(path, Some(wallet))?;
-    Ok(KeyFile::record_wallet(path, wallet)?.key.public_key())
+    Ok(KeyFile::record_wallet(path, wallet)?.key.get_public_key())
 }
 
 impl NewKeyArguments {
@@ -104,22 +104,26 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                 open_wallet(&signer.open_sender(&network).await?, &new_key, output).await
             }
             Command::Link { file, wallet } => {
-                let key = read_unlinked_key(&file, Some(wallet))?.public_key();
-                let info =
-                    network.connect().await?.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value;
+                let key = read_unlinked_key(&file, Some(wallet))?.get_public_key();
+                let info = network
+                    .connect_client()
+                    .await?
+                    .read(&GetWallet { wallet }, ReadOptions::CONFIRMED)
+                    .await?
+                    .value;
                 ensure!(
                     info.key == key || info.trade_key == Some(key),
                     "wallet {wallet} has key {}, expected {key}",
                     info.key
                 );
                 KeyFile::record_wallet(&file, wallet)?;
-                output.print(&info, || format!("Linked {} to wallet {wallet}", file.display()))
+                output.print_result(&info, || format!("Linked {} to wallet {wallet}", file.display()))
             }
             Command::Show(owner) => {
                 let wallet = owner.get_wallet()?;
-                let info = network.connect().await?.call(&GetWallet { wallet }).await?.value;
+                let info = network.connect_client().await?.call(&GetWallet { wallet }).await?.value;
                 let trade_key = info.trade_key.map_or("none".to_owned(), |key| key.to_string());
-                output.print(&info, || {
+                output.print_result(&info, || {
                     format!(
                         "Wallet     {wallet}\nKey        {}\nTrade key  {trade_key}\nNonce      {}",
                         info.key, info.nonce
@@ -129,17 +133,17 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
             Command::OpenAccount { asset, owner, signer } => {
                 let sender = signer.open_sender(&network).await?;
                 let (wallet, asset) =
-                    (owner.unwrap_or(sender.wallet.id()), sender.catalog.find_asset(Some(&asset))?.id);
+                    (owner.unwrap_or(sender.wallet.get_id()), sender.catalog.find_asset(Some(&asset))?.id);
                 sender.execute_instruction(Instruction::OpenAccount { wallet, asset }, output).await
             }
             Command::RotateKey { new_key, signer } => {
                 let sender = signer.open_sender(&network).await?;
-                let key = link_new_key(&new_key, sender.wallet.id())?;
+                let key = link_new_key(&new_key, sender.wallet.get_id())?;
                 sender.execute_instruction(Instruction::RotateKey { key }, output).await
             }
             Command::SetTradeKey { new_key, signer } => {
                 let sender = signer.open_sender(&network).await?;
-                let key = new_key.get_key(|path| link_new_key(path, sender.wallet.id()))?;
+                let key = new_key.get_key(|path| link_new_key(path, sender.wallet.get_id()))?;
                 sender.execute_instruction(Instruction::SetTradeKey { key }, output).await
             }
             Command::RevokeTradeKey(signer) => {
@@ -154,7 +158,7 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
 }
 
 async fn open_wallet(sender: &Sender, new_key: &NewKeyArguments, output: OutputFormat) -> anyhow::Result<()> {
-    let key = new_key.get_key(|path| Ok(read_unlinked_key(path, None)?.public_key()))?;
+    let key = new_key.get_key(|path| Ok(read_unlinked_key(path, None)?.get_public_key()))?;
     let report = sender.submit_instruction(Instruction::OpenWallet { key }).await?;
     let events = report.get_applied().map_or(&[][..], |record| &record.receipt.events);
     for event in events {
@@ -163,5 +167,5 @@ async fn open_wallet(sender: &Sender, new_key: &NewKeyArguments, output: OutputF
                 .with_context(|| format!("opened wallet {wallet}, but cannot record it"))?;
         }
     }
-    report.print(sender.client(), &sender.catalog, output).await
+    report.print_outcome(sender.get_client(), &sender.catalog, output).await
 }

@@ -1,7 +1,7 @@
 //! The write-ahead record of a payout, one JSON object per line.
 //!
 //! A transaction is durable here before any validator sees it, and a row is signed again only once a proof shows
-//! that its previous transaction did not pay. So no interruption and no lying validator can lead to a second payment.
+//! that its previous transaction did not pay. So no interruption and no faulty validator can cause a second payment.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -136,7 +136,7 @@ impl Journal {
         self.attempts
     }
 
-    pub fn attempts(&self) -> &HashMap<RowKey, Attempt> {
+    pub fn get_attempts(&self) -> &HashMap<RowKey, Attempt> {
         &self.attempts
     }
 
@@ -191,7 +191,7 @@ mod tests {
 
     fn count_paid_rows(journal: &Journal) -> usize {
         journal
-            .attempts()
+            .get_attempts()
             .values()
             .filter(|attempt| matches!(attempt.ending, Some(Ending::Paid { .. })))
             .count()
@@ -200,7 +200,7 @@ mod tests {
     #[test]
     fn version_1_fixture_replays() {
         let journal = open_text(FIXTURE, 1).1.unwrap();
-        assert_eq!((journal.attempts().len(), count_paid_rows(&journal)), (2, 2));
+        assert_eq!((journal.get_attempts().len(), count_paid_rows(&journal)), (2, 2));
     }
 
     #[test]
@@ -208,7 +208,7 @@ mod tests {
         let (file, journal) = open_text(&FIXTURE[..FIXTURE.len() - 5], 1);
         let journal = journal.unwrap();
         assert_eq!(count_paid_rows(&journal), 1);
-        assert!(journal.attempts().values().all(Attempt::may_have_paid));
+        assert!(journal.get_attempts().values().all(Attempt::may_have_paid));
         assert!(std::fs::read_to_string(file).unwrap().ends_with("}\n"));
     }
 

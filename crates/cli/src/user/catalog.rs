@@ -85,7 +85,7 @@ pub struct FundsArguments {
 
 impl FundsArguments {
     /// Returns the asset and the amount in minor units.
-    pub fn resolve<'a>(&self, catalog: &'a Catalog) -> anyhow::Result<(&'a AssetInfo, u64)> {
+    pub fn resolve_funds<'a>(&self, catalog: &'a Catalog) -> anyhow::Result<(&'a AssetInfo, u64)> {
         let asset = catalog.find_asset(self.asset.as_deref())?;
         Ok((asset, parse_positive_amount(&self.amount, asset)?))
     }

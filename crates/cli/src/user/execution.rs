@@ -34,7 +34,7 @@ pub struct Sender {
 impl SignerArguments {
     pub async fn open_sender(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
         let (id, key) = read_wallet_key(&self.key)?;
-        let client = network.connect().await?;
+        let client = network.connect_client().await?;
         let catalog = Catalog::read(&client).await?;
         Ok(Sender {
             wallet: Wallet::open(client, id, key).await?,
@@ -91,7 +91,7 @@ fn get_failure_hint(code: Code) -> &'static str {
 
 impl ExecutionReport {
     /// Submits `transaction` and times both commitments.
-    pub async fn submit(
+    pub async fn submit_transaction(
         client: &Client,
         transaction: SignedTransaction,
         commitment: Commitment,
@@ -126,7 +126,7 @@ impl ExecutionReport {
     }
 
     /// Prints the report, and fails unless the transaction applied.
-    pub async fn print(
+    pub async fn print_outcome(
         &self,
         client: &Client,
         catalog: &Catalog,
@@ -140,7 +140,7 @@ impl ExecutionReport {
             // The transaction has ended, so a failed read must not make the command look failed.
             text += &format_events(client, catalog, record).await.unwrap_or_default();
         }
-        output.print(self, || text)?;
+        output.print_result(self, || text)?;
         match &self.record {
             Some(record) if record.receipt.code == Code::Applied => Ok(()),
             Some(record) => {
@@ -156,18 +156,18 @@ impl ExecutionReport {
 }
 
 impl Sender {
-    pub fn client(&self) -> &Client {
-        self.wallet.client()
+    pub fn get_client(&self) -> &Client {
+        self.wallet.get_client()
     }
 
     /// Returns the sender's account in `asset`.
     pub async fn find_own_account(&self, asset: &AssetInfo) -> anyhow::Result<AccountId> {
-        Ok(find_account(self.client(), self.wallet.id(), asset).await?.id)
+        Ok(find_account(self.get_client(), self.wallet.get_id(), asset).await?.id)
     }
 
     pub async fn submit_instruction(&self, instruction: Instruction) -> anyhow::Result<ExecutionReport> {
         let transaction = self.wallet.sign_instructions([instruction]).await?.remove(0);
-        ExecutionReport::submit(self.client(), transaction, self.commitment).await
+        ExecutionReport::submit_transaction(self.get_client(), transaction, self.commitment).await
     }
 
     /// Submits `instruction`, prints the report, and fails unless it applied.
@@ -176,6 +176,9 @@ impl Sender {
         instruction: Instruction,
         output: OutputFormat,
     ) -> anyhow::Result<()> {
-        self.submit_instruction(instruction).await?.print(self.client(), &self.catalog, output).await
+        self.submit_instruction(instruction)
+            .await?
+            .print_outcome(self.get_client(), &self.catalog, output)
+            .await
     }
 }

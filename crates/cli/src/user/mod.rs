@@ -1,4 +1,4 @@
-//! What the wallet commands share: connecting, naming things, amounts, signing and reporting.
+//! What the wallet commands share: connecting, resolving names, amounts, signing and reporting.
 
 pub mod amount;
 pub mod catalog;

@@ -51,7 +51,7 @@ impl NetworkArguments {
         Ok(self.genesis.as_deref().map(read_chain_id).transpose()?.or(self.chain_id))
     }
 
-    pub async fn connect(&self) -> anyhow::Result<Client> {
+    pub async fn connect_client(&self) -> anyhow::Result<Client> {
         self.connect_to_chain(self.get_chain_id()?).await
     }
 

@@ -27,7 +27,7 @@ impl PendingFile {
         self.file.as_file_mut()
     }
 
-    pub fn commit(self) -> anyhow::Result<()> {
+    pub fn commit_file(self) -> anyhow::Result<()> {
         let context = || format!("cannot write {}", self.path.display());
         self.file.as_file().sync_all().with_context(context)?;
         self.file.persist(&self.path).map(drop).with_context(context)

@@ -32,7 +32,7 @@ fn inject_fault(network: &PaymentCluster, kind: &str, indexes: std::ops::Range<u
 
 /// Submits a payment of one cent from carol without waiting, and returns the validator's answer as JSON.
 fn submit_payment(network: &PaymentCluster, index: usize) -> String {
-    let key_file = network.cluster.directory().read_wallet("carol").unwrap();
+    let key_file = network.cluster.get_directory().read_wallet("carol").unwrap();
     let leg = Leg { from: CAROL_EUR, to: OPERATOR_EUR, amount: 1 };
     network.runtime.block_on(async {
         let address = network.cluster.get_rpc_address(index);
@@ -115,8 +115,8 @@ fn a_validator_with_a_local_bug_stops_alone_and_recovers() {
     network.confirm_payments(1);
     network.wait_for_blocks(1, 1);
 
-    network.cluster.kill(3).unwrap();
-    network.cluster.restart(3).unwrap();
+    network.cluster.kill_validator(3).unwrap();
+    network.cluster.restart_validator(3).unwrap();
     network.assert_votes(3);
 }
 

@@ -28,8 +28,8 @@ fn a_wiped_validator_replays_the_chain_and_votes() {
     let mut network = PaymentCluster::start(Tuning { core_count: Some(1), ..Tuning::default() });
     network.confirm_payments(0);
     network.wait_for_blocks(0, 1);
-    network.cluster.wipe(3).unwrap();
-    network.cluster.restart(3).unwrap();
+    network.cluster.wipe_validator(3).unwrap();
+    network.cluster.restart_validator(3).unwrap();
     network.wait_for_log_line(3, "the signer state is lost");
     network.assert_votes(3);
 }
@@ -37,14 +37,14 @@ fn a_wiped_validator_replays_the_chain_and_votes() {
 #[test]
 fn a_wiped_validator_syncs_a_snapshot_when_peers_have_pruned() {
     let mut network = PaymentCluster::start(Tuning { history_retention_blocks: Some(400), ..build_tuning() });
-    network.cluster.wipe(3).unwrap();
+    network.cluster.wipe_validator(3).unwrap();
     let first_volume = network.get_data_path(0).join("history/0000000000000001");
     network.cluster.wait_until_status(0, |_| !first_volume.exists()).unwrap();
     network.wait_for_blocks(0, 100);
-    network.cluster.restart(3).unwrap();
+    network.cluster.restart_validator(3).unwrap();
     network.wait_for_log_line(3, "a restart is required");
     network.cluster.wait_until_ready().unwrap();
-    network.cluster.kill(0).unwrap();
+    network.cluster.kill_validator(0).unwrap();
     network.confirm_payments(3);
 }
 
@@ -54,9 +54,9 @@ fn missing_history_is_backfilled() {
     network.confirm_payments(0);
     network.wait_for_blocks(3, 300);
     network.wait_for_log_line(3, "snapshot published");
-    network.cluster.kill(3).unwrap();
+    network.cluster.kill_validator(3).unwrap();
     std::fs::remove_dir_all(network.get_data_path(3).join("history")).unwrap();
-    network.cluster.restart(3).unwrap();
+    network.cluster.restart_validator(3).unwrap();
     network.wait_for_log_line(3, "history backfilled");
     network.assert_votes(3);
 }
@@ -77,10 +77,10 @@ fn a_corrupt_log_and_snapshot_are_repaired_from_peers() {
         .cluster
         .wait_until_status(3, |_| find_payment(&std::fs::read(segment).unwrap()).is_some())
         .unwrap();
-    network.cluster.kill(3).unwrap();
+    network.cluster.kill_validator(3).unwrap();
     corrupt_file(segment, |bytes| find_payment(bytes).unwrap());
     corrupt_file(list_files(&data_path.join("snapshots"), "snapshot").last().unwrap(), |_| 300);
-    network.cluster.restart(3).unwrap();
+    network.cluster.restart_validator(3).unwrap();
     network.wait_for_log_line(3, "withdrawing a damaged snapshot");
     network.wait_for_log_line(3, "is corrupt");
     network.assert_votes(3);
@@ -90,14 +90,14 @@ fn a_corrupt_log_and_snapshot_are_repaired_from_peers() {
 fn a_stale_disk_catches_up_and_votes() {
     let mut network = PaymentCluster::start(build_tuning());
     let (data_path, backup) = (network.get_data_path(3), tempfile::tempdir().unwrap());
-    network.cluster.kill(3).unwrap();
+    network.cluster.kill_validator(3).unwrap();
     copy_directory(&data_path, backup.path());
-    network.cluster.restart(3).unwrap();
+    network.cluster.restart_validator(3).unwrap();
     network.cluster.wait_until_ready().unwrap();
     network.confirm_payments(3);
-    network.cluster.wipe(3).unwrap();
+    network.cluster.wipe_validator(3).unwrap();
     copy_directory(backup.path(), &data_path);
-    network.cluster.restart(3).unwrap();
+    network.cluster.restart_validator(3).unwrap();
     network.assert_votes(3);
 }
 
@@ -105,20 +105,20 @@ fn a_stale_disk_catches_up_and_votes() {
 fn a_failed_log_write_stops_the_validator_and_a_restart_resumes_it() {
     let mut network = PaymentCluster::start(Tuning { core_count: Some(1), ..Tuning::default() });
     network.confirm_payments(3);
-    network.cluster.kill(3).unwrap();
+    network.cluster.kill_validator(3).unwrap();
     // A file size limit makes writes fail as a full disk does, without privileges. The unit is 512 bytes.
     let segment = &list_files(&network.get_data_path(3).join("log"), "segment")[0];
     let script =
         format!("trap '' XFSZ; ulimit -f {}; exec \"$@\"", segment.metadata().unwrap().len() / 512 + 100);
     let mut command = Command::new("sh");
     command.args(["-c", &script, "sh", PROGRAM, "validator", "--config"]);
-    let output = command.arg(network.cluster.directory().get_config_path(3)).output().unwrap();
+    let output = command.arg(network.cluster.get_directory().get_config_path(3)).output().unwrap();
     let message = String::from_utf8_lossy(&output.stderr);
     assert_eq!(output.status.code(), Some(1), "{message}");
     assert!(message.contains("cannot write the block log, so the validator signs nothing more"), "{message}");
 
     network.confirm_payments(0);
-    network.cluster.restart(3).unwrap();
+    network.cluster.restart_validator(3).unwrap();
     network.assert_votes(3);
     assert!(
         !std::fs::read_to_string(network.cluster.get_log_path(3))
@@ -138,7 +138,7 @@ fn operators_restart_the_ledger_after_half_of_the_disks_are_lost() {
     expect_error(network.run_recover(0, "export", &["0.json"]), "stop the validator first");
     network.cluster.kill_all().unwrap();
     for index in [2, 3] {
-        network.cluster.wipe(index).unwrap();
+        network.cluster.wipe_validator(index).unwrap();
     }
     expect_error(network.run_recover(2, "export", &["2.json"]), "lost its signer state");
     expect_error(network.run_recover(0, "clear-halt", &[]), "not halted");
@@ -162,9 +162,9 @@ fn operators_restart_the_ledger_after_half_of_the_disks_are_lost() {
 fn a_data_directory_of_the_first_release_resumes() {
     let network = TestNetwork { seed: "fixture".into(), tuning: build_tuning(), ..TestNetwork::new_local(1) };
     let mut cluster = LocalCluster::create(PROGRAM, network).unwrap();
-    cluster.wipe(0).unwrap();
+    cluster.wipe_validator(0).unwrap();
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/recovery/fixtures/version-1");
-    copy_directory(&fixture.join("genesis"), cluster.directory().path());
+    copy_directory(&fixture.join("genesis"), cluster.get_directory().get_path());
     copy_directory(&fixture.join("data"), &cluster.get_config(0).data_directory);
     let payments = serde_json::from_slice(&std::fs::read(fixture.join("payments.json")).unwrap()).unwrap();
     let mut network = PaymentCluster::resume(cluster, payments);

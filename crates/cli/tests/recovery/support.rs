@@ -52,7 +52,7 @@ impl PaymentCluster {
 
     /// Sends a batch of payments of one cent through validator `index` and waits for their confirmation.
     pub fn confirm_payments(&mut self, index: usize) {
-        let key_file = self.cluster.directory().read_wallet("alice").unwrap();
+        let key_file = self.cluster.get_directory().read_wallet("alice").unwrap();
         let transfer = Instruction::Transfer {
             leg: Leg { from: ALICE_USD, to: BOB_USD, amount: 1 },
             reference: Reference::default(),
@@ -104,7 +104,7 @@ impl PaymentCluster {
     /// Checks that validator `index` votes: with another one stopped, no quorum exists without it.
     pub fn assert_votes(&mut self, index: usize) {
         self.cluster.wait_until_ready().unwrap();
-        self.cluster.kill((index + 1) % VALIDATOR_COUNT).unwrap();
+        self.cluster.kill_validator((index + 1) % VALIDATOR_COUNT).unwrap();
         self.confirm_payments(index);
         self.assert_has_payments(index);
     }
@@ -128,8 +128,8 @@ impl PaymentCluster {
     /// Runs `mesa recover STEP` for validator `index`.
     pub fn run_recover(&self, index: usize, step: &str, arguments: &[&str]) -> Output {
         let mut command = Command::new(PROGRAM);
-        command.args(["recover", step, "--config"]).arg(self.cluster.directory().get_config_path(index));
-        command.args(arguments).current_dir(self.cluster.directory().path()).output().unwrap()
+        command.args(["recover", step, "--config"]).arg(self.cluster.get_directory().get_config_path(index));
+        command.args(arguments).current_dir(self.cluster.get_directory().get_path()).output().unwrap()
     }
 }
 

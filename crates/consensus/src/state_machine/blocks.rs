@@ -34,12 +34,12 @@ impl Orphans {
 
     /// Iterates over `id` and its ancestors, for as long as they are orphans.
     pub fn iter_chain(&self, id: BlockId) -> impl Iterator<Item = &Proposal> {
-        let find = |id| self.iter().find(|proposal| proposal.block.id() == id);
-        std::iter::successors(find(id), move |proposal| find(proposal.block.header().parent_id))
+        let find = |id| self.iter().find(|proposal| proposal.block.get_id() == id);
+        std::iter::successors(find(id), move |proposal| find(proposal.block.get_header().parent_id))
     }
 
     pub fn remove_children(&mut self, parent_id: BlockId) {
-        self.0.retain(|orphan| orphan.proposal.block.header().parent_id != parent_id);
+        self.0.retain(|orphan| orphan.proposal.block.get_header().parent_id != parent_id);
     }
 
     /// When full, evicts the oldest orphan of the leader that has the most, so a flood displaces only its own.
@@ -48,19 +48,19 @@ impl Orphans {
         if self.0.len() > MAX_ORPHANS {
             let mut counts: FxHashMap<ValidatorId, usize> = FxHashMap::default();
             self.iter().for_each(|proposal| *counts.entry(proposal.leader).or_default() += 1);
-            let victim = (0..self.0.len()).rev().max_by_key(|index| counts[&self.0[*index].proposal.leader]);
-            self.0.remove(victim.unwrap_or(0));
+            let evicted_index =
+                (0..self.0.len()).rev().max_by_key(|index| counts[&self.0[*index].proposal.leader]);
+            self.0.remove(evicted_index.unwrap_or(0));
         }
     }
 }
 
 impl Core {
     pub(super) fn handle_proposal(&mut self, from: ValidatorId, proposal: Proposal) {
-        let Some(proposal) = self.catch_up.claim(from, proposal, self.now) else { return };
-        let is_duplicate = self
-            .orphans
-            .iter()
-            .any(|orphan| orphan.block.id() == proposal.block.id() && orphan.leader == proposal.leader);
+        let Some(proposal) = self.catch_up.claim_proposal(from, proposal, self.now) else { return };
+        let is_duplicate = self.orphans.iter().any(|orphan| {
+            orphan.block.get_id() == proposal.block.get_id() && orphan.leader == proposal.leader
+        });
         if self.examine_proposal(&proposal) && !is_duplicate {
             self.orphans.insert(Orphan { proposal, received_at: self.now });
         }
@@ -80,7 +80,7 @@ impl Core {
     /// Applies the attached proofs, and returns whether the block is new and signed by the validator that it names.
     fn examine_proposal(&mut self, proposal: &Proposal) -> bool {
         let Proposal { block, leader, signature, proofs } = proposal;
-        if block.header().slot <= self.tree.get_base().slot {
+        if block.get_header().slot <= self.tree.get_base().slot {
             return false;
         }
         proofs.confirmation.iter().for_each(|confirmation| self.absorb_confirmation(confirmation));
@@ -89,10 +89,10 @@ impl Core {
             .timeout_certificate
             .iter()
             .for_each(|certificate| self.absorb_timeout_certificate(certificate));
-        if self.tree.get(block.id()).is_some() {
+        if self.tree.get(block.get_id()).is_some() {
             return false;
         }
-        let is_signed = self.authenticator.verify_proposal(*leader, block.id(), signature);
+        let is_signed = self.authenticator.verify_proposal(*leader, block.get_id(), signature);
         if is_signed {
             self.peers.record_proposal(proposal);
         } else {
@@ -106,17 +106,17 @@ impl Core {
         let base_slot = self.tree.get_base().slot;
         let tree = &self.tree;
         self.orphans.0.retain(|Orphan { proposal: Proposal { block, .. }, .. }| {
-            block.header().slot > base_slot && tree.get(block.id()).is_none()
+            block.get_header().slot > base_slot && tree.get(block.get_id()).is_none()
         });
         while let Some(index) = self.orphans.0.iter().position(|orphan| self.is_admissible(&orphan.proposal))
         {
             let Orphan { proposal, received_at } = self.orphans.0.remove(index);
-            self.link(proposal, received_at);
+            self.link_proposal(proposal, received_at);
         }
     }
 
     fn is_admissible(&self, proposal: &Proposal) -> bool {
-        let (id, header) = (proposal.block.id(), proposal.block.header());
+        let (id, header) = (proposal.block.get_id(), proposal.block.get_header());
         if self.tree.get(header.parent_id).is_none() || self.is_backlogged() {
             return false;
         }
@@ -130,7 +130,7 @@ impl Core {
         let mut required =
             required_tips.into_iter().flatten().flat_map(|tip_id| self.orphans.iter_chain(tip_id));
         (is_recent && self.count_blocks_in(header.slot) < MAX_UNREQUESTED_PER_SLOT)
-            || required.any(|ancestor| ancestor.block.id() == id)
+            || required.any(|ancestor| ancestor.block.get_id() == id)
     }
 
     fn count_blocks_in(&self, slot: Slot) -> usize {
@@ -139,23 +139,23 @@ impl Core {
 
     /// Links a block that catch-up fetched, and returns whether the tree now covers it.
     pub(super) fn link_fetched_proposal(&mut self, proposal: Proposal) -> bool {
-        let (id, header) = (proposal.block.id(), *proposal.block.header());
+        let (id, header) = (proposal.block.get_id(), *proposal.block.get_header());
         if self.examine_proposal(&proposal)
             && get_window(header.slot) <= self.state.get_window() + 1
             && self.count_blocks_in(header.slot) < MAX_FETCHED_PER_SLOT
             && self.tree.get(header.parent_id).is_some()
         {
-            self.link(proposal, self.now);
+            self.link_proposal(proposal, self.now);
         }
         header.height <= self.tree.get_base().height || self.tree.get(id).is_some()
     }
 
     pub(super) fn link_own_proposal(&mut self, proposal: Proposal) {
-        self.link(proposal, self.get_draft_time());
+        self.link_proposal(proposal, self.get_draft_time());
     }
 
-    fn link(&mut self, proposal: Proposal, received_at: Duration) {
-        if self.tree.get(proposal.block.id()).is_some() {
+    fn link_proposal(&mut self, proposal: Proposal, received_at: Duration) {
+        if self.tree.get(proposal.block.get_id()).is_some() {
             return;
         }
         if self.tree.insert(proposal.clone(), received_at).is_some() {

@@ -69,8 +69,13 @@ impl CatchUp {
     }
 
     /// Keeps `proposal` if it answers a request, and returns it otherwise.
-    pub fn claim(&mut self, from: ValidatorId, proposal: Proposal, now: Duration) -> Option<Proposal> {
-        let height = proposal.block.header().height;
+    pub fn claim_proposal(
+        &mut self,
+        from: ValidatorId,
+        proposal: Proposal,
+        now: Duration,
+    ) -> Option<Proposal> {
+        let height = proposal.block.get_header().height;
         match self.chunks.iter_mut().find(|chunk| chunk.peer == from && chunk.heights.contains(&height)) {
             Some(chunk) if !chunk.received.contains_key(&height) => {
                 chunk.received.insert(height, proposal);
@@ -135,7 +140,7 @@ impl Core {
         let request =
             RangeRequest { tip_id, first_height: heights.start, block_count: heights.end - heights.start };
         self.counters.repair_request_count += 1;
-        self.outbox.send(peer, Message::RangeRequest(request));
+        self.outbox.send_message(peer, Message::RangeRequest(request));
         Some(peer)
     }
 
@@ -150,7 +155,7 @@ impl Core {
             }
             let Some(proposal) = chunk.received.remove(&chunk.heights.start) else { return };
             chunk.heights.start += 1;
-            let (peer, is_new) = (chunk.peer, self.tree.get(proposal.block.id()).is_none());
+            let (peer, is_new) = (chunk.peer, self.tree.get(proposal.block.get_id()).is_none());
             if !self.link_fetched_proposal(proposal) {
                 return self.restart_catch_up(peer);
             }

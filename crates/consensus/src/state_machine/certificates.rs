@@ -111,14 +111,14 @@ impl Core {
 
     fn verify_quorum<S: Statement>(&mut self, statement: &S, quorum: &QuorumSignature) -> bool {
         let stakes = &self.protocol.stakes;
-        let is_valid =
-            stakes.is_quorum(stakes.sum_stake(quorum.signers.iter())) && self.verify(statement, quorum);
+        let is_valid = stakes.is_quorum(stakes.sum_stake(quorum.signers.iter()))
+            && self.verify_aggregate(statement, quorum);
         self.counters.invalid_signature_count += u64::from(!is_valid);
         is_valid
     }
 
     /// Whether every signer of `aggregate` signed `statement`.
-    pub(super) fn verify<S: Statement>(&self, statement: &S, aggregate: &QuorumSignature) -> bool {
+    pub(super) fn verify_aggregate<S: Statement>(&self, statement: &S, aggregate: &QuorumSignature) -> bool {
         let digest = statement.compute_digest(&self.protocol.chain_id);
         self.authenticator.verify_aggregate(S::DOMAIN, &digest, aggregate)
     }
@@ -130,7 +130,7 @@ impl Core {
         }
         self.needs_advance = true;
         self.certificates.certified.insert((slot, block_id));
-        self.acks.complete(Ack { slot, block_id });
+        self.acks.complete_statement(Ack { slot, block_id });
         let previous_window = self.state.get_window();
         // V1: the block becomes votable in the same step that raises the highest certificate.
         if slot > self.state.highest_certificate.get_slot() {
@@ -149,7 +149,7 @@ impl Core {
         }
     }
 
-    /// W1. Proofs from our own log are no news to anyone.
+    /// W1. Proofs from our own log are already known to our peers.
     pub(super) fn rebroadcast_proof(&mut self, proof: Message) {
         if self.recovery.is_replayed {
             self.outbox.defer_proof(proof, self.now);
@@ -159,7 +159,7 @@ impl Core {
     fn record_confirmation(&mut self, confirmation: Confirmation) {
         let Vote { slot, block_id, .. } = confirmation.vote;
         self.needs_advance = true;
-        self.votes.complete(confirmation.vote);
+        self.votes.complete_statement(confirmation.vote);
         if self.is_new_certificate(slot, block_id) {
             self.record_certificate(Arc::new(BlockCertificate::Votes(confirmation.clone())));
         }
@@ -191,15 +191,15 @@ impl Core {
             pending.rev().find(|((_, id), _)| self.tree.get(*id).is_some_and(|node| node.is_viable));
         if let Some(((_, id), confirmation)) = highest.filter(|((_, id), _)| *id != tip.id) {
             self.certificates.trunk_confirmation = Some(confirmation.clone());
-            self.tree.confirm(*id);
+            self.tree.confirm_block(*id);
         }
         let tip = self.tree.get_trunk_tip();
         let mut certified = self.certificates.certified.range((tip.slot, BlockId::ZERO)..);
         if let Some((_, block_id)) =
             certified.find(|(_, id)| self.tree.get(*id).is_some_and(|node| !node.is_viable))
-            && self.faults.enforces(SafetyRule::HaltOnConflict)
+            && self.faults.enforces_rule(SafetyRule::HaltOnConflict)
         {
-            self.halt(HaltReason::ConflictingCertificate { block_id: *block_id, confirmed_id: tip.id });
+            self.enter_halt(HaltReason::ConflictingCertificate { block_id: *block_id, confirmed_id: tip.id });
         }
     }
 

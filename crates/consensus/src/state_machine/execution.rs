@@ -86,7 +86,7 @@ impl Core {
         let expected = self.tree.get_mut(block_id).map(|node| *node.result_hash.get_or_insert(result_hash));
         match expected {
             Some(expected) if expected != result_hash => {
-                self.halt(HaltReason::ResultChanged { block_id, expected, actual: result_hash })
+                self.enter_halt(HaltReason::ResultChanged { block_id, expected, actual: result_hash })
             }
             _ => {
                 self.resume_if_settled(block_id);
@@ -107,9 +107,9 @@ impl Core {
             for block in blocks.into_iter().rev().take(capacity) {
                 self.execution
                     .path
-                    .truncate((block.header().height - self.execution.reported_height - 1) as usize);
-                self.execution.path.push_back(block.id());
-                self.execution.outstanding.push_back(block.id());
+                    .truncate((block.get_header().height - self.execution.reported_height - 1) as usize);
+                self.execution.path.push_back(block.get_id());
+                self.execution.outstanding.push_back(block.get_id());
                 self.outbox.push(Output::Execute(block));
             }
         }
@@ -149,16 +149,16 @@ impl Core {
             let (block_id, height, root_height) = (node.id, node.height, self.tree.get_root_height(node));
             let confirmation = confirmation.clone();
             if let Some(local_hash) = node.result_hash.filter(|hash| *hash != confirmation.vote.result_hash) {
-                return self.halt(HaltReason::ResultDisputed { block_id, local_hash });
+                return self.enter_halt(HaltReason::ResultDisputed { block_id, local_hash });
             }
             for height in self.execution.reported_height + 1..=height {
                 let settled = self.build_settled_block(height, &confirmation);
-                self.review_dissent(settled.block.id());
+                self.review_dissent(settled.block.get_id());
                 if height > self.get_confirmed_limit() {
                     return;
                 }
                 self.execution.reported_height = height;
-                self.execution.reported_slot = settled.block.header().slot;
+                self.execution.reported_slot = settled.block.get_header().slot;
                 self.execution.path.pop_front();
                 self.outbox.push(Output::Confirmed(settled));
             }
@@ -193,14 +193,14 @@ impl Core {
         for height in self.tree.get_base().height + 1..=*root_height {
             let settled = self.build_settled_block(height, confirmation);
             let is_halted = self.state.halt.is_some() && height > self.state.halt_finalized_height;
-            if is_halted || self.disputes.is_open(settled.block.id()) {
+            if is_halted || self.disputes.is_open(settled.block.get_id()) {
                 break; // H1, H2
             }
-            base_id = Some(settled.block.id());
+            base_id = Some(settled.block.get_id());
             self.outbox.push(Output::Finalized(settled));
         }
         if let Some(base_id) = base_id {
-            self.tree.finalize(base_id);
+            self.tree.finalize_block(base_id);
             let floor = self.tree.get_base().slot.0 + 1;
             self.votes.raise_floor(floor);
             self.vetoes.raise_floor(floor);

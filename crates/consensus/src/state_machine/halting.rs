@@ -42,7 +42,7 @@ impl Core {
     }
 
     /// H1. A halt that needs an operator is never replaced.
-    pub(super) fn halt(&mut self, reason: HaltReason) {
+    pub(super) fn enter_halt(&mut self, reason: HaltReason) {
         let is_replaceable = |old: &HaltReason| *old != reason && old.get_replayable_block().is_some();
         if self.state.halt.as_ref().is_none_or(is_replaceable) {
             if self.state.halt.is_none() {
@@ -93,9 +93,9 @@ impl Core {
     pub(super) fn handle_local_veto(&mut self, block_id: BlockId, auditor_result_hash: Hash) {
         self.counters.veto_count += 1;
         self.disputes.awaits_replay = false;
-        self.halt(HaltReason::ExecutorMismatch { block_id });
+        self.enter_halt(HaltReason::ExecutorMismatch { block_id });
         if let Some(node) = self.tree.get(block_id) {
-            let veto = self.sign(Veto { slot: node.slot, block_id, auditor_result_hash });
+            let veto = self.sign_statement(Veto { slot: node.slot, block_id, auditor_result_hash });
             self.disputes.own_veto = Some((veto, self.now));
         }
     }
@@ -103,7 +103,7 @@ impl Core {
     pub(super) fn handle_failed_tie_break(&mut self, block_id: BlockId) {
         self.disputes.awaits_replay = false;
         self.execution.abandon_outstanding();
-        self.halt(HaltReason::TieBreakFailed { block_id });
+        self.enter_halt(HaltReason::TieBreakFailed { block_id });
     }
 
     /// One re-run settles a block for all dissenters (H2).
@@ -136,7 +136,7 @@ impl Core {
     }
 
     /// Applies H1 and H2 to the vetoes and differing votes for `block_id`. Signatures are verified only if the
-    /// claims would have an effect, so ignored liars cost no verification.
+    /// claims would have an effect, so ignored dissenters cost no verification.
     pub(super) fn review_dissent(&mut self, block_id: BlockId) {
         let Some(node) = self.tree.get(block_id) else { return };
         let Some(local_hash) = node.result_hash else { return };
@@ -152,7 +152,7 @@ impl Core {
             .stakes
             .exceeds_one_third(self.tally_differing_votes(slot.0, block_id, local_hash).get_stake())
         {
-            return self.halt(HaltReason::ResultDisputed { block_id, local_hash });
+            return self.enter_halt(HaltReason::ResultDisputed { block_id, local_hash });
         }
         let has_dissent =
             self.tree.get(block_id).is_some_and(|node| self.has_effective_dissent(node, local_hash));
@@ -175,14 +175,14 @@ impl Core {
         let voters = self.tally_differing_votes(node.slot.0, node.id, local_hash);
         let vetoes = self.vetoes.iter_claims(node.slot.0).filter(|(veto, _)| veto.block_id == node.id);
         let window = self.state.get_window();
-        let is_heeded =
+        let is_counted =
             |dissenter| self.disputes.ignored_until.get(&dissenter).is_none_or(|until| *until <= window);
         let can_open = !node.is_rechecked
             && !self.disputes.is_open(node.id)
             && node.height > self.tree.get_base().height;
         self.protocol.stakes.exceeds_one_third(voters.get_stake())
             || (can_open
-                && voters.iter().chain(vetoes.flat_map(|(_, signers)| signers.iter())).any(is_heeded))
+                && voters.iter().chain(vetoes.flat_map(|(_, signers)| signers.iter())).any(is_counted))
     }
 
     /// Drops forged dissent for `block_id`, and returns each real dissenter with the result that it claims.
@@ -232,7 +232,7 @@ impl Core {
         let (veto, resend_at) = self.disputes.own_veto.as_mut()?;
         if *resend_at <= self.now {
             *resend_at = self.now + self.protocol.window_timeout;
-            self.outbox.broadcast(Some(Message::Veto(veto.clone())));
+            self.outbox.broadcast_message(Some(Message::Veto(veto.clone())));
         }
         Some(*resend_at)
     }

@@ -245,16 +245,16 @@ impl Core {
 
     /// Signs the block that answers the last template, at most once (P1).
     pub(super) fn handle_payload(&mut self, block: Block) {
-        let (header, can_sign) = (block.header(), self.can_sign());
+        let (header, can_sign) = (block.get_header(), self.can_sign());
         let Some(draft) = self.leader.last_draft.as_mut() else { return };
         let is_answer = (draft.slot, draft.parent_id, draft.confirmed_id)
             == (header.slot, header.parent_id, header.confirmed_id);
         if !can_sign || !is_answer || draft.block_id.is_some() {
             return;
         }
-        draft.block_id = Some(block.id());
+        draft.block_id = Some(block.get_id());
         let proofs = Arc::new(std::mem::take(&mut draft.proofs));
-        let signature = self.authenticator.sign_proposal(block.id());
+        let signature = self.authenticator.sign_proposal(block.get_id());
         let proposal = Proposal { block, leader: self.config.validator, signature, proofs };
         self.send_after(self.leader.reservation_sequence, Held::Proposal(proposal));
     }

@@ -35,8 +35,8 @@ use crate::tree::BlockTree;
 
 /// One validator's consensus state.
 ///
-/// Call [`Core::handle`] for every available input, then [`Core::poll_output`] until it returns `None`, then sleep
-/// until the next input or [`Core::next_deadline`]. Times are monotonic, from any origin.
+/// Call [`Core::handle_input`] for every available input, then [`Core::poll_output`] until it returns `None`, then sleep
+/// until the next input or [`Core::get_next_deadline`]. Times are monotonic, from any origin.
 #[derive(Clone)]
 pub struct Core {
     config: Arc<Config>,
@@ -121,7 +121,7 @@ impl Core {
     }
 
     /// Applies one input.
-    pub fn handle(&mut self, now: Duration, input: Input) {
+    pub fn handle_input(&mut self, now: Duration, input: Input) {
         self.now = self.now.max(now);
         self.needs_advance |= !matches!(input, Input::Message { .. });
         match input {
@@ -141,8 +141,8 @@ impl Core {
             }
             Input::TieBreakSettled { block_id, result_hash } => self.handle_tie_break(block_id, result_hash),
             Input::TieBreakFailed { block_id } => self.handle_failed_tie_break(block_id),
-            Input::Halt { description } => self.halt(crate::HaltReason::Local { description }),
-            Input::ReadBarrier { request } => self.reads.enqueue(request, self.now),
+            Input::Halt { description } => self.enter_halt(crate::HaltReason::Local { description }),
+            Input::ReadBarrier { request } => self.reads.enqueue_request(request, self.now),
             Input::StoredRangeChanged { first_stored_height } => {
                 self.repair.first_stored_height = first_stored_height
             }
@@ -151,7 +151,7 @@ impl Core {
             Input::ReplayFinished => self.recovery.is_replayed = true,
         }
         while std::mem::take(&mut self.needs_advance) {
-            self.advance();
+            self.advance_rules();
         }
     }
 
@@ -161,7 +161,7 @@ impl Core {
     }
 
     /// Returns the time at which [`Input::Tick`] is due.
-    pub fn next_deadline(&self) -> Option<Duration> {
+    pub fn get_next_deadline(&self) -> Option<Duration> {
         self.deadline
     }
 
@@ -189,7 +189,7 @@ impl Core {
         let linked = self.tree.iter_from(Slot(0)).filter_map(|node| node.proposal.as_ref());
         for proposal in linked.chain(self.orphans.iter()).chain(self.catch_up.iter_buffered()) {
             usage.block_count += 1;
-            usage.payload_bytes += proposal.block.payload().len();
+            usage.payload_bytes += proposal.block.get_payload().len();
         }
         Status {
             window,
@@ -238,7 +238,7 @@ impl Core {
     }
 
     /// Applies every rule that the current state enables. Each step returns the time at which it is next due.
-    fn advance(&mut self) {
+    fn advance_rules(&mut self) {
         self.link_orphans();
         self.extend_trunk();
         let recovery_deadline = self.advance_recovery();
@@ -267,7 +267,7 @@ impl Core {
         self.recovery.is_active() && self.state.halt.is_none() && !self.outbox.is_full()
     }
 
-    fn sign<S: Statement>(&self, statement: S) -> Signed<S> {
+    fn sign_statement<S: Statement>(&self, statement: S) -> Signed<S> {
         let share =
             self.authenticator.sign_share(S::DOMAIN, &statement.compute_digest(&self.protocol.chain_id));
         Signed { statement, signature: PartialSignature::Share(self.config.validator, share) }

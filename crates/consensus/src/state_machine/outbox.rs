@@ -42,12 +42,12 @@ impl Outbox {
         self.ready.push_back(output);
     }
 
-    pub fn send(&mut self, to: ValidatorId, message: Message) {
+    pub fn send_message(&mut self, to: ValidatorId, message: Message) {
         self.push(Output::Send { to, message });
     }
 
     /// Broadcasts `message` and the deferred proofs, sharing a frame with a broadcast that was not polled yet.
-    pub fn broadcast(&mut self, message: Option<Message>) {
+    pub fn broadcast_message(&mut self, message: Option<Message>) {
         self.deferred_since = None;
         let messages = self.deferred_proofs.drain(..).chain(message);
         match self.ready.iter_mut().rev().take(8).find(|output| matches!(output, Output::Broadcast(_))) {
@@ -94,8 +94,10 @@ impl Outbox {
 impl Core {
     /// Sends `item` once `sequence` is durable.
     pub(super) fn send_after(&mut self, sequence: u64, item: Held) {
-        if sequence <= self.outbox.durable_sequence || !self.faults.enforces(SafetyRule::PersistBeforeSend) {
-            self.release(item);
+        if sequence <= self.outbox.durable_sequence
+            || !self.faults.enforces_rule(SafetyRule::PersistBeforeSend)
+        {
+            self.release_output(item);
         } else {
             self.outbox.held.push((sequence, item));
         }
@@ -110,16 +112,16 @@ impl Core {
     }
 
     /// Our own signature counts only from here, because a certificate would reveal it.
-    fn release(&mut self, item: Held) {
+    fn release_output(&mut self, item: Held) {
         match item {
             Held::Message(message) => {
-                self.outbox.broadcast(Some(message.clone()));
+                self.outbox.broadcast_message(Some(message.clone()));
                 self.piggyback_read_messages();
                 self.handle_message(self.config.validator, message);
             }
             Held::Vote(message, root_height) => {
                 // A round that starts in the vote's own frame need not wait for the vote's root.
-                self.outbox.broadcast(Some(message.clone()));
+                self.outbox.broadcast_message(Some(message.clone()));
                 self.piggyback_read_messages();
                 self.voting.voted_root_height = self.voting.voted_root_height.max(Some(root_height));
                 self.handle_message(self.config.validator, message);
@@ -138,7 +140,7 @@ impl Core {
         if deadline > self.now {
             return Some(deadline);
         }
-        self.outbox.broadcast(None);
+        self.outbox.broadcast_message(None);
         None
     }
 }

@@ -64,8 +64,8 @@ impl Peers {
     /// Records a proposal whose signature is valid.
     pub fn record_proposal(&mut self, proposal: &Proposal) {
         let latest = &mut self.records.entry(proposal.leader).or_default().history.proposal;
-        if latest.is_none_or(|(header, _)| header.slot < proposal.block.header().slot) {
-            *latest = Some((*proposal.block.header(), proposal.signature));
+        if latest.is_none_or(|(header, _)| header.slot < proposal.block.get_header().slot) {
+            *latest = Some((*proposal.block.get_header(), proposal.signature));
         }
     }
 }
@@ -82,7 +82,7 @@ fn keep_latest<S: Statement>(latest: &mut Option<Signed<S>>, peer: ValidatorId, 
 
 impl Core {
     /// Applies a peer's message. Honest validators send only certificates that they verified, so a forged one mutes
-    /// its sender for a window timeout, which bounds the verification time that a liar can waste.
+    /// its sender for a window timeout, which bounds the verification time that a faulty peer can waste.
     pub(super) fn handle_peer_message(&mut self, from: ValidatorId, message: Message) {
         if self.peers.records.get(&from).is_some_and(|record| record.muted_until > self.now) {
             return;
@@ -101,7 +101,7 @@ impl Core {
         let served_until = &mut self.peers.records.entry(to).or_default().served_until;
         if *served_until < self.now + block_time * SERVING_BURST_BLOCKS {
             let cost =
-                block_time * proposal.block.payload().len() as u32 / self.protocol.max_block_bytes as u32;
+                block_time * proposal.block.get_payload().len() as u32 / self.protocol.max_block_bytes as u32;
             *served_until = self.now.max(*served_until) + cost;
             self.outbox.push(Output::SendProposal { to, proposal });
         }

@@ -2,7 +2,7 @@
 //!
 //! A block is finalized only after a quorum voted for a root that covers it, and every later quorum contains an
 //! honest member of that one. So a read may proceed once a quorum, asked after the read arrived, reports voted
-//! roots that are all finalized here. A liar that reports a high root only leaves itself out of that quorum, so
+//! roots that are all finalized here. A faulty peer that reports a high root only leaves itself out of that quorum, so
 //! replies need no proof.
 //!
 //! When many validators read, one broadcast carries our request and our replies to all of them, and ACKs and votes
@@ -60,7 +60,7 @@ impl ReadBarrier {
         }
     }
 
-    pub fn enqueue(&mut self, request: u64, now: Duration) {
+    pub fn enqueue_request(&mut self, request: u64, now: Duration) {
         self.waiting = Some((request, self.waiting.map_or(now, |(_, since)| since)));
     }
 }
@@ -79,7 +79,7 @@ impl Core {
         }
         if *reply_count < IMMEDIATE_REPLY_COUNT || !self.config.coalesces_read_rounds {
             *reply_count += 1;
-            self.outbox.send(from, Message::RootReply { nonce, root_height });
+            self.outbox.send_message(from, Message::RootReply { nonce, root_height });
         } else {
             self.needs_advance |= self.reads.deferred_replies.is_empty();
             self.reads.deferred_replies.insert(from, (nonce, root_height));
@@ -162,11 +162,11 @@ impl Core {
         let replies = std::mem::take(&mut self.reads.deferred_replies);
         if !has_broadcast && !starts_round {
             for (to, (nonce, root_height)) in replies {
-                self.outbox.send(to, Message::RootReply { nonce, root_height });
+                self.outbox.send_message(to, Message::RootReply { nonce, root_height });
             }
         } else if !replies.is_empty() {
             let entries = replies.into_iter().map(|(to, (nonce, root_height))| (to, nonce, root_height));
-            self.outbox.broadcast(Some(Message::RootReplies(Arc::new(entries.collect()))));
+            self.outbox.broadcast_message(Some(Message::RootReplies(Arc::new(entries.collect()))));
         }
     }
 
@@ -180,7 +180,7 @@ impl Core {
             replied: Tally::new(&self.protocol.stakes),
             stake_by_root_height: BTreeMap::new(),
         });
-        self.outbox.broadcast(Some(Message::RootRequest { nonce }));
+        self.outbox.broadcast_message(Some(Message::RootRequest { nonce }));
         if let Some(root_height) = self.get_voted_root_height() {
             self.handle_root_reply(self.config.validator, nonce, root_height);
         }

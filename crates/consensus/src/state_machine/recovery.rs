@@ -76,7 +76,7 @@ impl Core {
             timeout_certificate: self.state.get_entry_timeout_certificate().cloned(),
             history: self.peers.get_history(from),
         };
-        self.outbox.send(from, Message::RestartReply(Arc::new(reply)));
+        self.outbox.send_message(from, Message::RestartReply(Arc::new(reply)));
     }
 
     pub(super) fn handle_restart_reply(&mut self, from: ValidatorId, reply: &RestartReply) {
@@ -117,7 +117,7 @@ impl Core {
                 && self
                     .authenticator
                     .combine_parts(&[signature])
-                    .is_some_and(|share| self.verify(statement, &share))
+                    .is_some_and(|share| self.verify_aggregate(statement, &share))
         })
     }
 
@@ -131,15 +131,15 @@ impl Core {
         let has_all_replies = stake_with_self == stakes.get_total_stake()
             || (has_neighbor_quorum && replied_neighbor_stake == neighbor_stake);
         if self.recovery.phase == RecoveryPhase::CollectingReplies {
-            if !self.faults.enforces(SafetyRule::RecoverAfterDiskLoss) {
+            if !self.faults.enforces_rule(SafetyRule::RecoverAfterDiskLoss) {
                 self.state.is_recovering = false;
                 self.recovery.phase = RecoveryPhase::Starting;
-            } else if stakes.is_quorum(if self.faults.enforces(SafetyRule::RecoveryExcludesSelf) {
+            } else if stakes.is_quorum(if self.faults.enforces_rule(SafetyRule::RecoveryExcludesSelf) {
                 peer_stake
             } else {
                 stake_with_self
             }) {
-                let margin = u64::from(self.faults.enforces(SafetyRule::FenceAboveProvenWindow));
+                let margin = u64::from(self.faults.enforces_rule(SafetyRule::FenceAboveProvenWindow));
                 self.recovery.phase =
                     RecoveryPhase::AwaitingCertificate { fence: self.state.get_window() + margin };
             }
@@ -152,7 +152,7 @@ impl Core {
                 if !has_all_replies && deadline > self.now {
                     grace_deadline = Some(deadline);
                 } else if self.recovery.is_replayed {
-                    self.activate();
+                    self.start_signing();
                 }
             }
             RecoveryPhase::AwaitingCertificate { fence } => self.resume_above(fence),
@@ -180,18 +180,18 @@ impl Core {
     fn resume_above(&mut self, fence: Window) {
         let has_certificate = get_window(self.state.highest_certificate.get_slot()) > fence;
         if self.recovery.is_replayed
-            && (has_certificate || !self.faults.enforces(SafetyRule::RecoveryAwaitsCertificate))
+            && (has_certificate || !self.faults.enforces_rule(SafetyRule::RecoveryAwaitsCertificate))
         {
             self.state.is_recovering = false;
             self.state.raise_fence(fence);
             self.state.reserved_slot = self.state.reserved_slot.max(get_last_slot(self.state.get_window()));
             self.leader.forfeit_up_to(self.state.reserved_slot);
             self.outbox.request_persist();
-            self.activate();
+            self.start_signing();
         }
     }
 
-    fn activate(&mut self) {
+    fn start_signing(&mut self) {
         self.recovery.phase = RecoveryPhase::Active;
         self.timer.restart(self.now);
     }
@@ -206,13 +206,13 @@ impl Core {
             let request_limit = get_neighbor_request_limit(self.protocol.stakes.get_validator_count());
             let neighbors = self.get_restart_peers().filter(|_| self.recovery.request_count < request_limit);
             if neighbors.is_none() && self.recovery.replied.get_stake() == 0 {
-                self.outbox.broadcast(Some(request));
+                self.outbox.broadcast_message(Some(request));
             } else {
                 for peer in
                     neighbors.map_or_else(|| self.protocol.stakes.iter_validators().collect(), <[_]>::to_vec)
                 {
                     if self.is_peer(peer) && !self.recovery.replied.contains(peer) {
-                        self.outbox.send(peer, request.clone());
+                        self.outbox.send_message(peer, request.clone());
                     }
                 }
             }

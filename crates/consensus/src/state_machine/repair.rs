@@ -81,7 +81,7 @@ impl Core {
         if fetch.next_attempt_at <= self.now {
             let peer = self.choose_repair_peer()?;
             self.counters.repair_request_count += 1;
-            self.outbox.send(peer, Message::BlockRequest(gap.block_id));
+            self.outbox.send_message(peer, Message::BlockRequest(gap.block_id));
             fetch.attempt_count += 1;
             fetch.next_attempt_at = self.now + self.protocol.window_timeout / 4;
         }
@@ -100,13 +100,16 @@ impl Core {
         let certificate = &self.state.highest_certificate;
         let window = self.state.get_window();
         let certified = (certificate.get_block_id(), certificate.get_slot(), true);
-        let orphans =
-            self.orphans.iter().rev().map(|orphan| (orphan.block.id(), orphan.block.header().slot, false));
+        let orphans = self
+            .orphans
+            .iter()
+            .rev()
+            .map(|orphan| (orphan.block.get_id(), orphan.block.get_header().slot, false));
         let orphans = orphans.filter(|(_, slot, _)| (window..=window + 1).contains(&get_window(*slot)));
         let restart_block = self.get_restart_block().map(|ack| (ack.block_id, ack.slot, false));
         std::iter::once(certified).chain(restart_block).chain(orphans).find_map(
             |(block_id, slot, is_certified)| {
-                let lowest = self.orphans.iter_chain(block_id).last().map(|orphan| orphan.block.header());
+                let lowest = self.orphans.iter_chain(block_id).last().map(|orphan| orphan.block.get_header());
                 let (block_id, slot_bound) =
                     lowest.map_or((block_id, slot), |header| (header.parent_id, header.slot));
                 let is_missing = slot_bound > self.tree.get_base().slot && self.tree.get(block_id).is_none();
@@ -134,7 +137,7 @@ impl Core {
         let in_memory = in_memory.take_while(|node| node.height >= first_in_memory);
         let proposals: Vec<_> = in_memory.map(|node| node.get_proposal().clone()).collect();
         let reply = RangeReply { first_height, block_count, first_stored_height, tip_height: tip.height };
-        self.outbox.send(to, Message::RangeReply(reply));
+        self.outbox.send_message(to, Message::RangeReply(reply));
         if first_height < first_in_memory {
             self.outbox.push(Output::ServeStored { to, heights: first_height..first_in_memory });
         }

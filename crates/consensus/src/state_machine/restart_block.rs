@@ -34,7 +34,7 @@ impl Core {
         if self.voting.restart_ack_due_at <= self.now {
             self.voting.restart_ack_due_at = self.now + self.protocol.window_timeout;
             let sequence = self.outbox.request_persist();
-            self.send_after(sequence, Held::Message(Message::Ack(self.sign(ack))));
+            self.send_after(sequence, Held::Message(Message::Ack(self.sign_statement(ack))));
         }
         Some(self.voting.restart_ack_due_at)
     }

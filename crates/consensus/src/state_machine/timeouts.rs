@@ -19,7 +19,7 @@ const MAX_BACKOFF_STEPS: u32 = 13;
 /// Timeout certificates are kept for this many windows below the current one.
 const RETAINED_WINDOWS: u64 = 4;
 /// A leader's window is skipped outright only if the leader also signed nothing in this many windows, so a stall of
-/// the whole network skips nobody.
+/// the whole network skips no leader.
 const SILENT_WINDOWS: u64 = 2;
 
 #[derive(Clone, Default)]
@@ -99,10 +99,10 @@ impl Core {
         self.state.last_timeout_window = window;
         self.timer.backoff_steps += 1;
         self.counters.timeout_count += 1;
-        let reports_certificate = self.faults.enforces(SafetyRule::TimeoutReportsCertificate);
+        let reports_certificate = self.faults.enforces_rule(SafetyRule::TimeoutReportsCertificate);
         let high_slot =
             if reports_certificate { self.state.highest_certificate.get_slot() } else { Slot::GENESIS };
-        self.sign(Timeout { window, high_slot })
+        self.sign_statement(Timeout { window, high_slot })
     }
 
     fn compute_timeout(&self) -> Duration {
@@ -183,7 +183,9 @@ impl Core {
             self.timeouts.iter_claims(window).map(|(statement, _)| *statement).collect();
         let (mut signers, mut groups) = (Tally::new(stakes), Vec::new());
         for statement in statements {
-            let Some(aggregate) = self.timeouts.aggregate(&statement, |stake| stake > 0) else { continue };
+            let Some(aggregate) = self.timeouts.aggregate_parts(&statement, |stake| stake > 0) else {
+                continue;
+            };
             if aggregate.signers.iter().any(|signer| !signers.contains(signer)) {
                 signers.insert_all(stakes, aggregate.signers.iter());
                 groups.push((statement.high_slot, aggregate));
@@ -216,7 +218,7 @@ impl Core {
             && proof
                 .groups
                 .iter()
-                .all(|(slot, group)| self.verify(&Timeout { window, high_slot: *slot }, group));
+                .all(|(slot, group)| self.verify_aggregate(&Timeout { window, high_slot: *slot }, group));
         if !is_valid {
             self.counters.invalid_signature_count += 1;
             return;

@@ -44,7 +44,7 @@ impl Core {
         while self.can_sign() {
             // An ACK below the window of the highest certificate cannot help any later block.
             let mut lowest_slot = get_first_slot(get_window(self.state.highest_certificate.get_slot()));
-            if self.faults.enforces(SafetyRule::AckSlotIncreases) {
+            if self.faults.enforces_rule(SafetyRule::AckSlotIncreases) {
                 lowest_slot = lowest_slot.max(get_next_slot(self.state.last_acked.slot)); // A1
             }
             let Some(node) = self.tree.iter_from(lowest_slot).find(|node| self.can_ack(node)) else { return };
@@ -53,17 +53,17 @@ impl Core {
             if let Some(node) = self.tree.get_mut(ack.block_id) {
                 node.is_acked = true;
             }
-            if !self.faults.enforces(SafetyRule::VoteNeedsCertificate) {
+            if !self.faults.enforces_rule(SafetyRule::VoteNeedsCertificate) {
                 self.mark_votable(ack.slot, ack.block_id);
             }
             let sequence = self.outbox.request_persist();
-            self.send_after(sequence, Held::Message(Message::Ack(self.sign(ack))));
+            self.send_after(sequence, Held::Message(Message::Ack(self.sign_statement(ack))));
         }
     }
 
     fn can_ack(&self, node: &Node) -> bool {
         let Some(parent) = self.tree.get(node.parent_id) else { return false };
-        if !self.faults.enforces(SafetyRule::AckSlotIncreases) && node.is_acked {
+        if !self.faults.enforces_rule(SafetyRule::AckSlotIncreases) && node.is_acked {
             return false;
         }
         let is_confirmed_proven = node.confirmed_height == parent.confirmed_height
@@ -72,14 +72,14 @@ impl Core {
             self.has_switch_proof(node, parent)
         } else {
             parent.id == self.state.last_acked.block_id
-                || !self.faults.enforces(SafetyRule::AckExtendsLastAck) // A2
+                || !self.faults.enforces_rule(SafetyRule::AckExtendsLastAck) // A2
         };
         is_confirmed_proven && is_justified && self.is_lockout_respected(node)
     }
 
     /// A3.
     fn has_switch_proof(&self, node: &Node, parent: &Node) -> bool {
-        let is_removed = |rule| !self.faults.enforces(rule);
+        let is_removed = |rule| !self.faults.enforces_rule(rule);
         let is_gap_justified = match self.timer.switch_slots.get(&(get_window(node.slot) - 1)) {
             Some(high_slot) => *high_slot <= parent.slot || is_removed(SafetyRule::ParentReachesHighSlot),
             None => is_removed(SafetyRule::GapNeedsTimeoutCertificate),
@@ -89,13 +89,14 @@ impl Core {
     }
 
     pub(super) fn is_lockout_respected(&self, node: &Node) -> bool {
-        self.state.tower.permits(&self.tree.get_lineage(node)) || !self.faults.enforces(SafetyRule::Lockout)
+        self.state.tower.permits_block(&self.tree.get_lineage(node))
+            || !self.faults.enforces_rule(SafetyRule::Lockout)
     }
 
     /// V1, for a certificate that we have just obtained.
     pub(super) fn mark_votable(&mut self, slot: Slot, block_id: BlockId) {
         if get_window(slot) > self.state.last_timeout_window
-            || !self.faults.enforces(SafetyRule::NoVoteAfterTimeout)
+            || !self.faults.enforces_rule(SafetyRule::NoVoteAfterTimeout)
         {
             self.voting.votable.entry((slot, block_id)).or_default();
         }
@@ -120,7 +121,7 @@ impl Core {
                 continue;
             }
             let sequence = sequence.unwrap_or_else(|| {
-                self.state.tower.adopt(&self.tree.get_lineage(node), self.protocol.tower_depth);
+                self.state.tower.adopt_tower(&self.tree.get_lineage(node), self.protocol.tower_depth);
                 self.outbox.request_persist()
             });
             self.voting.votable.insert(key, Some(sequence));
@@ -130,7 +131,7 @@ impl Core {
             self.voting.last_voted_slot = self.voting.last_voted_slot.max(Some(vote.slot));
 
             let vote = self.inject_dissent(vote);
-            self.send_after(sequence, Held::Vote(Message::Vote(self.sign(vote)), root_height));
+            self.send_after(sequence, Held::Vote(Message::Vote(self.sign_statement(vote)), root_height));
         }
     }
 

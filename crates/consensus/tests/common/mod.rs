@@ -65,14 +65,14 @@ impl Harness {
     }
 
     pub fn finish_start(self) -> Self {
-        let (validator_count, mut harness) = (self.committee.validator_count(), self);
-        harness.handle(Input::ReplayFinished);
+        let (validator_count, mut harness) = (self.committee.get_validator_count(), self);
+        harness.handle_input(Input::ReplayFinished);
         (1..validator_count as u16).for_each(|peer| harness.reply_to_restart(peer));
         assert_eq!(harness.core.get_status().recovery, RecoveryPhase::Active);
         harness
     }
 
-    pub fn restore(&self, restore: Restore) -> Result<Core, RestoreError> {
+    pub fn restore_state(&self, restore: Restore) -> Result<Core, RestoreError> {
         let config = Config::new(self.protocol.clone(), ValidatorId(0), NONCE);
         Core::new(config, Arc::new(self.build_authenticator(0)), restore, Duration::ZERO)
     }
@@ -85,7 +85,7 @@ impl Harness {
             timeout_certificate: None,
             history: Default::default(),
         };
-        self.receive(peer, Message::RestartReply(Arc::new(reply)));
+        self.receive_message(peer, Message::RestartReply(Arc::new(reply)));
     }
 
     pub fn get_genesis_id(&self) -> BlockId {
@@ -96,19 +96,19 @@ impl Harness {
         CommitteeAuthenticator::new(self.committee.clone(), build_keys(validator))
     }
 
-    pub fn sign<S: Statement>(&self, signer: u16, statement: S) -> Signed<S> {
+    pub fn sign_statement<S: Statement>(&self, signer: u16, statement: S) -> Signed<S> {
         let digest = statement.compute_digest(&self.protocol.get_chain_id());
         let share = self.build_authenticator(signer).sign_share(S::DOMAIN, &digest);
         Signed { statement, signature: PartialSignature::Share(ValidatorId(signer), share) }
     }
 
-    pub fn aggregate<S: Statement>(
+    pub fn aggregate_shares<S: Statement>(
         &self,
         signers: impl IntoIterator<Item = u16>,
         statement: S,
     ) -> QuorumSignature {
         let shares: Vec<_> =
-            signers.into_iter().map(|signer| self.sign(signer, statement).signature).collect();
+            signers.into_iter().map(|signer| self.sign_statement(signer, statement).signature).collect();
         self.build_authenticator(0).combine_parts(&shares.iter().collect::<Vec<_>>()).unwrap()
     }
 
@@ -116,9 +116,10 @@ impl Harness {
     pub fn build_template(&self, slot: u64, parent: Option<&Proposal>) -> BlockTemplate {
         BlockTemplate {
             slot: Slot(slot),
-            height: parent.map_or(0, |parent| parent.block.header().height) + 1,
-            parent_id: parent.map_or(self.get_genesis_id(), |parent| parent.block.id()),
-            confirmed_id: parent.map_or(self.get_genesis_id(), |parent| parent.block.header().confirmed_id),
+            height: parent.map_or(0, |parent| parent.block.get_header().height) + 1,
+            parent_id: parent.map_or(self.get_genesis_id(), |parent| parent.block.get_id()),
+            confirmed_id: parent
+                .map_or(self.get_genesis_id(), |parent| parent.block.get_header().confirmed_id),
             max_payload_bytes: 0,
             pending_ancestors: Vec::new(),
         }
@@ -131,34 +132,37 @@ impl Harness {
         let payload = if entry_length == 0 { Bytes::new() } else { payload.finish() };
         let block = template.build_block(&self.protocol.get_chain_id(), payload, 0).unwrap();
         let leader = self.protocol.get_base_leader(get_window(template.slot));
-        let signature = self.build_authenticator(leader.0).sign_proposal(block.id());
+        let signature = self.build_authenticator(leader.0).sign_proposal(block.get_id());
         Proposal { block, leader, signature, proofs: Arc::default() }
     }
 
     pub fn build_certificate(&self, proposal: &Proposal) -> Arc<BlockCertificate> {
         let ack = build_ack(proposal);
-        Arc::new(BlockCertificate::Acks(ack, self.aggregate(1..self.committee.validator_count() as u16, ack)))
+        Arc::new(BlockCertificate::Acks(
+            ack,
+            self.aggregate_shares(1..self.committee.get_validator_count() as u16, ack),
+        ))
     }
 
-    pub fn receive(&mut self, from: u16, message: Message) -> Vec<Output> {
-        self.handle(Input::Message { from: ValidatorId(from), message })
+    pub fn receive_message(&mut self, from: u16, message: Message) -> Vec<Output> {
+        self.handle_input(Input::Message { from: ValidatorId(from), message })
     }
 
     pub fn receive_proposal(&mut self, proposal: &Proposal) -> Vec<Output> {
-        self.handle(Input::Proposal { from: ValidatorId(1), proposal: proposal.clone() })
+        self.handle_input(Input::Proposal { from: ValidatorId(1), proposal: proposal.clone() })
     }
 
-    pub fn handle(&mut self, input: Input) -> Vec<Output> {
-        self.core.handle(self.now, input);
+    pub fn handle_input(&mut self, input: Input) -> Vec<Output> {
+        self.core.handle_input(self.now, input);
         let mut outputs = Vec::new();
         while let Some(output) = self.core.poll_output() {
             match &output {
                 Output::Persist { sequence, .. } => {
-                    self.core.handle(self.now, Input::Durable { sequence: *sequence })
+                    self.core.handle_input(self.now, Input::Durable { sequence: *sequence })
                 }
-                Output::Execute(block) => self.core.handle(
+                Output::Execute(block) => self.core.handle_input(
                     self.now,
-                    Input::Executed { block_id: block.id(), result_hash: Hash(block.id().0) },
+                    Input::Executed { block_id: block.get_id(), result_hash: Hash(block.get_id().0) },
                 ),
                 _ => {}
             }
@@ -169,12 +173,12 @@ impl Harness {
 
     pub fn advance_time(&mut self, milliseconds: u64) -> Vec<Output> {
         self.now += Duration::from_millis(milliseconds);
-        self.handle(Input::Tick)
+        self.handle_input(Input::Tick)
     }
 }
 
 pub fn build_ack(proposal: &Proposal) -> Ack {
-    Ack { slot: proposal.block.header().slot, block_id: proposal.block.id() }
+    Ack { slot: proposal.block.get_header().slot, block_id: proposal.block.get_id() }
 }
 
 pub fn list_broadcasts(outputs: &[Output]) -> Vec<&Message> {

@@ -42,8 +42,8 @@ mod tests {
     fn each_signature_gets_its_own_verdict() {
         let (key, domain, digest) = (SigningKey::from_seed([1; 32]), SigningDomain::Vote, [2; 32]);
         let check = SignatureCheck {
-            public_key: key.public_key(),
-            signature: key.sign(domain, &digest),
+            public_key: key.get_public_key(),
+            signature: key.sign_digest(domain, &digest),
             domain,
             digest,
         };

@@ -81,7 +81,7 @@ fn measure_executor(genesis: &Chain, blocks: &[Block], thread_counts: &[usize], 
                     let prepared =
                         PreparedBlock::with_verifier(&CHAIN_ID, block.clone(), strategy, accept_all);
                     stages[0].push(start_time.elapsed());
-                    let (_, report) = executor.execute(&prepared, false);
+                    let (_, report) = executor.execute_block(&prepared, false);
                     stages[2].push(report.run_duration);
                     stages[3].push(report.hash_duration);
                     parallel_count += usize::from(report.is_parallel);
@@ -89,8 +89,9 @@ fn measure_executor(genesis: &Chain, blocks: &[Block], thread_counts: &[usize], 
             });
             assert_eq!(*expected_result.get_or_insert(*executor.get_tip()), *executor.get_tip());
             executor.roll_back_to(genesis.result.block_id);
-            let [decode, signatures, run, hash] = stages
-                .map(|mut stage| get_percentile(&mut stage, 50).as_nanos() / blocks[0].entry_count() as u128);
+            let [decode, signatures, run, hash] = stages.map(|mut stage| {
+                get_percentile(&mut stage, 50).as_nanos() / blocks[0].get_entry_count() as u128
+            });
             let (name, percent) = (format!("{strategy:?}"), 100 * parallel_count / blocks.len());
             println!("{thread_count:7} {name:9} {percent:7}% {decode:12} {signatures:10} {run:7} {hash:7}");
         }
@@ -104,7 +105,7 @@ fn measure_guard(genesis: &Chain, snapshot_path: &std::path::Path, blocks: &[Blo
     let handle_event = move |event| {
         let GuardEvent::Executed(executed) = event else { panic!("event is {event:?}, expected Executed") };
         let applied_count =
-            executed.receipts.iter().filter(|receipt| receipt.code() == Code::Applied).count();
+            executed.receipts.iter().filter(|receipt| receipt.get_code() == Code::Applied).count();
         sender.send((Instant::now(), applied_count - 1)).unwrap();
     };
     let guard = Guard::start(config, CHAIN_ID, base, handle_event).unwrap();
@@ -112,9 +113,9 @@ fn measure_guard(genesis: &Chain, snapshot_path: &std::path::Path, blocks: &[Blo
     let get_submit_time = |index: usize| start_time + interval * index as u32;
     for (index, block) in blocks.iter().enumerate() {
         std::thread::sleep(get_submit_time(index).saturating_duration_since(Instant::now()));
-        guard.execute(block.clone()).unwrap();
+        guard.execute_block(block.clone()).unwrap();
         if let Some(root_index) = index.checked_sub(FINALITY_DEPTH) {
-            guard.finalize(blocks[root_index].id()).unwrap();
+            guard.finalize_block(blocks[root_index].get_id()).unwrap();
         }
     }
     let results: Vec<(Instant, usize)> = receiver.iter().take(blocks.len()).collect();

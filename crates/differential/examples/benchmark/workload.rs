@@ -62,13 +62,18 @@ impl WorkloadArguments {
             Some(TransactionBody::new(envelope, cosigners, instruction))
         });
         let entries: Vec<Vec<u8>> = (Vec::from_iter(bodies.take(self.blocks * block_size)).par_iter())
-            .map(|body| body.encode_signed(&CHAIN_ID, |wallet, id| derive_wallet_key(wallet).authorize(id)).1)
+            .map(|body| {
+                body.encode_signed(&CHAIN_ID, |wallet, id| {
+                    derive_wallet_key(wallet).authorize_transaction(id)
+                })
+                .1
+            })
             .collect();
         let mut tip = Chain { tables: Default::default(), ..*genesis };
         let blocks = entries.chunks(block_size).map(|entries| {
             let block = tip.build_block(entries);
             (tip.result.block_id, tip.slot, tip.height) =
-                (block.id(), block.header().slot, block.header().height);
+                (block.get_id(), block.get_header().slot, block.get_header().height);
             block
         });
         blocks.collect()

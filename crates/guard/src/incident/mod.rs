@@ -81,12 +81,12 @@ impl Incident {
         }
         Self {
             chain_id,
-            header: *block.header(),
-            payload: block.payload().clone(),
+            header: *block.get_header(),
+            payload: block.get_payload().clone(),
             parent: *executors.primary.get_tip(),
             inputs: EncodedState::new(
                 state.get_global(),
-                &state.extract_inputs(block.header().slot, prepared.as_entries()),
+                &state.extract_inputs(block.get_header().slot, prepared.as_entries()),
             ),
             primary: RecordedResult {
                 result_hash: executed.result.compute_hash(),

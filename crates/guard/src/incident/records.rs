@@ -143,7 +143,7 @@ impl EncodedTable {
     }
 
     /// Builds a table that is zero except for the encoded records.
-    fn expand<R: Pod>(&self) -> Result<Vec<R>, IncidentError> {
+    fn expand_records<R: Pod>(&self) -> Result<Vec<R>, IncidentError> {
         let (expected, actual) = (self.indexes.len() * size_of::<R>(), self.records.len());
         if actual != expected {
             return Err(to_malformed(format!("a table has {actual} bytes, expected {expected}")));
@@ -193,20 +193,20 @@ impl EncodedState {
         }
     }
 
-    pub(super) fn expand(&self) -> Result<StateTables, IncidentError> {
+    pub(super) fn expand_records(&self) -> Result<StateTables, IncidentError> {
         let markets = self.markets.iter().map(|(market, seats, orders)| {
             Ok(MarketTables {
                 market: bytemuck::cast(*market),
-                seats: seats.expand()?,
-                orders: orders.expand()?,
+                seats: seats.expand_records()?,
+                orders: orders.expand_records()?,
             })
         });
         Ok(StateTables {
             global: bytemuck::cast(self.global),
-            wallets: self.wallets.expand()?,
-            accounts: self.accounts.expand()?,
-            assets: self.assets.expand()?,
-            holds: self.holds.expand()?,
+            wallets: self.wallets.expand_records()?,
+            accounts: self.accounts.expand_records()?,
+            assets: self.assets.expand_records()?,
+            holds: self.holds.expand_records()?,
             markets: markets.collect::<Result<_, IncidentError>>()?,
         })
     }

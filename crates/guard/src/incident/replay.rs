@@ -49,16 +49,16 @@ pub struct ReceiptDifference {
 
 impl Incident {
     /// Runs the block serially on the recorded prior values.
-    pub fn replay(&self) -> Result<ReplayReport, IncidentError> {
+    pub fn replay_incident(&self) -> Result<ReplayReport, IncidentError> {
         let block = Block::new(&self.chain_id, self.header, self.payload.clone()).map_err(to_malformed)?;
         let (actual, expected) = (self.header.parent_id, self.parent.block_id);
         if actual != expected {
             return Err(to_malformed(format!("parent_id is {actual}, expected {expected}")));
         }
-        let mut tables = self.inputs.expand()?;
+        let mut tables = self.inputs.expand_records()?;
         let mut executor = Executor::new(State::new(&tables).map_err(to_malformed)?, self.parent);
         let prepared = PreparedBlock::new(&self.chain_id, block, Strategy::Serial);
-        let (replayed, _) = executor.execute(&prepared, true);
+        let (replayed, _) = executor.execute_block(&prepared, true);
         tables.apply_delta(&replayed.delta);
 
         let decode_receipts = |bytes: &[u8]| ReceiptList::decode(bytes.to_vec()).map_err(to_malformed);
@@ -71,7 +71,7 @@ impl Incident {
         let first_differing_transaction = first_index.map(|index| {
             let describe_receipt = |receipts: &ReceiptList| {
                 let receipt = receipts.get(index as usize)?;
-                Some(format!("{:?} {:?}", receipt.code(), receipt.iter_events().collect::<Vec<_>>()))
+                Some(format!("{:?} {:?}", receipt.get_code(), receipt.iter_events().collect::<Vec<_>>()))
             };
             let transaction =
                 prepared.as_entries().get(index as usize).and_then(|entry| entry.as_transaction());
@@ -80,7 +80,7 @@ impl Incident {
                 transaction_id: replayed
                     .receipts
                     .get(index as usize)
-                    .map(|receipt| receipt.id())
+                    .map(|receipt| receipt.get_id())
                     .unwrap_or_default(),
                 transaction: transaction
                     .map(|verified| format!("{:?} {:?}", verified.body.envelope, verified.body.instruction)),
@@ -94,7 +94,7 @@ impl Incident {
         };
         Ok(ReplayReport {
             slot: self.header.slot,
-            block_id: replayed.block.id(),
+            block_id: replayed.block.get_id(),
             primary_result_hash: self.primary.result_hash,
             auditor_result_hash: self.auditor.as_ref().ok().map(|result| result.result_hash),
             auditor_refusal: self.auditor.as_ref().err().cloned(),

@@ -53,12 +53,12 @@ fn start_with_fault(kind: &str) -> (TestGuard, Chain) {
 
 fn replay_incident(test: &TestGuard, slot: Slot) -> ReplayReport {
     let bytes = std::fs::read(test.directory.path().join(format!("incidents/slot-{slot}.incident"))).unwrap();
-    Incident::decode(&bytes).unwrap().replay().unwrap()
+    Incident::decode(&bytes).unwrap().replay_incident().unwrap()
 }
 
 #[track_caller]
 fn assert_veto_settles(test: &TestGuard, expected: &ExecutedBlock) {
-    let events = test.execute(expected);
+    let events = test.execute_block(expected);
     let [
         GuardEvent::Veto { auditor_result_hash, .. },
         GuardEvent::Settled { result_hash, .. },
@@ -96,7 +96,7 @@ fn a_race_gives_every_validator_the_same_wrong_result_and_recurs() {
         let mut wrong_hashes = Vec::new();
         for seed in 0..12 {
             let expected = append_random_block(&mut chain, seed);
-            let events = test.execute(&expected);
+            let events = test.execute_block(&expected);
             let Some(GuardEvent::Executed(actual)) = events.last() else { panic!("events are {events:?}") };
             assert_same_result(actual, &expected);
             if events.len() > 1 {
@@ -136,7 +136,7 @@ fn a_persistent_bug_halts_and_its_bundle_names_the_first_differing_transaction()
     ] {
         let (test, mut chain) = start_with_fault(kind);
         let (parent, expected) = (chain.clone(), append_target_block(&mut chain));
-        let events = test.execute(&expected);
+        let events = test.execute_block(&expected);
         let [GuardEvent::Veto { auditor_result_hash, .. }, GuardEvent::Halted(reason)] = &events[..] else {
             panic!("{kind}: events are {events:?}, expected Veto and Halted");
         };
@@ -157,7 +157,7 @@ fn a_persistent_bug_halts_and_its_bundle_names_the_first_differing_transaction()
             assert_eq!(keys, [RecordKey::Account(get_account(2, 1).0)]);
         }
 
-        assert!(test.execute(&expected).is_empty(), "{kind}: a halted guard executes nothing");
+        assert!(test.execute_block(&expected).is_empty(), "{kind}: a halted guard executes nothing");
         test.assert_tip(&parent);
         TestGuard::start(&parent).assert_executes(&expected);
     }
@@ -168,7 +168,7 @@ fn without_the_gate_a_race_releases_a_wrong_result() {
     let (test, mut chain) = start_with_fault("scheduler-race");
     inject_fault(&test, "remove-gate", Slot(0), None);
     let expected = append_target_block(&mut chain);
-    let events = test.execute(&expected);
+    let events = test.execute_block(&expected);
     let [GuardEvent::Executed(actual)] = &events[..] else {
         panic!("events are {events:?}, expected Executed")
     };
@@ -182,7 +182,7 @@ fn a_recheck_that_finds_another_result_halts() {
     let executed = append_target_block(&mut chain);
     test.assert_executes(&executed);
     inject_fault(&test, "program-bug", Slot(0), None);
-    test.guard.recheck(executed.block.id()).unwrap();
+    test.guard.recheck_block(executed.block.get_id()).unwrap();
     assert!(matches!(test.take_events()[..], [GuardEvent::Veto { .. }, GuardEvent::Halted(_)]));
 }
 
@@ -203,7 +203,7 @@ fn an_unknown_fault_name_is_refused() {
 #[test]
 fn the_bundle_format_matches_its_fixture() {
     let (test, mut chain) = start_with_fault("lost-write");
-    test.execute(&append_target_block(&mut chain));
+    test.execute_block(&append_target_block(&mut chain));
     let bytes = std::fs::read(test.directory.path().join("incidents/slot-5.incident")).unwrap();
     assert!(bytes == crate::incidents::FIXTURE);
 }

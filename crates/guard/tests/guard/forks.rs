@@ -12,7 +12,7 @@ fn queued_blocks_execute_in_order() {
     let test = TestGuard::start(&chain);
     let mut expected: Vec<_> = (0..12).map(|seed| append_random_block(&mut chain, seed)).collect();
     expected.push(append_block(&mut chain, &[]));
-    expected.iter().for_each(|executed| test.guard.execute(executed.block.clone()).unwrap());
+    expected.iter().for_each(|executed| test.guard.execute_block(executed.block.clone()).unwrap());
     let events = test.take_events();
     assert_eq!(events.len(), expected.len());
     for (event, expected) in events.iter().zip(&expected) {
@@ -36,12 +36,12 @@ fn forks_alternate_until_one_is_finalized() {
         test.assert_executes(&append_random_block(&mut abandoned, 100 + round));
     }
     test.assert_executes(&append_random_block(&mut abandoned, 200));
-    test.guard.finalize(kept.result.block_id).unwrap();
+    test.guard.finalize_block(kept.result.block_id).unwrap();
     test.assert_tip(&kept);
 
     let orphan = append_random_block(&mut abandoned, 201);
     assert!(
-        matches!(test.execute(&orphan)[..], [GuardEvent::Discarded { block_id }] if block_id == orphan.block.id())
+        matches!(test.execute_block(&orphan)[..], [GuardEvent::Discarded { block_id }] if block_id == orphan.block.get_id())
     );
     let child = append_random_block(&mut kept, 3);
     test.assert_executes(&child);
@@ -55,17 +55,17 @@ fn one_recheck_settles_a_block_and_keeps_the_tip() {
     let test = TestGuard::start(&chain);
     let blocks: Vec<_> = (0..4).map(|seed| append_random_block(&mut chain, seed)).collect();
     blocks.iter().for_each(|executed| test.assert_executes(executed));
-    test.guard.finalize(blocks[0].block.id()).unwrap();
+    test.guard.finalize_block(blocks[0].block.get_id()).unwrap();
     for _ in 0..2 {
-        test.guard.recheck(blocks[1].block.id()).unwrap();
-        let expected = (blocks[1].block.id(), blocks[1].result.compute_hash());
+        test.guard.recheck_block(blocks[1].block.get_id()).unwrap();
+        let expected = (blocks[1].block.get_id(), blocks[1].result.compute_hash());
         assert!(matches!(test.take_events()[..],
             [GuardEvent::Settled { block_id, result_hash }] if (block_id, result_hash) == expected));
     }
     let status = test.guard.get_status();
     assert_eq!((status.recheck_count, status.is_serial), (1, false));
     test.assert_tip(&chain);
-    test.guard.recheck(blocks[0].block.id()).unwrap();
+    test.guard.recheck_block(blocks[0].block.get_id()).unwrap();
     assert!(matches!(test.take_events()[..], [GuardEvent::Discarded { .. }]));
 }
 
@@ -92,7 +92,7 @@ fn proof_requests_cannot_fill_the_queue_for_blocks() {
     test.guard.prove_account(AccountId(0), move |_| assert!(blocked.recv().is_err())).unwrap();
     let refusal = (0..4_096).find_map(|_| test.guard.prove_account(AccountId(0), drop).err());
     assert_eq!(refusal, Some(CommandError::QueueFull));
-    assert_eq!(test.guard.execute(append_block(&mut chain, &[]).block), Ok(()));
+    assert_eq!(test.guard.execute_block(append_block(&mut chain, &[]).block), Ok(()));
     drop(release);
 }
 
@@ -104,7 +104,7 @@ fn an_invalid_signature_is_rejected_in_blocks_of_every_size() {
         let mut entries = chain.sign_all(Signing::Real, vec![(1, Instruction::Noop); entry_count]);
         *entries[entry_count - 1].last_mut().unwrap() ^= 1;
         let expected = append_block(&mut chain, &entries);
-        assert_eq!(expected.receipts.get(entry_count - 1).unwrap().code(), Code::InvalidSignature);
+        assert_eq!(expected.receipts.get(entry_count - 1).unwrap().get_code(), Code::InvalidSignature);
         test.assert_executes(&expected);
     }
 }

@@ -6,7 +6,7 @@ pub const FIXTURE: &[u8] = include_bytes!("../data/lost-write.incident");
 
 #[test]
 fn a_stored_bundle_replays() {
-    let report = Incident::decode(FIXTURE).unwrap().replay().unwrap();
+    let report = Incident::decode(FIXTURE).unwrap().replay_incident().unwrap();
     assert_eq!(report.first_differing_transaction.unwrap().index, 1);
     assert!(report.replay_matches_auditor && !report.replay_matches_primary);
 }

@@ -26,9 +26,9 @@ pub fn build_genesis() -> Chain {
 
 /// Builds a child of `chain` with `entries`, advances `chain`, and returns the correct result.
 pub fn append_block(chain: &mut Chain, entries: &[Vec<u8>]) -> ExecutedBlock {
-    let executed =
-        ExecutorPair::new(chain.clone(), Signing::Real).execute(chain.build_block(entries), Strategy::Serial);
-    chain.advance(&executed);
+    let executed = ExecutorPair::new(chain.clone(), Signing::Real)
+        .execute_block(chain.build_block(entries), Strategy::Serial);
+    chain.advance_chain(&executed);
     executed
 }
 
@@ -75,14 +75,14 @@ impl TestGuard {
         self.events.try_iter().collect()
     }
 
-    pub fn execute(&self, expected: &ExecutedBlock) -> Vec<GuardEvent> {
-        self.guard.execute(expected.block.clone()).unwrap();
+    pub fn execute_block(&self, expected: &ExecutedBlock) -> Vec<GuardEvent> {
+        self.guard.execute_block(expected.block.clone()).unwrap();
         self.take_events()
     }
 
     #[track_caller]
     pub fn assert_executes(&self, expected: &ExecutedBlock) {
-        match &self.execute(expected)[..] {
+        match &self.execute_block(expected)[..] {
             [GuardEvent::Executed(actual)] => assert_same_result(actual, expected),
             events => panic!("events are {events:?}, expected one Executed"),
         }

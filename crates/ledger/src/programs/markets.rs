@@ -5,8 +5,8 @@ use mesa_types::transaction::EVENT_COST;
 use mesa_types::{AccountId, Code, Funding, MarketId, Quote, SelfTrade, Side, Slot, TimeInForce};
 use parking_lot::MutexGuard;
 
-use super::matching::{self, compute_payment, crosses, get_funds, get_opposite};
-use super::{Context, Failure, Outcome, require};
+use super::matching::{self, compute_payment, crosses_price, get_funds, get_opposite};
+use super::{Context, Failure, Outcome, require_condition};
 use crate::book::Book;
 use crate::fault::LedgerFault;
 
@@ -22,8 +22,8 @@ enum Source {
 
 /// Validates `quote` and returns its requirement.
 fn check_quote(market: &Market, quote: &Quote) -> Result<u64, Code> {
-    require(quote.quantity != 0, Code::InvalidAmount)?;
-    require(quote.price != 0 && quote.price.is_multiple_of(market.tick_size), Code::InvalidPrice)?;
+    require_condition(quote.quantity != 0, Code::InvalidAmount)?;
+    require_condition(quote.price != 0 && quote.price.is_multiple_of(market.tick_size), Code::InvalidPrice)?;
     quote.quantity.checked_mul(quote.price.max(market.lot_size)).ok_or(Code::Overflow)?;
     Ok(compute_payment(market, quote.side, quote.price, quote.quantity))
 }
@@ -39,31 +39,36 @@ impl<'a> Context<'a> {
 
     /// Returns the account of a deposit or withdrawal, and the side that pays with its asset.
     fn check_seat_transfer(&self, book: &Book, id: AccountId, amount: u64) -> Result<(Account, Side), Code> {
-        require(amount != 0, Code::InvalidAmount)?;
+        require_condition(amount != 0, Code::InvalidAmount)?;
         let account = self.state.get_account(id)?;
-        require(account.wallet == self.get_sender(), Code::NotAuthorized)?;
+        require_condition(account.wallet == self.get_sender(), Code::NotAuthorized)?;
         let Market { base_asset, quote_asset, .. } = book.as_tables().market;
-        require(account.asset == base_asset || account.asset == quote_asset, Code::AssetMismatch)?;
+        require_condition(account.asset == base_asset || account.asset == quote_asset, Code::AssetMismatch)?;
         Ok((account, if account.asset == base_asset { Side::Sell } else { Side::Buy }))
     }
 
-    pub(super) fn deposit(&mut self, market: MarketId, id: AccountId, amount: u64) -> Result<(), Code> {
+    pub(super) fn deposit_funds(&mut self, market: MarketId, id: AccountId, amount: u64) -> Result<(), Code> {
         let mut book = self.lock_book(market)?;
         let (account, side) = self.check_seat_transfer(&book, id, amount)?;
-        require(account.get_available() >= amount, Code::InsufficientFunds)?;
-        self.emit(self.state.debit(id, amount));
+        require_condition(account.get_available() >= amount, Code::InsufficientFunds)?;
+        self.emit_event(self.state.debit_account(id, amount));
         let seat_index = self.find_seat(&book).unwrap_or_else(|_| book.append_seat(account.wallet));
         book.update_seat(seat_index, |seat| *get_funds(seat, side).0 += amount);
         Ok(())
     }
 
-    pub(super) fn withdraw(&mut self, market: MarketId, id: AccountId, amount: u64) -> Result<(), Code> {
+    pub(super) fn withdraw_funds(
+        &mut self,
+        market: MarketId,
+        id: AccountId,
+        amount: u64,
+    ) -> Result<(), Code> {
         let mut book = self.lock_book(market)?;
         let (_, side) = self.check_seat_transfer(&book, id, amount)?;
         let seat_index = self.find_seat(&book)?;
-        require(get_free(&book, seat_index, side) >= amount, Code::InsufficientFunds)?;
+        require_condition(get_free(&book, seat_index, side) >= amount, Code::InsufficientFunds)?;
         book.update_seat(seat_index, |seat| *get_funds(seat, side).0 -= amount);
-        self.emit(self.state.credit(id, amount));
+        self.emit_event(self.state.credit_account(id, amount));
         Ok(())
     }
 
@@ -79,11 +84,17 @@ impl<'a> Context<'a> {
             let seat_index = self.find_seat(book)?;
             return Ok((Source::Seat(seat_index), get_free(book, seat_index, side)));
         };
-        require(time_in_force == TimeInForce::Ioc, Code::InvalidParameter)?;
+        require_condition(time_in_force == TimeInForce::Ioc, Code::InvalidParameter)?;
         let (base, quote) = (self.state.get_account(base_account)?, self.state.get_account(quote_account)?);
-        require(base.wallet == self.get_sender() && quote.wallet == self.get_sender(), Code::NotAuthorized)?;
+        require_condition(
+            base.wallet == self.get_sender() && quote.wallet == self.get_sender(),
+            Code::NotAuthorized,
+        )?;
         let market = &book.as_tables().market;
-        require(base.asset == market.base_asset && quote.asset == market.quote_asset, Code::AssetMismatch)?;
+        require_condition(
+            base.asset == market.base_asset && quote.asset == market.quote_asset,
+            Code::AssetMismatch,
+        )?;
         Ok(match side {
             Side::Buy => {
                 (Source::Accounts { paying: quote_account, receiving: base_account }, quote.get_available())
@@ -107,15 +118,21 @@ impl<'a> Context<'a> {
         let (source, funds) = self.check_funding(book, quote.side, time_in_force, funding)?;
         let can_rest = time_in_force != TimeInForce::Ioc;
         if can_rest && let Source::Seat(seat_index) = source {
-            require(book.find_order(seat_index, quote.client_order_id).is_none(), Code::DuplicateOrderId)?;
+            require_condition(
+                book.find_order(seat_index, quote.client_order_id).is_none(),
+                Code::DuplicateOrderId,
+            )?;
             let has_capacity = book.count_orders() < MAX_MARKET_ORDERS
                 && book.get_seat(seat_index).order_count < MAX_SEAT_ORDERS;
-            require(has_capacity, Code::LimitExceeded)?;
+            require_condition(has_capacity, Code::LimitExceeded)?;
         }
-        require(funds >= requirement, Code::InsufficientFunds)?;
+        require_condition(funds >= requirement, Code::InsufficientFunds)?;
         if time_in_force == TimeInForce::PostOnly {
             let best = book.iter_orders(get_opposite(quote.side)).next();
-            require(best.is_none_or(|(_, order)| !crosses(&quote, order.price)), Code::WouldCross)?;
+            require_condition(
+                best.is_none_or(|(_, order)| !crosses_price(&quote, order.price)),
+                Code::WouldCross,
+            )?;
         }
 
         let result =
@@ -127,8 +144,8 @@ impl<'a> Context<'a> {
                 *get_funds(seat, get_opposite(quote.side)).0 += result.received;
             }),
             Source::Accounts { paying, receiving } => {
-                self.emit(self.state.debit(paying, result.paid));
-                self.emit(self.state.credit(receiving, result.received));
+                self.emit_event(self.state.debit_account(paying, result.paid));
+                self.emit_event(self.state.credit_account(receiving, result.received));
             }
         }
         if can_rest
@@ -144,7 +161,7 @@ impl<'a> Context<'a> {
         if quote.quantity > 1 && self.state.fault.try_fire(LedgerFault::WrongRemainder) {
             quote.quantity -= 1;
         }
-        self.emit(matching::rest(book, seat_index, &quote));
+        self.emit_event(matching::rest_quote(book, seat_index, &quote));
     }
 
     pub(super) fn cancel_order(&mut self, market: MarketId, client_order_id: u64) -> Result<(), Code> {
@@ -152,7 +169,7 @@ impl<'a> Context<'a> {
         let order_index = (book.find_seat(self.get_sender()))
             .and_then(|seat_index| book.find_order(seat_index, client_order_id))
             .ok_or(Code::UnknownOrder)?;
-        self.emit(matching::cancel(&mut book, order_index));
+        self.emit_event(matching::cancel_order(&mut book, order_index));
         Ok(())
     }
 
@@ -167,8 +184,8 @@ impl<'a> Context<'a> {
                 let requirement = check_quote(&book.as_tables().market, quote)?;
                 let is_unique =
                     quotes[..index].iter().all(|earlier| earlier.client_order_id != quote.client_order_id);
-                require(is_unique, Code::DuplicateOrderId)?;
-                require(other_order_count + index < MAX_MARKET_ORDERS, Code::LimitExceeded)?;
+                require_condition(is_unique, Code::DuplicateOrderId)?;
+                require_condition(other_order_count + index < MAX_MARKET_ORDERS, Code::LimitExceeded)?;
                 let funds = &mut funds_by_side[quote.side as usize];
                 *funds = funds.checked_sub(requirement).ok_or(Code::InsufficientFunds)?;
                 Ok(())
@@ -210,6 +227,6 @@ fn find_crossing_quote(book: &Book, seat_index: u32, quotes: &[Quote]) -> Option
             best_sell = Some(best_sell.map_or(quote.price, |price| price.min(quote.price)));
             best_buy
         };
-        opposite_price.is_some_and(|price| crosses(quote, price))
+        opposite_price.is_some_and(|price| crosses_price(quote, price))
     })
 }

@@ -14,7 +14,7 @@ pub(super) fn get_opposite(side: Side) -> Side {
 }
 
 /// Whether `quote` crosses an order of the other side at `resting_price`.
-pub(super) fn crosses(quote: &Quote, resting_price: u64) -> bool {
+pub(super) fn crosses_price(quote: &Quote, resting_price: u64) -> bool {
     if quote.side == Side::Buy { quote.price >= resting_price } else { quote.price <= resting_price }
 }
 
@@ -36,7 +36,7 @@ fn describe_order(book: &Book, order: &Order, quantity: u64) -> OrderChange {
     OrderChange { market: book.id, wallet, client_order_id, side: order.get_side(), price, quantity }
 }
 
-pub(super) fn rest(book: &mut Book, seat_index: u32, quote: &Quote) -> Event {
+pub(super) fn rest_quote(book: &mut Book, seat_index: u32, quote: &Quote) -> Event {
     let Quote { client_order_id, side, price, quantity } = *quote;
     let requirement = compute_payment(&book.as_tables().market, side, price, quantity);
     book.update_seat(seat_index, |seat| {
@@ -59,7 +59,7 @@ pub(super) fn rest(book: &mut Book, seat_index: u32, quote: &Quote) -> Event {
     Event::OrderPlaced(describe_order(book, &order, quantity))
 }
 
-pub(super) fn cancel(book: &mut Book, order_index: u32) -> Event {
+pub(super) fn cancel_order(book: &mut Book, order_index: u32) -> Event {
     let order = book.get_order(order_index);
     let amount = compute_payment(&book.as_tables().market, order.get_side(), order.price, order.quantity);
     book.update_seat(order.seat, |seat| {
@@ -73,7 +73,7 @@ pub(super) fn cancel(book: &mut Book, order_index: u32) -> Event {
 }
 
 pub(super) fn cancel_all(book: &mut Book, seat_index: u32, events: &mut Vec<Event>) {
-    events.extend(book.list_seat_orders(seat_index).into_iter().map(|index| cancel(book, index)));
+    events.extend(book.list_seat_orders(seat_index).into_iter().map(|index| cancel_order(book, index)));
 }
 
 /// The taker's side of a match.
@@ -98,14 +98,14 @@ pub(super) fn match_quote(
     for step_count in 0.. {
         let best = book.iter_orders(maker_side).next();
         let Some((index, order)) =
-            best.filter(|(_, order)| result.remainder > 0 && crosses(quote, order.price))
+            best.filter(|(_, order)| result.remainder > 0 && crosses_price(quote, order.price))
         else {
             break;
         };
         if step_count == MAX_MATCH_STEPS || order.wallet == taker && self_trade == SelfTrade::CancelTaking {
             result.remainder = 0;
         } else if order.wallet == taker {
-            events.push(cancel(book, index));
+            events.push(cancel_order(book, index));
         } else {
             let quantity = order.quantity.min(result.remainder);
             let remaining = order.quantity - quantity;

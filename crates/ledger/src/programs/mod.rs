@@ -72,7 +72,7 @@ impl From<Code> for Failure {
 
 type Outcome = Result<(), Failure>;
 
-fn require(condition: bool, code: Code) -> Result<(), Code> {
+fn require_condition(condition: bool, code: Code) -> Result<(), Code> {
     if condition { Ok(()) } else { Err(code) }
 }
 
@@ -82,8 +82,8 @@ impl State {
     pub fn prefetch_entry(&self, entry: &Entry) {
         if let Some(transaction) = entry.as_transaction() {
             transaction.visit_accesses(|resource, _| match resource {
-                Resource::Wallet(id) => self.wallets.prefetch(id.0),
-                Resource::Account(id) => self.accounts.prefetch(id.0),
+                Resource::Wallet(id) => self.wallets.prefetch_record(id.0),
+                Resource::Account(id) => self.accounts.prefetch_record(id.0),
                 _ => {}
             });
         }
@@ -118,19 +118,23 @@ impl State {
         let sender = context.check_rejection()?;
         self.wallets.write(context.get_sender().0, &Wallet { nonce: sender.nonce + 1, ..sender });
         context.take_fee()?;
-        require(transaction.is_declared, Code::UndeclaredResource)?;
+        require_condition(transaction.is_declared, Code::UndeclaredResource)?;
         match transaction.body.instruction {
             Instruction::Noop => {}
-            Instruction::Transfer { leg, .. } => context.transfer(leg)?,
-            Instruction::Settle { ref legs, .. } => context.settle(legs)?,
-            Instruction::Mint { asset, account, amount } => context.mint(asset, account, amount)?,
-            Instruction::Burn { asset, account, amount } => context.burn(asset, account, amount)?,
+            Instruction::Transfer { leg, .. } => context.transfer_funds(leg)?,
+            Instruction::Settle { ref legs, .. } => context.settle_legs(legs)?,
+            Instruction::Mint { asset, account, amount } => context.mint_funds(asset, account, amount)?,
+            Instruction::Burn { asset, account, amount } => context.burn_funds(asset, account, amount)?,
             Instruction::OpenWallet { .. }
             | Instruction::OpenAccount { .. }
             | Instruction::CreateAsset { .. }
             | Instruction::CreateMarket { .. } => return Ok(Some(transaction)),
-            Instruction::Deposit { market, account, amount } => context.deposit(market, account, amount)?,
-            Instruction::Withdraw { market, account, amount } => context.withdraw(market, account, amount)?,
+            Instruction::Deposit { market, account, amount } => {
+                context.deposit_funds(market, account, amount)?
+            }
+            Instruction::Withdraw { market, account, amount } => {
+                context.withdraw_funds(market, account, amount)?
+            }
             Instruction::PlaceOrder { market, quote, time_in_force, self_trade, funding } => {
                 context.place_order(market, quote, time_in_force, self_trade, funding)?;
             }
@@ -162,7 +166,7 @@ impl State {
         checkpoint.accounts.extend(&self.accounts, written);
 
         if let Some(treasury) = treasury {
-            output.events.push(self.credit(treasury, output.fee_total));
+            output.events.push(self.credit_account(treasury, output.fee_total));
         }
         for (index, hold) in expired {
             self.holds.get_mut().remove(index);
@@ -208,7 +212,7 @@ impl State {
     }
 
     #[inline]
-    fn debit(&self, id: AccountId, amount: u64) -> Event {
+    fn debit_account(&self, id: AccountId, amount: u64) -> Event {
         let mut change = self.lower_balance(id, amount);
         if self.fault.try_fire(LedgerFault::WrongReceipt) {
             change.balance += amount;
@@ -217,7 +221,7 @@ impl State {
     }
 
     #[inline]
-    fn credit(&self, id: AccountId, amount: u64) -> Event {
+    fn credit_account(&self, id: AccountId, amount: u64) -> Event {
         let mut account = self.read_account(id);
         account.balance += amount;
         if !self.fault.try_fire(LedgerFault::LostWrite) {
@@ -241,14 +245,14 @@ impl Context<'_> {
     }
 
     fn require_signer(&self, wallet: WalletId) -> Result<(), Code> {
-        require(
+        require_condition(
             wallet == self.get_sender() || self.transaction.body.cosigners.contains(&wallet),
             Code::NotAuthorized,
         )
     }
 
     #[inline]
-    fn emit(&mut self, event: Event) {
+    fn emit_event(&mut self, event: Event) {
         self.output.events.push(event);
     }
 
@@ -256,9 +260,9 @@ impl Context<'_> {
     fn check_rejection(&self) -> Result<Wallet, Code> {
         let VerifiedTransaction { body, sender_key, cosigner_keys, .. } = self.transaction;
         let (envelope, wallets, min_fee) = (&body.envelope, &self.state.wallets, self.state.global.min_fee);
-        require(self.slot <= envelope.expiry_slot, Code::Expired)?;
-        require(envelope.fee >= min_fee, Code::FeeTooLow)?;
-        require(body.iter_signers().all(|wallet| wallet.0 < wallets.len()), Code::UnknownSigner)?;
+        require_condition(self.slot <= envelope.expiry_slot, Code::Expired)?;
+        require_condition(envelope.fee >= min_fee, Code::FeeTooLow)?;
+        require_condition(body.iter_signers().all(|wallet| wallet.0 < wallets.len()), Code::UnknownSigner)?;
         let sender = wallets.read(envelope.wallet.0);
         let is_sender_authorized = *sender_key == sender.key
             || *sender_key == sender.trade_key
@@ -267,8 +271,8 @@ impl Context<'_> {
                 && body.instruction.permits_trade_key();
         let are_cosigners_authorized =
             body.cosigners.iter().zip(cosigner_keys).all(|(wallet, key)| wallets.read(wallet.0).key == *key);
-        require(is_sender_authorized && are_cosigners_authorized, Code::UnauthorizedKey)?;
-        require(envelope.nonce == sender.nonce && envelope.nonce != u64::MAX, Code::WrongNonce)?;
+        require_condition(is_sender_authorized && are_cosigners_authorized, Code::UnauthorizedKey)?;
+        require_condition(envelope.nonce == sender.nonce && envelope.nonce != u64::MAX, Code::WrongNonce)?;
         Ok(sender)
     }
 
@@ -279,9 +283,9 @@ impl Context<'_> {
             .ok_or(Code::InvalidFeeAccount)?;
         let amount = envelope.fee.min(account.get_available());
         if amount != 0 {
-            self.emit(Event::Fee(self.state.lower_balance(envelope.fee_account, amount)));
+            self.emit_event(Event::Fee(self.state.lower_balance(envelope.fee_account, amount)));
             self.output.fee_total += amount;
         }
-        require(amount == envelope.fee, Code::InsufficientFeeFunds)
+        require_condition(amount == envelope.fee, Code::InsufficientFeeFunds)
     }
 }

@@ -4,7 +4,7 @@ use mesa_types::receipt::HoldCloseReason;
 use mesa_types::state::{Account, Asset, Hold};
 use mesa_types::{AccountId, AssetId, Code, Event, Leg, Slot};
 
-use super::{Context, Failure, Outcome, require};
+use super::{Context, Failure, Outcome, require_condition};
 use crate::fault::LedgerFault;
 use crate::state::State;
 
@@ -14,29 +14,29 @@ impl Context<'_> {
     /// Returns the source account.
     #[inline]
     fn check_route(&self, leg: Leg) -> Result<Account, Code> {
-        require(leg.amount != 0, Code::InvalidAmount)?;
+        require_condition(leg.amount != 0, Code::InvalidAmount)?;
         let (from, to) = (self.state.get_account(leg.from)?, self.state.get_account(leg.to)?);
-        require(from.asset == to.asset, Code::AssetMismatch)?;
+        require_condition(from.asset == to.asset, Code::AssetMismatch)?;
         self.require_signer(from.wallet)?;
-        require(from.get_available() >= leg.amount, Code::InsufficientFunds)?;
+        require_condition(from.get_available() >= leg.amount, Code::InsufficientFunds)?;
         Ok(from)
     }
 
     #[inline]
     fn move_funds(&mut self, leg: Leg, created_amount: u64) {
-        self.emit(self.state.debit(leg.from, leg.amount));
-        self.emit(self.state.credit(leg.to, leg.amount + created_amount));
+        self.emit_event(self.state.debit_account(leg.from, leg.amount));
+        self.emit_event(self.state.credit_account(leg.to, leg.amount + created_amount));
     }
 
     #[inline]
-    pub(super) fn transfer(&mut self, leg: Leg) -> Result<(), Code> {
+    pub(super) fn transfer_funds(&mut self, leg: Leg) -> Result<(), Code> {
         self.check_route(leg)?;
         self.move_funds(leg, self.state.fault.is_armed(LedgerFault::CreateValue).into());
         Ok(())
     }
 
-    pub(super) fn settle(&mut self, legs: &[Leg]) -> Outcome {
-        require(!legs.is_empty(), Code::InvalidAmount)?;
+    pub(super) fn settle_legs(&mut self, legs: &[Leg]) -> Outcome {
+        require_condition(!legs.is_empty(), Code::InvalidAmount)?;
         let event_count = self.output.events.len();
         for (index, leg) in legs.iter().enumerate() {
             if let Err(code) = self.check_route(*leg) {
@@ -57,41 +57,51 @@ impl Context<'_> {
         account_id: AccountId,
         amount: u64,
     ) -> Result<(Asset, Account), Code> {
-        require(amount != 0, Code::InvalidAmount)?;
+        require_condition(amount != 0, Code::InvalidAmount)?;
         let asset = self.state.assets.get(asset_id.0).ok_or(Code::UnknownAsset)?;
         let account = self.state.get_account(account_id)?;
-        require(account.asset == asset_id, Code::AssetMismatch)?;
+        require_condition(account.asset == asset_id, Code::AssetMismatch)?;
         self.require_signer(asset.issuer)?;
         Ok((asset, account))
     }
 
-    pub(super) fn mint(&mut self, asset_id: AssetId, account_id: AccountId, amount: u64) -> Result<(), Code> {
+    pub(super) fn mint_funds(
+        &mut self,
+        asset_id: AssetId,
+        account_id: AccountId,
+        amount: u64,
+    ) -> Result<(), Code> {
         let (asset, _) = self.check_issuance(asset_id, account_id, amount)?;
         let supply = asset.supply.checked_add(amount).ok_or(Code::Overflow)?;
         self.state.assets.write(asset_id.0, &Asset { supply, ..asset });
-        self.emit(self.state.credit(account_id, amount));
+        self.emit_event(self.state.credit_account(account_id, amount));
         Ok(())
     }
 
-    pub(super) fn burn(&mut self, asset_id: AssetId, account_id: AccountId, amount: u64) -> Result<(), Code> {
+    pub(super) fn burn_funds(
+        &mut self,
+        asset_id: AssetId,
+        account_id: AccountId,
+        amount: u64,
+    ) -> Result<(), Code> {
         let (asset, account) = self.check_issuance(asset_id, account_id, amount)?;
         self.require_signer(account.wallet)?;
-        require(account.get_available() >= amount, Code::InsufficientFunds)?;
+        require_condition(account.get_available() >= amount, Code::InsufficientFunds)?;
         self.state.assets.write(asset_id.0, &Asset { supply: asset.supply - amount, ..asset });
-        self.emit(self.state.debit(account_id, amount));
+        self.emit_event(self.state.debit_account(account_id, amount));
         Ok(())
     }
 
     pub(super) fn place_hold(&mut self, leg: Leg, expiry_slot: Slot) -> Result<(), Code> {
         let source = self.check_route(leg)?;
-        require(expiry_slot >= self.slot, Code::HoldExpired)?;
-        require(source.wallet == self.get_sender(), Code::NotAuthorized)?;
+        require_condition(expiry_slot >= self.slot, Code::HoldExpired)?;
+        require_condition(source.wallet == self.get_sender(), Code::NotAuthorized)?;
         let mut holds = self.state.holds.lock();
-        require(holds.count_live() < MAX_LIVE_HOLDS, Code::LimitExceeded)?;
+        require_condition(holds.count_live() < MAX_LIVE_HOLDS, Code::LimitExceeded)?;
         let (Leg { from, to, amount }, hold_id) = (leg, self.transaction.body.envelope.nonce);
         self.state.accounts.write(from.0, &Account { held: source.held + amount, ..source });
         holds.insert(Hold { from, to, hold_id, amount, expiry_slot });
-        self.emit(Event::HoldPlaced { from, to, hold_id, amount, expiry_slot });
+        self.emit_event(Event::HoldPlaced { from, to, hold_id, amount, expiry_slot });
         Ok(())
     }
 
@@ -102,15 +112,15 @@ impl Context<'_> {
         captured_amount: Option<u64>,
     ) -> Result<(), Code> {
         let mut holds = self.state.holds.lock();
-        let (index, hold) = holds.find(key).ok_or(Code::UnknownHold)?;
+        let (index, hold) = holds.find_hold(key).ok_or(Code::UnknownHold)?;
         self.require_signer(self.state.get_account(hold.to)?.wallet)?;
         if let Some(amount) = captured_amount {
-            require(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
-            require((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
+            require_condition(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
+            require_condition((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
         }
         holds.remove(index);
         let reason = captured_amount.map_or(HoldCloseReason::Voided, |_| HoldCloseReason::Captured);
-        self.emit(self.state.close_hold(&hold, reason));
+        self.emit_event(self.state.close_hold(&hold, reason));
         if let Some(amount) = captured_amount {
             self.move_funds(Leg { from: hold.from, to: hold.to, amount }, 0);
         }

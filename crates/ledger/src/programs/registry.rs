@@ -7,7 +7,7 @@ use mesa_types::{
 };
 use parking_lot::Mutex;
 
-use super::{Context, require};
+use super::{Context, require_condition};
 use crate::book::Book;
 use crate::state::State;
 
@@ -21,34 +21,40 @@ pub(super) fn run(state: &mut State, body: &TransactionBody, events: &mut Vec<Ev
     let is_operator_signer = body.iter_signers().any(|wallet| wallet == state.global.operator);
     match body.instruction {
         Instruction::OpenWallet { key } => {
-            require(!is_weak_key(&key), Code::InvalidKey)?;
-            require(state.wallets.len().max(state.accounts.len()) < MAX_TABLE_RECORDS, Code::LimitExceeded)?;
+            require_condition(!is_weak_key(&key), Code::InvalidKey)?;
+            require_condition(
+                state.wallets.len().max(state.accounts.len()) < MAX_TABLE_RECORDS,
+                Code::LimitExceeded,
+            )?;
             let record = Wallet { key, last_account: AccountId::NONE, ..Wallet::default() };
             let wallet = WalletId(state.wallets.push(&record));
             events.push(Event::WalletOpened { wallet });
             events.push(append_account(state, wallet, AssetId::FEE));
         }
         Instruction::OpenAccount { wallet, asset } => {
-            require(wallet.0 < state.wallets.len(), Code::UnknownWallet)?;
-            require(asset.0 < state.assets.len(), Code::UnknownAsset)?;
+            require_condition(wallet.0 < state.wallets.len(), Code::UnknownWallet)?;
+            require_condition(asset.0 < state.assets.len(), Code::UnknownAsset)?;
             let is_new = state.iter_wallet_accounts(wallet).all(|(_, account)| account.asset != asset);
-            require(is_new, Code::AccountExists)?;
-            require(state.accounts.len() < MAX_TABLE_RECORDS, Code::LimitExceeded)?;
+            require_condition(is_new, Code::AccountExists)?;
+            require_condition(state.accounts.len() < MAX_TABLE_RECORDS, Code::LimitExceeded)?;
             events.push(append_account(state, wallet, asset));
         }
         Instruction::CreateAsset { issuer, decimals, symbol } => {
-            require(is_operator_signer, Code::NotAuthorized)?;
-            require(issuer.0 < state.wallets.len(), Code::UnknownWallet)?;
-            require(decimals <= MAX_DECIMALS && is_valid_symbol(&symbol), Code::InvalidParameter)?;
-            require(state.assets.len() < MAX_ASSETS, Code::LimitExceeded)?;
+            require_condition(is_operator_signer, Code::NotAuthorized)?;
+            require_condition(issuer.0 < state.wallets.len(), Code::UnknownWallet)?;
+            require_condition(decimals <= MAX_DECIMALS && is_valid_symbol(&symbol), Code::InvalidParameter)?;
+            require_condition(state.assets.len() < MAX_ASSETS, Code::LimitExceeded)?;
             let asset = AssetId(state.assets.push(&Asset { issuer, decimals, symbol, ..Asset::default() }));
             events.push(Event::AssetCreated { asset });
         }
         Instruction::CreateMarket { base_asset, quote_asset, tick_size, lot_size } => {
-            require(is_operator_signer, Code::NotAuthorized)?;
-            require(base_asset.max(quote_asset).0 < state.assets.len(), Code::UnknownAsset)?;
-            require(base_asset != quote_asset && tick_size != 0 && lot_size != 0, Code::InvalidParameter)?;
-            require(state.books.len() < MAX_MARKETS, Code::LimitExceeded)?;
+            require_condition(is_operator_signer, Code::NotAuthorized)?;
+            require_condition(base_asset.max(quote_asset).0 < state.assets.len(), Code::UnknownAsset)?;
+            require_condition(
+                base_asset != quote_asset && tick_size != 0 && lot_size != 0,
+                Code::InvalidParameter,
+            )?;
+            require_condition(state.books.len() < MAX_MARKETS, Code::LimitExceeded)?;
             let id = MarketId(state.books.len() as u32);
             let market = Market { base_asset, quote_asset, tick_size, lot_size, next_sequence: 0 };
             state.books.push(Mutex::new(Book::new(id, &MarketTables { market, ..MarketTables::default() })));
@@ -85,14 +91,14 @@ fn is_valid_symbol(symbol: &[u8; 16]) -> bool {
 
 impl Context<'_> {
     pub(super) fn rotate_key(&mut self, key: PublicKey) -> Result<(), Code> {
-        require(!is_weak_key(&key), Code::InvalidKey)?;
+        require_condition(!is_weak_key(&key), Code::InvalidKey)?;
         let (wallets, sender) = (&self.state.wallets, self.get_sender().0);
         wallets.write(sender, &Wallet { key, trade_key: PublicKey::ZERO, ..wallets.read(sender) });
         Ok(())
     }
 
     pub(super) fn set_trade_key(&mut self, trade_key: PublicKey) -> Result<(), Code> {
-        require(trade_key == PublicKey::ZERO || !is_weak_key(&trade_key), Code::InvalidKey)?;
+        require_condition(trade_key == PublicKey::ZERO || !is_weak_key(&trade_key), Code::InvalidKey)?;
         let (wallets, sender) = (&self.state.wallets, self.get_sender().0);
         wallets.write(sender, &Wallet { trade_key, ..wallets.read(sender) });
         Ok(())

@@ -96,7 +96,7 @@ impl ShardCollector {
                 return Err(ShardError::WrongSender { actual: sender });
             }
             FramePrefix::WholeCopy { header, signature } => {
-                (header.slot, header.compute_digest(&self.committee.chain_id()), Some(signature))
+                (header.slot, header.compute_digest(&self.committee.get_chain_id()), Some(signature))
             }
         };
         let version = self.find_or_insert_version(sender, slot, digest, signature)?;
@@ -118,7 +118,7 @@ impl ShardCollector {
         let &ShardHeader { leader, slot, .. } = header;
         let (proposal_length, data_shard_count) =
             (header.proposal_length as usize, usize::from(header.data_shard_count));
-        let validator_count = self.committee.validator_count();
+        let validator_count = self.committee.get_validator_count();
         let shard_count = usize::from(header.shard_count);
         let is_well_formed = index < shard_count
             && shard_count < validator_count
@@ -131,7 +131,7 @@ impl ShardCollector {
             return Err(ShardError::Malformed);
         }
 
-        let digest = header.compute_digest(&self.committee.chain_id());
+        let digest = header.compute_digest(&self.committee.get_chain_id());
         let version = self.find_or_insert_version(leader, slot, digest, Some(signature))?;
         let is_relay_due = sender == leader && !version.is_relayed;
         let is_needed = !version.is_complete && !version.shards.contains_key(&index);
@@ -186,7 +186,7 @@ impl ShardCollector {
     }
 
     fn check_admission(&self, leader: ValidatorId, slot: Slot) -> Result<(), ShardError> {
-        let is_peer = leader != self.own_id && leader.to_index() < self.committee.validator_count();
+        let is_peer = leader != self.own_id && leader.to_index() < self.committee.get_validator_count();
         if !is_peer || !(self.is_plausible)(leader, slot) {
             return Err(ShardError::Implausible { leader, slot });
         }

@@ -104,7 +104,7 @@ impl ProposalEncoder {
         mut send: impl FnMut(ValidatorId, Bytes),
     ) -> Result<(), reed_solomon_simd::Error> {
         let DisseminationConfig { committee, own_id, key, options } = &self.config;
-        let (validator_count, bytes) = (committee.validator_count(), &proposal.bytes);
+        let (validator_count, bytes) = (committee.get_validator_count(), &proposal.bytes);
         let mut peers = list_peers(*own_id, validator_count);
         if options.is_direct(validator_count, bytes.len()) {
             encode_direct(proposal, peers, send);
@@ -132,7 +132,8 @@ impl ProposalEncoder {
             data_shard_count: data_shard_count as u16,
             root: tree.get_root(),
         };
-        let signature = key.sign(SigningDomain::Shard, &header.compute_digest(&committee.chain_id()));
+        let signature =
+            key.sign_digest(SigningDomain::Shard, &header.compute_digest(&committee.get_chain_id()));
         // The next leader has a block to build, so it relays only if no other peer can.
         peers.sort_by_cached_key(|peer| (!is_connected(*peer), Some(*peer) == proposal.next_leader));
         for (index, (relay, shard)) in peers.into_iter().zip(shards).enumerate() {

@@ -72,7 +72,7 @@ struct SharedState {
 
 impl SharedState {
     fn send_frame(&self, peer: ValidatorId, frame: Bytes) {
-        self.network.send(peer, Channel::Shard, frame);
+        self.network.send_frame(peer, Channel::Shard, frame);
     }
 
     /// Our own proposals have their own queue and go first, so peers can neither displace nor starve them.
@@ -132,7 +132,7 @@ impl Disseminator {
     ) -> io::Result<Self> {
         let shared = Arc::new(SharedState {
             network,
-            peers: list_peers(config.own_id, config.committee.validator_count()),
+            peers: list_peers(config.own_id, config.committee.get_validator_count()),
             options: config.options.clone(),
             collector: Mutex::new(ShardCollector::new(config.committee.clone(), config.own_id, is_plausible)),
             deliver: Box::new(deliver),
@@ -151,7 +151,7 @@ impl Disseminator {
     }
 
     /// Sends this validator's proposal to all others without blocking. `next_leader` is served first.
-    pub fn disseminate(&self, slot: Slot, bytes: Bytes, next_leader: Option<ValidatorId>) {
+    pub fn disseminate_proposal(&self, slot: Slot, bytes: Bytes, next_leader: Option<ValidatorId>) {
         let (shared, proposal) = (&self.shared, OutgoingProposal { slot, bytes, next_leader });
         if shared.options.is_direct(shared.peers.len() + 1, proposal.bytes.len()) {
             encode_direct(&proposal, shared.peers.clone(), |peer, frame| shared.send_frame(peer, frame));

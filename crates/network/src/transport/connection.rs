@@ -121,7 +121,7 @@ impl Connection {
         while remaining_byte_count > 0 {
             let plaintext = reader.fill_buf()?;
             let length = plaintext.len();
-            self.reassembler.consume(plaintext, deliver).map_err(io::Error::other)?;
+            self.reassembler.consume_bytes(plaintext, deliver).map_err(io::Error::other)?;
             reader.consume(length);
             remaining_byte_count -= length;
         }

@@ -210,11 +210,11 @@ impl Connector {
             .max_blocking_threads(4)
             .build()
             .expect("the connector's runtime needs only an epoll instance");
-        runtime.block_on(self.serve(dial_requests));
+        runtime.block_on(self.serve_connections(dial_requests));
         runtime.shutdown_background();
     }
 
-    async fn serve(self, mut dial_requests: UnboundedReceiver<ValidatorId>) {
+    async fn serve_connections(self, mut dial_requests: UnboundedReceiver<ValidatorId>) {
         let listener = TcpListener::from_std(self.listener).expect("the listener is open and non-blocking");
         let mut inbound_handshakes: VecDeque<AbortHandle> = VecDeque::new();
         loop {

@@ -102,7 +102,7 @@ pub struct Reassembler {
 
 impl Reassembler {
     /// Consumes `input` and passes each completed frame to `deliver`.
-    pub fn consume(
+    pub fn consume_bytes(
         &mut self,
         mut input: &[u8],
         deliver: &mut impl FnMut(Channel, Bytes),
@@ -162,10 +162,10 @@ mod tests {
 
     use super::*;
 
-    fn reassemble(stream: &[u8], read_length: usize) -> Result<Vec<(Channel, Bytes)>, FramingError> {
+    fn reassemble_frames(stream: &[u8], read_length: usize) -> Result<Vec<(Channel, Bytes)>, FramingError> {
         let (mut reassembler, mut frames) = (Reassembler::default(), Vec::new());
         for input in stream.chunks(read_length) {
-            reassembler.consume(input, &mut |channel, frame| frames.push((channel, frame)))?;
+            reassembler.consume_bytes(input, &mut |channel, frame| frames.push((channel, frame)))?;
         }
         Ok(frames)
     }
@@ -187,7 +187,10 @@ mod tests {
         queue.take_fragments(&mut stream, 1);
         queue.push(Channel::Consensus, vote.clone());
         queue.take_fragments(&mut stream, usize::MAX);
-        assert_eq!(reassemble(&stream, 999).unwrap(), [(Channel::Consensus, vote), (Channel::Sync, bulk)]);
+        assert_eq!(
+            reassemble_frames(&stream, 999).unwrap(),
+            [(Channel::Consensus, vote), (Channel::Sync, bulk)]
+        );
     }
 
     #[test]
@@ -198,18 +201,19 @@ mod tests {
         let dropped_count: u64 =
             (1..=5).map(|tag| queue.push(Channel::Consensus, vec![tag; 1_000_000].into())).sum();
         queue.take_fragments(&mut stream, usize::MAX);
-        let tags: Vec<u8> = reassemble(&stream, 4096).unwrap().iter().map(|(_, frame)| frame[0]).collect();
+        let tags: Vec<u8> =
+            reassemble_frames(&stream, 4096).unwrap().iter().map(|(_, frame)| frame[0]).collect();
         assert_eq!((dropped_count, tags), (3, vec![0, 4, 5]));
     }
 
     #[test]
     fn invalid_headers_are_errors() {
-        assert_eq!(reassemble(&[5, 0, 0, 0, 0], 5), Err(FramingError::UnknownChannel(5)));
+        assert_eq!(reassemble_frames(&[5, 0, 0, 0, 0], 5), Err(FramingError::UnknownChannel(5)));
         let too_long = FramingError::FrameTooLong { channel: Channel::Consensus, actual: (1 << 20) + 1 };
-        assert_eq!(reassemble(&[0, 1, 0, 16, 0], 5), Err(too_long));
+        assert_eq!(reassemble_frames(&[0, 1, 0, 16, 0], 5), Err(too_long));
         let stream = [&[0, 1, 64, 0, 0][..], &[0; FRAGMENT_BYTES], &[0, 2, 0, 0, 0]].concat();
         let mismatch = FramingError::RemainingLength { channel: Channel::Consensus, expected: 1, actual: 2 };
-        assert_eq!(reassemble(&stream, 100), Err(mismatch));
+        assert_eq!(reassemble_frames(&stream, 100), Err(mismatch));
     }
 
     proptest! {
@@ -230,7 +234,7 @@ mod tests {
                 }
             }
             queue.take_fragments(&mut stream, usize::MAX);
-            let mut actual = reassemble(&stream, read_length).unwrap();
+            let mut actual = reassemble_frames(&stream, read_length).unwrap();
             actual.sort_by_key(|(channel, _)| *channel);
             expected.sort_by_key(|(channel, _)| *channel);
             prop_assert_eq!(actual, expected);

@@ -97,14 +97,14 @@ pub struct NetworkHandle(pub(super) Arc<SharedState>);
 
 impl NetworkHandle {
     /// Queues `frame` for `peer`. A frame for this validator or for an unknown one is ignored.
-    pub fn send(&self, peer: ValidatorId, channel: Channel, frame: Bytes) {
+    pub fn send_frame(&self, peer: ValidatorId, channel: Channel, frame: Bytes) {
         if peer != self.0.own_id && peer.to_index() < self.0.connected_flags.len() {
             self.post_frame(self.0.get_mailbox(peer), Some(peer), channel, frame);
         }
     }
 
     /// Queues `frame` for every neighbor. It is not delivered to this validator.
-    pub fn broadcast(&self, channel: Channel, frame: Bytes) {
+    pub fn broadcast_frame(&self, channel: Channel, frame: Bytes) {
         for mailbox in &self.0.mailboxes {
             self.post_frame(mailbox, None, channel, frame.clone());
         }

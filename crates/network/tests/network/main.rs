@@ -32,7 +32,7 @@ fn direct_and_sharded_proposals_arrive_over_sockets_with_a_third_down() {
             slot,
             bytes: dissemination::build_proposal(length, 0),
         };
-        nodes[0].0.disseminate(slot, expected.bytes.clone(), Some(ValidatorId(4)));
+        nodes[0].0.disseminate_proposal(slot, expected.bytes.clone(), Some(ValidatorId(4)));
         for (_, proposals, _) in &nodes[1..] {
             assert!(proposals.recv_timeout(transport::TEST_TIMEOUT).unwrap() == expected, "slot {slot}");
         }

@@ -37,7 +37,7 @@ pub fn build_configs(validator_count: u8) -> Vec<(TransportConfig, TcpListener)>
         own_id: ValidatorId(index.into()),
         key_seed: [index; 32],
         validator_keys: (0..validator_count)
-            .map(|seed| SigningKey::from_seed([seed; 32]).public_key())
+            .map(|seed| SigningKey::from_seed([seed; 32]).get_public_key())
             .collect(),
         addresses: addresses.clone(),
         neighbors: None,
@@ -70,7 +70,7 @@ impl Node {
     }
 
     fn send_text(&self, peer: u16, text: &'static str) {
-        self.handle.send(ValidatorId(peer), Channel::Consensus, text.into());
+        self.handle.send_frame(ValidatorId(peer), Channel::Consensus, text.into());
     }
 
     fn expect_text(&self, peer: u16, text: &'static str) {
@@ -82,7 +82,7 @@ impl Node {
 fn broadcasts_queued_before_connecting_reach_every_peer() {
     let nodes: Vec<_> = build_configs(6).into_iter().map(Node::start).collect();
     for (index, node) in nodes.iter().enumerate() {
-        node.handle.broadcast(Channel::Shard, vec![index as u8; 100_000].into());
+        node.handle.broadcast_frame(Channel::Shard, vec![index as u8; 100_000].into());
     }
     for (index, node) in nodes.iter().enumerate() {
         let mut actual: Vec<_> = (0..5).map(|_| node.receive_frame()).collect();
@@ -104,13 +104,13 @@ fn longest_frames_arrive_in_priority_order_and_longer_ones_are_dropped() {
     let (receiver_config, sender) = (configs.pop().unwrap(), Node::start(configs.pop().unwrap()));
     let build_frame =
         |channel: Channel| (0..channel.get_frame_limit()).map(|offset| (offset % 251) as u8).collect();
-    sender.handle.send(
+    sender.handle.send_frame(
         ValidatorId(1),
         Channel::Consensus,
         vec![0; Channel::Consensus.get_frame_limit() + 1].into(),
     );
     for channel in Channel::ALL.into_iter().rev() {
-        sender.handle.send(ValidatorId(1), channel, build_frame(channel));
+        sender.handle.send_frame(ValidatorId(1), channel, build_frame(channel));
     }
     wait_until(|| sender.handle.get_statistics().frames_sent == [1; Channel::COUNT]);
     let receiver = Node::start(receiver_config);
@@ -155,7 +155,7 @@ fn validator_that_is_no_neighbor_is_dialed_on_demand() {
     let mut configs = build_configs(3);
     configs.iter_mut().for_each(|(config, _)| config.neighbors = Some(Vec::new()));
     let nodes: Vec<_> = configs.into_iter().map(Node::start).collect();
-    nodes[0].handle.broadcast(Channel::Consensus, "for neighbors".into());
+    nodes[0].handle.broadcast_frame(Channel::Consensus, "for neighbors".into());
     nodes[0].send_text(2, "request");
     nodes[2].expect_text(0, "request");
     nodes[2].send_text(0, "reply");
@@ -169,7 +169,7 @@ fn other_chain_and_unknown_key_are_refused() {
     let change_chain = |config: &mut TransportConfig| config.chain_id = ChainId([2; 32]);
     let change_key = |config: &mut TransportConfig| {
         config.key_seed = [9; 32];
-        config.validator_keys[1] = SigningKey::from_seed([9; 32]).public_key();
+        config.validator_keys[1] = SigningKey::from_seed([9; 32]).get_public_key();
     };
     for change_config in [change_chain, change_key] {
         let mut configs = build_configs(2);

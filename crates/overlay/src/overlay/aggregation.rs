@@ -54,7 +54,7 @@ impl Collection {
 #[derive(Default)]
 pub(super) struct Aggregation {
     /// When each peer last sent something invalid. It is ignored for one slot, and then its signatures are verified
-    /// on arrival, so that they spoil no further sum. While there is no suspect, only certificates are verified.
+    /// on arrival, so that they invalidate no further sum. While there is no suspect, only certificates are verified.
     suspects: FxHashMap<ValidatorId, Duration>,
     /// Row peers' shares. The core needs them only to answer restarts (R2), so they wait for its next wake-up.
     deferred_shares: Vec<(ValidatorId, Topic, SignatureShare)>,
@@ -326,6 +326,6 @@ impl Overlay {
 }
 
 pub(super) fn build_verifier<'a>(config: &'a super::OverlayConfig, topic: &Topic) -> Verifier<'a> {
-    let (domain, digest) = topic.compute_signed_digest(&config.committee.chain_id());
+    let (domain, digest) = topic.compute_signed_digest(&config.committee.get_chain_id());
     Verifier { authenticator: config.authenticator.as_ref(), domain, digest }
 }

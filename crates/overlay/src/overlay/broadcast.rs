@@ -67,7 +67,7 @@ impl Broadcasts {
 
 impl Overlay {
     pub(super) fn broadcast_proposal(&mut self, proposal: &Proposal) {
-        self.broadcasts.record_block(proposal.block.id());
+        self.broadcasts.record_block(proposal.block.get_id());
         self.start_broadcast(&Broadcast::Proposal(proposal.encode()));
     }
 
@@ -121,9 +121,11 @@ impl Overlay {
 
     pub(super) fn handle_broadcast(&mut self, from: ValidatorId, relay: Relay, broadcast: Broadcast) {
         let admitted_relay = match &broadcast {
-            Broadcast::Proposal(bytes) => Proposal::decode(&self.config.committee.chain_id(), bytes.clone())
-                .ok()
-                .and_then(|proposal| self.handle_proposal(from, relay, proposal)),
+            Broadcast::Proposal(bytes) => {
+                Proposal::decode(&self.config.committee.get_chain_id(), bytes.clone())
+                    .ok()
+                    .and_then(|proposal| self.handle_proposal(from, relay, proposal))
+            }
             Broadcast::Request(envelope) => self.handle_request(from, relay, envelope),
         };
         match admitted_relay {
@@ -134,7 +136,8 @@ impl Overlay {
 
     /// Returns how to relay the proposal, or `None` if it is invalid.
     fn handle_proposal(&mut self, from: ValidatorId, relay: Relay, proposal: Proposal) -> Option<Relay> {
-        let (slot, block_id, leader) = (proposal.block.header().slot, proposal.block.id(), proposal.leader);
+        let (slot, block_id, leader) =
+            (proposal.block.get_header().slot, proposal.block.get_id(), proposal.leader);
         if !self.config.authenticator.verify_proposal(leader, block_id, &proposal.signature) {
             return None;
         }

@@ -60,7 +60,7 @@ impl Certificates {
     }
 
     /// Whether a known certificate makes further signatures of `topic` useless.
-    fn settles(&self, topic: &Topic) -> bool {
+    fn settles_topic(&self, topic: &Topic) -> bool {
         match topic {
             Topic::Ack(ack) => {
                 ack.slot <= self.highest.get_slot() || get_window(ack.slot) + 1 < self.get_window()
@@ -78,7 +78,7 @@ impl Certificates {
 
 impl Overlay {
     pub(super) fn is_settled(&self, topic: &Topic) -> bool {
-        self.certificates.settles(topic)
+        self.certificates.settles_topic(topic)
     }
 
     /// A TIMEOUT is invalid without a block certificate at or above its `high_slot`.
@@ -136,14 +136,14 @@ impl Overlay {
         if certificate.get_slot() > self.certificates.highest.get_slot() {
             self.certificates.highest = certificate.clone();
         }
-        self.collections.retain(|topic, _| !self.certificates.settles(topic));
+        self.collections.retain(|topic, _| !self.certificates.settles_topic(topic));
     }
 
     /// Records a valid `proof`.
     pub(super) fn record_timeout_certificate(&mut self, proof: &Arc<TimeoutCertificate>) {
         if proof.window >= self.certificates.get_window() {
             self.certificates.highest_timeout = Some(proof.clone());
-            self.collections.retain(|topic, _| !self.certificates.settles(topic));
+            self.collections.retain(|topic, _| !self.certificates.settles_topic(topic));
         }
     }
 
@@ -231,10 +231,10 @@ impl Overlay {
     /// Whether `signers` hold a quorum. One that occurs twice counts once.
     fn has_quorum(&self, signers: impl Iterator<Item = ValidatorId>) -> bool {
         let committee = &self.config.committee;
-        let mut counted = SignerSet::new(committee.validator_count());
+        let mut counted = SignerSet::new(committee.get_validator_count());
         let signers = signers
-            .filter(|signer| signer.to_index() < committee.validator_count() && counted.insert(*signer));
-        signers.map(|signer| committee.get_stake(signer)).sum::<u64>() >= committee.quorum_stake()
+            .filter(|signer| signer.to_index() < committee.get_validator_count() && counted.insert(*signer));
+        signers.map(|signer| committee.get_stake(signer)).sum::<u64>() >= committee.get_quorum_stake()
     }
 
     fn verify_quorum(&self, groups: &[(Topic, &QuorumSignature)]) -> bool {
@@ -256,7 +256,7 @@ impl Overlay {
         let counted = || self.collections.iter().filter(|(other, _)| is_counted(other));
         let stake_bound =
             counted().fold(0, |sum: u64, (_, collection)| sum.saturating_add(collection.rows.get_stake()));
-        if stake_bound < self.config.committee.quorum_stake() {
+        if stake_bound < self.config.committee.get_quorum_stake() {
             return;
         }
         let parts = counted().flat_map(|(_, collection)| collection.rows.iter_parts());

@@ -38,7 +38,7 @@ pub struct OverlayConfig {
     pub seed: u64,
 }
 
-/// An input of [`Overlay::handle`].
+/// An input of [`Overlay::handle_event`].
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "the variants' comments describe their fields")]
 pub enum Event {
@@ -54,7 +54,7 @@ pub enum Event {
     ViewChanged(LeaderView),
     /// The mempool forwards `payload` to `leader`.
     ForwardTransactions { leader: ValidatorId, payload: Bytes },
-    /// [`Overlay::next_deadline`] has passed.
+    /// [`Overlay::get_next_deadline`] has passed.
     Tick,
 }
 
@@ -89,8 +89,8 @@ pub struct OverlayCounters {
 
 /// One validator's overlay state.
 ///
-/// Call [`Overlay::handle`] for every available event, then [`Overlay::poll_action`] until it returns `None`, then
-/// sleep until the next event or [`Overlay::next_deadline`]. Times are monotonic, from any origin.
+/// Call [`Overlay::handle_event`] for every available event, then [`Overlay::poll_action`] until it returns `None`, then
+/// sleep until the next event or [`Overlay::get_next_deadline`]. Times are monotonic, from any origin.
 pub struct Overlay {
     config: OverlayConfig,
     grid: Grid,
@@ -116,7 +116,7 @@ impl Overlay {
         is_connected: impl Fn(ValidatorId) -> bool + Send + 'static,
         now: Duration,
     ) -> Self {
-        let grid = Grid::new(config.committee.validator_count());
+        let grid = Grid::new(config.committee.get_validator_count());
         Self {
             grid,
             now,
@@ -128,7 +128,7 @@ impl Overlay {
             collections: BTreeMap::new(),
             aggregation: Default::default(),
             broadcasts: Default::default(),
-            certificates: certificates::Certificates::new(config.committee.chain_id()),
+            certificates: certificates::Certificates::new(config.committee.get_chain_id()),
             shortcuts: escalation::Shortcuts::new(now),
             routes: Default::default(),
             config,
@@ -136,7 +136,7 @@ impl Overlay {
     }
 
     /// Applies one event.
-    pub fn handle(&mut self, now: Duration, event: Event) {
+    pub fn handle_event(&mut self, now: Duration, event: Event) {
         self.now = self.now.max(now);
         match event {
             Event::Frame { from, frame } if self.is_peer(from) => match decode_frame(&frame) {
@@ -154,7 +154,8 @@ impl Overlay {
         }
         self.advance_retries();
         self.advance_aggregation();
-        let deadlines = [self.advance_pulls(), self.advance_read_retry(), self.links.advance(self.now)];
+        let deadlines =
+            [self.advance_pulls(), self.advance_read_retry(), self.links.advance_queues(self.now)];
         let collection_deadlines = self.collections.values().map(aggregation::Collection::get_deadline);
         self.deadline = deadlines.into_iter().flatten().chain(collection_deadlines).min();
     }
@@ -165,7 +166,7 @@ impl Overlay {
     }
 
     /// Returns the time at which [`Event::Tick`] is due.
-    pub fn next_deadline(&self) -> Option<Duration> {
+    pub fn get_next_deadline(&self) -> Option<Duration> {
         self.deadline
     }
 

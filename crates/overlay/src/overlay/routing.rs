@@ -39,15 +39,15 @@ impl Overlay {
     fn seal_envelope(&self, recipient: Option<ValidatorId>, body: Body) -> Envelope {
         let mut envelope =
             Envelope { origin: self.config.own_id, recipient, body, signature: Signature::ZERO };
-        let digest = envelope.compute_digest(&self.config.committee.chain_id());
-        envelope.signature = self.config.key.sign(SigningDomain::Reply, &digest);
+        let digest = envelope.compute_digest(&self.config.committee.get_chain_id());
+        envelope.signature = self.config.key.sign_digest(SigningDomain::Reply, &digest);
         envelope
     }
 
     /// Delivers the body and returns true, if the envelope is for us and its signature is valid.
     pub(super) fn open_envelope(&mut self, mut relays: Vec<ValidatorId>, envelope: Envelope) -> bool {
         let (committee, origin) = (&self.config.committee, envelope.origin);
-        let digest = envelope.compute_digest(&committee.chain_id());
+        let digest = envelope.compute_digest(&committee.get_chain_id());
         let is_valid = envelope.recipient.is_none_or(|recipient| recipient == self.config.own_id)
             && committee.verify_signature(origin, SigningDomain::Reply, &digest, &envelope.signature);
         match envelope.body {
@@ -170,7 +170,7 @@ impl Overlay {
         if let Some(mut round) = self.routes.read_round.take_if(|round| round.retry_at <= self.now) {
             let committee = &self.config.committee;
             if round.retry_count == MAX_READ_RETRIES
-                || committee.compute_stake(&round.replied) >= committee.quorum_stake()
+                || committee.compute_stake(&round.replied) >= committee.get_quorum_stake()
             {
                 return None;
             }

@@ -121,7 +121,7 @@ impl Network {
             epoch_length_windows: 10_000,
             max_block_bytes: parameters.max_block_bytes,
             validators: (0..validator_count)
-                .map(|index| ValidatorInfo { stake: 1, key: derive_key(index).public_key(), bls: None })
+                .map(|index| ValidatorInfo { stake: 1, key: derive_key(index).get_public_key(), bls: None })
                 .collect(),
         };
         let mut network = Self {
@@ -146,7 +146,7 @@ impl Network {
             confirmed_chain: BTreeMap::new(),
         };
         for index in 0..validator_count {
-            let state = SafetyState::for_genesis(&network.committee.chain_id());
+            let state = SafetyState::for_genesis(&network.committee.get_chain_id());
             let node = network.start_node(index, get_behavior(index), Some(state));
             network.nodes.push(node);
             network.set_behavior(index, get_behavior(index));
@@ -284,12 +284,12 @@ impl Network {
         let now = self.charge_host(index, cost);
         let node = &mut self.nodes[index];
         match task {
-            Task::Overlay(event) => node.overlay.handle(now, event),
-            Task::Core(input) => node.core.handle(now, input),
+            Task::Overlay(event) => node.overlay.handle_event(now, event),
+            Task::Core(input) => node.core.handle_input(now, input),
             Task::Wake if node.wake_at == Some(self.now) => {
                 node.wake_at = None;
-                node.overlay.handle(now, Event::Tick);
-                node.core.handle(now, Input::Tick);
+                node.overlay.handle_event(now, Event::Tick);
+                node.core.handle_input(now, Input::Tick);
             }
             Task::Wake => return,
         }
@@ -303,7 +303,8 @@ impl Network {
             }
         }
         let node = &mut self.nodes[index];
-        let deadline = node.core.next_deadline().into_iter().chain(node.overlay.next_deadline()).min();
+        let deadline =
+            node.core.get_next_deadline().into_iter().chain(node.overlay.get_next_deadline()).min();
         if let Some(deadline) =
             deadline.filter(|deadline| node.wake_at.is_none_or(|wake_at| *deadline < wake_at))
         {
@@ -344,12 +345,12 @@ impl Network {
                 self.send_task(index, to, frame.len(), Task::Overlay(Event::Frame { from, frame }));
             }
             Action::DeliverMessage { from, message } | Action::DeliverCertificate { from, message } => {
-                self.nodes[index].core.handle(now, Input::Message { from, message })
+                self.nodes[index].core.handle_input(now, Input::Message { from, message })
             }
             Action::DeliverProposal { from, mut proposal } => {
                 // Sharing one copy of each payload keeps thousands of validators within memory.
-                proposal.block = self.proposals[&proposal.block.id()].0.block.clone();
-                self.nodes[index].core.handle(now, Input::Proposal { from, proposal });
+                proposal.block = self.proposals[&proposal.block.get_id()].0.block.clone();
+                self.nodes[index].core.handle_input(now, Input::Proposal { from, proposal });
             }
             Action::ReceiveTransactions { origin, payload } => {
                 self.nodes[index].received_transactions.push((origin, payload))
@@ -361,12 +362,12 @@ impl Network {
         let now = self.charge_host(index, Duration::ZERO);
         let node = &mut self.nodes[index];
         match output {
-            Output::Send { to, message } => node.overlay.handle(now, Event::Send { to, message }),
-            Output::Broadcast(messages) => node.overlay.handle(now, Event::Broadcast(messages)),
-            Output::ViewChanged(view) => node.overlay.handle(now, Event::ViewChanged(view)),
+            Output::Send { to, message } => node.overlay.handle_event(now, Event::Send { to, message }),
+            Output::Broadcast(messages) => node.overlay.handle_event(now, Event::Broadcast(messages)),
+            Output::ViewChanged(view) => node.overlay.handle_event(now, Event::ViewChanged(view)),
             Output::Disseminate(proposal) => {
-                self.proposals.insert(proposal.block.id(), (proposal.clone(), now));
-                node.overlay.handle(now, Event::Disseminate(proposal));
+                self.proposals.insert(proposal.block.get_id(), (proposal.clone(), now));
+                node.overlay.handle_event(now, Event::Disseminate(proposal));
             }
             Output::SendProposal { to, proposal } => self.send_proposal(index, to, proposal),
             Output::ServeStored { to, heights } => {
@@ -376,17 +377,18 @@ impl Network {
             }
             Output::BuildPayload(template) => {
                 let mut payload = PayloadBuilder::default();
-                while payload.byte_count() + 150 <= self.payload_bytes.min(template.max_payload_bytes) {
+                while payload.get_byte_count() + 150 <= self.payload_bytes.min(template.max_payload_bytes) {
                     payload.push(&[0; 148]);
                 }
-                let block = template.build_block(&self.committee.chain_id(), payload.finish(), 0).unwrap();
-                node.core.handle(now, Input::PayloadReady(block));
+                let block =
+                    template.build_block(&self.committee.get_chain_id(), payload.finish(), 0).unwrap();
+                node.core.handle_input(now, Input::PayloadReady(block));
             }
             Output::Persist { sequence, .. } => {
                 self.schedule_task(now + FSYNC_DELAY, index, Task::Core(Input::Durable { sequence }))
             }
             Output::Execute(block) => {
-                let block_id = block.id();
+                let block_id = block.get_id();
                 let input = match node.behavior {
                     Behavior::Vetoing => Input::Vetoed { block_id, auditor_result_hash: Hash::ZERO },
                     Behavior::WrongResult => Input::Executed { block_id, result_hash: Hash(block_id.0) },
@@ -394,7 +396,7 @@ impl Network {
                 };
                 let executed_at = self.charge_host(
                     index,
-                    if block.entry_count() > 0 { EXECUTION_COST } else { Duration::ZERO },
+                    if block.get_entry_count() > 0 { EXECUTION_COST } else { Duration::ZERO },
                 );
                 self.schedule_task(executed_at, index, Task::Core(input));
             }
@@ -404,7 +406,7 @@ impl Network {
                 Task::Core(Input::TieBreakSettled { block_id, result_hash: compute_result(block_id) }),
             ),
             Output::Confirmed(settled) if node.behavior == Behavior::Honest => {
-                let (block_id, height) = (settled.block.id(), settled.block.header().height);
+                let (block_id, height) = (settled.block.get_id(), settled.block.get_header().height);
                 assert_eq!(
                     *self.confirmed_chain.entry(height).or_insert(block_id),
                     block_id,
@@ -413,7 +415,7 @@ impl Network {
                 node.confirmed_height = height;
                 self.measurements.confirmation_delays.push(now - self.proposals[&block_id].1);
             }
-            Output::Finalized(settled) => node.finalized_height = settled.block.header().height,
+            Output::Finalized(settled) => node.finalized_height = settled.block.get_header().height,
             Output::ReadReady { .. } => node.is_read_ready = true,
             Output::Halted(reason) => {
                 assert_ne!(node.behavior, Behavior::Honest, "validator {index} halted: {reason}")

@@ -90,7 +90,7 @@ fn build_tables(wallet_count: u32) -> StateTables {
             AccountId(2 * index),
         ));
         tables.wallets.push(Wallet {
-            key: derive_key(index).public_key(),
+            key: derive_key(index).get_public_key(),
             last_account: AccountId(2 * index + 1),
             ..Wallet::default()
         });
@@ -156,7 +156,7 @@ impl TestChain {
             .enable_all()
             .build()
             .unwrap();
-        runtime.spawn(async { server.serve(listener.try_into().unwrap()).await });
+        runtime.spawn(async { server.serve_connections(listener.try_into().unwrap()).await });
         TestServer { address, runtime: Some(runtime) }
     }
 
@@ -179,20 +179,20 @@ impl TestChain {
         let prepared = PreparedBlock::with_verifier(&self.chain_id, block, Strategy::Serial, |checks| {
             vec![true; checks.len()]
         });
-        executor.execute(&prepared, true).0
+        executor.execute_block(&prepared, true).0
     }
 
     /// Confirms a block of `entries` in the store, and finalizes its ancestor at `ROOT_DEPTH`, without telling the servers.
     pub fn store_block(&self, entries: &[Bytes]) -> Arc<ExecutedBlock> {
         let mut executor = self.executor.lock();
         let executed = Arc::new(self.execute_block(&mut executor, entries));
-        let header = *executed.block.header();
-        self.store.confirm(executed.clone()).unwrap();
+        let header = *executed.block.get_header();
+        self.store.confirm_block(executed.clone()).unwrap();
         let root = self.store.get_recent_block(header.height.saturating_sub(ROOT_DEPTH));
         let root = root.map_or(self.genesis.compute_result(), |block| block.result);
         let vote = Vote {
             slot: header.slot,
-            block_id: executed.block.id(),
+            block_id: executed.block.get_id(),
             result_hash: executed.result.compute_hash(),
             root_id: root.block_id,
             root_result_hash: root.compute_hash(),
@@ -204,8 +204,8 @@ impl TestChain {
         );
         let signature = self.committee.aggregate_shares(&[(ValidatorId(0), share)]).unwrap();
         self.store.record_confirmation(&Confirmation { vote, signature });
-        self.store.finalize(&root.block_id).unwrap();
-        executor.finalize(root.block_id);
+        self.store.finalize_block(&root.block_id).unwrap();
+        executor.finalize_block(root.block_id);
         executed
     }
 
@@ -220,7 +220,7 @@ impl TestChain {
     pub fn confirm_block(&self, entries: &[Bytes]) -> u64 {
         let block = self.store_block(entries);
         self.notify_servers(&block);
-        block.block.header().height
+        block.block.get_header().height
     }
 
     /// Removes and returns the pending transactions that follow their wallets' nonces without a gap.
@@ -331,7 +331,7 @@ impl Drop for TestServer {
 
 impl TestChain {
     /// Stops the store's threads and breaks the reference cycle with the servers, which frees the directory.
-    pub fn close(&self) {
+    pub fn close_server(&self) {
         self.servers.lock().clear();
         self.store.close();
     }

@@ -39,7 +39,7 @@ async fn concurrent_payments_each_apply_once() {
         (1..=200).map(|amount| wallet.execute_instruction(build_transfer(1, amount), Commitment::Finalized));
     let outcomes = fixture.run_with_blocks(join_all(payments)).await;
     assert!(outcomes.iter().all(|outcome| outcome.as_ref().unwrap().get_applied().is_some()));
-    assert_eq!(read_paid_total(wallet.client()).await, 200 * 201 / 2);
+    assert_eq!(read_paid_total(wallet.get_client()).await, 200 * 201 / 2);
 }
 
 #[tokio::test]
@@ -55,11 +55,11 @@ async fn abandoned_nonces_are_filled_and_a_refused_one_is_reused() {
 
     fixture.chain.controls.lock().refusal = Some(UNAFFORDABLE);
     assert!(
-        matches!(pay_amount(&fixture, &wallet, 100).await, Outcome::Refused(error) if error.name() == ErrorCode::FeeUnaffordable)
+        matches!(pay_amount(&fixture, &wallet, 100).await, Outcome::Refused(error) if error.get_name() == ErrorCode::FeeUnaffordable)
     );
     fixture.chain.controls.lock().refusal = None;
     assert_eq!(pay_amount(&fixture, &wallet, 6).await.get_applied().unwrap().nonce, Some(3));
-    assert_eq!(read_paid_total(wallet.client()).await, 11);
+    assert_eq!(read_paid_total(wallet.get_client()).await, 11);
 }
 
 #[tokio::test]
@@ -69,7 +69,7 @@ async fn superseded_payment_is_not_signed_again_and_the_nonce_resynchronizes() {
     fixture.chain.confirm_block(&[0, 1, 2].map(|nonce| fixture.sign_transfer(1, nonce, 1)));
     assert_eq!(pay_amount(&fixture, &wallet, 100).await, Outcome::Superseded);
     assert_eq!(pay_amount(&fixture, &wallet, 5).await.get_applied().unwrap().nonce, Some(3));
-    assert_eq!(read_paid_total(wallet.client()).await, 8);
+    assert_eq!(read_paid_total(wallet.get_client()).await, 8);
 }
 
 #[tokio::test]
@@ -133,7 +133,7 @@ async fn validator_of_another_chain_and_a_wrong_key_are_refused() {
         Wallet::open(client, WalletId(1), derive_key(2)).await.err().unwrap().get_code(),
         Some(ErrorCode::UnauthorizedKey)
     );
-    other_chain.close();
+    other_chain.close_server();
 }
 
 #[tokio::test]
@@ -147,5 +147,5 @@ async fn proven_nonces_tell_paid_from_unpaid() {
         fixture.run_with_blocks(wallet.prove_nonces(&[0, 1], Commitment::Finalized)).await.unwrap();
     assert_eq!([0, 1].map(|index| receipts[index].value.id == transactions[index].id), [true, false]);
     fixture.chain.confirm_block(&[transactions[1].bytes.clone()]);
-    assert_eq!(read_paid_total(wallet.client()).await, 5);
+    assert_eq!(read_paid_total(wallet.get_client()).await, 5);
 }

@@ -60,7 +60,7 @@ async fn every_method_and_notification_conforms_to_the_openrpc_document() {
             2,
             Instruction::PlaceHold { leg, expiry_slot: Slot(1 << 30), reference: Reference::default() },
         ),
-        "junk".into(),
+        "malformed".into(),
     ];
     fixture.chain.confirm_block(&batch);
     fixture.confirm_empty_blocks(ROOT_DEPTH);

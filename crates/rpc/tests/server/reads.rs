@@ -131,7 +131,7 @@ async fn holds_are_paginated() {
 #[tokio::test]
 async fn raw_blocks_decode_to_the_confirmed_chain() {
     let fixture = Fixture::start().await;
-    let executed = fixture.chain.store_block(&[fixture.sign_transfer(1, 0, 5), "junk".into()]);
+    let executed = fixture.chain.store_block(&[fixture.sign_transfer(1, 0, 5), "malformed".into()]);
     fixture.confirm_empty_blocks(ROOT_DEPTH + 1);
     let blocks = fixture
         .connection
@@ -178,7 +178,7 @@ async fn every_altered_account_proof_is_refused() {
     let proof = client.read(&GetAccountProof { account }, ReadOptions::CONFIRMED).await.unwrap().value;
     let is_refused = |account, proof: &AccountProofInfo, options| {
         matches!(
-            verify_account_proof(client.committee(), account, proof, options),
+            verify_account_proof(client.get_committee(), account, proof, options),
             Err(ClientError::InvalidProof(_))
         )
     };
@@ -217,7 +217,7 @@ async fn receipt_proof_binds_the_id_and_the_code() {
     let proven = client.get_verified_receipt(id, ReadOptions::FINALIZED).await.unwrap();
     assert_eq!((proven.value.code, proven.context.height), (Code::InsufficientFunds, 2));
     let mut proof = client.call(&GetReceiptProof { id }).await.unwrap().value;
-    assert!(verify_receipt_proof(client.committee(), other_id, &proof, Commitment::Finalized).is_err());
+    assert!(verify_receipt_proof(client.get_committee(), other_id, &proof, Commitment::Finalized).is_err());
     flip_bit(&mut proof.receipt, 32);
-    assert!(verify_receipt_proof(client.committee(), id, &proof, Commitment::Finalized).is_err());
+    assert!(verify_receipt_proof(client.get_committee(), id, &proof, Commitment::Finalized).is_err());
 }

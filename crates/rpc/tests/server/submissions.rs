@@ -27,7 +27,7 @@ fn get_refusal(status: &TransactionStatus) -> ErrorCode {
     let TransactionStatus::Refused { error } = status else {
         panic!("status is {status:?}, expected refused")
     };
-    error.name()
+    error.get_name()
 }
 
 async fn receive_event(receiver: &mut StreamReceiver) -> StreamEvent {
@@ -41,7 +41,7 @@ async fn batch_gets_one_result_per_transaction() {
         fixture.sign_envelope(Envelope { fee: 0, ..build_envelope(2, 0) }, build_transfer(2, 1));
     let batch = [
         fixture.sign_transfer(1, 0, 5),
-        "junk".into(),
+        "malformed".into(),
         fixture.sign_transfer(1, 2, 5),
         without_fee,
         fixture.sign_transfer(1, 0, 6),
@@ -94,7 +94,7 @@ async fn block_that_is_stored_but_not_yet_notified_is_reported_once() {
         matches!(receive_event(&mut receiver).await, StreamEvent::Outcomes(outcomes) if outcomes.sequences == [0])
     );
     fixture.chain.notify_servers(&block);
-    sender.send_transactions(1, [b"junk"]).await.unwrap();
+    sender.send_transactions(1, [b"malformed"]).await.unwrap();
     loop {
         match receive_event(&mut receiver).await {
             StreamEvent::Finalized(_) => {}
@@ -140,7 +140,7 @@ async fn stream_reports_each_ending_and_then_finality() {
         sign_expiring(2),
         sign_expiring(3),
         fixture.sign_transfer(0, 0, 5),
-        "junk".into(),
+        "malformed".into(),
     ];
     let (mut sender, mut receiver) = open_stream(&fixture.server.address).await.unwrap();
     sender.send_transactions(10, &batch).await.unwrap();
@@ -237,7 +237,7 @@ async fn queued_submissions_are_merged_and_a_full_queue_refuses() {
             panic!("expected refusals")
         };
         assert_eq!(
-            (refusals.error.name(), refusals.error.data.retry_after_ms),
+            (refusals.error.get_name(), refusals.error.data.retry_after_ms),
             (ErrorCode::Overloaded, Some(100))
         );
         refused.extend(refusals.sequences);
@@ -251,12 +251,12 @@ async fn queued_submissions_are_merged_and_a_full_queue_refuses() {
 #[tokio::test]
 async fn full_watch_table_refuses_until_blocks_drain_it() {
     let fixture = Fixture::start_with(RpcConfig { max_awaited_transactions: 2, ..build_config() }).await;
-    let batch = [fixture.sign_transfer(1, 0, 1), fixture.sign_transfer(1, 1, 1), "junk".into()];
+    let batch = [fixture.sign_transfer(1, 0, 1), fixture.sign_transfer(1, 1, 1), "malformed".into()];
     let (mut sender, mut receiver) = open_stream(&fixture.server.address).await.unwrap();
     for expected in [ErrorCode::Malformed, ErrorCode::Overloaded] {
         sender.send_transactions(0, &batch).await.unwrap();
         assert!(
-            matches!(receive_event(&mut receiver).await, StreamEvent::Refusals(refusals) if refusals.error.name() == expected)
+            matches!(receive_event(&mut receiver).await, StreamEvent::Refusals(refusals) if refusals.error.get_name() == expected)
         );
     }
     fixture.chain.confirm_block(&batch[..2]);
@@ -339,12 +339,12 @@ async fn large_receipts_are_spread_over_several_responses() {
 async fn one_stream_leaves_half_of_the_watch_table_to_others() {
     let fixture = Fixture::start_with(RpcConfig { max_awaited_transactions: 10, ..build_config() }).await;
     let mut batch = vec![fixture.sign_transfer(1, 9, 1); 5];
-    batch.push("junk".into());
+    batch.push("malformed".into());
     let (mut sender, mut receiver) = open_stream(&fixture.server.address).await.unwrap();
     for expected in [ErrorCode::Malformed, ErrorCode::Overloaded] {
         sender.send_transactions(0, &batch).await.unwrap();
         assert!(
-            matches!(receive_event(&mut receiver).await, StreamEvent::Refusals(refusals) if refusals.error.name() == expected)
+            matches!(receive_event(&mut receiver).await, StreamEvent::Refusals(refusals) if refusals.error.get_name() == expected)
         );
     }
     assert_eq!(

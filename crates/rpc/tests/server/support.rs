@@ -93,7 +93,9 @@ impl Fixture {
 
     pub fn sign_envelope(&self, envelope: Envelope, instruction: Instruction) -> Bytes {
         let body = TransactionBody::new(envelope, ShortList::default(), instruction);
-        body.encode_signed(&self.chain.chain_id, |signer, id| derive_key(signer.0).authorize(id)).1.into()
+        body.encode_signed(&self.chain.chain_id, |signer, id| derive_key(signer.0).authorize_transaction(id))
+            .1
+            .into()
     }
 
     pub fn sign_instruction(&self, wallet: u32, nonce: u64, instruction: Instruction) -> Bytes {
@@ -153,6 +155,6 @@ impl Fixture {
 
 impl Drop for Fixture {
     fn drop(&mut self) {
-        self.chain.close();
+        self.chain.close_server();
     }
 }

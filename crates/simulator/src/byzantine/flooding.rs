@@ -1,4 +1,4 @@
-//! Adds validly signed junk to what it sends, to fill its peers' buffers.
+//! Adds validly signed, irrelevant messages to what it sends, to fill its peers' buffers.
 
 use std::sync::Arc;
 
@@ -19,11 +19,14 @@ fn build_junk_messages(context: &mut Context, vote: Vote) -> Vec<Message> {
     );
     let block_id = BlockId(context.random.random());
     let Context { authenticator, chain_id, .. } = context;
-    let timeout = authenticator.sign(chain_id, Timeout { window: slot.0, high_slot: Slot::GENESIS });
+    let timeout =
+        authenticator.sign_statement(chain_id, Timeout { window: slot.0, high_slot: Slot::GENESIS });
     vec![
-        Message::Ack(authenticator.sign(chain_id, Ack { slot, block_id })),
-        Message::Vote(authenticator.sign(chain_id, Vote { slot, ..vote })),
-        Message::Veto(authenticator.sign(chain_id, Veto { slot, block_id, auditor_result_hash: Hash::ZERO })),
+        Message::Ack(authenticator.sign_statement(chain_id, Ack { slot, block_id })),
+        Message::Vote(authenticator.sign_statement(chain_id, Vote { slot, ..vote })),
+        Message::Veto(
+            authenticator.sign_statement(chain_id, Veto { slot, block_id, auditor_result_hash: Hash::ZERO }),
+        ),
         Message::Timeout(timeout, Arc::new(BlockCertificate::Genesis(block_id))),
         Message::RangeRequest(RangeRequest { tip_id: block_id, first_height: slot.0, block_count: u64::MAX }),
     ]
@@ -42,7 +45,7 @@ impl Behavior for Flooding {
                 }
             }
             (Packet::Proposal(original), None) => {
-                let header = *original.block.header();
+                let header = *original.block.get_header();
                 for index in 1..=JUNK_BLOCK_COUNT {
                     let parent_id =
                         if index % 2 == 0 { header.parent_id } else { BlockId(context.random.random()) };
@@ -51,7 +54,7 @@ impl Behavior for Flooding {
                     transmissions.push(transmission.with_proposal(context.sign_variant(
                         original,
                         header,
-                        original.block.payload().clone(),
+                        original.block.get_payload().clone(),
                     )));
                 }
             }

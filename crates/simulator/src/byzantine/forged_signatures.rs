@@ -19,10 +19,10 @@ fn forge_quorum(context: &Context) -> QuorumSignature {
     context.authenticator.sign_as_all(&context.chain_id, Timeout { window: 0, high_slot: Slot(0) })
 }
 
-fn forge<S: Statement>(context: &mut Context, statement: S) -> Signed<S> {
+fn forge_signature<S: Statement>(context: &mut Context, statement: S) -> Signed<S> {
     let signature = match context
         .authenticator
-        .sign(&context.chain_id, Timeout { window: 0, high_slot: Slot(0) })
+        .sign_statement(&context.chain_id, Timeout { window: 0, high_slot: Slot(0) })
         .signature
     {
         PartialSignature::Share(_, share) if context.random.random_bool(0.5) => {
@@ -37,9 +37,9 @@ fn forge_from_vote(context: &mut Context, vote: Vote) -> Message {
     let (wrong_vote, slot) = (Vote { result_hash: Hash::ZERO, ..vote }, Slot(vote.slot.0.saturating_add(8)));
     let certificate = BlockCertificate::Acks(Ack { slot, block_id: vote.block_id }, forge_quorum(context));
     match context.random.random_range(0..6) {
-        0 => Message::Vote(forge(context, vote)),
-        1 => Message::Vote(forge(context, wrong_vote)),
-        2 => Message::Veto(forge(
+        0 => Message::Vote(forge_signature(context, vote)),
+        1 => Message::Vote(forge_signature(context, wrong_vote)),
+        2 => Message::Veto(forge_signature(
             context,
             Veto { slot: vote.slot, block_id: vote.block_id, auditor_result_hash: Hash::ZERO },
         )),
@@ -63,15 +63,18 @@ impl Behavior for ForgedSignatures {
     fn rewrite(&mut self, context: &mut Context, transmission: Transmission) -> Vec<Transmission> {
         let Packet::Messages(messages) = &transmission.packet else { return vec![transmission] };
         let rewrite_message = |message: &Message| match message {
-            Message::Ack(signed) => Message::Ack(forge(context, signed.statement)),
+            Message::Ack(signed) => Message::Ack(forge_signature(context, signed.statement)),
             Message::Vote(signed) => forge_from_vote(context, signed.statement),
             Message::Timeout(signed, certificate) if context.random.random_bool(0.5) => {
-                Message::Timeout(forge(context, signed.statement), certificate.clone())
+                Message::Timeout(forge_signature(context, signed.statement), certificate.clone())
             }
             // A genuine signature of a `high_slot` that no certificate backs.
             Message::Timeout(signed, certificate) => {
                 let timeout = Timeout { high_slot: Slot(u64::MAX), ..signed.statement };
-                Message::Timeout(context.authenticator.sign(&context.chain_id, timeout), certificate.clone())
+                Message::Timeout(
+                    context.authenticator.sign_statement(&context.chain_id, timeout),
+                    certificate.clone(),
+                )
             }
             _ => message.clone(),
         };

@@ -16,7 +16,7 @@ pub(super) struct InvalidBlocks;
 impl Behavior for InvalidBlocks {
     fn rewrite(&mut self, context: &mut Context, transmission: Transmission) -> Vec<Transmission> {
         let Packet::Proposal(original) = &transmission.packet else { return vec![transmission] };
-        let (mut header, mut payload) = (*original.block.header(), original.block.payload().clone());
+        let (mut header, mut payload) = (*original.block.get_header(), original.block.get_payload().clone());
         let mut original = (**original).clone();
         match context.random.random_range(0..14) {
             0 => {

@@ -36,7 +36,7 @@ impl Behavior for LyingReplies {
                     certificate: Arc::new(BlockCertificate::Genesis(BlockId::ZERO)),
                     timeout_certificate: None,
                     history: SignedHistory {
-                        ack: Some(context.authenticator.sign(&context.chain_id, ack)),
+                        ack: Some(context.authenticator.sign_statement(&context.chain_id, ack)),
                         ..Default::default()
                     },
                 }))

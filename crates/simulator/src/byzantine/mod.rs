@@ -1,4 +1,4 @@
-//! Lying validators. Each runs the real core, with fault switches or with a filter on what it sends.
+//! Byzantine validators. Each runs the real core, with fault switches or with a filter on what it sends.
 
 mod double_signing;
 mod flooding;
@@ -21,7 +21,7 @@ use crate::Random;
 use crate::network::Packet;
 use crate::signatures::FakeAuthenticator;
 
-/// One way to lie.
+/// One Byzantine behavior.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BehaviorKind {
     /// A second process runs with the same key.
@@ -126,7 +126,7 @@ impl Context<'_> {
     fn sign_variant(&self, original: &Proposal, header: BlockHeader, payload: Bytes) -> Proposal {
         let header = BlockHeader { payload_hash: Hash::digest(&[&payload]), ..header };
         let block = Block::new(&self.chain_id, header, payload).expect("the payload is correctly framed");
-        let signature = self.authenticator.sign_proposal(block.id());
+        let signature = self.authenticator.sign_proposal(block.get_id());
         Proposal { block, leader: self.authenticator.validator, signature, proofs: original.proofs.clone() }
     }
 }

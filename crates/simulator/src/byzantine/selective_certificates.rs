@@ -3,7 +3,7 @@
 use mesa_consensus::Message;
 
 use super::{Behavior, Context, Transmission};
-use crate::millis;
+use crate::from_millis;
 use crate::network::{Packet, draw_duration};
 
 pub(super) struct SelectiveCertificates;
@@ -20,7 +20,7 @@ impl Behavior for SelectiveCertificates {
             | Message::Certificate(_)
             | Message::TimeoutCertificate(_) => {
                 let (to, delay) =
-                    (Some(context.choose_validator()), draw_duration(context.random, millis(300)));
+                    (Some(context.choose_validator()), draw_duration(context.random, from_millis(300)));
                 Some(Transmission { to, delay, ..transmission.with_messages(vec![message.clone()]) })
             }
             _ => Some(transmission.with_messages(vec![message.clone()])),

@@ -5,7 +5,7 @@ use mesa_types::{BlockHeader, BlockId};
 use rand::Rng;
 
 use super::{Behavior, Context, Transmission};
-use crate::millis;
+use crate::from_millis;
 use crate::network::{Packet, draw_duration};
 
 const VERSION_COUNT: usize = 3;
@@ -23,7 +23,7 @@ impl Behavior for SplitProposals {
         let (Packet::Proposal(original), None) = (&transmission.packet, transmission.to) else {
             return vec![transmission];
         };
-        let header = *original.block.header();
+        let header = *original.block.get_header();
         if header.parent_id != self.tips[0] || self.assignments.is_empty() {
             self.tips = [header.parent_id; VERSION_COUNT];
             let version_count = context.random.random_range(2..=VERSION_COUNT);
@@ -34,15 +34,16 @@ impl Behavior for SplitProposals {
         for (version, tip) in self.tips.iter_mut().enumerate() {
             let header =
                 BlockHeader { parent_id: *tip, timestamp_ms: header.timestamp_ms + version as u64, ..header };
-            let proposal = context.sign_variant(original, header, original.block.payload().clone());
-            *tip = proposal.block.id();
-            let ack =
-                context.authenticator.sign(&context.chain_id, Ack { slot: header.slot, block_id: *tip });
+            let proposal = context.sign_variant(original, header, original.block.get_payload().clone());
+            *tip = proposal.block.get_id();
+            let ack = context
+                .authenticator
+                .sign_statement(&context.chain_id, Ack { slot: header.slot, block_id: *tip });
             transmissions.push(transmission.with_messages(vec![Message::Ack(ack)]));
             for validator in context.iter_validators() {
                 let is_assigned = self.assignments[validator.to_index()] == version;
                 if is_assigned || context.random.random_bool(0.3) {
-                    let delay = draw_duration(context.random, millis(if is_assigned { 0 } else { 60 }));
+                    let delay = draw_duration(context.random, from_millis(if is_assigned { 0 } else { 60 }));
                     transmissions.push(Transmission {
                         to: Some(validator),
                         delay,

@@ -3,7 +3,7 @@
 use rand::Rng;
 
 use super::{Behavior, Context, Transmission};
-use crate::millis;
+use crate::from_millis;
 use crate::network::{Packet, draw_duration};
 
 pub(super) struct WithheldBlocks;
@@ -13,7 +13,7 @@ impl Behavior for WithheldBlocks {
         match (&transmission.packet, transmission.to) {
             (Packet::Proposal(_), Some(_)) => Vec::new(),
             (Packet::Proposal(_), None) => {
-                let max_delay = millis(if context.random.random_bool(0.3) { 300 } else { 0 });
+                let max_delay = from_millis(if context.random.random_bool(0.3) { 300 } else { 0 });
                 let send = |to| {
                     let delay = draw_duration(context.random, max_delay);
                     context.random.random_bool(0.7).then(|| Transmission {

@@ -24,7 +24,7 @@ impl Agreement {
     }
 
     pub fn check_confirmed(&mut self, process: usize, settled: &SettledBlock) -> Result<(), Violation> {
-        let header = settled.block.header();
+        let header = settled.block.get_header();
         let parent = self.states[header.height as usize - 1];
         if header.parent_id != parent.block_id {
             return Err(Violation::Agreement {
@@ -39,14 +39,14 @@ impl Agreement {
             self.headers.push(*header);
         }
         let LedgerState { block_id: expected, height, result_hash, .. } = self.states[header.height as usize];
-        if settled.block.id() != expected {
-            return Err(Violation::Agreement { process, height, expected, actual: settled.block.id() });
+        if settled.block.get_id() != expected {
+            return Err(Violation::Agreement { process, height, expected, actual: settled.block.get_id() });
         }
         (settled.result_hash == result_hash).then_some(()).ok_or(Violation::WrongResult { process, height })
     }
 
     pub fn check_finalized(&mut self, process: usize, settled: &SettledBlock) -> Result<(), Violation> {
-        self.finalized_height = self.finalized_height.max(settled.block.header().height);
+        self.finalized_height = self.finalized_height.max(settled.block.get_header().height);
         self.check_confirmed(process, settled)
     }
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 use mesa_consensus::{RecoveryPhase, Status};
 
 use super::Violation;
-use crate::millis;
+use crate::from_millis;
 use crate::simulation::Simulation;
 
-const RECOVERY_TIMEOUT: Duration = millis(60_000);
-const POLL_INTERVAL: Duration = millis(100);
+const RECOVERY_TIMEOUT: Duration = from_millis(60_000);
+const POLL_INTERVAL: Duration = from_millis(100);
 
 impl Simulation {
     /// Runs until every running honest validator has voted for and finalized a block that is not confirmed yet,

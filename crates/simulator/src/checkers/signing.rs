@@ -24,9 +24,9 @@ pub(crate) struct ConsistentSigning {
 
 impl ConsistentSigning {
     pub fn check_proposal(&mut self, process: usize, proposal: &Proposal) -> Result<(), Violation> {
-        let (slot, block_id) = (proposal.block.header().slot, proposal.block.id());
+        let (slot, block_id) = (proposal.block.get_header().slot, proposal.block.get_id());
         let first_id = *self.histories.entry(process).or_default().proposed.entry(slot).or_insert(block_id);
-        require(first_id == block_id, process, || format!("proposed two blocks in slot {slot}"))
+        require_condition(first_id == block_id, process, || format!("proposed two blocks in slot {slot}"))
     }
 
     pub fn check_message(&mut self, process: usize, disk: &Disk, message: &Message) -> Result<(), Violation> {
@@ -36,18 +36,20 @@ impl ConsistentSigning {
                 let (slot, block_id) = (signed.statement.slot, signed.statement.block_id);
                 let is_below_snapshot =
                     disk.snapshot.headers.first().is_some_and(|header| slot <= header.slot);
-                require(disk.is_durable(block_id) || is_below_snapshot, process, || {
+                require_condition(disk.is_durable(block_id) || is_below_snapshot, process, || {
                     format!("acked slot {slot} before storing it")
                 })?;
                 let first_id = *history.acked.entry(slot).or_insert(block_id);
-                require(first_id == block_id, process, || format!("acked two blocks in slot {slot}"))
+                require_condition(first_id == block_id, process, || {
+                    format!("acked two blocks in slot {slot}")
+                })
             }
             Message::Vote(signed) => {
                 let slot = signed.statement.slot;
                 history.highest_voted_slot = history.highest_voted_slot.max(slot);
                 let is_reported =
                     history.timeouts.range(get_window(slot)..).all(|(_, high_slot)| *high_slot >= slot);
-                require(is_reported, process, || {
+                require_condition(is_reported, process, || {
                     format!("voted in slot {slot}, which an earlier TIMEOUT omits")
                 })
             }
@@ -56,7 +58,7 @@ impl ConsistentSigning {
                     (signed.statement, history.highest_voted_slot);
                 history.timeouts.entry(window).or_insert(high_slot);
                 let is_reported = high_slot >= voted_slot || window < get_window(voted_slot);
-                require(is_reported, process, || {
+                require_condition(is_reported, process, || {
                     format!("reported high_slot {high_slot} after voting in slot {voted_slot}")
                 })
             }
@@ -65,6 +67,10 @@ impl ConsistentSigning {
     }
 }
 
-fn require(condition: bool, process: usize, describe: impl Fn() -> String) -> Result<(), Violation> {
+fn require_condition(
+    condition: bool,
+    process: usize,
+    describe: impl Fn() -> String,
+) -> Result<(), Violation> {
     if condition { Ok(()) } else { Err(Violation::Signing { process, description: describe() }) }
 }

@@ -106,7 +106,7 @@ impl Universe {
             let block = template
                 .build_block(&protocol.get_chain_id(), Bytes::new(), index as u64)
                 .expect("an empty block is valid");
-            let (id, leader) = (block.id(), protocol.get_base_leader(get_window(template.slot)));
+            let (id, leader) = (block.get_id(), protocol.get_base_leader(get_window(template.slot)));
             let signature = FakeAuthenticator { validator: leader, ..SIGNER }.sign_proposal(id);
             let proposal = Some(Proposal { block, leader, signature, proofs: Arc::default() });
             let result_hash = compute_result_hash(parent.result_hash, id);

@@ -1,6 +1,6 @@
 //! Exhaustive exploration of the real core at small bounds.
 //!
-//! There are four equal validators. One lies and signs everything, so two honest signatures make a quorum. The
+//! There are four equal validators. One is Byzantine and signs everything, so two honest signatures make a quorum. The
 //! adversary also signs for every leader, controls delivery, and fires timers at any moment. The three honest
 //! validators are interchangeable, so a global state is a sorted triple, and each local transition runs on the real
 //! core once. Steps that sign nothing are folded into the next one that does (see `observation`).
@@ -22,7 +22,7 @@ pub use validator::Action;
 use validator::StateTable;
 
 const HONEST_COUNT: usize = 3;
-/// With the liar's signature, this many honest ones are a quorum.
+/// With the Byzantine validator's signature, this many honest ones are a quorum.
 const HONEST_QUORUM: usize = 2;
 
 /// The size of the model.

@@ -46,7 +46,7 @@ impl<'a> ObservationTable<'a> {
     pub fn new(states: StateTable<'a>) -> Self {
         let (sets, ids_by_set, successors) = Default::default();
         let mut table = Self { states, sets, ids_by_set, successors };
-        table.intern(vec![0]);
+        table.intern_set(vec![0]);
         table
     }
 
@@ -54,7 +54,7 @@ impl<'a> ObservationTable<'a> {
         self.sets[id as usize].0
     }
 
-    fn observe(&self, id: LocalId) -> Observation {
+    fn observe_state(&self, id: LocalId) -> Observation {
         let Local { signed, restart_count, wipe_count, reply, .. } = *self.states.get(id);
         Observation {
             signed,
@@ -64,9 +64,9 @@ impl<'a> ObservationTable<'a> {
         }
     }
 
-    fn intern(&mut self, mut set: Vec<LocalId>) -> ObservationId {
+    fn intern_set(&mut self, mut set: Vec<LocalId>) -> ObservationId {
         set.sort_unstable();
-        let observation = self.observe(set[0]);
+        let observation = self.observe_state(set[0]);
         *self.ids_by_set.entry(set).or_insert_with_key(|set| {
             self.sets.push((observation, set.clone()));
             self.sets.len() as ObservationId - 1
@@ -85,12 +85,12 @@ impl<'a> ObservationTable<'a> {
             let mut outcomes: BTreeMap<Observation, (Action, Vec<LocalId>)> = BTreeMap::new();
             while let Some(local) = frontier.pop() {
                 for action in self.list_actions(local, &environment) {
-                    let next = self.states.apply(local, action);
+                    let next = self.states.apply_action(local, action);
                     // A validator that waits for more replies is the same as one that takes no further step.
                     if self.states.get(next).lacks_replies || !reached.insert(next) {
                         continue;
                     }
-                    let after = self.observe(next);
+                    let after = self.observe_state(next);
                     if (Observation { reply: before.reply, ..after }) == before {
                         frontier.push(next);
                     } else {
@@ -98,7 +98,8 @@ impl<'a> ObservationTable<'a> {
                     }
                 }
             }
-            let successors = outcomes.into_values().map(|(action, set)| (action, self.intern(set))).collect();
+            let successors =
+                outcomes.into_values().map(|(action, set)| (action, self.intern_set(set))).collect();
             self.successors.insert((id, environment), successors);
         }
         &self.successors[&(id, environment)]

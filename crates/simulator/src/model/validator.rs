@@ -50,7 +50,7 @@ pub enum Action {
     CrashBeforeFsync {
         block: u8,
     },
-    /// Loses the disk, and gets R2 replies from the liar and from these honest validators.
+    /// Loses the disk, and gets R2 replies from the Byzantine validator and from these honest validators.
     Wipe {
         replies: [Option<Reply>; 2],
     },
@@ -119,9 +119,10 @@ impl<'a> StateTable<'a> {
             restart_count: 0,
             wipe_count: 0,
         };
-        table.restart(&mut local, [Some((0, 0)); 2]);
-        (1..=bounds.prefix).for_each(|block| table.perform(&mut local, Action::DeliverBlock { block }));
-        table.intern(local);
+        table.restart_core(&mut local, [Some((0, 0)); 2]);
+        (1..=bounds.prefix)
+            .for_each(|block| table.perform_action(&mut local, Action::DeliverBlock { block }));
+        table.intern_state(local);
         table
     }
 
@@ -129,18 +130,18 @@ impl<'a> StateTable<'a> {
         &self.locals[id as usize]
     }
 
-    pub fn apply(&mut self, id: LocalId, action: Action) -> LocalId {
+    pub fn apply_action(&mut self, id: LocalId, action: Action) -> LocalId {
         if let Some(next_id) = self.transitions.get(&(id, action)) {
             return *next_id;
         }
         let mut local = self.get(id).clone();
-        self.perform(&mut local, action);
-        let next_id = self.intern(local);
+        self.perform_action(&mut local, action);
+        let next_id = self.intern_state(local);
         self.transitions.insert((id, action), next_id);
         next_id
     }
 
-    fn intern(&mut self, mut local: Local) -> LocalId {
+    fn intern_state(&mut self, mut local: Local) -> LocalId {
         let mut hasher = DefaultHasher::new();
         (local.signed, local.stored, local.restart_count, local.wipe_count).hash(&mut hasher);
         if local.restart_count < self.bounds.restarts {
@@ -154,40 +155,39 @@ impl<'a> StateTable<'a> {
             local.window = status.window;
             local.lacks_replies = status.recovery == RecoveryPhase::CollectingReplies;
             local.reply = None;
-            self.deliver(&mut local, Message::RestartRequest { nonce: NONCE });
+            self.deliver_message(&mut local, Message::RestartRequest { nonce: NONCE });
             self.locals.push(local);
         }
         id
     }
 
-    fn perform(&self, local: &mut Local, action: Action) {
+    fn perform_action(&self, local: &mut Local, action: Action) {
         let universe = self.universe;
         let build_input = |block| Input::Proposal { from: ADVERSARY, proposal: universe.get_proposal(block) };
         match action {
             Action::DeliverBlock { block } => self.run(local, build_input(block), true),
             Action::DeliverCertificate { block } => {
-                self.deliver(local, Message::Certificate(Arc::new(universe.build_certificate(block))))
+                self.deliver_message(local, Message::Certificate(Arc::new(universe.build_certificate(block))))
             }
-            Action::DeliverConfirmation { block } => {
-                self.deliver(local, Message::Certificate(Arc::new(universe.build_confirmation(block))))
-            }
-            Action::DeliverTimeoutCertificate { window, block } => self.deliver(
+            Action::DeliverConfirmation { block } => self
+                .deliver_message(local, Message::Certificate(Arc::new(universe.build_confirmation(block)))),
+            Action::DeliverTimeoutCertificate { window, block } => self.deliver_message(
                 local,
                 Message::TimeoutCertificate(Arc::new(universe.build_timeout_certificate(window, block))),
             ),
             Action::FireTimer => self.fire_timer(local),
             Action::Restart => {
                 local.restart_count += 1;
-                self.restart(local, [Some((0, 0)); 2]);
+                self.restart_core(local, [Some((0, 0)); 2]);
             }
             Action::CrashBeforeFsync { block } => {
                 self.run(local, build_input(block), false);
-                self.perform(local, Action::Restart);
+                self.perform_action(local, Action::Restart);
             }
             Action::Wipe { replies } => {
                 local.wipe_count += 1;
                 (local.durable_state, local.durable_blocks) = (None, 1);
-                self.restart(local, replies);
+                self.restart_core(local, replies);
             }
         }
     }
@@ -206,8 +206,8 @@ impl<'a> StateTable<'a> {
         core
     }
 
-    fn restart(&self, local: &mut Local, replies: [Option<Reply>; 2]) {
-        // Uninformative replies would be a lie to a validator that crashed during recovery, so it gets none.
+    fn restart_core(&self, local: &mut Local, replies: [Option<Reply>; 2]) {
+        // Uninformative replies would be Byzantine behavior toward a validator that crashed during recovery, so it gets none.
         let was_recovering = local.durable_state.is_some()
             && local.wipe_count > 0
             && local.core.get_status().recovery != RecoveryPhase::Active;
@@ -238,13 +238,13 @@ impl<'a> StateTable<'a> {
         self.run(local, Input::Tick, true);
     }
 
-    fn deliver(&self, local: &mut Local, message: Message) {
+    fn deliver_message(&self, local: &mut Local, message: Message) {
         self.run(local, Input::Message { from: ADVERSARY, message }, true);
     }
 
     /// Applies `input`, and answers executions and, if `can_sync`, fsyncs at once.
     fn run(&self, local: &mut Local, input: Input, can_sync: bool) {
-        local.core.handle(local.now, input);
+        local.core.handle_input(local.now, input);
         while let Some(output) = local.core.poll_output() {
             match output {
                 Output::Broadcast(messages) => {
@@ -255,15 +255,17 @@ impl<'a> StateTable<'a> {
                     local.reply = Some((self.universe.find_block(reply.certificate.get_block_id()), window));
                 }
                 Output::StoreProposal(proposal) => {
-                    local.stored |= 1 << self.universe.find_block(proposal.block.id())
+                    local.stored |= 1 << self.universe.find_block(proposal.block.get_id())
                 }
                 Output::Persist { sequence, state } if can_sync => {
                     (local.durable_state, local.durable_blocks) = (Some(*state), local.stored);
-                    local.core.handle(local.now, Input::Durable { sequence });
+                    local.core.handle_input(local.now, Input::Durable { sequence });
                 }
                 Output::Execute(block) => {
-                    let result_hash = self.universe.get_result_hash(self.universe.find_block(block.id()));
-                    local.core.handle(local.now, Input::Executed { block_id: block.id(), result_hash });
+                    let result_hash = self.universe.get_result_hash(self.universe.find_block(block.get_id()));
+                    local
+                        .core
+                        .handle_input(local.now, Input::Executed { block_id: block.get_id(), result_hash });
                 }
                 _ => {}
             }

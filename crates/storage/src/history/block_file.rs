@@ -119,7 +119,7 @@ fn compute_chunks(block: &Block, receipts: &ReceiptList) -> Vec<Chunk> {
         let entry_bytes = entries.map(|entry| entry.len() + PayloadBuilder::FRAME_OVERHEAD_BYTES).sum();
         Chunk {
             receipts: Extent::take_from(receipts.as_bytes(), &mut receipt_offset, receipt_bytes),
-            entries: Extent::take_from(block.payload(), &mut entry_offset, entry_bytes),
+            entries: Extent::take_from(block.get_payload(), &mut entry_offset, entry_bytes),
         }
     };
     (0..receipts.len().div_ceil(CHUNK_RECEIPTS)).map(build_chunk).collect()
@@ -149,7 +149,7 @@ impl BlockFiles {
         {
             match file.get_length()? {
                 actual if actual < length => {
-                    return Err(StorageError::corrupt(
+                    return Err(StorageError::from_corruption(
                         &file.path,
                         format!("the file has {actual} bytes, expected {length}"),
                     ));
@@ -168,10 +168,10 @@ impl BlockFiles {
 
     /// Returns the logged proposal of `block`, and whether it ends with the payload.
     fn find_proposal(&self, block: &Block) -> Option<(RecordLocation, bool)> {
-        let location = self.log.get_location(&block.id())?;
-        let probe = &block.payload()[block.payload().len().saturating_sub(PAYLOAD_PROBE_BYTES)..];
+        let location = self.log.get_location(&block.get_id())?;
+        let probe = &block.get_payload()[block.get_payload().len().saturating_sub(PAYLOAD_PROBE_BYTES)..];
         let read_suffix = || {
-            location.get_suffix_offset(block.payload().len())?;
+            location.get_suffix_offset(block.get_payload().len())?;
             self.log.read_range(&location, location.get_suffix_offset(probe.len())?, probe.len()).ok()
         };
         Some((location, !probe.is_empty() && read_suffix().is_some_and(|suffix| suffix == probe)))
@@ -189,26 +189,26 @@ impl BlockFiles {
         let (proposal, is_payload_in_log) =
             may_use_log.then(|| self.find_proposal(block)).flatten().unwrap_or_default();
         let metadata = BlockMetadata {
-            summary: BlockSummary { header: *block.header(), result: *result },
+            summary: BlockSummary { header: *block.get_header(), result: *result },
             confirmation: confirmation.cloned(),
             receipts_checksum: crc32c::crc32c(receipts.as_bytes()),
         };
         let mut prefix = metadata.encode_framed();
         let row = Row {
-            slot: block.header().slot,
-            timestamp_ms: block.header().timestamp_ms,
-            block_id: block.id(),
+            slot: block.get_header().slot,
+            timestamp_ms: block.get_header().timestamp_ms,
+            block_id: block.get_id(),
             first_ordinal,
             receipt_count: receipts.len() as u32,
             data_offset: *data_length,
             metadata_bytes: prefix.len() as u32,
             receipts_bytes: receipts.as_bytes().len() as u32,
-            payload_bytes: block.payload().len() as u32,
+            payload_bytes: block.get_payload().len() as u32,
             is_payload_in_log,
             proposal,
         };
         prefix.extend_from_slice(bytemuck::cast_slice(&compute_chunks(block, receipts)));
-        let payload: &[u8] = if is_payload_in_log { &[] } else { block.payload() };
+        let payload: &[u8] = if is_payload_in_log { &[] } else { block.get_payload() };
         for bytes in [prefix.as_slice(), receipts.as_bytes(), payload] {
             self.data.write_at(bytes, *data_length)?;
             *data_length += bytes.len() as u64;
@@ -230,7 +230,7 @@ impl BlockFiles {
             .ok()
             .filter(|_| crc32c::crc32c_append(height as u32, body).to_le_bytes() == checksum);
         row.ok_or_else(|| {
-            StorageError::corrupt(&self.rows.path, format!("the row of height {height} is invalid"))
+            StorageError::from_corruption(&self.rows.path, format!("the row of height {height} is invalid"))
         })
     }
 
@@ -260,7 +260,7 @@ impl BlockFiles {
     ) -> Result<Vec<u8>> {
         let bytes = read(extent.offset.into(), extent.length.min(section_bytes) as usize)?;
         if crc32c::crc32c(&bytes) != extent.checksum {
-            return Err(StorageError::corrupt(
+            return Err(StorageError::from_corruption(
                 &self.data.path,
                 format!("block {height} has an invalid chunk"),
             ));
@@ -271,7 +271,7 @@ impl BlockFiles {
     pub fn read_block(&self, row: &Row) -> Result<StoredBlock> {
         let BlockMetadata { summary, confirmation, receipts_checksum } = self.read_metadata(row)?;
         let describe_damage = |reason: &dyn ToString| {
-            StorageError::corrupt(
+            StorageError::from_corruption(
                 &self.data.path,
                 format!("block {}: {}", summary.header.height, reason.to_string()),
             )
@@ -313,7 +313,10 @@ impl BlockFiles {
             for &index in indexes {
                 let offset_in_chunk = index as usize % CHUNK_RECEIPTS;
                 let receipt = receipts.get(offset_in_chunk).ok_or_else(|| {
-                    StorageError::corrupt(&self.data.path, format!("block {height} lacks receipt {index}"))
+                    StorageError::from_corruption(
+                        &self.data.path,
+                        format!("block {height} lacks receipt {index}"),
+                    )
                 })?;
                 records.push(TransactionRecord {
                     block: row.get_position(height),

@@ -39,10 +39,10 @@ impl Query<'_> {
     }
 
     /// Whether `record`, which has this query's key, is a true match.
-    pub fn matches(&self, record: &TransactionRecord) -> bool {
+    pub fn matches_record(&self, record: &TransactionRecord) -> bool {
         let receipt = record.get_receipt();
         match *self {
-            Self::Id(id) => receipt.id() == *id,
+            Self::Id(id) => receipt.get_id() == *id,
             Self::Nonce(wallet, nonce) => Envelope::peek(&record.entry)
                 .is_some_and(|envelope| (envelope.wallet, envelope.nonce) == (wallet, nonce)),
             Self::Reference(reference) => Transaction::decode(&record.entry)
@@ -70,12 +70,12 @@ pub(crate) fn compute_index_entries(block: &Block, receipts: &ReceiptList) -> Ve
     let mut entries = block.iter_entries();
     for (ordinal, receipt) in (0..).zip(receipts.iter()) {
         let entry = entries.next();
-        if receipt.code().is_rejection() {
+        if receipt.get_code().is_rejection() {
             continue;
         }
         keys.clear();
         if let Some(Ok(Transaction { body, .. })) = entry.map(Transaction::decode) {
-            keys.push(Query::Id(&receipt.id()).compute_key());
+            keys.push(Query::Id(&receipt.get_id()).compute_key());
             keys.push(Query::Nonce(body.envelope.wallet, body.envelope.nonce).compute_key());
             let reference = body.instruction.get_reference();
             if !reference.is_empty() {

@@ -46,7 +46,7 @@ pub(crate) struct History {
     config: StoreConfig,
     /// Ordered by height.
     volumes: RwLock<Vec<Arc<Volume>>>,
-    /// Wakes the thread that calls [`Self::maintain`].
+    /// Wakes the thread that calls [`Self::maintain_volumes`].
     maintenance_sender: Sender<()>,
 }
 
@@ -123,14 +123,14 @@ impl History {
         index_entries: Option<&[u64]>,
         stop: &StopSignal,
     ) -> Result<()> {
-        let (height, actual) = (parts.block.header().height, parts.block.id());
+        let (height, actual) = (parts.block.get_header().height, parts.block.get_id());
         if let Some(volume) = self.find_volume(height) {
             let stored_id = volume.read_with_row(height, |row| Ok(row.block_id));
             if let Some(expected) = stored_id.ok().filter(|expected| *expected != actual) {
                 return Err(StorageError::Conflict { height, expected, actual });
             }
             let is_damaged = volume.damaged_heights.lock().contains(&height);
-            return match is_damaged.then(|| volume.repair(parts)) {
+            return match is_damaged.then(|| volume.repair_block(parts)) {
                 // The preceding row is damaged too, and is now listed for repair.
                 Some(Err(error)) if error.is_damage() => Ok(()),
                 result => result.unwrap_or(Ok(())).inspect(|()| {
@@ -143,12 +143,16 @@ impl History {
         let volume = self.prepare_volume(height, stop)?;
         let entry_limit = self.config.index_memory_entries;
         let memory_entry_count = match index_entries {
-            Some(entries) => volume.append(parts, entries, entry_limit)?,
-            None => volume.append(parts, &compute_index_entries(parts.block, parts.receipts), entry_limit)?,
+            Some(entries) => volume.append_block(parts, entries, entry_limit)?,
+            None => volume.append_block(
+                parts,
+                &compute_index_entries(parts.block, parts.receipts),
+                entry_limit,
+            )?,
         };
         let has_closed_gap = self.find_volume(height + 1).is_some();
         if memory_entry_count >= entry_limit || has_closed_gap {
-            volume.checkpoint(!has_closed_gap, stop)?;
+            volume.write_checkpoint(!has_closed_gap, stop)?;
             self.request_maintenance();
         }
         Ok(())
@@ -164,7 +168,7 @@ impl History {
             {
                 return Ok(volume);
             }
-            volume.checkpoint(false, stop)?;
+            volume.write_checkpoint(false, stop)?;
             self.request_maintenance();
         }
         let volume = Arc::new(Volume::create(&self.directory, &self.log, height)?);
@@ -175,9 +179,11 @@ impl History {
     }
 
     /// Makes every stored block durable.
-    pub fn checkpoint(&self, stop: &StopSignal) -> Result<()> {
+    pub fn write_checkpoint(&self, stop: &StopSignal) -> Result<()> {
         let volumes = self.volumes.read().clone();
-        (1..).zip(&volumes).try_for_each(|(count, volume)| volume.checkpoint(count == volumes.len(), stop))
+        (1..)
+            .zip(&volumes)
+            .try_for_each(|(count, volume)| volume.write_checkpoint(count == volumes.len(), stop))
     }
 
     /// Returns the lowest consecutive heights from `min_height` that are known to be damaged.
@@ -216,9 +222,9 @@ impl History {
     }
 
     /// Prunes, and then rebuilds or merges at most one run per volume. Returns whether more work may remain.
-    pub fn maintain(&self, finalized_height: u64, stop: &StopSignal) -> Result<bool> {
+    pub fn maintain_volumes(&self, finalized_height: u64, stop: &StopSignal) -> Result<bool> {
         if self.config.history_retention_blocks.is_some() {
-            self.prune(self.get_first_retained_height(finalized_height))?;
+            self.prune_volumes(self.get_first_retained_height(finalized_height))?;
         }
         let volumes = self.volumes.read().clone();
         let mut has_worked = false;
@@ -233,7 +239,7 @@ impl History {
         Ok(has_worked)
     }
 
-    fn prune(&self, first_retained_height: u64) -> Result<()> {
+    fn prune_volumes(&self, first_retained_height: u64) -> Result<()> {
         let mut volumes = self.volumes.write();
         let expired_count =
             volumes.partition_point(|volume| volume.get_heights().end < first_retained_height);
@@ -243,12 +249,13 @@ impl History {
         drop(volumes);
         for volume in expired {
             // The checkpoint leaves a concurrent one nothing to write.
-            volume.checkpoint(false, &StopSignal::default())?;
+            volume.write_checkpoint(false, &StopSignal::default())?;
             volume.remove_manifest()?;
             std::fs::remove_dir_all(&volume.path).add_context("remove", &volume.path)?;
         }
         // A restart from the older snapshot needs the log above it.
         let oldest_snapshot_height = self.directory.list_snapshot_heights()?.pop().unwrap_or(0);
-        self.log.prune(oldest_snapshot_height.min(first_stored_height.min(first_retained_height) - 1))
+        self.log
+            .prune_segments(oldest_snapshot_height.min(first_stored_height.min(first_retained_height) - 1))
     }
 }

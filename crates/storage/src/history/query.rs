@@ -63,7 +63,7 @@ impl Source<'_> {
                 Self::Stored(volume) => volume.read_records(&ordinals)?,
                 Self::Missing => Vec::new(),
             };
-            candidates.retain(|record| query.matches(record));
+            candidates.retain(|record| query.matches_record(record));
             records.extend(candidates);
             if let Some(&last) = ordinals.last() {
                 if scan.is_descending { scan.end = last } else { scan.start = last + 1 }
@@ -125,7 +125,7 @@ impl ChainStore {
         let log = &self.shared.history.log;
         let proposal = self.read_height(
             height,
-            |entry| log.read_proposal(&entry.executed.block.id()),
+            |entry| log.read_proposal(&entry.executed.block.get_id()),
             |_, row| row.get_proposal().map(|location| log.read_at(&location)).transpose(),
         );
         Ok(proposal?.flatten())

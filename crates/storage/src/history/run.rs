@@ -74,12 +74,12 @@ impl Run {
             (_, first_entries) = pages.write_level(&mut || Ok(entries.next()))?;
         }
         pages.writer.finish()?;
-        file.publish(&path)?;
+        file.publish_file(&path)?;
         Self::open(directory, info)
     }
 
     /// Writes one run with the entries of `runs`, which cover consecutive heights.
-    pub fn merge(
+    pub fn merge_runs(
         directory: &Path,
         runs: &[Arc<Run>],
         bytes_per_second: u64,
@@ -143,7 +143,7 @@ impl PageWriter<'_> {
                 entry_count += 1;
             }
             page[PAGE_ENTRIES] = compute_page_checksum(&page, self.page_count);
-            self.writer.append(bytemuck::bytes_of(&page))?;
+            self.writer.append_bytes(bytemuck::bytes_of(&page))?;
             self.page_count += 1;
             first_entries.push(first_entry);
         }
@@ -183,7 +183,7 @@ impl<'a> Cursor<'a> {
         let result = result.and_then(|()| {
             match self.page[PAGE_ENTRIES] == compute_page_checksum(&self.page, page_index) {
                 true => Ok(()),
-                false => Err(StorageError::corrupt(
+                false => Err(StorageError::from_corruption(
                     &file.path,
                     format!("page {page_index} has an invalid checksum"),
                 )),
@@ -254,7 +254,7 @@ mod tests {
                     write_run(directory.path(), heights, &entries)
                 },
             );
-            let run = Run::merge(directory.path(), &runs, u64::MAX, &StopSignal::default()).unwrap();
+            let run = Run::merge_runs(directory.path(), &runs, u64::MAX, &StopSignal::default()).unwrap();
             assert_eq!(run.info, RunInfo { heights: 0..2, entry_count: entry_count.into() });
             for key in [0, 1, 2, 10, 11, 2016, u32::MAX] {
                 for (start, end, is_descending) in

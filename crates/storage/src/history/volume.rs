@@ -129,14 +129,14 @@ impl Volume {
     }
 
     /// Appends the next block. Returns the number of index entries that are now in memory.
-    pub fn append(
+    pub fn append_block(
         &self,
         parts: BlockParts<'_>,
         index_entries: &[u64],
         memory_entry_limit: usize,
     ) -> Result<usize> {
         let mut writer = self.writer.lock();
-        let (height, first_ordinal) = (parts.block.header().height, self.get_receipt_count());
+        let (height, first_ordinal) = (parts.block.get_header().height, self.get_receipt_count());
         assert_eq!(height, self.get_heights().end, "a volume's heights are consecutive");
         let row = self.files.write_data(parts, first_ordinal, &mut writer.data_length, true)?;
         self.files.write_row(height, &row)?;
@@ -154,7 +154,7 @@ impl Volume {
     }
 
     /// Makes every appended block durable. Unless `expects_more_blocks`, it frees the in-memory index.
-    pub fn checkpoint(&self, expects_more_blocks: bool, stop: &StopSignal) -> Result<()> {
+    pub fn write_checkpoint(&self, expects_more_blocks: bool, stop: &StopSignal) -> Result<()> {
         let mut writer = self.writer.lock();
         let heights = writer.manifest.heights.end..self.get_heights().end;
         let mut entries = std::mem::take(&mut writer.sort_buffer);
@@ -218,7 +218,7 @@ impl Volume {
         });
         let Some((_, index)) = candidates.min() else { return Ok(false) };
         let range = index..index + MERGE_RUN_COUNT;
-        match Run::merge(&self.path, &runs[range.clone()], MERGE_BYTES_PER_SECOND, stop) {
+        match Run::merge_runs(&self.path, &runs[range.clone()], MERGE_BYTES_PER_SECOND, stop) {
             Ok(merged) => self.replace_runs(range, vec![Arc::new(merged)]).map(|()| true),
             Err(_) if runs.iter().any(|run| run.is_damaged.load(Ordering::Relaxed)) => Ok(true),
             Err(error) => Err(error),
@@ -233,7 +233,7 @@ impl Volume {
     ) -> Result<Vec<Arc<Run>>> {
         let (mut runs, mut entries, mut start) = (Vec::new(), Vec::new(), heights.start);
         for height in heights.clone() {
-            stop.check()?;
+            stop.check_signal()?;
             let (row, stored) = self.read_with_row(height, |row| Ok((*row, self.files.read_block(row)?)))?;
             let block_entries = compute_index_entries(&stored.block, &stored.receipts);
             entries.extend(block_entries.iter().map(|entry| entry + u64::from(row.first_ordinal)));
@@ -260,8 +260,8 @@ impl Volume {
     }
 
     /// Replaces a damaged block with a verified copy. The row of the preceding height must be readable.
-    pub fn repair(&self, parts: BlockParts<'_>) -> Result<()> {
-        let height = parts.block.header().height;
+    pub fn repair_block(&self, parts: BlockParts<'_>) -> Result<()> {
+        let height = parts.block.get_header().height;
         let first_ordinal = match height == self.files.first_height {
             true => 0,
             false => self.read_with_row(height - 1, |row| Ok(row.first_ordinal + row.receipt_count))?,
@@ -339,7 +339,7 @@ impl Volume {
                 self.files.read_records(height, row, &indexes)
             })?;
             if block_records.is_empty() {
-                return Err(StorageError::corrupt(&self.path, format!("no row has receipt {first}")));
+                return Err(StorageError::from_corruption(&self.path, format!("no row has receipt {first}")));
             }
             records.extend(block_records);
         }

@@ -33,7 +33,7 @@ impl SegmentName {
     }
 
     /// Returns the segments in `directory`, oldest first.
-    pub fn list(directory: &Path) -> Result<Vec<Self>> {
+    pub fn list_segments(directory: &Path) -> Result<Vec<Self>> {
         let parse_name = |name: &String| {
             let (sequence, prior_height) = name.strip_suffix(".segment")?.split_once('-')?;
             Some(Self { sequence: sequence.parse().ok()?, prior_height: prior_height.parse().ok()? })
@@ -179,7 +179,7 @@ impl<'a> BatchEncoder<'a> {
     }
 
     /// Frames the batch and pads it to whole sectors.
-    pub fn finish(self, header: &SegmentHeader) {
+    pub fn finish_batch(self, header: &SegmentHeader) {
         let length = self.get_length() - FRAME_BYTES;
         let frame = [length as u32, header.compute_batch_checksum(self.offset as usize, length)];
         self.buffer.get_pushed_bytes(self.offset)[..FRAME_BYTES].copy_from_slice(bytemuck::bytes_of(&frame));

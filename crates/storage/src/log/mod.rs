@@ -23,7 +23,7 @@ use crate::files::{Metadata, NamedFile};
 const WATERMARK_FILE: &str = "watermark";
 const SEGMENT_BYTES: u64 = 128 << 20;
 const MAX_RECORD_BYTES: usize = 64 << 20;
-/// A longer call to `append` is split into several batches.
+/// A longer call to `append_records` is split into several batches.
 const MAX_BATCH_BYTES: usize = 64 << 20;
 /// A batch that extends the file writes this many zeros after itself. The small batches that follow then overwrite
 /// allocated blocks, which halves the latency of their fdatasync (`journal/block-log.md`).
@@ -95,14 +95,14 @@ impl ActiveSegment {
         let name = SegmentName { sequence: header.sequence, prior_height };
         let path = name.get_path(log_path);
         let file = NamedFile::create_temporary(&path)?;
-        buffer.attach(&file, 0)?;
+        buffer.attach_file(&file, 0)?;
         buffer.push(&header.encode_framed());
         pad_to_sector(buffer);
         let mut encoder = BatchEncoder::new(buffer);
         encoder.push_safety_state(safety_state);
-        encoder.finish(&header);
+        encoder.finish_batch(&header);
         let file_length = buffer.write_to(&file, 0)?;
-        Ok(Self { name, header, file: file.publish(&path)?, length: buffer.get_offset(), file_length })
+        Ok(Self { name, header, file: file.publish_file(&path)?, length: buffer.get_offset(), file_length })
     }
 
     /// Creates a segment that vouches for none of the earlier ones.
@@ -135,7 +135,7 @@ impl ActiveSegment {
         file.set_length(length)?;
         file.sync_data()?;
         crate::files::sync_parent(&file.path)?;
-        buffer.attach(&file, length)?;
+        buffer.attach_file(&file, length)?;
         Ok(Self { name, header, file, length, file_length: length })
     }
 }
@@ -157,7 +157,7 @@ impl BlockLog {
     /// Creates the log of a validator that has never signed anything on this chain.
     pub fn initialize(directory: &DataDirectory) -> Result<()> {
         let path = directory.get_log_path();
-        if !SegmentName::list(&path)?.is_empty() || path.join(WATERMARK_FILE).exists() {
+        if !SegmentName::list_segments(&path)?.is_empty() || path.join(WATERMARK_FILE).exists() {
             return Err(StorageError::AlreadyInitialized { path: directory.get_path().to_owned() });
         }
         ActiveSegment::create_first(
@@ -222,7 +222,7 @@ impl BlockLog {
     ///
     /// Any error is permanent: after a failed fdatasync the kernel may have dropped the dirty pages, so a retry
     /// could succeed without saving them.
-    pub fn append(&mut self, mut records: &[LogRecord]) -> Result<()> {
+    pub fn append_records(&mut self, mut records: &[LogRecord]) -> Result<()> {
         while self.failure.is_none() && !records.is_empty() {
             match self.append_batch(records) {
                 Ok(record_count) => records = &records[record_count..],
@@ -265,7 +265,7 @@ impl BlockLog {
             let offset = segment.length + start as u64;
             locations.push(RecordLocation { segment: segment.name, offset, length: length as u32 });
         }
-        encoder.finish(&segment.header);
+        encoder.finish_batch(&segment.header);
         let batch_end = self.buffer.get_offset();
         let zero_count = if batch_end > segment.file_length { ZERO_EXTENSION_BYTES } else { 0 };
         segment.file_length = segment.file_length.max(self.buffer.write_to(&segment.file, zero_count)?);

@@ -117,7 +117,7 @@ impl LogReader {
 
     fn describe_damage(&self, location: &RecordLocation) -> StorageError {
         let path = location.segment.get_path(&self.directory.get_log_path());
-        StorageError::corrupt(&path, format!("the record at offset {} is invalid", location.offset))
+        StorageError::from_corruption(&path, format!("the record at offset {} is invalid", location.offset))
     }
 
     /// Removes the proposals below `height` from the in-memory index.
@@ -130,10 +130,12 @@ impl LogReader {
     }
 
     /// Removes the segments that have no record above `height`.
-    pub(crate) fn prune(&self, height: u64) -> Result<()> {
+    pub(crate) fn prune_segments(&self, height: u64) -> Result<()> {
         self.evict_below(height + 1);
         let log_path = self.directory.get_log_path();
-        for pair in SegmentName::list(&log_path)?.windows(2).take_while(|pair| pair[1].prior_height <= height)
+        for pair in SegmentName::list_segments(&log_path)?
+            .windows(2)
+            .take_while(|pair| pair[1].prior_height <= height)
         {
             files::remove_file(&pair[0].get_path(&log_path))?;
         }

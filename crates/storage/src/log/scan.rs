@@ -37,7 +37,7 @@ impl LogScan {
     /// Scans the log and adds the proposals above `above_height` to `reader`.
     pub fn read(directory: &DataDirectory, above_height: u64, reader: &LogReader) -> Result<Self> {
         let log_path = directory.get_log_path();
-        let names = SegmentName::list(&log_path)?;
+        let names = SegmentName::list_segments(&log_path)?;
         let watermark = match Watermark::read_file(&log_path.join(WATERMARK_FILE)) {
             Err(error) if error.is_damage() => None,
             result => Some(result?),

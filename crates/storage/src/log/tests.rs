@@ -46,7 +46,8 @@ impl Fixture {
         let (mut log, _) = self.open(0);
         log.segment_bytes = segment_bytes;
         let append_batch = |height| {
-            log.append(&[build_proposal(height, 1200), LogRecord::SafetyState(build_state(height))]).unwrap();
+            log.append_records(&[build_proposal(height, 1200), LogRecord::SafetyState(build_state(height))])
+                .unwrap();
             let end = log.segment.length as usize;
             (self.read_files(), end - 3 * SECTOR_BYTES..end)
         };
@@ -97,7 +98,7 @@ fn only_initialize_yields_a_genesis_disk() {
     assert!(is_lost(&empty.open(0).1));
     assert!(is_lost(&empty.open(0).1), "the loss is reported until a state is appended");
     assert!(matches!(BlockLog::initialize(&empty.directory), Err(StorageError::AlreadyInitialized { .. })));
-    empty.open(0).0.append(&[LogRecord::SafetyState(build_state(1))]).unwrap();
+    empty.open(0).0.append_records(&[LogRecord::SafetyState(build_state(1))]).unwrap();
     assert_eq!(empty.open(0).1.safety_state, StoredSafetyState::Intact(build_state(1)));
 
     let genesis = Fixture::new();
@@ -132,7 +133,7 @@ fn every_torn_form_of_every_batch_is_intact_and_accepts_appends() {
             assert_intact_through(&fixture.recover_from(&files), height);
         }
         let next = [build_proposal(height + 1, 1200), LogRecord::SafetyState(build_state(height + 1))];
-        fixture.open(0).0.append(&next).unwrap();
+        fixture.open(0).0.append_records(&next).unwrap();
         assert_intact_through(&fixture.open(0).1, height + 1);
     }
 }
@@ -190,7 +191,7 @@ fn damage_keeps_the_other_batches_and_is_reported_until_a_new_state_is_appended(
 
     let (mut log, recovered) = fixture.open(0);
     assert!(is_lost(&recovered));
-    log.append(&[build_proposal(2, 1200), LogRecord::SafetyState(build_state(9))]).unwrap();
+    log.append_records(&[build_proposal(2, 1200), LogRecord::SafetyState(build_state(9))]).unwrap();
     let (_, recovered) = fixture.open(0);
     assert_eq!(recovered.safety_state, StoredSafetyState::Intact(build_state(9)));
     assert_eq!(recovered.records.iter().map(LogRecord::get_height).collect::<Vec<_>>(), [1, 3, 2]);
@@ -206,8 +207,8 @@ fn open_does_not_read_segments_below_the_height() {
     let (log, recovered) = fixture.open(5);
     assert_eq!(recovered.safety_state, StoredSafetyState::Intact(build_state(8)));
     assert_eq!(recovered.records.iter().map(LogRecord::get_height).collect::<Vec<_>>(), [6, 7, 8]);
-    log.get_reader().prune(5).unwrap();
-    assert_eq!(SegmentName::list(&log.path).unwrap().len(), 2);
+    log.get_reader().prune_segments(5).unwrap();
+    assert_eq!(SegmentName::list_segments(&log.path).unwrap().len(), 2);
     assert_eq!(fixture.open(5).1.records, recovered.records);
 }
 
@@ -217,7 +218,7 @@ fn reader_finds_forks_and_detects_later_damage() {
     let (mut log, _) = fixture.open(0);
     let reader = log.get_reader();
     let ids = [BlockId([1; 32]), BlockId([2; 32])];
-    log.append(&ids.map(|block_id| LogRecord::Proposal {
+    log.append_records(&ids.map(|block_id| LogRecord::Proposal {
         block_id,
         height: 5,
         bytes: block_id.0.to_vec().into(),
@@ -241,10 +242,10 @@ fn a_full_disk_is_a_permanent_error() {
     let (mut log, _) = fixture.open(0);
     let full_device = fs::OpenOptions::new().write(true).open("/dev/full").unwrap();
     let segment_file = std::mem::replace(&mut log.segment.file.file, full_device);
-    let error = log.append(&[build_proposal(2, 10)]).unwrap_err();
+    let error = log.append_records(&[build_proposal(2, 10)]).unwrap_err();
     assert!(matches!(error, StorageError::Io { kind: std::io::ErrorKind::StorageFull, .. }), "{error}");
     log.segment.file.file = segment_file;
-    assert_eq!(log.append(&[build_proposal(2, 10)]), Err(error));
+    assert_eq!(log.append_records(&[build_proposal(2, 10)]), Err(error));
     assert_intact_through(&fixture.open(0).1, 1);
 }
 

@@ -41,14 +41,14 @@ impl SnapshotCapture {
 
     /// Writes the snapshot file. It holds the read lock of `state` for one chunk at a time.
     pub fn write(&self, state: &RwLock<BaseState>, writer: &mut PacedWriter<'_>) -> Result<()> {
-        writer.append(&self.header.encode())?;
-        writer.append(bytemuck::bytes_of(&self.global))?;
+        writer.append_bytes(&self.header.encode())?;
+        writer.append_bytes(bytemuck::bytes_of(&self.global))?;
         let (lengths, market_lengths) = self.table_lengths.split_at(4);
         copy_table(state, |state| &state.wallets, lengths[0], writer)?;
         copy_table(state, |state| &state.accounts, lengths[1], writer)?;
         copy_table(state, |state| &state.assets, lengths[2], writer)?;
         copy_table(state, |state| &state.holds, lengths[3], writer)?;
-        write_table(&self.markets, &mut |bytes| writer.append(bytes))?;
+        write_table(&self.markets, &mut |bytes| writer.append_bytes(bytes))?;
         for (index, lengths) in market_lengths.chunks(2).enumerate() {
             copy_table(state, |state| &state.markets[index].seats, lengths[0], writer)?;
             copy_table(state, |state| &state.markets[index].orders, lengths[1], writer)?;
@@ -63,7 +63,8 @@ fn copy_table<R: Pod>(
     record_count: u32,
     writer: &mut PacedWriter<'_>,
 ) -> Result<()> {
-    writer.append(&record_count.to_le_bytes())?;
+    writer.append_bytes(&record_count.to_le_bytes())?;
     let copy_next_chunk = || select_table(&state.read()).copy_next_chunk();
-    std::iter::from_fn(copy_next_chunk).try_for_each(|chunk| writer.append(bytemuck::cast_slice(&chunk)))
+    std::iter::from_fn(copy_next_chunk)
+        .try_for_each(|chunk| writer.append_bytes(bytemuck::cast_slice(&chunk)))
 }

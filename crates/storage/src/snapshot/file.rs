@@ -95,7 +95,7 @@ impl Snapshot {
         }
         if reader.offset != reader.length {
             let reason = format!("the file has {} bytes, expected {}", reader.length, reader.offset);
-            return Err(StorageError::corrupt(path, reason));
+            return Err(StorageError::from_corruption(path, reason));
         }
         Ok(Self { header, tables })
     }
@@ -121,7 +121,7 @@ impl Snapshot {
             write_table(&market.seats, &mut append)?;
             write_table(&market.orders, &mut append)?;
         }
-        file.publish(path).map(drop)
+        file.publish_file(path).map(drop)
     }
 }
 
@@ -147,7 +147,10 @@ impl SnapshotReader {
         let (magic, version, header): ([u8; 8], u32, SnapshotHeader) =
             borsh::from_slice(&bytes).expect("a header has a fixed length and no invalid values");
         if magic != MAGIC {
-            return Err(StorageError::corrupt(&self.file.path, "the file does not start with MESASNAP"));
+            return Err(StorageError::from_corruption(
+                &self.file.path,
+                "the file does not start with MESASNAP",
+            ));
         }
         check_version(&self.file.path, VERSION, version)?;
         Ok(header)
@@ -164,7 +167,7 @@ impl SnapshotReader {
         self.offset += byte_count as u64;
         if self.offset > self.length {
             let reason = format!("the file has {} bytes, expected at least {}", self.length, self.offset);
-            return Err(StorageError::corrupt(&file.path, reason));
+            return Err(StorageError::from_corruption(&file.path, reason));
         }
         let mut records: Vec<R> = bytemuck::zeroed_vec(record_count);
         let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut records);

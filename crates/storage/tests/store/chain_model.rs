@@ -86,12 +86,12 @@ impl ChainModel {
             };
             let block = Block::new(&CHAIN_ID, header, payload).unwrap();
             let treasury = BalanceChange { account: AccountId(5), amount: 1, balance: height };
-            receipts.push(TransactionId(block.id().0), Code::Applied, 0, &[Event::Credit(treasury)]);
+            receipts.push(TransactionId(block.get_id().0), Code::Applied, 0, &[Event::Credit(treasury)]);
             let mut state = model.states[height as usize - 1].clone();
             let delta = draw_state_delta(&mut random, &state, height);
             state.apply_delta(&delta);
             let result =
-                BlockResult { parent_result_hash: parent.compute_hash(), block_id: block.id(), ..parent };
+                BlockResult { parent_result_hash: parent.compute_hash(), block_id: block.get_id(), ..parent };
             model.blocks.push(Arc::new(ExecutedBlock { block, result, receipts, delta: Arc::new(delta) }));
             model.states.push(state);
         }
@@ -129,7 +129,7 @@ impl ChainModel {
     }
 
     pub fn build_proposal(&self, height: u64) -> bytes::Bytes {
-        [b"prefix".as_slice(), self.get_block(height).block.payload()].concat().into()
+        [b"prefix".as_slice(), self.get_block(height).block.get_payload()].concat().into()
     }
 
     pub fn build_snapshot(&self, height: u64) -> Snapshot {
@@ -244,13 +244,13 @@ impl Node {
         for height in self.store.get_position(ReadLevel::Confirmed).height + 1..=last_height {
             let executed = model.get_block(height);
             if !height.is_multiple_of(7) {
-                let (block_id, bytes) = (executed.block.id(), model.build_proposal(height));
-                self.log.append(&[LogRecord::Proposal { block_id, height, bytes }]).unwrap();
+                let (block_id, bytes) = (executed.block.get_id(), model.build_proposal(height));
+                self.log.append_records(&[LogRecord::Proposal { block_id, height, bytes }]).unwrap();
             }
-            self.store.confirm(executed.clone()).unwrap();
+            self.store.confirm_block(executed.clone()).unwrap();
             if let Some(confirmation) = model.build_confirmation(height) {
                 self.store.record_confirmation(&confirmation);
-                self.store.finalize(&confirmation.vote.root_id).unwrap();
+                self.store.finalize_block(&confirmation.vote.root_id).unwrap();
             }
         }
     }

@@ -36,7 +36,7 @@ fn write_directory(path: &Path, model: &ChainModel) {
         height: LAST_HEIGHT,
         confirmation: model.build_confirmation(LAST_HEIGHT).unwrap(),
     };
-    node.log.append(&[confirmation, LogRecord::SafetyState("signer state".into())]).unwrap();
+    node.log.append_records(&[confirmation, LogRecord::SafetyState("signer state".into())]).unwrap();
 }
 
 /// Returns the content of each file under `root`, by relative path.
@@ -68,7 +68,7 @@ fn the_committed_directory_opens_and_continues() {
         assert_eq!(recovered.safety_state, StoredSafetyState::Intact("signer state".into()));
         let expected = [
             LogRecord::Proposal {
-                block_id: model.get_block(13).block.id(),
+                block_id: model.get_block(13).block.get_id(),
                 height: 13,
                 bytes: model.build_proposal(13),
             },

@@ -55,10 +55,10 @@ pub fn assert_history_matches(store: &ChainStore, model: &ChainModel, heights: R
             account_locations.dedup();
             let Ok(Transaction { body, .. }) = Transaction::decode(entry) else { continue };
             let found = [
-                store.find_transaction(&receipt.id()),
+                store.find_transaction(&receipt.get_id()),
                 store.find_by_nonce(body.envelope.wallet, body.envelope.nonce),
             ];
-            if !receipt.code().is_rejection() {
+            if !receipt.get_code().is_rejection() {
                 assert_eq!(found, [Ok(Some(record.clone())), Ok(Some(record))]);
                 reference_locations
                     .extend((body.instruction.get_reference() == b"invoice 3").then_some(location));
@@ -134,7 +134,7 @@ fn reads_match_the_model_while_runs_are_flushed_and_merged() {
 
     let data = std::fs::read(&list_volume_files(path.path(), "data")[0]).unwrap();
     let has_payload = |height| {
-        let payload = model.get_block(height).block.payload();
+        let payload = model.get_block(height).block.get_payload();
         data.windows(payload.len()).any(|window| window == payload)
     };
     assert_eq!(

@@ -90,5 +90,5 @@ fn a_background_write_failure_stops_the_store() {
     std::fs::remove_dir(path.path().join("snapshots")).unwrap();
     node.advance_to(&model, 17);
     let StorageEvent::Failed(error) = node.receive_event() else { panic!("expected a failure") };
-    assert_eq!(node.store.confirm(model.get_block(18).clone()), Err(error));
+    assert_eq!(node.store.confirm_block(model.get_block(18).clone()), Err(error));
 }

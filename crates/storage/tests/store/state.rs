@@ -113,11 +113,17 @@ fn confirm_ignores_repeats_and_refuses_gaps_and_conflicts() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(5, 2));
     let mut node = Node::start(path.path(), &model, build_config());
     node.advance_to(&model, 3);
-    assert_eq!(node.store.confirm(model.get_block(2).clone()), Ok(()));
-    assert!(matches!(node.store.confirm(model.get_block(5).clone()), Err(StorageError::OutOfOrder { .. })));
+    assert_eq!(node.store.confirm_block(model.get_block(2).clone()), Ok(()));
+    assert!(matches!(
+        node.store.confirm_block(model.get_block(5).clone()),
+        Err(StorageError::OutOfOrder { .. })
+    ));
     let fork = ChainModel::new(3, 50);
-    assert!(matches!(node.store.confirm(fork.get_block(3).clone()), Err(StorageError::Conflict { .. })));
+    assert!(matches!(
+        node.store.confirm_block(fork.get_block(3).clone()),
+        Err(StorageError::Conflict { .. })
+    ));
     assert_eq!(node.store.get_position(ReadLevel::Confirmed).height, 3);
     node.store.close();
-    assert_eq!(node.store.confirm(model.get_block(4).clone()), Err(StorageError::Closed));
+    assert_eq!(node.store.confirm_block(model.get_block(4).clone()), Err(StorageError::Closed));
 }

@@ -75,7 +75,7 @@ pub(super) fn encode_metrics(monitor: &Monitor) -> String {
     for collect in [collect_process, collect_consensus, collect_guard, collect_network, collect_storage] {
         collect(monitor, &mut scrape);
     }
-    monitor.metrics.register(&mut scrape.0);
+    monitor.metrics.register_histograms(&mut scrape.0);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &scrape.0).expect("writing to a String cannot fail");
     // The library repeats a family's HELP and TYPE for each sub-registry, which the format forbids.

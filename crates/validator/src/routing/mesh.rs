@@ -40,7 +40,7 @@ impl Mesh {
         let dissemination_config = DisseminationConfig {
             committee: identity.committee.clone(),
             own_id: identity.validator,
-            key: identity.keys.signing_key().clone(),
+            key: identity.keys.get_signing_key().clone(),
             options: config.tuning.dissemination.clone(),
         };
         let (shard_leaders, shard_inbox, chain_id) = (leaders.clone(), inbox.clone(), identity.chain_id);
@@ -75,9 +75,9 @@ impl Mesh {
 
     /// Sends our own proposal to everyone. The next leader waits for a window's last block, so it is served first.
     pub fn disseminate_proposal(&self, proposal: &Proposal) {
-        let slot = proposal.block.header().slot;
+        let slot = proposal.block.get_header().slot;
         let next_leader = self.leaders.read().get_predicted_leader(window::get_window(slot) + 1);
-        self.disseminator.disseminate(
+        self.disseminator.disseminate_proposal(
             slot,
             proposal.encode(),
             next_leader.filter(|_| window::is_last_slot(slot)),

@@ -53,7 +53,7 @@ fn bind_transport(config: &Config, identity: &Identity, grid: Option<Grid>) -> a
     let transport_config = TransportConfig {
         chain_id: identity.chain_id,
         own_id: identity.validator,
-        key_seed: identity.keys.signing_key().seed(),
+        key_seed: identity.keys.get_signing_key().get_seed(),
         validator_keys: identity.genesis.validators.iter().map(|validator| validator.key).collect(),
         addresses: identity.peer_addresses.clone(),
         neighbors: grid.map(|grid| grid.list_neighbors(identity.validator)),
@@ -110,14 +110,18 @@ impl Router {
 
     pub fn send_message(&self, to: ValidatorId, message: Message) {
         match &self.topology {
-            Topology::Mesh(_) => self.network.send(to, Channel::Consensus, Message::encode_list(&[message])),
+            Topology::Mesh(_) => {
+                self.network.send_frame(to, Channel::Consensus, Message::encode_list(&[message]))
+            }
             Topology::Overlay(overlay) => overlay.post_event(Event::Send { to, message }),
         }
     }
 
     pub fn broadcast_messages(&self, messages: Vec<Message>) {
         match &self.topology {
-            Topology::Mesh(_) => self.network.broadcast(Channel::Consensus, Message::encode_list(&messages)),
+            Topology::Mesh(_) => {
+                self.network.broadcast_frame(Channel::Consensus, Message::encode_list(&messages))
+            }
             Topology::Overlay(overlay) => overlay.post_event(Event::Broadcast(messages)),
         }
     }
@@ -130,12 +134,12 @@ impl Router {
     }
 
     pub fn send_proposal(&self, to: ValidatorId, encoded_proposal: Bytes) {
-        self.network.send(to, Channel::Repair, encoded_proposal);
+        self.network.send_frame(to, Channel::Repair, encoded_proposal);
     }
 
     pub fn forward_transactions(&self, leader: ValidatorId, payload: Bytes) {
         match &self.topology {
-            Topology::Mesh(_) => self.network.send(leader, Channel::Transaction, payload),
+            Topology::Mesh(_) => self.network.send_frame(leader, Channel::Transaction, payload),
             Topology::Overlay(overlay) => overlay.post_event(Event::ForwardTransactions { leader, payload }),
         }
     }

@@ -31,7 +31,7 @@ pub(super) fn build_config(
         committee: identity.committee.clone(),
         authenticator,
         own_id: identity.validator,
-        key: identity.keys.signing_key().clone(),
+        key: identity.keys.get_signing_key().clone(),
         slot_duration: Duration::from_millis(identity.genesis.slot_duration_ms),
         seed: rand::random(),
     }
@@ -69,7 +69,7 @@ impl OverlayHandle {
         inbox: Inbox,
         mempool: MempoolHandle,
     ) -> std::io::Result<Self> {
-        let validator_count = config.committee.validator_count();
+        let validator_count = config.committee.get_validator_count();
         let byte_counts = (0..validator_count).map(|_| AtomicUsize::new(0)).collect();
         let usage =
             Arc::new(QueueUsage { grid: Grid::new(validator_count), own_id: config.own_id, byte_counts });
@@ -118,7 +118,7 @@ impl OverlayService {
     fn run(mut self) {
         let mut log_at = LOG_INTERVAL;
         loop {
-            let deadline = self.overlay.next_deadline().map_or(log_at, |deadline| deadline.min(log_at));
+            let deadline = self.overlay.get_next_deadline().map_or(log_at, |deadline| deadline.min(log_at));
             let first_event = match self.events.recv_deadline(self.start + deadline) {
                 Ok(event) => event,
                 Err(RecvTimeoutError::Timeout) => Event::Tick,
@@ -128,7 +128,7 @@ impl OverlayService {
                 if let Event::Frame { from, frame } = &event {
                     self.usage.get_byte_count(*from).fetch_sub(get_queued_length(frame), Ordering::Relaxed);
                 }
-                self.overlay.handle(self.start.elapsed(), event);
+                self.overlay.handle_event(self.start.elapsed(), event);
             }
             while let Some(action) = self.overlay.poll_action() {
                 self.run_action(action);
@@ -142,7 +142,7 @@ impl OverlayService {
 
     fn run_action(&self, action: Action) {
         match action {
-            Action::Send { to, channel, frame } => self.network.send(to, channel, frame),
+            Action::Send { to, channel, frame } => self.network.send_frame(to, channel, frame),
             Action::ReceiveTransactions { origin, payload } => {
                 self.mempool.receive_forwarded(origin, payload)
             }

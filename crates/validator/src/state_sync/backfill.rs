@@ -84,7 +84,7 @@ impl Backfill {
                     if self.resume_heights.is_empty() {
                         fetcher.raise_timeouts();
                     }
-                    // The choice is random, because a liar could name the lowest or the highest height.
+                    // The choice is random, because a faulty peer could name the lowest or the highest height.
                     self.min_height =
                         self.resume_heights.choose(&mut rand::rng()).copied().unwrap_or(heights.end);
                     self.reset_failures();
@@ -126,9 +126,9 @@ pub(super) fn verify_batch(
     }
     let verify_block = |(height, block): (u64, BatchBlock)| {
         let BatchBlock { summary: BlockSummary { header, result }, payload, receipts, confirmation } = block;
-        let block = Block::new(&committee.chain_id(), header, payload.into())?;
+        let block = Block::new(&committee.get_chain_id(), header, payload.into())?;
         ensure!(
-            (header.height, block.id()) == (height, result.block_id),
+            (header.height, block.get_id()) == (height, result.block_id),
             "the block at height {height} is not the confirmed one"
         );
         let receipts = ReceiptList::decode(receipts)?;

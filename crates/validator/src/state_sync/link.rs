@@ -10,7 +10,7 @@ use mesa_types::ValidatorId;
 
 use super::protocol::{CHUNK_BYTES, Reply, Request, SyncMessage};
 
-/// Further requests or replies of a peer are dropped, so that it cannot crowd out the others.
+/// Further requests or replies of a peer are dropped, so that it cannot displace the others.
 const MAX_QUEUED_MESSAGES_PER_PEER: usize = 16;
 const MAX_FRAME_BYTES: usize = CHUNK_BYTES as usize + 64;
 

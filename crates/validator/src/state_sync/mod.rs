@@ -71,7 +71,8 @@ impl StateSync {
     /// Starts the server thread and the client thread.
     pub fn start(self, queues: SyncQueues, supervisor: &Supervisor) -> std::io::Result<()> {
         let network = self.network.clone();
-        let send_frame: SendFrame = Arc::new(move |peer, frame| network.send(peer, Channel::Sync, frame));
+        let send_frame: SendFrame =
+            Arc::new(move |peer, frame| network.send_frame(peer, Channel::Sync, frame));
         let server = SyncServer::new(self.directory.clone(), self.store.clone());
         let fetcher = Fetcher::new(send_frame.clone(), queues.replies, REQUEST_TIMEOUT);
         supervisor.spawn_thread("sync-server", || {
@@ -108,7 +109,7 @@ impl StateSync {
     }
 
     fn list_peers(&self) -> Vec<ValidatorId> {
-        let validators = (0..self.committee.validator_count()).map(|index| ValidatorId(index as u16));
+        let validators = (0..self.committee.get_validator_count()).map(|index| ValidatorId(index as u16));
         validators.filter(|peer| self.network.is_connected(*peer)).collect()
     }
 

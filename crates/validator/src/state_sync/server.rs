@@ -146,10 +146,10 @@ impl SyncServer {
                 }
                 _ => break,
             };
-            let (payload, receipts) = (block.payload().to_vec(), receipts.as_bytes().to_vec());
+            let (payload, receipts) = (block.get_payload().to_vec(), receipts.as_bytes().to_vec());
             byte_count += payload.len() + receipts.len();
             blocks.push(BatchBlock {
-                summary: BlockSummary { header: *block.header(), result },
+                summary: BlockSummary { header: *block.get_header(), result },
                 payload,
                 receipts,
                 confirmation,

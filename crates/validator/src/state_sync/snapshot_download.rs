@@ -20,7 +20,7 @@ const MAX_OFFERS_PER_PEER: usize = 2;
 const MAX_SOURCE_COUNT: usize = 8;
 /// The download is synced after this many chunks, so that the kernel never writes a large backlog.
 const SYNC_INTERVAL_CHUNKS: u64 = 16;
-/// An offer may be this much longer than twice the median offer. The limit keeps a liar from filling the disk.
+/// An offer may be this much longer than twice the median offer. The limit keeps a faulty peer from filling the disk.
 const LENGTH_MARGIN_BYTES: u64 = 64 << 20;
 
 /// The peers that offer each snapshot.
@@ -59,7 +59,7 @@ impl SnapshotDownload<'_> {
         for (offer, mut peers) in offers.into_iter().rev() {
             peers.retain(|peer| !failed_peers.contains(peer));
             peers.truncate(MAX_SOURCE_COUNT);
-            // A file from several peers does not show which of them lied, so each is then tried alone.
+            // A file from several peers does not show which of them is faulty, so each is then tried alone.
             let combined = (peers.len() > 1).then_some(peers.as_slice());
             for sources in combined.into_iter().chain(peers.chunks(1)) {
                 tracing::info!(offer.height, offer.length, ?sources, "downloading a snapshot");
@@ -112,7 +112,8 @@ impl SnapshotDownload<'_> {
             self.fetcher.fetch_value(peer, &Object::Sidecar { height })?;
         self.committee.verify_confirmation(&sidecar.finality)?;
         let last = sidecar.ancestors.last().context("the sidecar has no ancestors")?;
-        let header = SnapshotHeader::new(self.committee.chain_id(), last.header.slot, height, &last.result);
+        let header =
+            SnapshotHeader::new(self.committee.get_chain_id(), last.header.slot, height, &last.result);
         sidecar.validate(&header).map_err(anyhow::Error::msg)?;
         let headers: Vec<_> = sidecar.ancestors.iter().rev().map(|ancestor| ancestor.header).collect();
         ensure!(
@@ -123,7 +124,7 @@ impl SnapshotDownload<'_> {
     }
 }
 
-/// Marks an error that another peer cannot cure.
+/// Marks an error that another peer cannot prevent.
 #[derive(Debug)]
 struct LocalDiskError;
 

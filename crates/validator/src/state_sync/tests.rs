@@ -1,4 +1,4 @@
-//! The client side of state sync against scripted peers that lie or stay silent.
+//! The client side of state sync against scripted peers that send wrong data or none.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,7 +79,7 @@ impl Chain {
             root_id: block_id,
             root_result_hash: result_hash,
         };
-        let digest = vote.compute_digest(&self.committee.chain_id());
+        let digest = vote.compute_digest(&self.committee.get_chain_id());
         let share = self.keys.sign_share(SignatureScheme::Ed25519, SigningDomain::Vote, &digest);
         Confirmation { vote, signature: self.committee.aggregate_shares(&[(ValidatorId(0), share)]).unwrap() }
     }
@@ -103,9 +103,9 @@ enum Behavior {
 /// were asked for the file's chunks.
 fn download_from(behaviors: &[Behavior]) -> (bool, Vec<Behavior>) {
     let (chain, temporary) = (Chain::new(), tempfile::tempdir().unwrap());
-    let directory = DataDirectory::open(temporary.path(), chain.committee.chain_id()).unwrap();
+    let directory = DataDirectory::open(temporary.path(), chain.committee.get_chain_id()).unwrap();
     let last = chain.blocks.last().unwrap().summary;
-    let header = SnapshotHeader::new(chain.committee.chain_id(), last.header.slot, HEIGHT, &last.result);
+    let header = SnapshotHeader::new(chain.committee.get_chain_id(), last.header.slot, HEIGHT, &last.result);
     let accounts = (0..300_000).map(|balance| Account { balance, ..Account::default() }).collect();
     let source_path = temporary.path().join("source");
     Snapshot { header, tables: StateTables { accounts, ..StateTables::default() } }
@@ -206,7 +206,7 @@ fn a_download_fails_over_to_an_honest_peer() {
 }
 
 #[test]
-fn nothing_from_a_lying_peer_is_published() {
+fn nothing_from_a_faulty_peer_is_published() {
     use Behavior::*;
     for behavior in [ShortChunks, WrongTables, WrongHeader] {
         assert!(!download_from(&[behavior]).0, "{behavior:?}");

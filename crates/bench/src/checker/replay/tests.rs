@@ -26,7 +26,7 @@ struct Evidence {
 }
 
 impl Evidence {
-    fn generate(name: WorkloadName, transaction_count: usize) -> Self {
+    fn generate_history(name: WorkloadName, transaction_count: usize) -> Self {
         let layout = StateLayout::new(300, 2000).unwrap();
         let tables = InitialState::Workload(layout).build_tables("", 1, 8_000_000);
         let state_hash = mesa_ledger::compute_state_hash(&tables);
@@ -43,7 +43,7 @@ impl Evidence {
         let workload = Workload { name, rate: 1000, duration_us: u64::MAX, seed: 1 };
         let operations: Vec<_> =
             workload.generate_operations(layout).unwrap().take(transaction_count).collect();
-        let schedule = Schedule::sign(
+        let schedule = Schedule::sign_operations(
             &SigningContext { chain_id: CHAIN_ID, layout, fee: 1 },
             &operations,
             &mut [0; 300],
@@ -57,7 +57,7 @@ impl Evidence {
     }
 
     fn new() -> Self {
-        Self::generate(WorkloadName::Reference, 3 * BLOCK_LENGTH)
+        Self::generate_history(WorkloadName::Reference, 3 * BLOCK_LENGTH)
     }
 
     fn append_block(&mut self, indexes: &[usize]) {
@@ -74,13 +74,13 @@ impl Evidence {
             payload_hash: Hash::digest(&[&payload]),
         };
         let checked = self.producer.get_checker().check_block(&header.encode(), &payload).unwrap();
-        let executed = self.producer.execute(&checked).unwrap();
+        let executed = self.producer.execute_block(&checked).unwrap();
         let receipts = ReceiptList::decode(executed.receipt_bytes.clone()).unwrap();
         for (entry_index, receipt) in (0..indexes.len() as u32)
             .zip(receipts.iter())
-            .filter(|(_, receipt)| !receipt.code().is_rejection())
+            .filter(|(_, receipt)| !receipt.get_code().is_rejection())
         {
-            let outcome = Some(Outcome { slot: header.slot, entry_index, code: receipt.code() as u16 });
+            let outcome = Some(Outcome { slot: header.slot, entry_index, code: receipt.get_code() as u16 });
             let id = self.schedule.compute_transaction_id(indexes[entry_index as usize]);
             self.records.push(HistoryRecord {
                 id,
@@ -232,7 +232,7 @@ fn wrong_balance_and_disagreeing_validator_are_reported() {
 #[test]
 fn market_workloads_produce_fills_and_few_failures() {
     for (name, transactions_per_fill) in [(WorkloadName::Reference, 4), (WorkloadName::DeepBook, 15)] {
-        let evidence = Evidence::generate(name, 20_000);
+        let evidence = Evidence::generate_history(name, 20_000);
         let market_count =
             (0..20_000).filter(|index| evidence.schedule.get_entry(*index).class == Class::Market).count();
         let fill_count =

@@ -25,14 +25,15 @@ enum Behavior {
 }
 
 /// Runs the workload. `get_behavior` takes the endpoint and the time in milliseconds.
-fn simulate(shard: Shard, get_behavior: impl Fn(usize, u64) -> Behavior) -> SenderRecord {
+fn simulate_load(shard: Shard, get_behavior: impl Fn(usize, u64) -> Behavior) -> SenderRecord {
     let layout = StateLayout::new(200, 1333).unwrap();
     let workload = Workload { name: WorkloadName::Reference, rate: 2000, duration_us: DURATION_US, seed: 1 };
     let operations =
         workload.generate_operations(layout).unwrap().filter(|operation| shard.contains(operation.wallet));
     let context = SigningContext { chain_id: ChainId::ZERO, layout, fee: 0 };
-    let schedule =
-        Arc::new(Schedule::sign(&context, &operations.collect::<Vec<_>>(), &mut [0; 200]).unwrap());
+    let schedule = Arc::new(
+        Schedule::sign_operations(&context, &operations.collect::<Vec<_>>(), &mut [0; 200]).unwrap(),
+    );
     let mut dispatcher =
         Dispatcher::new(SenderRecord::new(schedule.clone(), ENDPOINT_COUNT), TIMEOUTS, Arc::default());
     let mut nonces = [0; 200];
@@ -89,7 +90,7 @@ fn simulate_outage(
     endpoints: std::ops::Range<usize>,
     end_ms: u64,
 ) -> (SenderRecord, Report) {
-    let record = simulate(Shard::WHOLE, |endpoint, now_ms| {
+    let record = simulate_load(Shard::WHOLE, |endpoint, now_ms| {
         if endpoints.contains(&endpoint) && (500..end_ms).contains(&now_ms) {
             behavior
         } else {
@@ -162,7 +163,7 @@ fn warmup_is_counted_and_is_in_no_percentile() {
 fn misses_count_as_the_timeout_in_the_percentiles() {
     for behavior in [Behavior::Silent, Behavior::Refusing] {
         let record =
-            simulate(Shard::WHOLE, |_, now_ms| if now_ms < 1900 { Behavior::Healthy } else { behavior });
+            simulate_load(Shard::WHOLE, |_, now_ms| if now_ms < 1900 { Behavior::Healthy } else { behavior });
         let report = build_report(&record, None);
         let missed_count =
             if behavior == Behavior::Silent { report.counts.timed_out } else { report.counts.refused };
@@ -176,7 +177,7 @@ fn misses_count_as_the_timeout_in_the_percentiles() {
 
 #[test]
 fn shard_reports_merge_through_json_into_the_report_of_the_whole_workload() {
-    let run_shard = |shard| build_report(&simulate(shard, |_, _| Behavior::Healthy), Some(shard));
+    let run_shard = |shard| build_report(&simulate_load(shard, |_, _| Behavior::Healthy), Some(shard));
     let encode_and_decode = |report| serde_json::from_str(&serde_json::to_string(&report).unwrap()).unwrap();
     let reports = [0, 1, 2].map(|index| encode_and_decode(run_shard(Shard { index, count: 3 })));
     assert_eq!(merge_reports(&reports).unwrap(), merge_reports(&[run_shard(Shard::WHOLE)]).unwrap());

@@ -45,7 +45,7 @@ pub(super) struct Batch {
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
 pub(super) fn verify_batch(checks: &[SignatureCheck], verdicts: &mut [bool]) {
     let (batch, equations) = Batch::decode(checks);
-    batch.verify(&equations, verdicts);
+    batch.verify_with_retries(&equations, verdicts);
 }
 
 impl Batch {
@@ -93,11 +93,11 @@ impl Batch {
     }
 
     #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
-    fn verify(&self, equations: &[Equation], verdicts: &mut [bool]) {
+    fn verify_with_retries(&self, equations: &[Equation], verdicts: &mut [bool]) {
         if equations.len() > LANE_COUNT && self.verify_combination(equations) {
             equations.iter().for_each(|equation| verdicts[equation.index] = true);
         } else if equations.len() > 2 * RETRY_BATCH_SIZE {
-            equations.chunks(RETRY_BATCH_SIZE).for_each(|part| self.verify(part, verdicts));
+            equations.chunks(RETRY_BATCH_SIZE).for_each(|part| self.verify_with_retries(part, verdicts));
         } else {
             equations.chunks(LANE_COUNT).for_each(|group| self.verify_individually(group, verdicts));
         }

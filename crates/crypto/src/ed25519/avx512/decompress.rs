@@ -39,7 +39,7 @@ fn decompress_chunk<const N: usize>(encodings: &[[u8; 32]], points: &mut Decoded
     }
     let powers = raise_to_root_exponent(&products);
     for (index, group) in encodings.chunks(LANE_COUNT).enumerate() {
-        let (addends, is_on_curve) = equations[index].solve(&powers[index]);
+        let (addends, is_on_curve) = equations[index].solve_for_x(&powers[index]);
         points.addends.extend_from_slice(&addends[..group.len()]);
         points.is_on_curve.extend((0..group.len()).map(|lane| is_on_curve >> lane & 1 == 1));
     }
@@ -71,7 +71,7 @@ impl CurveEquations {
     /// `power` is (u v)^((p - 5) / 8). For x = u * power, v x^2 / u = (u v)^((p - 1) / 4), which is 1 or -1 if
     /// and only if u / v is a nonzero square.
     #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
-    fn solve(&self, power: &Reduced) -> ([StoredAddend; LANE_COUNT], LaneMask) {
+    fn solve_for_x(&self, power: &Reduced) -> ([StoredAddend; LANE_COUNT], LaneMask) {
         let x = (self.u * *power).carry();
         let left_side = x.square().carry() * self.v;
         let is_root = (left_side - self.u.widen()).find_zero();

@@ -13,7 +13,7 @@ pub(super) fn verify_equations(
 ) -> LaneMask {
     let key_terms = WindowedTerms::new(challenges, keys);
     let base_terms = WindowedTerms::new(responses, base_points);
-    let mut sums = Points::identity();
+    let mut sums = Points::build_identity();
     for window in (0..64).rev() {
         let (key_multiples, is_key_digit_negative) = key_terms.select_multiples(window);
         let (base_multiples, is_base_digit_negative) = base_terms.select_multiples(window);
@@ -35,7 +35,7 @@ impl WindowedTerms {
     fn new(scalars: [Scalar; LANE_COUNT], points: &AffineAddends) -> Self {
         let rows = scalars
             .map(|scalar| Lanes::from_array(bytemuck::must_cast([scalar.recode([0x8888; 16]), [0; 16]])));
-        let mut sums = Points::identity();
+        let mut sums = Points::build_identity();
         let mut multiples = [sums.to_addends(); 9];
         for multiple in &mut multiples[1..] {
             sums = sums.add_affine(points, 0);

@@ -55,7 +55,7 @@ fn compute_offset(plan: &[u32]) -> u16 {
 /// Computes in lane `i` the sum of the points, each multiplied by the digits of chunk `8 * half + i`.
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
 fn sum_half(terms: &[RecodedTerm], half: usize, plan: &[u32], buckets: &mut Vec<StoredPoint>) -> Points {
-    let mut sums = Points::identity();
+    let mut sums = Points::build_identity();
     let mut shift = 16;
     for &width in plan {
         shift -= width;
@@ -94,7 +94,7 @@ fn compute_bucket_indices(magnitudes: Lanes) -> [u64; LANE_COUNT] {
 #[inline(never)]
 fn fill_buckets(terms: &[RecodedTerm], window: Window, buckets: &mut Vec<StoredPoint>) {
     let mut identity = [[Lanes::splat(0); 3]];
-    Points::identity().scatter(&mut identity, &[0; LANE_COUNT]);
+    Points::build_identity().scatter(&mut identity, &[0; LANE_COUNT]);
     buckets.clear();
     buckets.resize(((1 << (window.width - 1)) + 1) * LANE_COUNT, identity[0]);
     let buckets = buckets.as_mut_slice();

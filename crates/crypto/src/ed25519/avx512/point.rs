@@ -40,7 +40,7 @@ pub(super) struct StoredAddend([[u64; LANE_COUNT]; 2]);
 
 impl Points {
     #[inline(always)]
-    pub(super) fn identity() -> Self {
+    pub(super) fn build_identity() -> Self {
         let (zero, one) = (Reduced::from_integer(0).widen(), Reduced::from_integer(1).widen());
         Self { x: zero, y: one, z: one, t: zero }
     }

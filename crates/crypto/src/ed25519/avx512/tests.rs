@@ -78,7 +78,12 @@ fn generate_checks(count: usize, generator: &mut StdRng) -> Vec<SignatureCheck> 
     let generate_check = |_| {
         let key = SigningKey::from_seed([generator.random(); 32]);
         let (domain, digest) = (SigningDomain::Ack, generator.random());
-        SignatureCheck { public_key: key.public_key(), signature: key.sign(domain, &digest), domain, digest }
+        SignatureCheck {
+            public_key: key.get_public_key(),
+            signature: key.sign_digest(domain, &digest),
+            domain,
+            digest,
+        }
     };
     (0..count).map(generate_check).collect()
 }
