@@ -76,3 +76,21 @@ Shortcuts after a stall handle it, and a test builds this case.
 | 70 | `--rate 500 --fault scheduler-race` | all, after the veto and the tie-break | 182 / 599 |
 | 70 | `--rate 500 --fault kill:7` | all | 483 / 2,472 |
 | 200 | `--rate 300 --chain slot_duration_ms=320` | all | 1,880 / 4,317 |
+
+`mesa check-promises --local 70 --tuning core_count=1 --faults kill,kill-all,pause,wipe --seed 9 --max-fault-ms 2000 --seconds 20` passes. Its longest confirmation gap, which
+includes the faults themselves, fell from 34 s to 13 and 14 s (two runs) with the shorter wait at a start.
+
+## Real machines
+
+One-core VMs with three validators each, at 1,000 tx/s. `docs/performance.md` has the method and the current figures.
+
+| Validators | Hosts | Confirmation p50 / p99 ms | Notes |
+| --- | --- | --- | --- |
+| 300 | 100 | p99 290 | No violation |
+| 3,000 | 1,000 | 451 / 1,595 | Finality 10.5 s |
+
+At 3,000, a scheduler race on every validator was vetoed, and the network survived the loss of 10% of the hosts. Cutting off 30% left a gap of 8 s, and the validators that were cut off needed up to 40 s to catch up.
+
+- **The model was optimistic about the tail.** With half a slot of waiting it predicts a p50 near 310 ms and a p99 under 500 ms. It gives all hosts one speed and the network no loss or setup delay; which of these explains the difference was not measured.
+- **Memory missed the 150 MiB target after faults.** A validator held 44 MiB idle and 92 to 105 MiB under load, but 208 MiB after the faults. The cause was not traced; the allocator never returns memory, so any peak stays.
+- **The promise checker's recovery check failed** in the first run, with the other 18 clean. A finalized `getAccountProof` had a fixed timeout of 5 s, which is shorter than finality at this size.
