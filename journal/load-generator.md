@@ -6,9 +6,9 @@ The headline figure is a p99 from the scheduled send time, at up to 400,000 tx/s
 die. The generator must add almost nothing to that latency and hide none of it. Nonces make this harder: one
 lost or refused transaction blocks every later one of its wallet.
 
-Every figure here is from a 32-core machine that other builds and tests kept at a load average of 40 to 400.
+Every figure here is from a 32-core machine that other builds and tests kept at a load average of 35 to 400.
 Counts and CPU times are usable; latencies are not. **The target of under 2 ms of scheduling lag was not shown on
-this machine.** The median lag was 0.6 to 0.9 ms in most runs, and the p99 5 to 13 ms.
+this machine.** The median lag was 0.5 to 0.9 ms in most runs, and the p99 2.4 ms at best and typically 3 to 13 ms.
 
 ## Design
 
@@ -70,3 +70,22 @@ largest validator's memory rose to about 930 MiB under the backlog and stayed be
 which had no miss. The run says nothing about flat latency.
 
 Retries of executed transactions got `history_unavailable` 7.8M times, and succeeded later.
+
+## The reference load on one machine
+
+`mesa bench --local 4 --rate 50000 --seconds 60 --wallets 3000000 --accounts 20000000`, every run that was made.
+None had a violation.
+
+| Slot | Load average at the end | Confirm p50 / p99 ms | Finalize p99 ms | Lag p99 ms | Misses |
+| --- | --- | --- | --- | --- | --- |
+| 20 ms, first version | 69 | 65 / 1,025 | 2,996 | 11.6 | 0 |
+| 16 ms | 61 | 214 / timeout | timeout | 443 | 764,044 |
+| 16 ms | 37 | 22 / 43 | 564 | 3.2 | 0 |
+| 16 ms | 67 | 21 / 209 | 860 | 3.6 | 0 |
+| 16 ms | 87 | 23 / 93 | 649 | 5.5 | 0 |
+
+The second run almost stopped for 18 s, beginning at the first snapshot, so snapshots were the first suspect. A
+run with earlier snapshots and half the CPU idle refuted the simple form of that guess: its per-second p99 stayed at
+27 to 35 ms through all four, with a lag p99 of 2.4 ms. The stall did not recur, and **its cause is unknown**. The
+generator itself lagged by up to 1 s, which suggests a stall of the whole machine, but no system counters were
+recorded. In the last two runs, the worst seconds were those in which other work left the machine no idle time.
