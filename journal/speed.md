@@ -1,0 +1,78 @@
+# Following the bottleneck on 40 machines
+
+## Setup
+
+40 virtual machines of 8 vCPUs (AMD EPYC, 2 to 3 ms round trip through a user-space tunnel that runs on the same cores), 4 more for the load,
+3M wallets, 20M accounts, `mesa bench --rpc ... --shard I/4`. The rows below are **single runs of 8 to 16 s on a fresh network**, first second
+included, and the machines changed between rows, so differences under about 20% are noise. Stage times are medians of `mesa_stage_seconds`, in ms.
+Several changes were measured together on the machines; where a change has its own number, it is from its own journal entry.
+
+## The baseline saturated with the cores 40% idle
+
+At 50,000 tx/s it was near the target ([baseline.md](baseline.md)). At 150,000 to 200,000 p99 was seconds, although `top` showed 36 to 43% idle and 20% system time.
+
+| Step | Rate | Pack | Until executed | Client p50 / p99 | What the profile showed next |
+| --- | --- | --- | --- | --- | --- |
+| Baseline | 200k | 17 | 47 | 56-263 / 2,000-4,600 | Packing walked the read view for each nonce, and a late block made the next one larger |
+| Dense nonce table, mimalloc, workers at nice 10 | 200k | | | 90 / 320-515 | |
+| The same | 250k | 11 | 128 | 260-440 / 630-7,500 | Storage took 14% of the machine, mostly in `init_pages_in_batches`; the execute thread was 30% busy and waited behind signature batches |
+| Packing prepared ahead, heap prefaulted and never purged, own threads for each executor | 200k | | | 80 / 160-380 | |
+| The same | 230k | 3 | 39 | 112-144 / 460-2,000 | Machines differ: see below |
+| Direct I/O in storage | 200k | 2 | 20 | 74-88 / 220-1,340 | The slowest machines are out of CPU |
+
+Ranges span the four load machines, each of which uses ten validators.
+
+**Fresh memory is the expensive thing in these VMs.** The host maps a guest page on first touch, and takes freed pages back. Page-cache growth from the log, the
+receipts and above all snapshots stalled whole vCPUs. The roofline, which was measured on warm memory, had no line for it. Direct I/O alone cut system time from
+22 s to 10 s in a local run ([block-log.md](block-log.md)).
+
+## The slowest machines set p99
+
+Per-machine figures at 230,000 tx/s, all executing the same blocks:
+
+| Machine | Idle | Steal | Until executed, mean |
+| --- | --- | --- | --- |
+| Fastest | 56% | 0% | 11 ms |
+| Median | 30% | 0% | 38 ms |
+| Slowest five | 20 to 24% | 0 to 6% | 119 to 741 ms, growing |
+
+The quorum needs only 27, so the chain keeps up. But a validator reports an outcome only after it has executed the block itself, so the clients of the slowest
+few machines (an eighth of all traffic) set p99. The limit is therefore the CPU per transaction of the slowest machine, not of the median one.
+
+A validator's CPU at about 260,000 tx/s, as shares of the machine: both signature checks 24%, the auditor's execution, invariants and hashing 8%, the primary's 4%,
+the tunnel 6%, history 3%, transport 3%, erasure coding 2%, RPC and admission 2%, the log 1%. The marginal cost is about 15 us per transaction, and about 1.2 cores are
+spent whatever the load (messages, small batches, wake-ups). 400,000 tx/s would take 7.2 cores on the median machine before the tunnel.
+
+**Wrong guess:** with our own verifier at 2.3 us ([signature-verification.md](signature-verification.md)), the sum of the parts said 400,000 tx/s would fit with room to spare. The parts were
+measured on one machine's cores; 40 VMs that burst at the same instant share hyperthreads and caches, and signatures fell from 77% of the cost to under half.
+
+## Slot length
+
+At 50,000 tx/s. "Steady" is the typical per-second p99 after the first three seconds.
+
+| Slot | p50 | Steady p99 | Finality p99 | CPU per transaction | At 200,000 tx/s, p50 / p99 |
+| --- | --- | --- | --- | --- | --- |
+| 30 ms | 47 | 78 | 1,133 | 37 us | 106 / 201-218 |
+| 20 ms | 39 | 68 | 770-850 | 39 us | 78 / 219-1,343 |
+| 15 ms | 36 | 58 | 700 | 42 us | not run |
+
+The default is 16 ms: it is the reference load that matters most, and 20 ms misses the 750 ms finality target. Long slots are steadier near saturation, because batches
+are larger and messages fewer, but at 30 ms p99 was above 150 ms there too and finality reached 1.5 s. An adaptive slot would therefore not have raised the rate that
+stays within the promise, and **we did not build one**; this table is the only evidence.
+
+## Dissemination
+
+| Mode, 20 ms slots | 50,000 tx/s, p50 / p99 | Dissemination p50 / p90 | 200,000 tx/s, p50 |
+| --- | --- | --- | --- |
+| Erasure coding, 2x | 39 / 82-100 | 8-11 / 22-25 | 74-88 |
+| Erasure coding, 1.5x | 40 / 102-108 | | 75-87 |
+| Whole block to each peer | 92 / 1,400-2,500 | 24 / 199 | not run |
+
+Direct broadcast needs 2.4 Gbit/s from the leader at the reference load, which the tunnel cannot carry, although it saves 8 us of CPU per transaction. 1.5x gained nothing
+measurable and decodes with fewer losses, so 2x stays. Both remain as `[tuning.dissemination]` settings. Dissemination times include clock offsets of up to 20 ms.
+
+## Not tried
+
+- Letting a lagging validator refuse writes, so that its clients move to a faster one. It would attack the measured limit directly, at the price of counting as refusals.
+- Overlapping the auditor's hashing of one block with its programs of the next.
+- Checking the signatures of admitted transactions only once on the primary side (1/40 of the work).
