@@ -34,6 +34,10 @@ Times are therefore upper bounds.
 | With an overlay and 23 of 70 disks wiped, restarted validators waited 20 window timeouts for their neighbors. | A confirmation gap of 33.7 s | Fixed; 13.9 s with the same seed |
 | History is repaired slowly after bulk damage. With a volume's `rows` deleted, reads failed for 60 s and logged 27,045 errors. No answer was wrong. | `internal_error` responses under `corrupt-disk` | Fixed; the same seed logs 21 errors in all |
 
+As a control on live validators, we removed the auditor's gate and repeated one shared bug in every transaction for 6 s. `serial_execution`
+reported 197 violations for `wrong-receipt`, 138 for `program-bug` and 161 for `scheduler-race`. With the gate, nine of the guard's
+other faults each ended in a halt or in serial mode, and the history passed. `forged-signature` did not trigger on the checker's forgeries.
+
 A gap of 25 s with 4 validators looked like a liveness bug and was not: after a total outage, all four replayed 3,200 slots from genesis on a starved CPU.
 
 No run lost or changed a confirmed transaction, showed two chains, or returned a stale finalized read.

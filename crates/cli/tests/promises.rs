@@ -34,6 +34,33 @@ fn promises_hold_under_shared_bugs_and_byzantine_validators() {
     assert_promises_hold("scheduler-race,program-bug,equivocate,wrong-hash,false-veto");
 }
 
+/// The control: without the auditor's gate, a shared bug is finalized, and the checker must say so.
+#[cfg(feature = "fault-injection")]
+#[test]
+fn a_finalized_wrong_receipt_is_reported() {
+    use mesa_testnet::{LocalCluster, TestNetwork};
+    use mesa_validator::admin::AdminRequest;
+
+    let mut cluster = LocalCluster::start(env!("CARGO_BIN_EXE_mesa"), TestNetwork::new_local(1)).unwrap();
+    let slot = cluster.fetch_status(0).unwrap().node.current_slot;
+    for kind in ["remove-gate", "wrong-receipt"] {
+        let request =
+            AdminRequest::InjectFault { kind: kind.into(), slot, repeat_interval_transactions: Some(1) };
+        cluster.send_admin_request(0, &request).unwrap();
+    }
+    let (directory, address) = (cluster.get_directory(), cluster.get_rpc_address(0));
+    let key_path = directory.get_wallet_path("operator");
+    let arguments = format!("--rpc {address} --operator-key {} --seconds 0", key_path.display());
+    let output = run_checker(&directory.get_path().join("history.jsonl.gz"), &arguments);
+    cluster.check_processes().unwrap();
+    assert!(!output.status.success());
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+    let checks = report["checks"].as_array().unwrap();
+    let failed_checks: Vec<_> =
+        checks.iter().filter(|check| check["violation_count"] != 0).map(|check| &check["name"]).collect();
+    assert_eq!(failed_checks, ["serial_execution"]);
+}
+
 #[test]
 fn an_existing_history_is_not_overwritten() {
     let history = tempfile::NamedTempFile::new().unwrap();
