@@ -82,7 +82,7 @@ fn a_corrupt_log_and_snapshot_are_repaired_from_peers() {
     corrupt_file(list_files(&data_path.join("snapshots"), "snapshot").last().unwrap(), |_| 300);
     network.cluster.restart_validator(3).unwrap();
     network.wait_for_log_line(3, "withdrawing a damaged snapshot");
-    network.wait_for_log_line(3, "is corrupt");
+    network.wait_for_log_line(3, ".segment is corrupt");
     network.assert_votes(3);
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use mesa_crypto::{Committee, SigningKey, ValidatorKeys};
 use mesa_network::DisseminationOptions;
 use mesa_network::dissemination::{
-    DisseminationConfig, OutgoingProposal, ProposalDecoder, ProposalEncoder, ShardCollector,
+    DisseminationConfig, OutgoingProposal, ProposalDecoder, ProposalEncoder, ShardCollector, ShardError,
 };
 use mesa_types::{Genesis, Hash, SignatureScheme, Slot, ValidatorId};
 use proptest::prelude::*;
@@ -201,4 +201,20 @@ fn changed_or_truncated_shard_is_neither_relayed_nor_stored() {
         assert_eq!(collector.receive_frame(LEADER, &frame).unwrap().relay_except, Some(LEADER));
     }
     assert_eq!(build_collector().receive_frame(ValidatorId(7), &frame).unwrap().relay_except, None);
+}
+
+#[test]
+fn whole_copy_is_accepted_only_from_the_leader() {
+    let mut network = Network::new(10, build_options(200));
+    let frames = network.encode_frames(5, &build_proposal(100, 0));
+    let build_collector = || ShardCollector::new(network.committee.clone(), ValidatorId(0), |_, _| true);
+    let (_, whole_copy) = frames
+        .iter()
+        .find(|(_, frame)| build_collector().receive_frame(LEADER, frame).unwrap().proposal.is_some())
+        .unwrap();
+    let actual = ValidatorId(7);
+    assert_eq!(
+        build_collector().receive_frame(actual, whole_copy).unwrap_err(),
+        ShardError::WrongSender { actual }
+    );
 }

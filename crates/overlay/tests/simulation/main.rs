@@ -49,6 +49,12 @@ fn network_confirms_with_just_under_a_third_faulty() {
         network.run_until(1_500, |network| network.get_confirmed_height() >= 12);
         let has_traced = network.iter_honest().any(|node| node.overlay.get_counters().invalid_item_count > 0);
         assert_eq!(has_traced, behavior == Behavior::Forging);
+        // No invalid share, aggregate or certificate passes through the overlay to the core.
+        for node in network.iter_honest() {
+            let expected =
+                if behavior == Behavior::Forging { node.embedded_invalid_signature_count } else { 0 };
+            assert_eq!(node.core.get_status().counters.invalid_signature_count, expected, "{behavior:?}");
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use mesa_consensus::{Config, Core, Input, Output, Proposal, Protocol, Restore, SafetyState};
+use mesa_consensus::{Config, Core, Input, Message, Output, Proposal, Protocol, Restore, SafetyState};
 use mesa_crypto::{Committee, SigningKey};
 use mesa_overlay::{
     Action, CachingAuthenticator, Event, Grid, Overlay, OverlayConfig, configure_core, derive_parameters,
@@ -55,6 +55,8 @@ enum Task {
 }
 
 pub struct Node {
+    /// The invalid signatures that the core found in proposals and restart replies, which the overlay does not verify.
+    pub embedded_invalid_signature_count: u64,
     pub core: Core,
     pub overlay: Overlay,
     pub behavior: Behavior,
@@ -63,6 +65,19 @@ pub struct Node {
     pub finalized_height: u64,
     pub is_read_ready: bool,
     pub received_transactions: Vec<(ValidatorId, Bytes)>,
+}
+
+impl Node {
+    fn deliver_input(&mut self, now: Duration, input: Input) {
+        if !matches!(input, Input::Proposal { .. } | Input::Message { message: Message::RestartReply(_), .. })
+        {
+            return self.core.handle_input(now, input);
+        }
+        let previous_count = self.core.get_status().counters.invalid_signature_count;
+        self.core.handle_input(now, input);
+        self.embedded_invalid_signature_count +=
+            self.core.get_status().counters.invalid_signature_count - previous_count;
+    }
 }
 
 /// Totals over all validators.
@@ -184,6 +199,7 @@ impl Network {
         };
         self.post_input(index, Input::ReplayFinished);
         Node {
+            embedded_invalid_signature_count: 0,
             core,
             overlay: Overlay::new(config, is_connected, self.now),
             behavior,
@@ -285,7 +301,7 @@ impl Network {
         let node = &mut self.nodes[index];
         match task {
             Task::Overlay(event) => node.overlay.handle_event(now, event),
-            Task::Core(input) => node.core.handle_input(now, input),
+            Task::Core(input) => node.deliver_input(now, input),
             Task::Wake if node.wake_at == Some(self.now) => {
                 node.wake_at = None;
                 node.overlay.handle_event(now, Event::Tick);
@@ -345,12 +361,12 @@ impl Network {
                 self.send_task(index, to, frame.len(), Task::Overlay(Event::Frame { from, frame }));
             }
             Action::DeliverMessage { from, message } | Action::DeliverCertificate { from, message } => {
-                self.nodes[index].core.handle_input(now, Input::Message { from, message })
+                self.nodes[index].deliver_input(now, Input::Message { from, message })
             }
             Action::DeliverProposal { from, mut proposal } => {
                 // Sharing one copy of each payload keeps thousands of validators within memory.
                 proposal.block = self.proposals[&proposal.block.get_id()].0.block.clone();
-                self.nodes[index].core.handle_input(now, Input::Proposal { from, proposal });
+                self.nodes[index].deliver_input(now, Input::Proposal { from, proposal });
             }
             Action::ReceiveTransactions { origin, payload } => {
                 self.nodes[index].received_transactions.push((origin, payload))
