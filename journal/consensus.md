@@ -36,7 +36,7 @@ In the rows with one validator down, it was not leading when it died. The epoch 
 
 ## Read barrier
 
-The design asked each peer for its highest voted root with a proof, and waited for the highest. Any quorum will do, so the validator
+The first design asked each peer for its highest voted root with a proof, and waited for the highest. Any quorum will do, so the validator
 waits until some quorum's roots are finalized locally. A liar's high root only excludes the liar, and the proof (27 signatures per reply)
 is unnecessary. Simulated p99 is 6.2 to 6.6 ms, and 8.1 to 9.0 ms with 13 down.
 
