@@ -13,8 +13,11 @@ use crate::support::{TestGuard, append_block, append_random_block, assert_same_r
 const LEDGER_FAULTS: [&str; 5] =
     ["stale-read", "lost-write", "wrong-merkle-node", "program-bug", "wrong-receipt"];
 
+/// With this many extra entries, a block runs concurrently and speculatively. With none, it runs on one thread.
+const PADDING_COUNT: usize = 14;
+
 /// Appends a block in which every fault has an opportunity. Entry 5 has an invalid signature.
-fn append_target_block(chain: &mut Chain) -> ExecutedBlock {
+fn append_target_block(chain: &mut Chain, padding_count: usize) -> ExecutedBlock {
     let transfer = |from, to| {
         let leg = Leg { from: get_account(from, 1), to: get_account(to, 1), amount: 50 };
         (from, Instruction::Transfer { leg, reference: Reference::default() })
@@ -29,8 +32,7 @@ fn append_target_block(chain: &mut Chain) -> ExecutedBlock {
     let deposit = Instruction::Deposit { market: MarketId(0), account: get_account(4, 0), amount: 100 };
     let instructions =
         [(5, Instruction::Noop), transfer(1, 2), transfer(3, 1), (4, deposit), (4, order), transfer(6, 7)];
-    // The padding makes the block large enough for concurrent and speculative execution.
-    let padding = vec![(8, Instruction::Noop); 14];
+    let padding = vec![(8, Instruction::Noop); padding_count];
     let mut entries = chain.sign_all(Signing::Real, instructions.into_iter().chain(padding));
     *entries[5].last_mut().unwrap() ^= 1;
     append_block(chain, &entries)
@@ -47,7 +49,7 @@ fn start_with_fault(kind: &str) -> (TestGuard, Chain) {
     let mut chain = build_genesis();
     let test = TestGuard::start(&chain);
     inject_fault(&test, kind, Slot(chain.slot.0 + 2), None);
-    test.assert_executes(&append_target_block(&mut chain));
+    test.assert_executes(&append_target_block(&mut chain, PADDING_COUNT));
     (test, chain)
 }
 
@@ -73,17 +75,21 @@ fn assert_veto_settles(test: &TestGuard, expected: &ExecutedBlock) {
 
 #[test]
 fn a_scheduler_race_is_settled_and_execution_resumes_serially() {
+    [0, PADDING_COUNT].into_iter().for_each(assert_race_settles);
+}
+
+fn assert_race_settles(padding_count: usize) {
     let (test, mut chain) = start_with_fault("scheduler-race");
-    assert_veto_settles(&test, &append_target_block(&mut chain));
+    assert_veto_settles(&test, &append_target_block(&mut chain, padding_count));
     let report = replay_incident(&test, chain.slot);
     assert_eq!(report.first_differing_transaction.unwrap().index, 1);
     assert!(report.replay_matches_auditor && !report.replay_matches_primary);
 
-    test.assert_executes(&append_target_block(&mut chain));
+    test.assert_executes(&append_target_block(&mut chain, padding_count));
     let status = test.guard.get_status();
     assert_eq!((status.is_serial, status.parallel_block_count, status.veto_count), (true, 1, 1));
     test.guard.enable_parallel().unwrap();
-    test.assert_executes(&append_target_block(&mut chain));
+    test.assert_executes(&append_target_block(&mut chain, padding_count));
     assert_eq!(test.guard.get_status().parallel_block_count, 2);
 }
 
@@ -113,16 +119,24 @@ fn a_race_gives_every_validator_the_same_wrong_result_and_recurs() {
 
 #[test]
 fn a_transient_fault_is_settled() {
+    [0, PADDING_COUNT].into_iter().for_each(assert_transient_faults_settle);
+}
+
+fn assert_transient_faults_settle(padding_count: usize) {
     for kind in LEDGER_FAULTS {
         let (test, mut chain) = start_with_fault(&format!("transient-{kind}"));
-        assert_veto_settles(&test, &append_target_block(&mut chain));
-        test.assert_executes(&append_target_block(&mut chain));
+        assert_veto_settles(&test, &append_target_block(&mut chain, padding_count));
+        test.assert_executes(&append_target_block(&mut chain, padding_count));
         test.assert_tip(&chain);
     }
 }
 
 #[test]
 fn a_persistent_bug_halts_and_its_bundle_names_the_first_differing_transaction() {
+    [0, PADDING_COUNT].into_iter().for_each(assert_persistent_bugs_halt);
+}
+
+fn assert_persistent_bugs_halt(padding_count: usize) {
     // The fault, the expected index, and whether a correct build replays to the auditor's result.
     for (kind, expected_index, is_auditor_correct) in [
         ("stale-read", Some(2), true),
@@ -135,7 +149,7 @@ fn a_persistent_bug_halts_and_its_bundle_names_the_first_differing_transaction()
         ("create-value", Some(1), false),
     ] {
         let (test, mut chain) = start_with_fault(kind);
-        let (parent, expected) = (chain.clone(), append_target_block(&mut chain));
+        let (parent, expected) = (chain.clone(), append_target_block(&mut chain, padding_count));
         let events = test.execute_block(&expected);
         let [GuardEvent::Veto { auditor_result_hash, .. }, GuardEvent::Halted(reason)] = &events[..] else {
             panic!("{kind}: events are {events:?}, expected Veto and Halted");
@@ -167,7 +181,7 @@ fn a_persistent_bug_halts_and_its_bundle_names_the_first_differing_transaction()
 fn without_the_gate_a_race_releases_a_wrong_result() {
     let (test, mut chain) = start_with_fault("scheduler-race");
     inject_fault(&test, "remove-gate", Slot(0), None);
-    let expected = append_target_block(&mut chain);
+    let expected = append_target_block(&mut chain, PADDING_COUNT);
     let events = test.execute_block(&expected);
     let [GuardEvent::Executed(actual)] = &events[..] else {
         panic!("events are {events:?}, expected Executed")
@@ -179,7 +193,7 @@ fn without_the_gate_a_race_releases_a_wrong_result() {
 fn a_recheck_that_finds_another_result_halts() {
     let mut chain = build_genesis();
     let test = TestGuard::start(&chain);
-    let executed = append_target_block(&mut chain);
+    let executed = append_target_block(&mut chain, PADDING_COUNT);
     test.assert_executes(&executed);
     inject_fault(&test, "program-bug", Slot(0), None);
     test.guard.recheck_block(executed.block.get_id()).unwrap();
@@ -189,7 +203,7 @@ fn a_recheck_that_finds_another_result_halts() {
 #[test]
 fn a_stall_changes_no_result() {
     let (test, mut chain) = start_with_fault("stall:20");
-    test.assert_executes(&append_target_block(&mut chain));
+    test.assert_executes(&append_target_block(&mut chain, PADDING_COUNT));
     assert!(test.guard.get_status().stage_times.total_us >= 20_000);
 }
 
@@ -203,7 +217,7 @@ fn an_unknown_fault_name_is_refused() {
 #[test]
 fn the_bundle_format_matches_its_fixture() {
     let (test, mut chain) = start_with_fault("lost-write");
-    test.execute_block(&append_target_block(&mut chain));
+    test.execute_block(&append_target_block(&mut chain, PADDING_COUNT));
     let bytes = std::fs::read(test.directory.path().join("incidents/slot-5.incident")).unwrap();
     assert!(bytes == crate::incidents::FIXTURE);
 }
