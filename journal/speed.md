@@ -76,3 +76,12 @@ measurable and decodes with fewer losses, so 2x stays. Both remain as `[tuning.d
 - Letting a lagging validator refuse writes, so that its clients move to a faster one. It would attack the measured limit directly, at the price of counting as refusals.
 - Overlapping the auditor's hashing of one block with its programs of the next.
 - Checking the signatures of admitted transactions only once on the primary side (1/40 of the work).
+
+## What the fault runs on these machines got wrong first
+
+- The first 600 s run restarted each validator as soon as the old process's main thread had exited. Its other threads still held the data directory's lock, so the new process
+  refused to start, and the rolling restart took 39 validators down for 140 s. Nothing was lost, and the network resumed when they were started again. One validator had been down
+  since an earlier restart for the same reason, which turned "13 down" and two of the partitions into a loss of quorum. The 190 s run repeats those cases and waits for the process to end.
+  Neither the single power loss nor the second scheduler race of the first run took effect under load, because both fell inside that outage.
+- At 3,000 validators the promise checker's final audit failed once: a finalized account proof waits for finality, which takes 10 s there, and the server gave up after a fixed 5 s.
+  The timeout now follows the slot length. The repeat that passed had no faults in it.
