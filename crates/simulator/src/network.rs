@@ -17,10 +17,8 @@ pub(crate) enum Packet {
     Proposal(Rc<Proposal>),
     /// A frame between two overlays.
     Frame(Bytes),
-    Transactions {
-        window: u64,
-        payload: Bytes,
-    },
+    /// A frame between two mempools.
+    Transactions(Bytes),
 }
 
 pub(crate) struct Network {

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Buf;
 use mesa_consensus::{Config, Input};
 use mesa_crypto::Committee;
 use mesa_overlay::{Action, Event, Grid, Overlay, OverlayConfig, configure_core};
@@ -79,9 +78,8 @@ impl Simulation {
             (true, Packet::Proposal(proposal), None) => {
                 self.feed_overlay(index, Event::Disseminate((**proposal).clone()))
             }
-            (true, Packet::Transactions { window, payload }, Some(leader)) => {
-                let payload = [&window.to_le_bytes(), payload.as_ref()].concat().into();
-                self.feed_overlay(index, Event::ForwardTransactions { leader, payload })
+            (true, Packet::Transactions(frame), Some(leader)) => {
+                self.feed_overlay(index, Event::ForwardTransactions { leader, payload: frame.clone() })
             }
             _ => self.route_packet(index, transmission),
         }
@@ -100,9 +98,8 @@ impl Simulation {
             Action::DeliverProposal { from, proposal } => {
                 self.feed_input(index, Input::Proposal { from, proposal })
             }
-            Action::ReceiveTransactions { origin, mut payload } => {
-                let window = payload.get_u64_le();
-                self.get_running(index).mempool.pool.insert(origin, window, payload);
+            Action::ReceiveTransactions { origin, payload } => {
+                self.get_running(index).mempool.receive_frame(origin, payload)
             }
         }
     }

@@ -5,7 +5,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use mesa_consensus::{Config, Core, Faults, Input, Message, Output, Restore, SettledBlock};
+use mesa_mempool::Mempool;
 use mesa_overlay::Overlay;
 use mesa_types::{BlockHeader, ValidatorId};
 use rand::Rng;
@@ -15,7 +17,7 @@ use crate::checkers::Violation;
 use crate::disk::{Disk, Record, Snapshot};
 use crate::from_millis;
 use crate::guard::{Guard, GuardFaults};
-use crate::mempool::Mempool;
+use crate::mempool::{BLOCK_COST_TARGET, build_executed_block, create_mempool};
 use crate::network::{Packet, draw_duration};
 use crate::signatures::FakeAuthenticator;
 use crate::simulation::{Event, LocalEvent, Simulation};
@@ -113,7 +115,7 @@ impl Simulation {
             core,
             overlay,
             guard: Guard::new(state),
-            mempool: Mempool::new(),
+            mempool: create_mempool(process.get_validator(), &state),
             paused_until: Duration::ZERO,
             disk_busy_until: Duration::ZERO,
             tick_at: None,
@@ -217,14 +219,14 @@ impl Simulation {
                 }
             }
             Output::BuildPayload(template) => {
-                let payload = running.mempool.pack_block(&template, running.guard.get_confirmed());
+                let payload = running.mempool.pack_block(&template, BLOCK_COST_TARGET);
                 let timestamp_ms = process.read_clock(now).as_millis() as u64;
                 let block = template.build_block(&self.protocol.get_chain_id(), payload, timestamp_ms);
                 let input = Input::PayloadReady(block.expect("the mempool packs a valid payload"));
                 self.schedule_inputs(index, [(now + self.scenario.packing_duration, input)]);
             }
             Output::StoreProposal(proposal) => {
-                running.mempool.chain.insert(proposal.block.clone());
+                running.mempool.insert_block(proposal.block.clone());
                 process.disk.append_record(Record::Proposal(proposal));
             }
             Output::Persist { sequence, state } => {
@@ -247,9 +249,10 @@ impl Simulation {
             Output::Confirmed(settled) => self.commit_confirmed(index, settled)?,
             Output::Finalized(settled) => self.commit_finalized(index, &settled)?,
             Output::ViewChanged(view) => {
-                running.mempool.change_view(view.clone());
+                let mut frames = Vec::new();
+                running.mempool.change_view(view.clone(), |leader, frame| frames.push((leader, frame)));
                 self.feed_overlay(index, mesa_overlay::Event::ViewChanged(view));
-                self.forward_transactions(index);
+                self.transmit_transactions(index, frames);
             }
             Output::ReadReady { request } if process.is_honest => {
                 self.checkers.reads.check_ready(index, request, running.guard.get_finalized().height, now)?
@@ -265,7 +268,7 @@ impl Simulation {
         let SettledBlock { block, confirmation, .. } = settled;
         let running = self.get_running(index);
         let state = running.guard.confirm_block(block.get_id())?;
-        running.mempool.handle_confirmed(block, &state);
+        running.mempool.handle_confirmed(&build_executed_block(block, &state));
         if confirmation.vote.block_id == state.block_id && running.replay.is_none() {
             self.processes[index].disk.append_record(Record::Confirmation(state.height, confirmation));
         }
@@ -310,9 +313,14 @@ impl Simulation {
     }
 
     pub(crate) fn forward_transactions(&mut self, index: usize) {
-        let validator = self.processes[index].get_validator();
-        while let Some((leader, packet)) = self.get_running(index).mempool.poll_forward(validator) {
-            self.transmit_packet(index, Some(leader), packet);
+        let mut frames = Vec::new();
+        self.get_running(index).mempool.forward_transactions(|leader, frame| frames.push((leader, frame)));
+        self.transmit_transactions(index, frames);
+    }
+
+    fn transmit_transactions(&mut self, index: usize, frames: Vec<(ValidatorId, Bytes)>) {
+        for (leader, frame) in frames {
+            self.transmit_packet(index, Some(leader), Packet::Transactions(frame));
         }
     }
 

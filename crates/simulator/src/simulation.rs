@@ -298,9 +298,7 @@ impl Simulation {
                 self.feed_input(process, Input::Proposal { from, proposal: (*proposal).clone() })
             }
             Packet::Frame(frame) => self.feed_overlay(process, mesa_overlay::Event::Frame { from, frame }),
-            Packet::Transactions { window, payload } => {
-                self.get_running(process).mempool.pool.insert(from, window, payload)
-            }
+            Packet::Transactions(frame) => self.get_running(process).mempool.receive_frame(from, frame),
         }
         self.drain_outputs(process)
     }
@@ -354,7 +352,7 @@ impl Simulation {
         let state = *running.guard.get_confirmed();
         let results = transactions
             .into_iter()
-            .map(|pending| running.mempool.outbox.insert(pending, state.nonces[wallet]));
+            .map(|pending| running.mempool.get_outbox().lock().insert(pending, state.nonces[wallet]));
         let refused_count =
             results.filter(|result| *result == Err(mesa_mempool::OutboxError::Overloaded)).count();
         self.report.refused_count += refused_count as u64;
@@ -379,7 +377,7 @@ impl Simulation {
         for (index, process) in self.processes.iter().enumerate().filter(|(_, process)| process.is_honest) {
             if let Some(running) = &process.running {
                 let (usage, occupancy) =
-                    (running.core.get_status().usage, running.mempool.outbox.get_occupancy());
+                    (running.core.get_status().usage, running.mempool.get_outbox().lock().get_occupancy());
                 check_memory(index, self.processes.len(), usage, occupancy, &mut self.report)?;
             }
         }

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use mesa_consensus::{BlockTemplate, Input, LeaderView};
-use mesa_mempool::{LeaderPool, Outbox, PackingLimits, UnconfirmedChain, WalletTable, select_target_windows};
+use mesa_mempool::{Mempool, Outbox, WalletTable};
 use mesa_storage::{ChainStore, ReadLevel};
-use mesa_types::{Block, ChainId, ExecutedBlock, Slot, ValidatorId, WalletId};
+use mesa_types::{Block, ChainId, ExecutedBlock, ValidatorId, WalletId};
 use parking_lot::Mutex;
 
 use crate::Tuning;
@@ -27,7 +27,7 @@ const MIN_BASE_QUOTA_BYTES: usize = 64 << 10;
 /// The longest sleep while no transaction waits to be forwarded.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
-enum Event {
+pub(crate) enum Event {
     Submitted,
     BlockStored(Block),
     ViewChanged(LeaderView),
@@ -44,13 +44,8 @@ pub(crate) struct MempoolHandle {
     forwarded_frames: Arc<ForwardedFrames>,
 }
 
-/// The receiving side of a [`MempoolHandle`].
-pub(crate) struct MempoolQueues {
-    events: Receiver<Event>,
-}
-
 impl MempoolHandle {
-    pub fn new(identity: &Identity, tuning: &Tuning) -> (Self, MempoolQueues) {
+    pub fn new(identity: &Identity, tuning: &Tuning) -> (Self, Receiver<Event>) {
         let block_bytes = tuning.block_cost_target.min(identity.genesis.max_block_bytes.into()) as usize;
         let base_quota_bytes = BASE_QUOTA_BLOCKS * block_bytes / identity.genesis.validators.len();
         let outbox = Outbox::new(tuning.mempool_capacity, base_quota_bytes.max(MIN_BASE_QUOTA_BYTES));
@@ -61,7 +56,7 @@ impl MempoolHandle {
             events: event_sender,
             forwarded_frames: Arc::default(),
         };
-        (handle, MempoolQueues { events })
+        (handle, events)
     }
 
     /// A closed queue means that the thread has reported a fatal error.
@@ -101,64 +96,39 @@ impl MempoolHandle {
 
 pub(crate) struct MempoolService {
     pub handle: MempoolHandle,
-    pub queues: MempoolQueues,
+    pub events: Receiver<Event>,
     pub chain_id: ChainId,
-    pub validator: ValidatorId,
-    pub tuning: Tuning,
+    pub forward_interval: Duration,
+    /// The static cost at which packing stops.
+    pub block_cost_target: u64,
     pub router: Router,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
-    pub state: MempoolState,
+    pub mempool: Mempool,
 }
 
-pub(crate) struct MempoolState {
-    /// The wallets in the state below `chain`.
-    wallets: WalletTable,
-    block_cost_limit: u64,
-    chain: UnconfirmedChain,
-    pool: LeaderPool,
-    view: LeaderView,
-}
-
-impl MempoolState {
-    /// Call before the first block is confirmed in `store`.
-    pub fn new(store: &ChainStore) -> Self {
-        let state = store.read_state(ReadLevel::Confirmed);
-        let mut wallets = WalletTable::default();
-        for (id, record) in (0..).map(WalletId).map_while(|id| Some((id, state.get_wallet(id)?))) {
-            wallets.set_wallet(id, &record);
-        }
-        Self {
-            wallets,
-            block_cost_limit: state.get_global().block_cost_limit,
-            chain: UnconfirmedChain::default(),
-            pool: LeaderPool::default(),
-            view: LeaderView::default(),
-        }
+/// Reads the confirmed wallets. Call before the first block is confirmed in `store`.
+pub(crate) fn read_wallet_table(store: &ChainStore) -> WalletTable {
+    let state = store.read_state(ReadLevel::Confirmed);
+    let mut wallets = WalletTable::default();
+    for (id, record) in (0..).map(WalletId).map_while(|id| Some((id, state.get_wallet(id)?))) {
+        wallets.set_wallet(id, &record);
     }
-
-    fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
-        for (index, wallet) in &executed.delta.wallets.0 {
-            self.wallets.set_wallet(WalletId(*index), wallet);
-        }
-        self.pool.handle_confirmed(executed);
-        self.chain.handle_confirmed(&executed.block);
-    }
+    wallets
 }
 
 impl MempoolService {
     pub fn run(mut self) -> anyhow::Result<()> {
-        let forward_interval = Duration::from_millis(self.tuning.forward_interval_ms);
         let mut next_forward = Instant::now();
         loop {
             let has_submissions = self.handle.has_submissions.load(Ordering::Acquire);
             if has_submissions && Instant::now() >= next_forward {
                 self.forward_transactions();
-                next_forward = Instant::now() + forward_interval;
+                next_forward = Instant::now() + self.forward_interval;
                 continue;
             }
             let deadline = if has_submissions { next_forward } else { Instant::now() + IDLE_TIMEOUT };
-            match self.queues.events.recv_deadline(deadline) {
+            match self.events.recv_deadline(deadline) {
                 Ok(event) => self.handle_event(event)?,
                 Err(RecvTimeoutError::Timeout) => self.collect_forwarded(),
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -170,61 +140,34 @@ impl MempoolService {
         self.collect_forwarded();
         match event {
             Event::Submitted => {}
-            Event::BlockStored(block) => self.state.chain.insert(block),
+            Event::BlockStored(block) => self.mempool.insert_block(block),
             Event::ViewChanged(view) => self.change_view(view),
             Event::BuildPayload(template) => self.build_block(&template)?,
-            Event::Confirmed(executed) => {
-                self.handle.outbox.lock().handle_confirmed(&executed);
-                self.state.handle_confirmed(&executed);
-            }
+            Event::Confirmed(executed) => self.mempool.handle_confirmed(&executed),
         }
         Ok(())
     }
 
     fn change_view(&mut self, view: LeaderView) {
-        let windows: Vec<u64> = view.leaders.iter().map(|(window, _)| *window).collect();
-        let targets = select_target_windows(view.next_slot, &windows);
-        let is_target = view.leaders[..targets.len()].iter().any(|(_, leader)| *leader == self.validator);
-        let unconfirmed_blocks = self.state.chain.list_ancestors(view.tip_id);
-        self.handle.outbox.lock().set_targets(targets, &unconfirmed_blocks);
-        self.state.pool.retain_from(view.next_slot.0 / Slot::PER_WINDOW);
-        self.state.view = view;
-        self.forward_transactions();
-        if is_target {
-            self.state.pool.prepare_packing(&unconfirmed_blocks, &self.state.wallets);
-        }
+        self.handle.has_submissions.store(false, Ordering::Release);
+        self.mempool.change_view(view, |leader, frame| self.router.forward_transactions(leader, frame));
     }
 
     fn forward_transactions(&mut self) {
         self.handle.has_submissions.store(false, Ordering::Release);
-        loop {
-            let Some(batch) = self.handle.outbox.lock().poll_forward() else { return };
-            match self.state.view.leaders.iter().find(|(window, _)| *window == batch.window) {
-                Some(&(_, leader)) if leader != self.validator => {
-                    let frame = [&batch.window.to_le_bytes(), batch.payload.as_ref()].concat();
-                    self.router.forward_transactions(leader, frame.into());
-                }
-                _ => self.state.pool.insert(self.validator, batch.window, batch.payload),
-            }
-        }
+        self.mempool.forward_transactions(|leader, frame| self.router.forward_transactions(leader, frame));
     }
 
     fn collect_forwarded(&mut self) {
-        for (origin, mut frame) in self.handle.forwarded_frames.take_frames() {
-            let Ok(window) = frame.try_get_u64_le() else { continue };
-            self.state.pool.insert(origin, window, frame);
+        for (origin, frame) in self.handle.forwarded_frames.take_frames() {
+            self.mempool.receive_frame(origin, frame);
         }
     }
 
     fn build_block(&mut self, template: &BlockTemplate) -> anyhow::Result<()> {
         let start = Instant::now();
         self.forward_transactions();
-        template.pending_ancestors.iter().for_each(|block| self.state.chain.insert(block.clone()));
-        let unconfirmed_blocks = self.state.chain.list_ancestors(template.parent_id);
-        let static_cost = self.tuning.block_cost_target.min(self.state.block_cost_limit / 2);
-        let limits = PackingLimits { byte_count: template.max_payload_bytes, static_cost };
-        let payload =
-            self.state.pool.pack_block(template.slot, &unconfirmed_blocks, limits, &self.state.wallets);
+        let payload = self.mempool.pack_block(template, self.block_cost_target);
         let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.inbox.post_local(Input::PayloadReady(template.build_block(
             &self.chain_id,

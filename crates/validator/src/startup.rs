@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use mesa_consensus::{CommitteeAuthenticator, Core, Protocol};
+use mesa_mempool::Mempool;
 use mesa_overlay::CachingAuthenticator;
 use mesa_rpc::{RpcConfig, RpcServer};
 use mesa_storage::{DataDirectory, ReadLevel};
@@ -19,7 +20,7 @@ use crate::driver::Driver;
 use crate::health::Health;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
-use crate::mempool_service::{MempoolHandle, MempoolService, MempoolState};
+use crate::mempool_service::{MempoolHandle, MempoolService, read_wallet_table};
 use crate::metrics::Metrics;
 use crate::monitoring::Monitor;
 use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode};
@@ -54,7 +55,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let RestoredState { log, store, execution, restore, records } =
         restore_state(config, &identity, &protocol, &directory, &inbox, &supervisor)?;
     prefault_heap(store.read_state(ReadLevel::Confirmed).get_account_count() * HEAP_BYTES_PER_ACCOUNT);
-    let (mempool, mempool_queues) = MempoolHandle::new(&identity, &config.tuning);
+    let (mempool, mempool_events) = MempoolHandle::new(&identity, &config.tuning);
     let (sync, sync_queues) = SyncHandle::new(identity.committee.get_validator_count());
     let mut core_config = mesa_consensus::Config::new(protocol.clone(), validator, rand::random());
     core_config.snapshot_lag_blocks = state_sync::LAG_BLOCKS;
@@ -103,16 +104,17 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         mempool: mempool.clone(),
         read_barriers: node.read_barriers.clone(),
     };
+    let block_cost_limit = store.read_state(ReadLevel::Confirmed).get_global().block_cost_limit;
     let mempool_service = MempoolService {
         handle: mempool.clone(),
-        queues: mempool_queues,
+        events: mempool_events,
         chain_id,
-        validator,
-        tuning: config.tuning.clone(),
+        forward_interval: Duration::from_millis(config.tuning.forward_interval_ms),
+        block_cost_target: config.tuning.block_cost_target.min(block_cost_limit / 2),
         router: router.clone(),
         inbox: inbox.clone(),
         metrics: metrics.clone(),
-        state: MempoolState::new(&store),
+        mempool: Mempool::new(validator, mempool.outbox.clone(), read_wallet_table(&store)),
     };
     let driver = Driver {
         core,
