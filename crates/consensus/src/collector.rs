@@ -11,6 +11,7 @@ use crate::authenticator::Authenticator;
 use crate::config::Protocol;
 use crate::stake::Tally;
 use crate::statement::{PartialSignature, Signed, Statement};
+use crate::sum_verifier::SumVerifier;
 
 /// A sender's oldest part is dropped beyond this count, so a flood displaces only the flooder's signatures.
 const MAX_PARTS_PER_SENDER: usize = 128;
@@ -81,7 +82,7 @@ impl<S: Statement> Collector<S> {
         }
         let is_suspect = self.suspects.contains(&sender);
         if !self.is_well_formed(&signature)
-            || (is_suspect && self.verify_parts(&statement, &[&signature]).is_none())
+            || (is_suspect && self.build_verifier(&statement).verify_sum(&[&signature]).is_none())
         {
             self.invalid_count += 1;
             return None;
@@ -131,7 +132,7 @@ impl<S: Statement> Collector<S> {
             // Short of the stake only through overlaps, the selection may still hold a forged aggregate that
             // displaces valid parts, so it is verified in that case too.
             let invalid_count = self.invalid_count;
-            if let Some(aggregate) = self.verify_or_trace(statement, &keys) {
+            if let Some(aggregate) = self.verify_parts(statement, &keys) {
                 return is_enough(stake).then_some(aggregate);
             }
             // Each further pass needs a dropped part, so the loop ends whatever the authenticator answers.
@@ -146,7 +147,7 @@ impl<S: Statement> Collector<S> {
         let parts = self.get_entry(statement).into_iter().flat_map(|entry| &entry.parts);
         let unverified: Vec<_> = parts.filter(|(_, part)| !part.is_verified).map(|(key, _)| *key).collect();
         for key in unverified {
-            self.verify_or_trace(statement, &[key]);
+            self.verify_parts(statement, &[key]);
         }
         self.rebuild_claims(statement);
         self.get_entry(statement).map_or(Vec::new(), |entry| entry.claimed.iter().collect())
@@ -261,31 +262,25 @@ impl<S: Statement> Collector<S> {
         (keys, signers.get_stake())
     }
 
-    fn verify_parts(&self, statement: &S, signatures: &[&PartialSignature]) -> Option<QuorumSignature> {
+    fn build_verifier(&self, statement: &S) -> SumVerifier<'_> {
         let digest = statement.compute_digest(&self.protocol.chain_id);
-        let aggregate = self.authenticator.combine_parts(signatures)?;
-        self.authenticator.verify_aggregate(S::DOMAIN, &digest, &aggregate).then_some(aggregate)
+        SumVerifier { authenticator: self.authenticator.as_ref(), domain: S::DOMAIN, digest }
     }
 
     /// Returns the aggregate of the disjoint parts `keys` if it is valid. Otherwise it finds the invalid parts by
     /// bisection and drops them.
-    fn verify_or_trace(&mut self, statement: &S, keys: &[PartKey]) -> Option<QuorumSignature> {
+    fn verify_parts(&mut self, statement: &S, keys: &[PartKey]) -> Option<QuorumSignature> {
         let entry = self.get_entry(statement)?;
-        let signatures: Vec<_> = keys.iter().map(|key| &entry.parts[key].signature).collect();
-        let aggregate = self.verify_parts(statement, &signatures);
-        match (keys, &aggregate) {
-            // BLS errors can cancel in a sum, so only a part that was verified alone is known to be valid.
-            ([key], Some(_)) => self.get_entry_mut(statement)?.parts.get_mut(key)?.is_verified = true,
-            ([], _) | (_, Some(_)) => {}
-            ([key], None) => {
+        let parts: Vec<_> = keys.iter().map(|key| (*key, &entry.parts[key].signature)).collect();
+        let mut verdicts = Vec::new();
+        let aggregate = self.build_verifier(statement).verify_or_bisect(&parts, &mut verdicts);
+        for (key, is_valid) in verdicts {
+            if is_valid {
+                self.get_entry_mut(statement)?.parts.get_mut(&key)?.is_verified = true;
+            } else {
                 self.invalid_count += 1;
                 self.suspects.insert(key.sender);
-                self.remove_part(statement, *key);
-            }
-            (_, None) => {
-                for half in keys.chunks(keys.len().div_ceil(2)) {
-                    self.verify_or_trace(statement, half);
-                }
+                self.remove_part(statement, key);
             }
         }
         aggregate

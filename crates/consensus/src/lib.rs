@@ -17,6 +17,7 @@ mod schedule;
 mod stake;
 mod state_machine;
 mod statement;
+mod sum_verifier;
 mod tree;
 pub mod window;
 
@@ -37,4 +38,5 @@ pub use state_machine::Core;
 pub use statement::{
     Ack, BlockCertificate, PartialSignature, Signed, Statement, Timeout, TimeoutCertificate, Veto,
 };
+pub use sum_verifier::SumVerifier;
 pub use window::Window;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use mesa_consensus::{Authenticator, PartialSignature};
-use mesa_types::{QuorumSignature, SigningDomain, ValidatorId};
+use mesa_consensus::{PartialSignature, SumVerifier};
+use mesa_types::{QuorumSignature, ValidatorId};
 
 /// A share or a row's aggregate.
 pub struct Part {
@@ -12,21 +12,6 @@ pub struct Part {
     pub stake: u64,
     /// The peer that sent it, and is blamed if it is invalid.
     pub sender: ValidatorId,
-}
-
-/// Checks signatures of one statement.
-pub struct Verifier<'a> {
-    pub authenticator: &'a dyn Authenticator,
-    pub domain: SigningDomain,
-    pub digest: [u8; 32],
-}
-
-impl Verifier<'_> {
-    /// Returns the sum of `signatures` if it is valid.
-    pub fn verify_sum(&self, signatures: &[&PartialSignature]) -> Option<QuorumSignature> {
-        let sum = self.authenticator.combine_parts(signatures)?;
-        self.authenticator.verify_aggregate(self.domain, &self.digest, &sum).then_some(sum)
-    }
 }
 
 /// Parts with disjoint signers, by column (shares) or by row (aggregates).
@@ -60,42 +45,23 @@ impl PartSet {
     /// appended to `faulty_senders`.
     pub fn aggregate_parts(
         &mut self,
-        verifier: &Verifier,
+        verifier: &SumVerifier,
         faulty_senders: &mut Vec<ValidatorId>,
     ) -> Option<QuorumSignature> {
         // BLS errors can cancel within a half, so the remainder is verified again.
         while !self.parts.is_empty() {
-            let indexes: Vec<_> = self.parts.keys().copied().collect();
-            let part_count = indexes.len();
-            match self.verify_or_trace(&indexes, verifier, faulty_senders) {
-                None if self.parts.len() < part_count => {}
-                sum => return sum,
+            let parts: Vec<_> = self.parts.iter().map(|(index, part)| (*index, &part.signature)).collect();
+            let mut verdicts = Vec::new();
+            let sum = verifier.verify_or_bisect(&parts, &mut verdicts);
+            verdicts.retain(|(_, is_valid)| !is_valid);
+            if verdicts.is_empty() {
+                return sum;
             }
-        }
-        None
-    }
-
-    fn verify_or_trace(
-        &mut self,
-        indexes: &[usize],
-        verifier: &Verifier,
-        faulty_senders: &mut Vec<ValidatorId>,
-    ) -> Option<QuorumSignature> {
-        let sum = verifier
-            .verify_sum(&indexes.iter().map(|index| &self.parts[index].signature).collect::<Vec<_>>());
-        match indexes {
-            _ if sum.is_some() => {}
-            [index] => {
-                let part = self.parts.remove(index)?;
+            for part in verdicts.iter().filter_map(|(index, _)| self.parts.remove(index)) {
                 self.stake -= part.stake;
                 faulty_senders.push(part.sender);
             }
-            _ => {
-                for half in indexes.chunks(indexes.len().div_ceil(2)) {
-                    self.verify_or_trace(half, verifier, faulty_senders);
-                }
-            }
         }
-        sum
+        None
     }
 }

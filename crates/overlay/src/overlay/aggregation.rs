@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use mesa_consensus::{PartialSignature, SignatureShare};
+use mesa_consensus::{PartialSignature, SignatureShare, SumVerifier};
 use mesa_network::Channel;
 use mesa_types::confirmation::SignatureData;
 use mesa_types::{QuorumSignature, ValidatorId};
@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::Overlay;
 use super::escalation::Retry;
-use crate::collection::{Part, PartSet, Verifier};
+use crate::collection::{Part, PartSet};
 use crate::wire::{Item, Topic};
 
 /// A row's sum leaves at once when it holds this percentage of the row's connected stake. A lower value
@@ -325,7 +325,7 @@ impl Overlay {
     }
 }
 
-pub(super) fn build_verifier<'a>(config: &'a super::OverlayConfig, topic: &Topic) -> Verifier<'a> {
+pub(super) fn build_verifier<'a>(config: &'a super::OverlayConfig, topic: &Topic) -> SumVerifier<'a> {
     let (domain, digest) = topic.compute_signed_digest(&config.committee.get_chain_id());
-    Verifier { authenticator: config.authenticator.as_ref(), domain, digest }
+    SumVerifier { authenticator: config.authenticator.as_ref(), domain, digest }
 }
