@@ -1,5 +1,6 @@
 //! Support for background threads: cancellation, low priority, and writes that do not delay the log's fdatasync.
 
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -14,27 +15,34 @@ pub(crate) const WRITE_PIECE_BYTES: usize = 512 << 10;
 /// Tells background threads to stop, and why.
 #[derive(Default)]
 pub(crate) struct StopSignal {
-    reason: Mutex<Option<StorageError>>,
+    /// Read without a lock, because a thread at idle priority could hold one while the committer waits.
+    reason: OnceLock<StorageError>,
+    sleep_lock: Mutex<()>,
     condition: Condvar,
 }
 
 impl StopSignal {
     /// Raises the signal and returns whether this call was the first.
     pub fn raise_signal(&self, reason: StorageError) -> bool {
-        let mut current = self.reason.lock();
-        let is_first = current.is_none();
-        current.get_or_insert(reason);
+        let is_first = self.reason.set(reason).is_ok();
+        let _guard = self.sleep_lock.lock();
         self.condition.notify_all();
         is_first
     }
 
     /// Fails if the signal is raised.
     pub fn check_signal(&self) -> Result<()> {
-        self.reason.lock().clone().map_or(Ok(()), Err)
+        self.reason.get().cloned().map_or(Ok(()), Err)
     }
 
     fn sleep_until(&self, deadline: Instant) -> Result<()> {
-        self.condition.wait_while_until(&mut self.reason.lock(), |reason| reason.is_none(), deadline);
+        if deadline > Instant::now() {
+            self.condition.wait_while_until(
+                &mut self.sleep_lock.lock(),
+                |()| self.reason.get().is_none(),
+                deadline,
+            );
+        }
         self.check_signal()
     }
 }
@@ -136,9 +144,34 @@ impl CacheEvictor {
     }
 }
 
-/// Lowers the scheduling priority of the calling thread and of the threads that it starts.
-pub(crate) fn lower_thread_priority() {
-    // On Linux the priority belongs to the thread. A failure only keeps it.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::setpriority_process(None, 10);
+/// Runs `job` on a thread called `name` that gets a core only when no other thread needs it. Such a thread can wait
+/// for seconds on a busy machine, so `job` must take no lock that another thread waits for.
+pub(crate) fn run_at_idle_priority<T: Send>(
+    name: &str,
+    job: impl FnOnce() -> T + Send,
+) -> std::io::Result<T> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().name(name.to_owned()).spawn_scoped(scope, || {
+            enter_idle_class();
+            job()
+        })?;
+        thread.join().map_err(|_| std::io::Error::other(format!("the {name} thread panicked")))
+    })
 }
+
+/// Unlike a nice value, `SCHED_IDLE` lets any waking thread take the core at once.
+#[allow(unsafe_code, reason = "neither the standard library nor rustix has sched_setscheduler")]
+fn enter_idle_class() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: all zeros are a valid `sched_param`, which the call only reads. A failure keeps the priority.
+    unsafe {
+        libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed());
+        // The idle class would otherwise imply the idle I/O class, which a busy log can starve.
+        libc::syscall(libc::SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0, LOWEST_BEST_EFFORT_IOPRIO);
+    }
+}
+
+#[cfg(target_os = "linux")]
+const IOPRIO_WHO_PROCESS: libc::c_int = 1;
+#[cfg(target_os = "linux")]
+const LOWEST_BEST_EFFORT_IOPRIO: libc::c_int = 2 << 13 | 7;

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::checksum::compute_checksum;
 use crate::error::{IoContext, Result, StorageError};
 
 /// The suffix of a file that is not published yet.
@@ -113,14 +114,14 @@ pub(crate) trait Metadata: BorshSerialize + BorshDeserialize {
 
     fn encode_framed(&self) -> Vec<u8> {
         let mut bytes = encode(&(Self::MAGIC, Self::VERSION, self));
-        bytes.extend_from_slice(&crc32c::crc32c(&bytes).to_le_bytes());
+        bytes.extend_from_slice(&compute_checksum(&bytes).to_le_bytes());
         bytes
     }
 
     /// Decodes `bytes`, which were read from `path`.
     fn decode_framed(bytes: &[u8], path: &Path) -> Result<Self> {
         let framed = bytes.split_last_chunk().filter(|(framed, checksum)| {
-            framed.starts_with(Self::MAGIC) && crc32c::crc32c(framed).to_le_bytes() == **checksum
+            framed.starts_with(Self::MAGIC) && compute_checksum(framed).to_le_bytes() == **checksum
         });
         let (version, body) =
             framed.and_then(|(framed, _)| framed[Self::MAGIC.len()..].split_first_chunk()).ok_or_else(

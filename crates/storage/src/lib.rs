@@ -7,6 +7,7 @@
 
 mod background;
 mod chain;
+mod checksum;
 mod config;
 mod direct_io;
 mod directory;

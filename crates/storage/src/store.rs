@@ -104,7 +104,7 @@ impl ChainStore {
             shared.run_history_thread(history_queue);
             Ok(())
         })?;
-        store.spawn_thread("storage-merge", move |shared| {
+        store.spawn_thread("storage-prune", move |shared| {
             shared.run_maintenance_thread(maintenance_requests)
         })?;
         Ok(Arc::new(store))

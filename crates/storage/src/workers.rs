@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::{Mutex, RwLock};
 
-use crate::background::{PacedWriter, StopSignal, lower_thread_priority};
+use crate::background::{PacedWriter, StopSignal, run_at_idle_priority};
 use crate::chain::{Chain, ChainEntry};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, NamedFile};
@@ -102,6 +102,7 @@ impl Shared {
     ) {
         self.consume_queue(queue, |entry| {
             let summary = entry.get_summary();
+            self.base.read().load_changed_records(&entry.executed.delta);
             self.base.write().apply_delta(&entry.executed.delta);
             self.state_height.store(summary.header.height, Ordering::Release);
             schedule.add_block(summary, entry.executed.block.get_entry_count());
@@ -147,7 +148,6 @@ impl Shared {
     }
 
     pub fn run_maintenance_thread(&self, requests: Receiver<()>) -> Result<()> {
-        lower_thread_priority();
         for () in requests {
             self.stop.check_signal()?;
             while self.history.maintain_volumes(self.get_history_height(), &self.stop)? {}
@@ -184,18 +184,9 @@ impl Shared {
         capture.write(&self.base, &mut writer)?;
         writer.finish()?;
         file.sync_data()?;
-        let verify_snapshot = || {
-            lower_thread_priority();
-            (self.hooks.verify_snapshot)(&file.path)
-        };
-        let verdict = std::thread::scope(|scope| {
-            let thread = std::thread::Builder::new()
-                .name("storage-verify".into())
-                .spawn_scoped(scope, verify_snapshot);
-            thread.map(|thread| thread.join().unwrap_or_else(|_| Err("the verifier panicked".into())))
-        });
+        let verdict = run_at_idle_priority("storage-verify", || (self.hooks.verify_snapshot)(&file.path));
         let height = capture.header.height;
-        if let Err(reason) = verdict.add_context("start a thread to verify", &file.path)? {
+        if let Err(reason) = verdict.add_context("verify", &file.path)? {
             return Ok(StorageEvent::SnapshotRejected { height, reason });
         }
         // A restart replays only the blocks above the snapshot, so history must be durable up to it.

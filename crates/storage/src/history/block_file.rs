@@ -14,6 +14,7 @@ use mesa_types::{
     Block, BlockId, BlockResult, ChainId, Confirmation, PayloadBuilder, ReceiptList, ReceiptView, Slot,
 };
 
+use crate::checksum::{compute_checksum, extend_checksum};
 use crate::error::{Result, StorageError};
 use crate::files::{Metadata, NamedFile, encode};
 use crate::log::RecordLocation;
@@ -97,7 +98,7 @@ impl Extent {
         Self {
             offset: start as u32,
             length: length as u32,
-            checksum: crc32c::crc32c(&section[start..*offset]),
+            checksum: compute_checksum(&section[start..*offset]),
         }
     }
 }
@@ -191,7 +192,7 @@ impl BlockFiles {
         let metadata = BlockMetadata {
             summary: BlockSummary { header: *block.get_header(), result: *result },
             confirmation: confirmation.cloned(),
-            receipts_checksum: crc32c::crc32c(receipts.as_bytes()),
+            receipts_checksum: compute_checksum(receipts.as_bytes()),
         };
         let mut prefix = metadata.encode_framed();
         let row = Row {
@@ -218,7 +219,7 @@ impl BlockFiles {
 
     pub fn write_row(&self, height: u64, row: &Row) -> Result<()> {
         let mut bytes = encode(row);
-        bytes.extend_from_slice(&crc32c::crc32c_append(height as u32, &bytes).to_le_bytes());
+        bytes.extend_from_slice(&extend_checksum(height as u32, &bytes).to_le_bytes());
         self.rows.write_at(&bytes, (height - self.first_height) * ROW_BYTES as u64)
     }
 
@@ -228,7 +229,7 @@ impl BlockFiles {
         let (body, checksum) = bytes.split_at(ROW_BYTES - 4);
         let row = borsh::from_slice(body)
             .ok()
-            .filter(|_| crc32c::crc32c_append(height as u32, body).to_le_bytes() == checksum);
+            .filter(|_| extend_checksum(height as u32, body).to_le_bytes() == checksum);
         row.ok_or_else(|| {
             StorageError::from_corruption(&self.rows.path, format!("the row of height {height} is invalid"))
         })
@@ -259,7 +260,7 @@ impl BlockFiles {
         read: impl FnOnce(u64, usize) -> Result<Vec<u8>>,
     ) -> Result<Vec<u8>> {
         let bytes = read(extent.offset.into(), extent.length.min(section_bytes) as usize)?;
-        if crc32c::crc32c(&bytes) != extent.checksum {
+        if compute_checksum(&bytes) != extent.checksum {
             return Err(StorageError::from_corruption(
                 &self.data.path,
                 format!("block {height} has an invalid chunk"),
@@ -277,7 +278,7 @@ impl BlockFiles {
             )
         };
         let receipts = self.data.read_at(row.get_receipts_offset(), row.receipts_bytes as usize)?;
-        if crc32c::crc32c(&receipts) != receipts_checksum {
+        if compute_checksum(&receipts) != receipts_checksum {
             return Err(describe_damage(&"the receipts have an invalid checksum"));
         }
         let payload = self.read_payload(row, 0, row.payload_bytes as usize)?.into();

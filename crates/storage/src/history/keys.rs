@@ -3,13 +3,27 @@
 //! An index entry is `key << 32 | ordinal`, where the ordinal numbers the receipts of a block or a volume. An
 //! account's key is its id. The other keys are 30-bit hashes, so a match is checked against the receipt it names.
 
-use mesa_types::{AccountId, Block, Envelope, Event, ReceiptList, Transaction, TransactionId, WalletId};
+use borsh::BorshDeserialize;
+use mesa_types::receipt::RECEIPT_HEADER_BYTES;
+use mesa_types::{
+    AccountId, Block, Envelope, Event, ReceiptList, ReceiptView, Transaction, TransactionId, WalletId,
+};
 
 use crate::TransactionRecord;
+use crate::checksum::compute_checksum;
 
 /// The prefix of keys that match at most one receipt. No frequent key can collide with them.
 const UNIQUE_PREFIX: u32 = 0b10 << 30;
 const REFERENCE_PREFIX: u32 = 0b11 << 30;
+const SEARCHED_KEY_COUNT: usize = 16;
+
+// The parts of the transaction and receipt encodings that indexing reads without decoding.
+const COSIGNERS_OFFSET: usize = 33;
+const RESOURCE_BYTES: usize = 5;
+const TRANSFER_TAG: u8 = 1;
+const LEG_BYTES: usize = 16;
+const LAST_BALANCE_CHANGE_TAG: u8 = 2;
+const BALANCE_CHANGE_BYTES: usize = 21;
 
 /// What a lookup searches for.
 #[derive(Clone, Copy, Debug)]
@@ -33,7 +47,7 @@ impl Query<'_> {
             Self::Account(account) => return account.0,
             Self::Id(id) => (UNIQUE_PREFIX, bytemuck::pod_read_unaligned(&id.0[..8])),
             Self::Nonce(wallet, nonce) => (UNIQUE_PREFIX, mix_bits(mix_bits(wallet.0.into()) ^ nonce)),
-            Self::Reference(reference) => (REFERENCE_PREFIX, mix_bits(crc32c::crc32c(reference).into())),
+            Self::Reference(reference) => (REFERENCE_PREFIX, mix_bits(compute_checksum(reference).into())),
         };
         prefix | (hash >> 34) as u32
     }
@@ -63,35 +77,96 @@ pub(crate) fn pack_entry(key: u32, ordinal: u32) -> u64 {
     u64::from(key) << 32 | u64::from(ordinal)
 }
 
+/// Returns the payment reference of a well-formed transfer without decoding it, or `None` for another instruction.
+fn peek_transfer_reference(entry: &[u8]) -> Option<&[u8]> {
+    let skip_list =
+        |offset: usize, item_bytes| Some(offset + 1 + usize::from(*entry.get(offset)?) * item_bytes);
+    let writes_offset = skip_list(COSIGNERS_OFFSET, size_of::<WalletId>())?;
+    let tag_offset = skip_list(skip_list(writes_offset, RESOURCE_BYTES)?, RESOURCE_BYTES)?;
+    (*entry.get(tag_offset)? == TRANSFER_TAG).then_some(())?;
+    let reference_offset = tag_offset + 1 + LEG_BYTES;
+    entry.get(reference_offset + 1..skip_list(reference_offset, 1)?)
+}
+
+/// Returns the key of the payment reference of `entry`, if it has one.
+fn compute_reference_key(entry: &[u8]) -> Option<u32> {
+    let compute_key =
+        |reference: &[u8]| (!reference.is_empty()).then(|| Query::Reference(reference).compute_key());
+    match peek_transfer_reference(entry) {
+        Some(reference) => compute_key(reference),
+        None => compute_key(Transaction::decode(entry).ok()?.body.instruction.get_reference()),
+    }
+}
+
+/// Calls `visit` with the account of each balance change in `receipt`. It decodes only the other events.
+fn visit_accounts(receipt: ReceiptView<'_>, mut visit: impl FnMut(AccountId)) {
+    let mut events = &receipt.as_bytes()[RECEIPT_HEADER_BYTES..];
+    while let Some(&tag) = events.first() {
+        if tag <= LAST_BALANCE_CHANGE_TAG {
+            visit(AccountId(bytemuck::pod_read_unaligned(&events[1..5])));
+            events = &events[BALANCE_CHANGE_BYTES..];
+        } else {
+            Event::deserialize(&mut events).expect("the events were validated");
+        }
+    }
+}
+
 /// Returns the distinct index entries of a block, by ascending ordinal. A rejected entry has none.
 pub(crate) fn compute_index_entries(block: &Block, receipts: &ReceiptList) -> Vec<u64> {
     let mut index_entries = Vec::with_capacity(5 * receipts.len());
-    let mut keys = Vec::new();
     let mut entries = block.iter_entries();
     for (ordinal, receipt) in (0..).zip(receipts.iter()) {
-        let entry = entries.next();
+        let (entry, start) = (entries.next(), index_entries.len());
         if receipt.get_code().is_rejection() {
             continue;
         }
-        keys.clear();
-        if let Some(Ok(Transaction { body, .. })) = entry.map(Transaction::decode) {
-            keys.push(Query::Id(&receipt.get_id()).compute_key());
-            keys.push(Query::Nonce(body.envelope.wallet, body.envelope.nonce).compute_key());
-            let reference = body.instruction.get_reference();
-            if !reference.is_empty() {
-                keys.push(Query::Reference(reference).compute_key());
+        // The search covers every key of an ordinary receipt. A sort removes the duplicates of a longer one.
+        let mut push_key = |key| {
+            let index_entry = pack_entry(key, ordinal);
+            if !index_entries[start..].iter().take(SEARCHED_KEY_COUNT).any(|other| *other == index_entry) {
+                index_entries.push(index_entry);
             }
+        };
+        visit_accounts(receipt, |account| push_key(Query::Account(account).compute_key()));
+        if let Some(entry) = entry
+            && let Some(envelope) = Envelope::peek(entry)
+        {
+            push_key(Query::Id(&receipt.get_id()).compute_key());
+            push_key(Query::Nonce(envelope.wallet, envelope.nonce).compute_key());
+            compute_reference_key(entry).map(push_key);
         }
-        keys.extend(
-            receipt
-                .iter_events()
-                .filter_map(|event| Some(Query::Account(get_account(&event)?).compute_key())),
-        );
-        keys.sort_unstable();
-        keys.dedup();
-        index_entries.extend(keys.iter().map(|key| pack_entry(*key, ordinal)));
+        if index_entries.len() - start > SEARCHED_KEY_COUNT {
+            let mut receipt_entries = index_entries.split_off(start);
+            receipt_entries.sort_unstable();
+            receipt_entries.dedup();
+            index_entries.extend(receipt_entries);
+        }
     }
     index_entries
+}
+
+/// Sorts `entries`, whose ordinals ascend, into `sorted`. A stable radix sort of the keys alone keeps that order.
+pub(crate) fn sort_entries(entries: &[u64], sorted: &mut Vec<u64>, scratch: &mut Vec<u64>) {
+    const DIGIT_BITS: usize = 11;
+    let get_digit =
+        |entry: u64, pass: usize| (entry >> (32 + pass * DIGIT_BITS)) as usize % (1 << DIGIT_BITS);
+    let mut counts = [[0u32; 1 << DIGIT_BITS]; 3];
+    for &entry in entries {
+        (0..).zip(&mut counts).for_each(|(pass, counts)| counts[get_digit(entry, pass)] += 1);
+    }
+    let mut scatter_entries = |source: &[u64], target: &mut Vec<u64>, pass: usize| {
+        let (offsets, mut total) = (&mut counts[pass], 0);
+        offsets.iter_mut().for_each(|count| total += std::mem::replace(count, total));
+        target.resize(source.len(), 0);
+        for &entry in source {
+            let offset = &mut offsets[get_digit(entry, pass)];
+            target[*offset as usize] = entry;
+            *offset += 1;
+        }
+    };
+    scatter_entries(entries, sorted, 0);
+    scatter_entries(sorted, scratch, 1);
+    scatter_entries(scratch, sorted, 2);
 }
 
 /// Selects the first `limit` ordinals of `key` in `start..end`, from either end.
@@ -102,4 +177,74 @@ pub(crate) struct IndexScan {
     pub end: u32,
     pub is_descending: bool,
     pub limit: usize,
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_types::receipt::BalanceChange;
+    use mesa_types::transaction::Authorization;
+    use mesa_types::*;
+
+    use super::*;
+
+    /// The definition of a receipt's keys, from the decoded transaction and events.
+    fn list_expected_keys(entry: &[u8], receipt: ReceiptView<'_>) -> Vec<u32> {
+        let (body, id) = (Transaction::decode(entry).unwrap().body, receipt.get_id());
+        let reference = Some(body.instruction.get_reference()).filter(|reference| !reference.is_empty());
+        let queries = [Query::Id(&id), Query::Nonce(body.envelope.wallet, body.envelope.nonce)]
+            .into_iter()
+            .chain(reference.map(Query::Reference))
+            .chain(receipt.iter_events().filter_map(|event| get_account(&event).map(Query::Account)));
+        let keys: std::collections::BTreeSet<_> = queries.map(|query| query.compute_key()).collect();
+        keys.into_iter().collect()
+    }
+
+    #[test]
+    fn index_entries_match_the_decoded_transactions_and_events() {
+        let chain_id = ChainId([1; 32]);
+        let (mut payload, mut receipts, mut expected) =
+            (PayloadBuilder::default(), ReceiptList::default(), Vec::new());
+        for ordinal in 0..144 {
+            let leg = Leg { from: AccountId(ordinal), to: AccountId(7), amount: 1 };
+            let reference = Reference::try_from_iter((0..ordinal / 4).map(|byte| byte as u8)).unwrap();
+            let instruction = match ordinal % 4 {
+                0 => Instruction::Transfer { leg, reference },
+                1 => Instruction::Settle { legs: ShortList::try_from_iter([leg; 2]).unwrap(), reference },
+                2 => Instruction::PlaceHold { leg, expiry_slot: Slot(1), reference },
+                _ => Instruction::Noop,
+            };
+            let (wallet, fee_account) = (WalletId(ordinal), AccountId(1));
+            let envelope = Envelope { wallet, nonce: 5, expiry_slot: Slot(9), fee: 1, fee_account };
+            let cosigners = ShortList::try_from_iter((0..ordinal % 3).map(WalletId)).unwrap();
+            let mut body = TransactionBody::new(envelope, cosigners, instruction);
+            body.reads = ShortList::try_from_iter((0..ordinal % 5).map(|_| Resource::HOLDS)).unwrap();
+            let (id, entry) =
+                body.encode_signed(&chain_id, |_, _| -> Authorization { bytemuck::Zeroable::zeroed() });
+            assert_eq!(peek_transfer_reference(&entry).is_some(), ordinal % 4 == 0);
+            let build_event = |index: u32| {
+                let change = BalanceChange { account: AccountId(index % 23), amount: 1, balance: 2 };
+                let other = Event::WalletOpened { wallet };
+                [Event::Fee(change), Event::Debit(change), other, Event::Credit(change)][index as usize % 4]
+            };
+            receipts.push(id, Code::Applied, 0, &(0..ordinal).map(build_event).collect::<Vec<_>>());
+            payload.push(&entry);
+            let keys = list_expected_keys(&entry, receipts.get(ordinal as usize).unwrap());
+            expected.extend(keys.into_iter().map(|key| pack_entry(key, ordinal)));
+        }
+        let payload = payload.finish();
+        let header = BlockHeader {
+            version: 1,
+            slot: Slot(4),
+            height: 1,
+            parent_id: BlockId([0; 32]),
+            confirmed_id: BlockId([0; 32]),
+            timestamp_ms: 0,
+            payload_hash: Hash::digest(&[&payload]),
+        };
+        let entries = compute_index_entries(&Block::new(&chain_id, header, payload).unwrap(), &receipts);
+        let mut sorted = vec![1; 100_000];
+        sort_entries(&entries, &mut sorted, &mut Vec::new());
+        expected.sort_unstable();
+        assert_eq!(sorted, expected);
+    }
 }

@@ -1,14 +1,29 @@
-//! The index of the receipts that no sorted run covers yet: an append-only chained hash table.
+//! The index of the receipts that no sorted run covers yet: an append-only list under a chained hash table.
+//!
+//! A lookup first adds the newest entries to the table, so a validator that serves no lookups does not build it.
+
+use parking_lot::Mutex;
 
 use super::keys::IndexScan;
 
 #[derive(Default)]
 pub(crate) struct MemoryIndex {
     entries: Vec<u64>,
+    expected_entry_count: usize,
+    table: Mutex<HashTable>,
+}
+
+/// Covers a prefix of the entries.
+#[derive(Default)]
+struct HashTable {
     /// For each entry, the position of the preceding one in its bucket plus one, or 0.
     links: Vec<u32>,
     /// For each bucket, the position of its newest entry plus one, or 0.
     buckets: Vec<u32>,
+}
+
+fn compute_bucket(key: u32, bucket_count: usize) -> usize {
+    ((u64::from(key.wrapping_mul(0x9E37_79B9)) * bucket_count as u64) >> 32) as usize
 }
 
 impl MemoryIndex {
@@ -17,34 +32,38 @@ impl MemoryIndex {
         &self.entries
     }
 
-    /// Adds a block's `entries`, whose ordinals count from `first_ordinal`. The first call sizes the table for
+    /// Adds a block's `entries`, whose ordinals count from `first_ordinal`. The table is sized for
     /// `expected_entry_count` entries.
     pub fn insert(&mut self, entries: &[u64], first_ordinal: u32, expected_entry_count: usize) {
-        if self.buckets.is_empty() && !entries.is_empty() {
-            self.buckets = vec![0; expected_entry_count / 4 + 1];
-        }
-        for entry in entries {
-            let bucket = self.get_bucket((entry >> 32) as u32);
-            self.entries.push(entry + u64::from(first_ordinal));
-            self.links.push(std::mem::replace(&mut self.buckets[bucket], self.entries.len() as u32));
-        }
+        self.expected_entry_count = expected_entry_count;
+        self.entries.extend(entries.iter().map(|entry| entry + u64::from(first_ordinal)));
     }
 
     /// Removes the entries and keeps the allocations.
     pub fn clear(&mut self) {
+        let table = self.table.get_mut();
         self.entries.clear();
-        self.links.clear();
-        self.buckets.clear();
-    }
-
-    fn get_bucket(&self, key: u32) -> usize {
-        ((u64::from(key.wrapping_mul(0x9E37_79B9)) * self.buckets.len() as u64) >> 32) as usize
+        table.links.clear();
+        table.buckets.clear();
     }
 
     pub fn find_ordinals(&self, scan: &IndexScan) -> Vec<u32> {
-        let follow_link = |link: &u32| link.checked_sub(1).map(|position| position as usize);
-        let newest = self.buckets.get(self.get_bucket(scan.key)).and_then(follow_link);
-        let descending = std::iter::successors(newest, |position| follow_link(&self.links[*position]))
+        if self.entries.is_empty() {
+            return Vec::new();
+        }
+        let HashTable { links, buckets } = &mut *self.table.lock();
+        if buckets.is_empty() {
+            buckets.resize(self.expected_entry_count / 4 + 1, 0);
+        }
+        let (bucket_count, linked_count) = (buckets.len(), links.len());
+        links.extend(self.entries[linked_count..].iter().zip(linked_count as u32 + 1..).map(
+            |(entry, link)| {
+                std::mem::replace(&mut buckets[compute_bucket((entry >> 32) as u32, bucket_count)], link)
+            },
+        ));
+        let follow_link = |link: u32| link.checked_sub(1).map(|position| position as usize);
+        let newest = follow_link(buckets[compute_bucket(scan.key, bucket_count)]);
+        let descending = std::iter::successors(newest, |position| follow_link(links[*position]))
             .map(|position| self.entries[position])
             .take_while(|entry| *entry as u32 >= scan.start)
             .filter(|entry| (entry >> 32) as u32 == scan.key && (*entry as u32) < scan.end)

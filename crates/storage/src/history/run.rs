@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::keys::{IndexScan, pack_entry};
 use crate::background::{PacedWriter, StopSignal};
+use crate::checksum::compute_checksum;
 use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
 use crate::files::NamedFile;
@@ -23,7 +24,7 @@ const PADDING: u64 = u64::MAX;
 type Page = [u64; PAGE_ENTRIES + 1];
 
 fn compute_page_checksum(page: &Page, page_index: u64) -> u64 {
-    page_index << 32 | u64::from(crc32c::crc32c(bytemuck::cast_slice(&page[..PAGE_ENTRIES])))
+    page_index << 32 | u64::from(compute_checksum(bytemuck::cast_slice(&page[..PAGE_ENTRIES])))
 }
 
 /// What a volume's manifest records about a run.

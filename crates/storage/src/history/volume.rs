@@ -13,11 +13,11 @@ use mesa_types::ChainId;
 use parking_lot::{Mutex, RwLock};
 
 use super::block_file::{BlockFiles, BlockParts, Row};
-use super::keys::{IndexScan, compute_index_entries};
+use super::keys::{IndexScan, compute_index_entries, sort_entries};
 use super::memory::MemoryIndex;
 use super::run::{Run, RunInfo};
-use crate::background::{CacheEvictor, StopSignal, WRITE_PIECE_BYTES, write_back};
-use crate::error::{Result, StorageError};
+use crate::background::{CacheEvictor, StopSignal, WRITE_PIECE_BYTES, run_at_idle_priority, write_back};
+use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, Metadata, TEMPORARY_SUFFIX};
 use crate::{DataDirectory, LogReader, ReceiptLocation, TransactionRecord};
 
@@ -51,8 +51,8 @@ struct WriterState {
     data_length: u64,
     written_back_length: u64,
     evictor: CacheEvictor,
-    /// The allocation in which index entries are sorted.
-    sort_buffer: Vec<u64>,
+    /// The allocations in which index entries are sorted.
+    sort_buffers: [Vec<u64>; 2],
 }
 
 /// What readers see, including blocks that are not durable yet.
@@ -110,7 +110,7 @@ impl Volume {
                 data_length,
                 written_back_length: data_length,
                 evictor: CacheEvictor::default(),
-                sort_buffer: Vec::new(),
+                sort_buffers: Default::default(),
             }),
         })
     }
@@ -157,9 +157,9 @@ impl Volume {
     pub fn write_checkpoint(&self, expects_more_blocks: bool, stop: &StopSignal) -> Result<()> {
         let mut writer = self.writer.lock();
         let heights = writer.manifest.heights.end..self.get_heights().end;
-        let mut entries = std::mem::take(&mut writer.sort_buffer);
-        entries.extend_from_slice(self.visible.read().memory.get_entries());
-        let run = self.write_run(heights.clone(), &mut entries, stop)?;
+        let [mut entries, mut scratch] = std::mem::take(&mut writer.sort_buffers);
+        sort_entries(self.visible.read().memory.get_entries(), &mut entries, &mut scratch);
+        let run = self.write_run(heights.clone(), &entries, stop)?;
         if !heights.is_empty() {
             self.files.sync_data()?;
             let mut manifest = writer.manifest.clone();
@@ -173,7 +173,7 @@ impl Volume {
         match expects_more_blocks {
             true => {
                 visible.memory.clear();
-                writer.sort_buffer = entries;
+                writer.sort_buffers = [entries, scratch];
             }
             false => visible.memory = MemoryIndex::default(),
         }
@@ -186,18 +186,12 @@ impl Volume {
         Ok(())
     }
 
-    /// Moves `entries` into a run, unless there are none.
-    fn write_run(
-        &self,
-        heights: Range<u64>,
-        entries: &mut Vec<u64>,
-        stop: &StopSignal,
-    ) -> Result<Option<Arc<Run>>> {
+    /// Writes the sorted `entries` as a run, unless there are none.
+    fn write_run(&self, heights: Range<u64>, entries: &[u64], stop: &StopSignal) -> Result<Option<Arc<Run>>> {
         if entries.is_empty() {
             return Ok(None);
         }
-        entries.sort_unstable();
-        let mut entries = entries.drain(..);
+        let mut entries = entries.iter().copied();
         Ok(Some(Arc::new(Run::write(&self.path, heights, FLUSH_BYTES_PER_SECOND, stop, || {
             Ok(entries.next())
         })?)))
@@ -218,7 +212,8 @@ impl Volume {
         });
         let Some((_, index)) = candidates.min() else { return Ok(false) };
         let range = index..index + MERGE_RUN_COUNT;
-        match Run::merge_runs(&self.path, &runs[range.clone()], MERGE_BYTES_PER_SECOND, stop) {
+        let merge_runs = || Run::merge_runs(&self.path, &runs[range.clone()], MERGE_BYTES_PER_SECOND, stop);
+        match run_at_idle_priority("storage-merge", merge_runs).add_context("merge runs in", &self.path)? {
             Ok(merged) => self.replace_runs(range, vec![Arc::new(merged)]).map(|()| true),
             Err(_) if runs.iter().any(|run| run.is_damaged.load(Ordering::Relaxed)) => Ok(true),
             Err(error) => Err(error),
@@ -238,7 +233,9 @@ impl Volume {
             let block_entries = compute_index_entries(&stored.block, &stored.receipts);
             entries.extend(block_entries.iter().map(|entry| entry + u64::from(row.first_ordinal)));
             if entries.len() >= memory_entry_limit || height + 1 == heights.end {
-                runs.extend(self.write_run(start..height + 1, &mut entries, stop)?);
+                entries.sort_unstable();
+                runs.extend(self.write_run(start..height + 1, &entries, stop)?);
+                entries.clear();
                 start = height + 1;
             }
         }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use mesa_types::{BlockId, ChainId, Confirmation};
 
 use super::{LogRecord, StoredSafetyState};
+use crate::checksum::{compute_checksum, extend_checksum};
 use crate::direct_io::AppendBuffer;
 use crate::error::Result;
 use crate::files::{self, Metadata};
@@ -64,7 +65,7 @@ impl SegmentHeader {
     }
 
     fn compute_batch_checksum(&self, offset: usize, length: usize) -> u32 {
-        crc32c::crc32c(bytemuck::bytes_of(&[self.salt, offset as u64, length as u64]))
+        compute_checksum(bytemuck::bytes_of(&[self.salt, offset as u64, length as u64]))
     }
 
     /// Returns the length of the records of the batch at `offset`, if a valid batch frame is there.
@@ -112,7 +113,7 @@ pub(super) fn decode_record(
     keep_proposal: impl FnOnce(&[u8]) -> Bytes,
 ) -> Option<(DecodedRecord, usize)> {
     let (length, checksum) = decode_frame(bytes)?;
-    let mut body = bytes[FRAME_BYTES..].get(..length).filter(|body| crc32c::crc32c(body) == checksum)?;
+    let mut body = bytes[FRAME_BYTES..].get(..length).filter(|body| compute_checksum(body) == checksum)?;
     let record = match RecordPrefix::deserialize(&mut body).ok()? {
         RecordPrefix::Proposal { height, block_id } => DecodedRecord::Chain(Box::new(LogRecord::Proposal {
             block_id,
@@ -173,8 +174,7 @@ impl<'a> BatchEncoder<'a> {
 
     fn push_parts(&mut self, prefix: RecordPrefix, bytes: &[u8]) {
         let prefix = files::encode(&prefix);
-        let frame =
-            [(prefix.len() + bytes.len()) as u32, crc32c::crc32c_append(crc32c::crc32c(&prefix), bytes)];
+        let frame = [(prefix.len() + bytes.len()) as u32, extend_checksum(compute_checksum(&prefix), bytes)];
         [bytemuck::bytes_of(&frame), &prefix, bytes].into_iter().for_each(|part| self.buffer.push(part));
     }
 
