@@ -80,6 +80,8 @@ pub(crate) struct Measurements {
     pub unaffected: Latencies,
     pub scheduling_lag: LatencyHistogram,
     pub reads: LatencyHistogram,
+    #[serde(default)]
+    pub read_scheduling_lag: LatencyHistogram,
     pub missed_read_count: u64,
     pub seconds: Vec<Second>,
     pub vetoed_slots: BTreeSet<Slot>,
@@ -106,6 +108,7 @@ impl Measurements {
         parts.iter().for_each(|part| total.merge_measurements(part));
         for reads in &record.reads {
             total.reads.merge_histogram(&reads.latency);
+            total.read_scheduling_lag.merge_histogram(&reads.scheduling_lag);
             total.missed_read_count += reads.missed_count;
         }
         for validator in &record.validators {
@@ -184,6 +187,7 @@ impl Measurements {
         self.unaffected.merge_measurements(&other.unaffected);
         self.scheduling_lag.merge_histogram(&other.scheduling_lag);
         self.reads.merge_histogram(&other.reads);
+        self.read_scheduling_lag.merge_histogram(&other.read_scheduling_lag);
         self.missed_read_count += other.missed_read_count;
         for (index, other_second) in other.seconds.iter().enumerate() {
             let second = self.get_second(index);

@@ -70,6 +70,8 @@ pub struct ReadReport {
     pub submitted: u64,
     pub missed: u64,
     pub latency_ms: Percentiles,
+    #[serde(default)]
+    pub scheduling_lag_ms: Percentiles,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -126,6 +128,7 @@ impl Report {
             submitted: reads.count_samples(),
             missed: measurements.missed_read_count,
             latency_ms: reads.compute_percentiles(),
+            scheduling_lag_ms: measurements.read_scheduling_lag.compute_percentiles(),
         };
         Self {
             report_version: REPORT_VERSION,
@@ -228,8 +231,9 @@ impl fmt::Display for Report {
             write_row("  unaffected wallets", &unaffected.confirm_ms)?;
         }
         write_row("finalize, ms", &self.latency.finalize_ms)?;
-        if let Some(ReadReport { submitted, missed, latency_ms }) = self.reads {
+        if let Some(ReadReport { submitted, missed, latency_ms, scheduling_lag_ms }) = self.reads {
             write_row("finalized reads, ms", &format!("{latency_ms}   ({missed} of {submitted} missed)"))?;
+            write_row("  scheduling lag", &scheduling_lag_ms)?;
         }
         write_row("scheduling lag, ms", &self.scheduling_lag_ms)?;
         write_row("worst second p99, ms", &format!("{:.1}", self.worst_second_p99_ms))?;

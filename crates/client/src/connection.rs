@@ -48,11 +48,11 @@ impl<P: Serialize> Request<P> {
 }
 
 #[derive(Serialize)]
-struct ReadParams<'a, M> {
+pub(crate) struct ReadParams<'a, M> {
     #[serde(flatten)]
-    method: &'a M,
+    pub method: &'a M,
     #[serde(flatten)]
-    options: ReadOptions,
+    pub options: ReadOptions,
 }
 
 /// Decodes a JSON-RPC response.
@@ -175,7 +175,7 @@ async fn route_responses(mut reader: SocketReader, calls: &CallTable) -> ClientE
 }
 
 /// Returns the id of a response. A message without one reports why the connection ends.
-fn find_response_id(text: &str) -> Result<u64, ClientError> {
+pub(crate) fn find_response_id(text: &str) -> Result<u64, ClientError> {
     #[derive(Deserialize)]
     struct Header {
         id: Option<u64>,

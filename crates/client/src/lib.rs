@@ -4,6 +4,7 @@
 //! - [`Client`] calls whichever of several validators answers, checks proofs and opens [`Subscription`]s.
 //! - [`Connection`] makes typed calls to one validator, without retries.
 //! - [`open_stream`] submits pre-signed transactions at high rates.
+//! - [`open_read_pipeline`] reads at high rates.
 //!
 //! `examples/` holds a wallet and a market maker.
 
@@ -13,6 +14,7 @@ mod connection;
 mod error;
 mod nonces;
 mod proof;
+mod read_pipeline;
 mod socket;
 mod stream;
 mod submission;
@@ -25,6 +27,7 @@ pub use connection::Connection;
 pub use error::ClientError;
 pub use mesa_api as api;
 pub use proof::{verify_account_proof, verify_receipt_proof};
+pub use read_pipeline::{ReadReceiver, ReadSender, open_read_pipeline};
 pub use stream::{StreamEvent, StreamReceiver, StreamSender, open_stream};
 pub use submission::{Outcome, SignedTransaction};
 pub use subscription::Subscription;

@@ -1,6 +1,7 @@
 //! What the core consumes and produces. The driver owns threads, clocks, disks and sockets, and decides nothing.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use mesa_types::block::BLOCK_VERSION;
@@ -84,7 +85,7 @@ pub enum Output {
     /// The window or the newest block changed.
     ViewChanged(LeaderView),
     /// Every read barrier up to `request` may read the state after the preceding [`Output::Finalized`].
-    ReadReady { request: u64 },
+    ReadReady { request: u64, timing: ReadTiming },
     /// Every unanswered read barrier up to `request` timed out.
     ReadFailed { request: u64 },
     /// Peers pruned the blocks that we need, or are too far ahead. Load a snapshot from `peer` or another
@@ -240,4 +241,15 @@ pub struct MemoryUsage {
     pub statement_count: usize,
     /// Outputs that wait for an fsync.
     pub held_output_count: usize,
+}
+
+/// Where the time of one read-barrier round went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadTiming {
+    /// From the round's first request until the round began.
+    pub queue: Duration,
+    /// From then until a quorum had replied.
+    pub round: Duration,
+    /// From then until a quorum's roots were finalized here.
+    pub root: Duration,
 }

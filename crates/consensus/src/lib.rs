@@ -26,7 +26,8 @@ pub use config::{Config, Protocol, Restore, RestoreError, TOWER_DEPTH};
 #[cfg(feature = "fault-injection")]
 pub use faults::{Faults, SafetyRule};
 pub use interface::{
-    BlockTemplate, Counters, Input, LeaderView, MemoryUsage, Output, RecoveryPhase, SettledBlock, Status,
+    BlockTemplate, Counters, Input, LeaderView, MemoryUsage, Output, ReadTiming, RecoveryPhase, SettledBlock,
+    Status,
 };
 pub use mesa_crypto::SignatureShare;
 pub use message::{

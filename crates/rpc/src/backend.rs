@@ -8,11 +8,10 @@ use mesa_types::{ChainId, Genesis};
 use tokio::sync::{Semaphore, watch};
 
 use crate::admission::AdmissionQueue;
-use crate::barrier::ReadBarrier;
 use crate::outbox::ResponseBudget;
 use crate::topics::BlockCache;
 use crate::tracker::Tracker;
-use crate::{Node, RpcConfig};
+use crate::{Node, RpcConfig, Unavailable};
 
 /// The retry hint of the server's own `overloaded` errors.
 pub(crate) const RETRY_AFTER_MS: u64 = 100;
@@ -27,11 +26,10 @@ pub(crate) struct Backend {
     pub node: Arc<dyn Node>,
     pub tracker: Tracker,
     pub admission_queue: AdmissionQueue,
-    pub barrier: ReadBarrier,
     pub block_cache: BlockCache,
     pub confirmed_tip: watch::Sender<ChainPosition>,
     pub finalized_tip: watch::Sender<ChainPosition>,
-    pub request_bytes: Semaphore,
+    pub request_bytes: Arc<Semaphore>,
     pub response_budget: ResponseBudget,
     pub history_reads: Arc<Semaphore>,
     pub subscriptions: Arc<Semaphore>,
@@ -84,15 +82,21 @@ impl Backend {
         *tip.subscribe().wait_for(condition).await.expect("the backend owns the sender")
     }
 
+    /// Waits until the store reflects every slot that was finalized anywhere before the first poll.
+    pub async fn wait_for_barrier(&self) -> RpcResult<()> {
+        self.node.check_readable()?;
+        let result = tokio::time::timeout(self.config.read_timeout, self.node.wait_for_read_barrier()).await;
+        Ok(result.unwrap_or(Err(Unavailable::QuorumUnavailable))?)
+    }
+
     /// Waits until the store may answer a read with `options`.
     pub async fn wait_until_readable(&self, options: ReadOptions) -> RpcResult<()> {
         let ReadOptions { commitment, min_context_slot } = options;
         let Some(min_slot) = min_context_slot else {
-            self.node.check_readable()?;
             return if commitment == Commitment::Finalized {
-                self.barrier.wait_for_round().await
+                self.wait_for_barrier().await
             } else {
-                Ok(())
+                Ok(self.node.check_readable()?)
             };
         };
         if self.get_context(commitment).slot >= min_slot {

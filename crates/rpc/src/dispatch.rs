@@ -14,8 +14,9 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
 use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult, check_limit};
+use crate::finalized_reads::ReadResponder;
 use crate::history::read_history;
-use crate::state::{self, read_state};
+use crate::state::{self, StateRead, read_state};
 use crate::{proofs, submission};
 
 /// What a call counts against the request budget at least: its task and its response.
@@ -196,6 +197,26 @@ async fn read_inline<M: ReadMethod>(
     let (method, options) = call.parse_read_params()?;
     backend.wait_until_readable(options).await?;
     Ok(call.get_responder().encode_result(backend, read(backend, method, options.commitment)))
+}
+
+/// Prepares `call` if it is a valid request for an inline read that needs a read barrier.
+pub(crate) fn prepare_finalized_read(call: &Call<'_>) -> Option<ReadResponder> {
+    fn prepare_read<M: StateRead>(call: &Call<'_>) -> Option<ReadResponder> {
+        let (method, options) = call.parse_read_params::<M>().ok()?;
+        (options == ReadOptions::FINALIZED && call.id.is_some()).then(|| {
+            let responder = call.get_responder();
+            Box::new(move |backend: &Backend, barrier: RpcResult<()>| {
+                let result = barrier.and_then(|()| read_state(backend, method, Commitment::Finalized));
+                responder.encode_result(backend, result)
+            }) as ReadResponder
+        })
+    }
+    // Only methods with small parameters and results, so that a batch neither holds the task nor fills the outbox.
+    match &*call.method {
+        GetSlot::NAME => prepare_read::<GetSlot>(call),
+        GetBalance::NAME => prepare_read::<GetBalance>(call),
+        _ => None,
+    }
 }
 
 /// Answers and encodes a read on a blocking thread.

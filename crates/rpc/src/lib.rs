@@ -5,9 +5,9 @@
 
 mod admission;
 mod backend;
-mod barrier;
 mod config;
 mod dispatch;
+mod finalized_reads;
 mod history;
 mod listener;
 mod node;

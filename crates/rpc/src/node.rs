@@ -16,7 +16,7 @@ pub trait Node: Send + Sync + 'static {
     fn find_pending(&self, id: &TransactionId) -> Option<PendingTransaction>;
 
     /// Resolves once the chain store reflects every slot that was finalized anywhere before this call.
-    /// The server shares one call among all the reads that arrived before it.
+    /// The server calls it for each read or batch of reads, so concurrent calls should share quorum rounds.
     fn wait_for_read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>>;
 
     /// Proves `account` in the state after the last executed block, or returns `None` if it does not exist there.

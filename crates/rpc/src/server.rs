@@ -10,7 +10,6 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::admission::AdmissionQueue;
 use crate::backend::Backend;
-use crate::barrier::ReadBarrier;
 use crate::outbox::ResponseBudget;
 use crate::topics::BlockCache;
 use crate::tracker::Tracker;
@@ -27,11 +26,10 @@ impl RpcServer {
             chain_id: genesis.compute_chain_id(),
             tracker: Tracker::new(config.max_awaited_transactions),
             admission_queue: AdmissionQueue::start(&node, &config),
-            barrier: ReadBarrier::new(node.clone(), config.read_timeout),
             block_cache: BlockCache::new(),
             confirmed_tip: watch::Sender::new(store.get_position(ReadLevel::Confirmed)),
             finalized_tip: watch::Sender::new(store.get_position(ReadLevel::Finalized)),
-            request_bytes: Semaphore::new(config.request_memory_bytes),
+            request_bytes: Semaphore::new(config.request_memory_bytes).into(),
             response_budget: ResponseBudget::new(config.response_memory_bytes),
             history_reads: Semaphore::new(config.history_read_threads).into(),
             subscriptions: Semaphore::new(config.max_subscriptions).into(),

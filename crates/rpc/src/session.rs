@@ -15,7 +15,8 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
 use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult, check_limit};
-use crate::dispatch::{Call, Message, Responder, handle_message};
+use crate::dispatch::{Call, Message, Responder, handle_message, prepare_finalized_read};
+use crate::finalized_reads::FinalizedReads;
 use crate::outbox::Outbox;
 use crate::stream::TransactionStream;
 use crate::subscription::Subscription;
@@ -26,6 +27,7 @@ const CONNECTION_REQUEST_BYTES: usize = 8 << 20;
 struct Session {
     backend: Arc<Backend>,
     outbox: Arc<Outbox>,
+    finalized_reads: Arc<FinalizedReads>,
     request_bytes: Arc<Semaphore>,
     /// Dropping the session aborts these.
     tasks: JoinSet<()>,
@@ -36,19 +38,25 @@ struct Session {
 pub(crate) async fn run_session(backend: Arc<Backend>, socket: WebSocket) {
     let (mut writer, reader) = socket.split();
     let outbox = Arc::new(Outbox::new(backend.response_budget.clone()));
+    let finalized_reads = Arc::new(FinalizedReads::default());
     let session = Session {
         backend: backend.clone(),
         outbox: outbox.clone(),
+        finalized_reads: finalized_reads.clone(),
         request_bytes: Arc::new(Semaphore::new(CONNECTION_REQUEST_BYTES)),
         tasks: JoinSet::new(),
         subscriptions: HashMap::new(),
         stream: None,
     };
     let error = tokio::select! {
+        // `answer_reads` must be polled after `read_requests`, which queues reads without a wake-up.
+        biased;
         error = session.read_requests(reader) => error,
+        never = finalized_reads.answer_reads(&backend, &outbox) => never,
         error = write_outbox(&backend, &outbox, &mut writer) => error,
         () = outbox.wait_for_overflow() => Some(build_slow_consumer_error("its backlog exceeded the limit")),
     };
+    drop(finalized_reads);
     outbox.close();
     let close = async {
         if let Some(error) = error {
@@ -126,7 +134,7 @@ impl Session {
                 StreamTransactions::NAME => self.stream_transactions(call, permit),
                 Subscribe::NAME => self.start_subscription(call).await,
                 Unsubscribe::NAME => self.end_subscription(call).await,
-                _ => return self.spawn_call(&text, permit),
+                _ => return self.start_call(call, &text, permit),
             };
             // An invalid notification gets an error too, or its sender would wait for outcomes forever.
             if let Err(error) = result {
@@ -134,6 +142,17 @@ impl Session {
             }
         } else {
             self.spawn_call(&text, permit);
+        }
+    }
+
+    fn start_call(&mut self, call: &Call<'_>, text: &[u8], permit: OwnedSemaphorePermit) {
+        let cost = permit.num_permits() as u32;
+        if let Some(respond) = prepare_finalized_read(call)
+            && let Ok(server_permit) = self.backend.request_bytes.clone().try_acquire_many_owned(cost)
+        {
+            self.finalized_reads.push_read(respond, [permit, server_permit]);
+        } else {
+            self.spawn_call(text, permit);
         }
     }
 

@@ -254,7 +254,7 @@ impl Simulation {
                 self.feed_overlay(index, mesa_overlay::Event::ViewChanged(view));
                 self.transmit_transactions(index, frames);
             }
-            Output::ReadReady { request } if process.is_honest => {
+            Output::ReadReady { request, .. } if process.is_honest => {
                 self.checkers.reads.check_ready(index, request, running.guard.get_finalized().height, now)?
             }
             Output::ReadFailed { request } => self.checkers.reads.record_failure(index, request),

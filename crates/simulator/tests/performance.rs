@@ -53,11 +53,6 @@ fn reads_on_every_validator_share_a_few_broadcasts_per_slot() {
     let packets_per_validator = (simulation.get_report().packet_count - first_count) / 40;
     let mut latencies = simulation.list_read_latencies()[first_read..].to_vec();
     latencies.sort_unstable();
-    eprintln!(
-        "XX {packets_per_validator} {:?} {:?}",
-        get_percentile(&latencies, 50),
-        get_percentile(&latencies, 99)
-    );
     assert!(packets_per_validator < 11_000, "{packets_per_validator} packets a second");
     assert!(get_percentile(&latencies, 99) < from_millis(15));
 }

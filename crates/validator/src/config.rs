@@ -44,6 +44,9 @@ pub struct Tuning {
     pub mempool_capacity: usize,
     /// The minimum interval between two batches forwarded to one leader.
     pub forward_interval_ms: u64,
+    /// The minimum interval between two broadcasts that are sent only for finalized reads. Defaults to a quarter of a
+    /// slot, or two slots above 64 validators.
+    pub read_round_interval_us: Option<u64>,
     /// The static cost up to which this validator fills its blocks. A transfer costs about 255.
     pub block_cost_target: u64,
     /// A snapshot is written after this many transactions.
@@ -68,6 +71,7 @@ impl Default for Tuning {
             core_count: None,
             mempool_capacity: 131_072,
             forward_interval_ms: 3,
+            read_round_interval_us: None,
             block_cost_target: 3_500_000,
             snapshot_interval_transactions: 1_000_000,
             snapshot_interval_blocks: 30_000,

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use crossbeam_channel::Sender;
-use mesa_consensus::{Core, Input, Output, Proposal, SettledBlock};
-use mesa_storage::{LogRecord, LogReplay};
+use mesa_consensus::{Core, Input, Output, Proposal, ReadTiming, SettledBlock};
+use mesa_storage::{ChainStore, LogRecord, LogReplay, ReadLevel};
 use mesa_types::{ChainId, ValidatorId};
 
 use crate::block_timer::BlockTimer;
@@ -18,7 +18,8 @@ use crate::health::Health;
 use crate::inbox::{Command, Inbox};
 use crate::log_writer::{LogBatch, LogWrite};
 use crate::mempool_service::MempoolHandle;
-use crate::metrics::Stage;
+use crate::metrics::{Metrics, Stage};
+use crate::read_barrier::ReadBarriers;
 use crate::routing::Router;
 use crate::state_sync::SyncHandle;
 
@@ -39,6 +40,11 @@ pub(crate) struct Driver {
     pub mempool: MempoolHandle,
     pub sync: SyncHandle,
     pub health: Arc<Health>,
+    pub read_barriers: Arc<ReadBarriers>,
+    pub store: Arc<ChainStore>,
+    /// The height of the last block that was posted to the committer as finalized, or 0.
+    pub finalized_height: u64,
+    pub metrics: Arc<Metrics>,
     pub timer: BlockTimer,
     pub log_batch: LogBatch,
     pub log_batches: Sender<LogBatch>,
@@ -73,7 +79,13 @@ impl Driver {
                 .core
                 .get_next_deadline()
                 .map_or(next_status, |deadline| next_status.min(self.start + deadline));
+            if !self.core.has_waiting_read() {
+                self.read_barriers.request_wake_up();
+            }
             self.inbox.receive_batch(&mut commands, deadline);
+            if let Some(request) = self.read_barriers.seal_batch() {
+                self.handle_input(request);
+            }
             for command in commands.drain(..) {
                 match command {
                     Command::Handle(input) => self.handle_input(input),
@@ -145,6 +157,7 @@ impl Driver {
             }
             Output::Confirmed(settled) => self.commit_confirmed(settled)?,
             Output::Finalized(SettledBlock { block, .. }) => {
+                self.finalized_height = block.get_header().height;
                 self.execution.guard.finalize_block(block.get_id())?;
                 self.post_commit(Commit::Finalized(block.get_id()))?;
             }
@@ -157,9 +170,7 @@ impl Driver {
                 self.health.update_leaders(&view.leaders);
                 self.mempool.notify_view_changed(view);
             }
-            Output::ReadReady { request } => {
-                self.post_commit(Commit::ReadBarrier { request, is_ready: true })?
-            }
+            Output::ReadReady { request, timing } => self.release_reads(request, timing)?,
             Output::ReadFailed { request } => {
                 self.post_commit(Commit::ReadBarrier { request, is_ready: false })?
             }
@@ -194,6 +205,24 @@ impl Driver {
             self.log_batch.writes.push(LogWrite::Record(LogRecord::Confirmation { height, confirmation }));
         }
         self.post_commit(Commit::Confirmed(executed, confirmation.map(Box::new)))
+    }
+
+    /// Reads bypass the committer's queue if the store already has every finalized block.
+    fn release_reads(
+        &self,
+        request: u64,
+        ReadTiming { queue, round, root }: ReadTiming,
+    ) -> anyhow::Result<()> {
+        for (stage, duration) in
+            [(Stage::ReadQueue, queue), (Stage::ReadRound, round), (Stage::ReadRoot, root)]
+        {
+            self.metrics.observe_stage(stage, duration);
+        }
+        if self.store.get_position(ReadLevel::Finalized).height < self.finalized_height {
+            return self.post_commit(Commit::ReadBarrier { request, is_ready: true });
+        }
+        self.read_barriers.resolve_barriers(request, true);
+        Ok(())
     }
 
     fn post_commit(&self, commit: Commit) -> anyhow::Result<()> {

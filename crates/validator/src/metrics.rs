@@ -21,9 +21,15 @@ pub(crate) enum Stage {
     UntilConfirmed,
     /// From one block's arrival to the next one's.
     BlockInterval,
+    /// The three parts of a read round, as in [`mesa_consensus::ReadTiming`].
+    ReadQueue,
+    ReadRound,
+    ReadRoot,
+    /// From the arrival of a batch of finalized reads until they may read the store.
+    ReadBarrier,
 }
 
-const STAGE_NAMES: [&str; 8] = [
+const STAGE_NAMES: [&str; 12] = [
     "pack",
     "dissemination",
     "log_write",
@@ -32,6 +38,10 @@ const STAGE_NAMES: [&str; 8] = [
     "until_vote",
     "until_confirmed",
     "block_interval",
+    "read_queue",
+    "read_round",
+    "read_root",
+    "read_barrier",
 ];
 
 /// The metrics that the validator's threads update.

@@ -80,7 +80,7 @@ impl Node for ValidatorNode {
     }
 
     fn wait_for_read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
-        Box::pin(self.read_barriers.wait_for_barrier(&self.inbox))
+        Box::pin(self.read_barriers.wait_for_barrier())
     }
 
     fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {

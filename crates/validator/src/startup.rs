@@ -24,6 +24,7 @@ use crate::mempool_service::{MempoolHandle, MempoolService, read_wallet_table};
 use crate::metrics::Metrics;
 use crate::monitoring::Monitor;
 use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode};
+use crate::read_barrier::ReadBarriers;
 use crate::restore::{RestoredState, restore_state};
 use crate::routing::Router;
 use crate::state_sync::{self, StateSync, SyncHandle};
@@ -70,6 +71,9 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         mempool.clone(),
         sync.clone(),
     )?;
+    if let Some(interval_us) = config.tuning.read_round_interval_us {
+        core_config.read_round_interval = Duration::from_micros(interval_us);
+    }
     let core = Core::new(core_config, authenticator, restore, Duration::ZERO)?;
     let node = Arc::new(ValidatorNode {
         chain_id,
@@ -80,7 +84,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         health: Arc::new(Health::new(core.get_status())),
         inbox: inbox.clone(),
         router: router.clone(),
-        read_barriers: Arc::default(),
+        read_barriers: Arc::new(ReadBarriers::new(inbox.clone(), metrics.clone())),
         proof_permits: Arc::new(Semaphore::new(MAX_QUEUED_PROOFS)),
     });
     let rpc_config = build_rpc_config(core_count, Duration::from_millis(identity.genesis.slot_duration_ms));
@@ -128,6 +132,10 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         mempool,
         sync,
         health: node.health.clone(),
+        read_barriers: node.read_barriers.clone(),
+        store: store.clone(),
+        finalized_height: 0,
+        metrics: metrics.clone(),
         timer: BlockTimer::new(metrics.clone()),
         log_batch: Default::default(),
         log_batches,

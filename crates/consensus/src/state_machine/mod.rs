@@ -123,7 +123,7 @@ impl Core {
     /// Applies one input.
     pub fn handle_input(&mut self, now: Duration, input: Input) {
         self.now = self.now.max(now);
-        self.needs_advance |= !matches!(input, Input::Message { .. });
+        self.needs_advance |= !matches!(input, Input::Message { .. } | Input::ReadBarrier { .. });
         match input {
             Input::Message { from, message } if self.is_peer(from) => self.handle_peer_message(from, message),
             Input::Proposal { from, proposal } if self.protocol.stakes.contains(from) => {
@@ -142,7 +142,7 @@ impl Core {
             Input::TieBreakSettled { block_id, result_hash } => self.handle_tie_break(block_id, result_hash),
             Input::TieBreakFailed { block_id } => self.handle_failed_tie_break(block_id),
             Input::Halt { description } => self.enter_halt(crate::HaltReason::Local { description }),
-            Input::ReadBarrier { request } => self.reads.enqueue_request(request, self.now),
+            Input::ReadBarrier { request } => self.enqueue_read_request(request),
             Input::StoredRangeChanged { first_stored_height } => {
                 self.repair.first_stored_height = first_stored_height
             }

@@ -16,7 +16,7 @@ use mesa_types::ValidatorId;
 
 use super::Core;
 use crate::config::Config;
-use crate::interface::Output;
+use crate::interface::{Output, ReadTiming};
 use crate::message::Message;
 use crate::stake::Tally;
 
@@ -30,6 +30,10 @@ const MAX_ROOT_LEAD: u64 = 1024;
 struct Round {
     nonce: u64,
     last_request: u64,
+    waiting_since: Duration,
+    started_at: Duration,
+    /// When a quorum had replied, whatever its roots.
+    quorum_at: Option<Duration>,
     deadline: Duration,
     replied: Tally,
     stake_by_root_height: BTreeMap<u64, u64>,
@@ -59,13 +63,20 @@ impl ReadBarrier {
             immediate_replies: (0, Duration::ZERO),
         }
     }
-
-    pub fn enqueue_request(&mut self, request: u64, now: Duration) {
-        self.waiting = Some((request, self.waiting.map_or(now, |(_, since)| since)));
-    }
 }
 
 impl Core {
+    /// Whether a read barrier awaits the start of its round. If so, further requests join that round, and the driver
+    /// may hold them until its next input.
+    pub fn has_waiting_read(&self) -> bool {
+        self.reads.waiting.is_some()
+    }
+
+    pub(super) fn enqueue_read_request(&mut self, request: u64) {
+        self.needs_advance |= self.reads.waiting.is_none();
+        self.reads.waiting = Some((request, self.reads.waiting.map_or(self.now, |(_, since)| since)));
+    }
+
     /// Returns `None` while our disk may be stale (R2) or after it was lost (R3).
     fn get_voted_root_height(&self) -> Option<u64> {
         self.voting.voted_root_height.filter(|_| self.recovery.is_active())
@@ -102,6 +113,9 @@ impl Core {
             if root_height <= finalized_height + MAX_ROOT_LEAD && round.replied.insert(stakes, from) {
                 *round.stake_by_root_height.entry(root_height.max(finalized_height)).or_default() +=
                     stakes.get_stake(from);
+                if round.quorum_at.is_none() && stakes.is_quorum(round.stake_by_root_height.values().sum()) {
+                    round.quorum_at = Some(self.now);
+                }
             }
         }
         self.release_reads();
@@ -116,9 +130,16 @@ impl Core {
             )
         };
         if let Some(index) = self.reads.rounds.iter().rposition(has_quorum) {
-            self.outbox.push(Output::ReadReady { request: self.reads.rounds[index].last_request });
             self.needs_advance |= self.reads.rounds.len() == MAX_OPEN_ROUNDS;
-            self.reads.rounds.drain(..=index);
+            for round in self.reads.rounds.drain(..=index) {
+                let quorum_at = round.quorum_at.unwrap_or(self.now);
+                let timing = ReadTiming {
+                    queue: round.started_at - round.waiting_since,
+                    round: quorum_at - round.started_at,
+                    root: self.now - quorum_at,
+                };
+                self.outbox.push(Output::ReadReady { request: round.last_request, timing });
+            }
         }
     }
 
@@ -176,6 +197,9 @@ impl Core {
         self.reads.rounds.push_back(Round {
             nonce,
             last_request,
+            waiting_since,
+            started_at: self.now,
+            quorum_at: None,
             deadline: (waiting_since + self.config.read_timeout).max(self.now + self.config.read_timeout / 2),
             replied: Tally::new(&self.protocol.stakes),
             stake_by_root_height: BTreeMap::new(),

@@ -20,25 +20,64 @@ async fn finalized_read_waits_for_a_round_that_began_after_it() {
     let fixture = Fixture::start().await;
     let (sender, mut barriers) = tokio::sync::mpsc::unbounded_channel();
     fixture.chain.controls.lock().barriers = Some(sender);
-    let early_read = fixture.connection.call(&PAYEE);
+    // `GetBalance` is answered on the connection's task, and `GetBalances` on a task of its own.
+    let balances = GetBalances { accounts: vec![PAYEE.account] };
+    let (connection, early_answered) = (&fixture.connection, tokio::sync::Notify::new());
+    let early_read = async {
+        let response = connection.call(&PAYEE).await;
+        early_answered.notify_one();
+        response
+    };
     let later_reads = async {
         let first_round = barriers.recv().await.unwrap();
-        let reads = join_all((0..50).map(|_| fixture.connection.call(&PAYEE)));
+        let reads = join_all((0..50).map(|_| connection.call(&PAYEE)));
         let resolve_rounds = async {
-            fixture.connection.read(&PAYEE, ReadOptions::CONFIRMED).await.unwrap();
+            // The later rounds begin while the first one runs.
+            let later_rounds = [barriers.recv().await.unwrap(), barriers.recv().await.unwrap()];
             first_round.send(()).unwrap();
-            let second_round = barriers.recv().await.unwrap();
+            early_answered.notified().await;
             fixture.chain.confirm_block(&[fixture.sign_transfer(1, 0, 5)]);
             fixture.confirm_empty_blocks(ROOT_DEPTH);
             fixture.chain.controls.lock().barriers = None;
-            second_round.send(()).unwrap();
-            barriers.recv().await.map(|round| round.send(()));
+            later_rounds.into_iter().for_each(|round| round.send(()).unwrap());
+            while let Some(round) = barriers.recv().await {
+                round.send(()).unwrap();
+            }
         };
-        tokio::join!(reads, resolve_rounds).0
+        let (reads, balances, ()) = tokio::join!(reads, connection.call(&balances), resolve_rounds);
+        (reads, balances.unwrap().value)
     };
-    let (early, later) = tokio::join!(early_read, later_reads);
-    assert_eq!(early.unwrap().context.commitment, Commitment::Finalized);
+    let (early, (later, balances)) = tokio::join!(early_read, later_reads);
+    let early = early.unwrap();
+    assert_eq!((early.context.commitment, early.value.balance), (Commitment::Finalized, INITIAL_BALANCE));
     assert!(later.into_iter().all(|response| response.unwrap().value.balance == INITIAL_BALANCE + 5));
+    assert_eq!(balances[0].as_ref().unwrap().balance, INITIAL_BALANCE + 5);
+}
+
+#[tokio::test]
+async fn pipelined_reads_beyond_the_connection_budget_are_all_answered() {
+    const READ_COUNT: u64 = 10_000;
+    let fixture = Fixture::start().await;
+    let (mut sender, mut receiver) =
+        mesa_client::open_read_pipeline::<GetBalance>(&fixture.server.address).await.unwrap();
+    let get_account = |id| if id % 100 == 0 { AccountId(u32::MAX) } else { PAYEE.account };
+    let reads: Vec<_> = (0..READ_COUNT).map(|id| (id, GetBalance { account: get_account(id) })).collect();
+    let receive_all = async {
+        let mut answered_ids = std::collections::BTreeSet::new();
+        for _ in 0..READ_COUNT {
+            let (id, result) = receiver.receive_response().await.unwrap();
+            let expected = if id % 100 == 0 { Err(Some(ErrorCode::NotFound)) } else { Ok(INITIAL_BALANCE) };
+            assert_eq!(
+                result.map(|response| response.value.balance).map_err(|error| error.get_code()),
+                expected
+            );
+            answered_ids.insert(id);
+        }
+        answered_ids
+    };
+    let (sent, answered_ids) = tokio::join!(sender.send_reads(&reads, ReadOptions::FINALIZED), receive_all);
+    sent.unwrap();
+    assert!(answered_ids.into_iter().eq(0..READ_COUNT));
 }
 
 #[tokio::test]
