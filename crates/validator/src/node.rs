@@ -15,7 +15,6 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::admission::validate_transactions;
 use crate::execution::Execution;
 use crate::health::Health;
-use crate::inbox::Inbox;
 use crate::mempool_service::MempoolHandle;
 use crate::read_barrier::ReadBarriers;
 use crate::routing::Router;
@@ -32,7 +31,8 @@ pub(crate) struct ValidatorNode {
     pub mempool: MempoolHandle,
     pub execution: Execution,
     pub health: Arc<Health>,
-    pub inbox: Inbox,
+    #[cfg(feature = "fault-injection")]
+    pub inbox: crate::inbox::Inbox,
     pub router: Router,
     pub read_barriers: Arc<ReadBarriers>,
     pub proof_permits: Arc<Semaphore>,

@@ -82,6 +82,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         mempool: mempool.clone(),
         execution: execution.clone(),
         health: Arc::new(Health::new(core.get_status())),
+        #[cfg(feature = "fault-injection")]
         inbox: inbox.clone(),
         router: router.clone(),
         read_barriers: Arc::new(ReadBarriers::new(inbox.clone(), metrics.clone())),
