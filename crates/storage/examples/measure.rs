@@ -19,6 +19,10 @@ use mesa_types::transaction::Authorization;
 use mesa_types::*;
 use rand::Rng;
 
+/// The validator's allocator, which puts large tables on huge pages.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const CHAIN_ID: ChainId = ChainId([1; 32]);
 const WALLET_COUNT: u32 = 3_000_000;
 const ACCOUNT_COUNT: u32 = 20_000_000;

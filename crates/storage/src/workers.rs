@@ -102,7 +102,6 @@ impl Shared {
     ) {
         self.consume_queue(queue, |entry| {
             let summary = entry.get_summary();
-            self.base.read().load_changed_records(&entry.executed.delta);
             self.base.write().apply_delta(&entry.executed.delta);
             self.state_height.store(summary.header.height, Ordering::Release);
             schedule.add_block(summary, entry.executed.block.get_entry_count());

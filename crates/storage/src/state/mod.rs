@@ -60,13 +60,6 @@ impl BaseState {
         }
     }
 
-    /// Loads the records that `delta` replaces into the CPU cache, so that the misses overlap and readers do not
-    /// wait for them under the write lock.
-    pub fn load_changed_records(&self, delta: &StateDelta) {
-        self.wallets.load_changed_records(&delta.wallets);
-        self.accounts.load_changed_records(&delta.accounts);
-    }
-
     /// Advances the state by one block.
     pub fn apply_delta(&mut self, delta: &StateDelta) {
         self.height += 1;

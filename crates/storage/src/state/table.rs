@@ -27,13 +27,6 @@ impl<R: Pod> Table<R> {
         Self { records, capture: Mutex::new(None) }
     }
 
-    /// Reads the first and the last byte of each record that `delta` replaces.
-    pub fn load_changed_records(&self, delta: &TableDelta<R>) {
-        let records = delta.0.iter().filter_map(|entry| self.records.get(entry.0 as usize));
-        let sample_bytes = records.map(bytemuck::bytes_of).map(|bytes| bytes[0] ^ bytes[bytes.len() - 1]);
-        std::hint::black_box(sample_bytes.fold(0, std::ops::BitXor::bitxor));
-    }
-
     pub fn apply_delta(&mut self, delta: &TableDelta<R>) {
         if let Some(capture) = self.capture.get_mut() {
             let uncopied = capture.next_chunk * CHUNK_RECORDS..capture.length;
