@@ -1,23 +1,31 @@
-//! Measures snapshot loading and both stages of the auditor.
+//! Measures snapshot loading and both stages of the auditor on the reference mix: Zipf payers and payees, 92%
+//! transfers and 8% replacements of ten quotes on 12 markets.
 //!
-//! `cargo run --release -p mesa-auditor --example benchmark_auditor [WALLET_COUNT]`; each wallet has 7 accounts.
-//! `RAYON_NUM_THREADS` sets the size of the pool.
+//! `cargo run --release -p mesa-auditor --example benchmark_auditor [check|execute] [ENTRY_COUNT]...`
+//! `RAYON_NUM_THREADS` sets the size of the pool. CPU time is that of the whole process.
 
 #[path = "../tests/support/mod.rs"]
 mod support;
 
 use std::time::Instant;
 
-use mesa_auditor::{Auditor, Head, verify_snapshot};
+use mesa_auditor::{Auditor, verify_snapshot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use rand_distr::Zipf;
 use rayon::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
 use support::instructions::*;
 use support::{Draft, ZERO, build_block, build_snapshot, decode_receipts, derive_key, encode};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const WALLET_COUNT: u32 = 3_000_000;
+const MARKET_COUNT: u32 = 12;
 const ASSET_COUNT: u32 = 7;
 const MAKER_COUNT: u32 = 40;
-const BLOCK_COUNT: usize = 41;
+const BLOCK_COUNT: usize = 101;
 
 fn draft_transaction(wallet: u32, nonce: u64, writes: Vec<(u8, u32)>, instruction: Vec<u8>) -> Draft {
     let (signers, fee_account) = (vec![(wallet, wallet)], wallet * ASSET_COUNT);
@@ -33,18 +41,39 @@ fn draft_transaction(wallet: u32, nonce: u64, writes: Vec<(u8, u32)>, instructio
     }
 }
 
-fn measure_ms<T>(action: impl FnOnce() -> T) -> (T, f64) {
-    let start = Instant::now();
-    (action(), start.elapsed().as_secs_f64() * 1e3)
+/// Elapsed and CPU milliseconds.
+type Sample = [f64; 2];
+
+fn measure_action<T>(action: impl FnOnce() -> T) -> (T, Sample) {
+    let get_cpu_ms = || {
+        let time = clock_gettime(ClockId::ProcessCPUTime);
+        time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
+    };
+    let (start, start_cpu_ms) = (Instant::now(), get_cpu_ms());
+    let output = action();
+    let elapsed_ms = start.elapsed().as_secs_f64() * 1e3;
+    // The kernel accounts for another thread's CPU time when that thread stops running.
+    std::thread::sleep(std::time::Duration::from_micros(200));
+    (output, [elapsed_ms, get_cpu_ms() - start_cpu_ms])
 }
 
-fn print_samples(label: &str, entry_count: usize, mut samples_ms: Vec<f64>) {
-    samples_ms.sort_by(f64::total_cmp);
-    let (median, worst) = (samples_ms[samples_ms.len() / 2], samples_ms[samples_ms.len() - 1]);
+fn print_samples(label: &str, entry_count: usize, samples: &[Sample]) {
+    let [elapsed_ms, cpu_ms] = [0, 1].map(|column| {
+        let mut values: Vec<f64> = samples.iter().map(|sample| sample[column]).collect();
+        values.sort_by(f64::total_cmp);
+        values
+    });
+    let (median, worst) = (elapsed_ms[samples.len() / 2], elapsed_ms[samples.len() - 1]);
     let rate = entry_count as f64 / median / 1e3;
+    let cpu_us = cpu_ms[samples.len() / 2] * 1e3 / entry_count as f64;
     println!(
-        "{label:<28} {entry_count:>6} tx: median {median:>8.3} ms, worst {worst:>8.3} ms, {rate:.2}M tx/s"
+        "{label:<26} {entry_count:>6} tx: median {median:>7.3} ms, worst {worst:>7.3} ms, {rate:.2}M tx/s, CPU {cpu_us:.3} us/tx"
     );
+}
+
+fn set_market(mut instruction: Vec<u8>, market: u32) -> Vec<u8> {
+    instruction[1..5].copy_from_slice(&market.to_le_bytes());
+    instruction
 }
 
 struct Workload {
@@ -59,100 +88,120 @@ impl Workload {
         draft_transaction(wallet, self.nonces[wallet as usize] - 1, writes, instruction)
     }
 
-    /// Draws a uniformly random transfer, or with `market_share` a replacement of ten quotes.
-    fn draw_transaction(&mut self, market_share: f64) -> Draft {
-        if self.rng.random_bool(market_share) {
+    /// Scatters the ranks over the table, so that busy wallets share no Merkle path.
+    fn draw_wallet(&mut self, offset: u64) -> u32 {
+        let rank = self.rng.sample(Zipf::new(f64::from(WALLET_COUNT), 1.0).unwrap()) as u64;
+        ((rank * 2_654_435_761 + offset) % u64::from(WALLET_COUNT)) as u32
+    }
+
+    fn draw_transaction(&mut self) -> Draft {
+        if self.rng.random_bool(0.08) {
             let quotes = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]
                 .map(|id| (id, id as u8 % 2, 5 * (self.rng.random_range(1..100) + id % 2 * 100), 1));
-            let maker = self.rng.random_range(0..MAKER_COUNT);
-            return self.draft_next(maker, vec![(3, 0)], encode_replace_quotes(&quotes));
+            let [maker, market] = [MAKER_COUNT, MARKET_COUNT].map(|count| self.rng.random_range(0..count));
+            return self.draft_next(
+                maker,
+                vec![(3, market)],
+                set_market(encode_replace_quotes(&quotes), market),
+            );
         }
-        let [payer, payee] = [(); 2].map(|()| self.rng.random_range(0..self.nonces.len() as u32));
+        let [payer, payee] = [0, 1_000_003].map(|offset| self.draw_wallet(offset));
         let asset = self.rng.random_range(1..ASSET_COUNT);
         let (from, to) = (payer * ASSET_COUNT + asset, payee * ASSET_COUNT + asset);
         self.draft_next(payer, vec![(1, from), (1, to)], encode_transfer(from, to, 1))
     }
 
-    /// Executes `drafts` with supplied verdicts and returns the time that `execute` took.
-    fn execute_drafts(&mut self, drafts: &[Draft]) -> f64 {
+    fn draw_block(&mut self, entry_count: usize) -> Vec<Draft> {
+        (0..entry_count).map(|_| self.draw_transaction()).collect()
+    }
+
+    /// Executes `drafts` with supplied verdicts. Returns the samples of decoding and of execution.
+    fn execute_drafts(&mut self, drafts: &[Draft]) -> (Sample, Sample) {
         let signer = encode![derive_key(0), ZERO, ZERO];
         let entries: Vec<_> =
             drafts.iter().map(|draft| [&draft.encode_body(), &signer[..]].concat()).collect();
         let head = self.auditor.get_head();
         let (header, payload) = build_block(&head, head.slot + 1, &entries);
-        let verdicts = vec![true; entries.len()];
-        let block =
-            self.auditor.get_checker().check_block_with_verdicts(&header, &payload, &verdicts).unwrap();
-        let (result, elapsed_ms) = measure_ms(|| self.auditor.execute_block(&block).unwrap());
+        let (checker, verdicts) = (self.auditor.get_checker(), vec![true; entries.len()]);
+        let (block, decoding) =
+            measure_action(|| checker.check_block_with_verdicts(&header, &payload, &verdicts).unwrap());
+        let (result, execution) = measure_action(|| self.auditor.execute_block(&block).unwrap());
         assert!(decode_receipts(&result).iter().all(|receipt| receipt.code == 0));
         self.auditor.finalize_block(&result.block_id).unwrap();
-        elapsed_ms
+        (decoding, execution)
     }
-}
 
-/// Builds a block of transactions with distinct keys, of which every `invalid_interval`th is invalid.
-fn build_signed_block(head: &Head, entry_count: usize, invalid_interval: usize) -> (Vec<u8>, Vec<u8>) {
-    let sign_transfer = |index: usize| {
-        let draft = draft_transaction(index as u32, 0, vec![(1, 1), (1, 2)], encode_transfer(1, 2, 1));
-        draft.sign_transaction(if (index + 1).is_multiple_of(invalid_interval) {
-            &ZERO
-        } else {
-            &head.chain_id
-        })
-    };
-    build_block(head, head.slot + 1, &(0..entry_count).into_par_iter().map(sign_transfer).collect::<Vec<_>>())
-}
+    fn open_markets(&mut self) {
+        let mut drafts: Vec<Draft> = (1..MARKET_COUNT)
+            .map(|_| self.draft_next(0, vec![(5, 0)], encode_create_market(1, 2, 5, 10)))
+            .collect();
+        for (maker, asset) in (0..MAKER_COUNT).flat_map(|maker| [(maker, 1), (maker, 2)]) {
+            let account = maker * ASSET_COUNT + asset;
+            for market in 0..MARKET_COUNT {
+                let deposit = set_market(encode_deposit(account, 50_000), market);
+                drafts.push(self.draft_next(maker, vec![(3, market), (1, account)], deposit));
+            }
+        }
+        self.execute_drafts(&drafts);
+    }
 
-fn measure_checker(auditor: &Auditor, label: &str, entry_count: usize, invalid_interval: usize) {
-    let (header, payload) = build_signed_block(&auditor.get_head(), entry_count, invalid_interval);
-    let measure_block = |_| measure_ms(|| auditor.get_checker().check_block(&header, &payload).unwrap()).1;
-    print_samples(label, entry_count, (0..BLOCK_COUNT).map(measure_block).collect());
-}
-
-fn measure_execution(workload: &mut Workload, label: &str, market_share: f64) {
-    for entry_count in [0, 100, 1000, 8000] {
+    fn measure_execution(&mut self, entry_count: usize) {
         let measure_block = |_| {
-            let drafts: Vec<_> = (0..entry_count).map(|_| workload.draw_transaction(market_share)).collect();
-            workload.execute_drafts(&drafts)
+            let drafts = self.draw_block(entry_count);
+            self.execute_drafts(&drafts)
         };
-        print_samples(label, entry_count, (0..BLOCK_COUNT).map(measure_block).collect());
+        let (decoding, execution): (Vec<_>, Vec<_>) = (0..BLOCK_COUNT).map(measure_block).unzip();
+        print_samples("check_block_with_verdicts", entry_count, &decoding);
+        print_samples("execute_block", entry_count, &execution);
+    }
+
+    /// Measures a block in which every `invalid_interval`th signature is invalid.
+    fn measure_checker(&mut self, label: &str, entry_count: usize, invalid_interval: usize) {
+        let (head, checker) = (self.auditor.get_head(), self.auditor.get_checker());
+        let sign_draft = |(index, draft): (usize, &Draft)| {
+            draft.sign_transaction(if (index + 1).is_multiple_of(invalid_interval) {
+                &ZERO
+            } else {
+                &head.chain_id
+            })
+        };
+        let entries: Vec<_> = self.draw_block(entry_count).par_iter().enumerate().map(sign_draft).collect();
+        let (header, payload) = build_block(&head, head.slot + 1, &entries);
+        let measure_block = |_| {
+            let (block, sample) = measure_action(|| checker.check_block(&header, &payload).unwrap());
+            assert_eq!(block.has_only_valid_signatures(), invalid_interval > entry_count);
+            sample
+        };
+        print_samples(label, entry_count, &(0..BLOCK_COUNT / 5).map(measure_block).collect::<Vec<_>>());
     }
 }
 
 fn main() {
-    let wallet_count = std::env::args().nth(1).map_or(3_000_000, |text| text.parse().expect("WALLET_COUNT"));
+    let is_execution = std::env::args().nth(1).is_none_or(|stage| stage != "check");
+    let mut entry_counts: Vec<usize> =
+        std::env::args().skip(2).map(|text| text.parse().expect("ENTRY_COUNT is not a number")).collect();
+    if entry_counts.is_empty() {
+        entry_counts = vec![800, 8000];
+    }
+    // The first stage reads no state.
+    let wallet_count = if is_execution { WALLET_COUNT as usize } else { 1 };
     let snapshot = build_snapshot(&vec![derive_key(0); wallet_count], ASSET_COUNT, u64::MAX);
-    println!("{} MB snapshot, {} threads", snapshot.len() / 1_000_000, rayon::current_num_threads());
-    println!("verify_snapshot: {:.0} ms", measure_ms(|| verify_snapshot(&snapshot[..]).unwrap()).1);
-    let (auditor, load_ms) = measure_ms(|| Auditor::load_snapshot(&snapshot[..]).unwrap());
-    drop(snapshot);
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let (_, [verify_ms, _]) = measure_action(|| verify_snapshot(&snapshot[..]).unwrap());
+    let (auditor, [load_ms, _]) = measure_action(|| Auditor::load_snapshot(&snapshot[..]).unwrap());
     println!(
-        "load_snapshot: {load_ms:.0} ms, {}",
-        status.lines().find(|line| line.starts_with("VmRSS")).unwrap_or("")
+        "{} MB snapshot, {} threads, verify_snapshot {verify_ms:.0} ms, load_snapshot {load_ms:.0} ms",
+        snapshot.len() / 1_000_000,
+        rayon::current_num_threads()
     );
-
-    for entry_count in [100, 1000, 8000] {
-        measure_checker(&auditor, "check_block", entry_count, usize::MAX);
+    drop(snapshot);
+    let mut workload =
+        Workload { auditor, nonces: vec![0; WALLET_COUNT as usize], rng: StdRng::seed_from_u64(1) };
+    if is_execution {
+        workload.open_markets();
+        entry_counts.iter().for_each(|entry_count| workload.measure_execution(*entry_count));
+    } else {
+        entry_counts.iter().for_each(|count| workload.measure_checker("check_block", *count, usize::MAX));
+        workload.measure_checker("check_block, 0.1% invalid", 8000, 1000);
+        workload.measure_checker("check_block, all invalid", 8000, 1);
     }
-    measure_checker(&auditor, "check_block, 0.1% invalid", 8000, 1000);
-    measure_checker(&auditor, "check_block, all invalid", 8000, 1);
-
-    let mut workload = Workload { auditor, nonces: vec![0; wallet_count], rng: StdRng::seed_from_u64(1) };
-    for (maker, asset) in (0..MAKER_COUNT).flat_map(|maker| [(maker, 1), (maker, 2)]) {
-        let account = maker * ASSET_COUNT + asset;
-        let draft = workload.draft_next(maker, vec![(3, 0), (1, account)], encode_deposit(account, 100_000));
-        workload.execute_drafts(&[draft]);
-    }
-    measure_execution(&mut workload, "execute, transfers", 0.0);
-    measure_execution(&mut workload, "execute, 8% replace_quotes", 0.08);
-
-    let checker = workload.auditor.get_checker();
-    let (header, payload) = build_signed_block(&workload.auditor.get_head(), 8000, usize::MAX);
-    std::thread::scope(|scope| {
-        let executor = scope.spawn(|| measure_execution(&mut workload, "execute beside check_block", 0.0));
-        while !executor.is_finished() {
-            checker.check_block(&header, &payload).unwrap();
-        }
-    });
 }

@@ -48,8 +48,9 @@ impl TableTree {
                 length,
             };
         }
-        let leaves =
-            build_column(length, |start, leaves| hash_records(leaves, |offset| &records[start + offset]));
+        let leaves = build_column(length, |start, leaves| {
+            hash_records(leaves, &records[start..], leaves.len(), |index| index)
+        });
         Self { tree: Tree::build_tree(&leaves), leaves, length }
     }
 
@@ -59,14 +60,9 @@ impl TableTree {
             return self.tree.update_paths(bytemuck::cast_slice(records), changed_indexes);
         }
         let stored_count = changed_indexes.partition_point(|index| (*index as usize) < records.len());
-        let mut new_leaves = vec![ZERO; stored_count];
-        hash_records(&mut new_leaves, |position| &records[changed_indexes[position] as usize]);
         self.leaves.resize(records.len());
-        let leaves = &mut self.leaves[..];
-        for (&index, leaf) in changed_indexes.iter().zip(new_leaves) {
-            leaves[index as usize] = leaf;
-        }
-        self.tree.update_paths(leaves, changed_indexes);
+        hash_records(&mut self.leaves, records, stored_count, |position| changed_indexes[position] as usize);
+        self.tree.update_paths(&self.leaves, changed_indexes);
     }
 
     fn get_commit(&self) -> Commit {

@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 
+use crate::order_heap::OrderHeap;
 use crate::records::{BUY, Hold, Order, Seat, is_vacant};
 use crate::table::Index;
+use crate::vacancy_set::VacancySet;
 
 #[derive(Default)]
 pub struct HoldIndex {
@@ -14,7 +16,7 @@ pub struct HoldIndex {
     pub by_id: BTreeMap<(u32, u32, u64), u32>,
     /// (`expiry_slot`, table index).
     pub by_expiry: BTreeSet<(u64, u32)>,
-    pub vacant: BTreeSet<u32>,
+    pub vacant: VacancySet,
 }
 
 impl Index<Hold> for HoldIndex {
@@ -29,7 +31,7 @@ impl Index<Hold> for HoldIndex {
 
     fn remove(&mut self, index: u32, hold: &Hold) {
         if is_vacant(hold) {
-            self.vacant.remove(&index);
+            self.vacant.remove(index);
         } else {
             self.by_id.remove(&(hold.from, hold.to, hold.hold_id));
             self.by_expiry.remove(&(hold.expiry_slot, index));
@@ -68,58 +70,56 @@ impl Index<Seat> for SeatIndex {
 
 #[derive(Default)]
 pub struct OrderIndex {
-    /// For each side, the orders from best to worst.
-    by_priority: [BTreeMap<u128, u32>; 2],
-    by_client_id: BTreeMap<u128, u32>,
-    pub vacant: BTreeSet<u32>,
+    by_priority: [OrderHeap; 2],
+    /// For each seat, its orders keyed by `client_order_id`.
+    by_seat: Vec<BTreeMap<u64, u32>>,
+    pub vacant: VacancySet,
 }
 
-fn join_key(high: u64, low: u64) -> u128 {
-    u128::from(high) << 64 | u128::from(low)
-}
-
+/// The best order of a side has the lowest value.
 fn compute_priority(order: &Order) -> u128 {
-    join_key(if order.side == BUY { !order.price } else { order.price }, order.sequence)
+    let price_rank = if order.side == BUY { !order.price } else { order.price };
+    u128::from(price_rank) << 64 | u128::from(order.sequence)
 }
 
 impl OrderIndex {
     pub fn count_orders(&self) -> usize {
-        self.by_client_id.len()
+        self.by_priority.iter().map(OrderHeap::count_orders).sum()
     }
 
-    /// Yields the table indexes of the orders of `side`, best first.
-    pub fn iter_side(&self, side: u8) -> impl Iterator<Item = u32> {
-        self.by_priority[usize::from(side)].values().copied()
+    pub fn get_side(&self, side: u8) -> &OrderHeap {
+        &self.by_priority[usize::from(side)]
     }
 
     pub fn find_order(&self, seat: u32, client_order_id: u64) -> Option<u32> {
-        self.by_client_id.get(&join_key(seat.into(), client_order_id)).copied()
+        self.by_seat.get(seat as usize)?.get(&client_order_id).copied()
     }
 
     pub fn iter_seat(&self, seat: u32) -> impl Iterator<Item = u32> {
-        self.by_client_id
-            .range(join_key(seat.into(), 0)..=join_key(seat.into(), u64::MAX))
-            .map(|entry| *entry.1)
+        self.by_seat.get(seat as usize).into_iter().flat_map(|orders| orders.values().copied())
     }
 }
 
 impl Index<Order> for OrderIndex {
+    #[inline]
     fn insert(&mut self, index: u32, order: &Order) {
         if is_vacant(order) {
-            self.vacant.insert(index);
-        } else {
-            self.by_priority[usize::from(order.side)].insert(compute_priority(order), index);
-            self.by_client_id.insert(join_key(order.seat.into(), order.client_order_id), index);
+            return self.vacant.insert(index);
         }
+        self.by_priority[usize::from(order.side)].insert(index, compute_priority(order));
+        if self.by_seat.len() <= order.seat as usize {
+            self.by_seat.resize_with(order.seat as usize + 1, BTreeMap::new);
+        }
+        self.by_seat[order.seat as usize].insert(order.client_order_id, index);
     }
 
+    #[inline]
     fn remove(&mut self, index: u32, order: &Order) {
         if is_vacant(order) {
-            self.vacant.remove(&index);
-        } else {
-            self.by_priority[usize::from(order.side)].remove(&compute_priority(order));
-            self.by_client_id.remove(&join_key(order.seat.into(), order.client_order_id));
+            return self.vacant.remove(index);
         }
+        self.by_priority[usize::from(order.side)].remove(index);
+        self.by_seat[order.seat as usize].remove(&order.client_order_id);
     }
 
     fn has_same_keys(old: &Order, new: &Order) -> bool {

@@ -20,7 +20,11 @@ mod genesis;
 mod indexes;
 mod invariants;
 mod merkle;
+mod message_hash;
+mod order_heap;
+mod prefetch;
 mod programs;
+mod radix_sort;
 mod receipts;
 mod records;
 mod signatures;
@@ -28,6 +32,7 @@ mod snapshot;
 mod state;
 mod table;
 mod transaction;
+mod vacancy_set;
 
 #[cfg(test)]
 extern crate self as mesa_auditor;

@@ -6,74 +6,100 @@ use bytemuck::Pod;
 use rayon::prelude::*;
 
 use crate::column::Column;
+use crate::message_hash::{BLAKE3_IV, CHUNK_END_AND_ROOT, CHUNK_START};
+use crate::prefetch::prefetch_item;
 use crate::records::is_vacant;
 use crate::{Hash, ZERO};
 
 pub const DEPTH: usize = 16;
-/// Inputs per call of `hash_many`: a multiple of every SIMD width, and enough loads to overlap cache misses.
-const BATCH_LENGTH: usize = 64;
+/// Inputs per call of `hash_many`: a multiple of every SIMD width.
+const BATCH_LENGTH: usize = 16;
+/// How many inputs ahead of the hashed one a prefetch is issued.
+const PREFETCH_DISTANCE: usize = 2 * BATCH_LENGTH;
 /// Nodes per task of a full build.
 const TASK_LENGTH: usize = 16_384;
 
-const BLAKE3_IV: [u32; 8] =
-    [0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19];
-const CHUNK_START: u8 = 1;
-const CHUNK_END_AND_ROOT: u8 = 2 | 8;
-
-/// Sets `outputs[i]` to the hash of `get_input(i)` padded with zeros to `N` bytes, or to `ZERO` if that is all zero.
-fn hash_inputs<'a, const N: usize>(outputs: &mut [Hash], get_input: impl Fn(usize) -> &'a [u8])
-where
-    [u8; N]: Pod,
-{
-    let platform = Platform::detect();
-    let mut buffers = vec![[0; N]; outputs.len().min(BATCH_LENGTH)];
-    for (batch_index, batch) in outputs.chunks_mut(BATCH_LENGTH).enumerate() {
-        let buffers = &mut buffers[..batch.len()];
-        for (offset, buffer) in buffers.iter_mut().enumerate() {
-            let input = get_input(batch_index * BATCH_LENGTH + offset);
-            if let Ok(full_input) = input.try_into() {
-                *buffer = full_input;
-            } else {
-                *buffer = [0; N];
-                buffer[..input.len()].copy_from_slice(input);
-            }
-        }
-        let inputs: [&[u8; N]; BATCH_LENGTH] =
-            std::array::from_fn(|offset| &buffers[offset.min(batch.len() - 1)]);
-        platform.hash_many(
-            &inputs[..batch.len()],
-            &BLAKE3_IV,
-            0,
-            IncrementCounter::No,
-            0,
-            CHUNK_START,
-            CHUNK_END_AND_ROOT,
-            batch.as_flattened_mut(),
-        );
-        for (output, buffer) in batch.iter_mut().zip(buffers) {
-            if is_vacant(buffer) {
-                *output = ZERO;
-            }
+/// Returns the hash of each of at most `BATCH_LENGTH` inputs, or `ZERO` for an input that is all zero.
+#[inline]
+fn hash_batch<const N: usize>(inputs: &[&[u8; N]]) -> [Hash; BATCH_LENGTH] {
+    let mut outputs = [ZERO; BATCH_LENGTH];
+    Platform::detect().hash_many(
+        inputs,
+        &BLAKE3_IV,
+        0,
+        IncrementCounter::No,
+        0,
+        CHUNK_START,
+        CHUNK_END_AND_ROOT,
+        outputs.as_flattened_mut(),
+    );
+    for (output, input) in outputs.iter_mut().zip(inputs) {
+        if is_vacant(*input) {
+            *output = ZERO;
         }
     }
+    outputs
 }
 
-/// Sets `leaves[i]` to the leaf of `get_record(i)`, for a record type that is larger than a leaf.
-pub fn hash_records<'a, T: Pod>(leaves: &mut [Hash], get_record: impl Fn(usize) -> &'a T) {
-    let get_input = |position| bytemuck::bytes_of(get_record(position));
+/// Sets `leaves[index]` to the leaf of `records[index]` for the `count` indexes that `get_index` yields. The record
+/// type is larger than a leaf.
+pub fn hash_records<T: Pod>(
+    leaves: &mut [Hash],
+    records: &[T],
+    count: usize,
+    get_index: impl Fn(usize) -> usize,
+) {
     if size_of::<T>() <= 64 {
-        hash_inputs::<64>(leaves, get_input)
+        hash_padded_records::<T, 64>(leaves, records, count, get_index)
     } else {
-        hash_inputs::<128>(leaves, get_input)
+        hash_padded_records::<T, 128>(leaves, records, count, get_index)
     }
 }
 
-/// Sets `nodes[i]` to the node at `get_index(i)` of the level above `children`.
-fn hash_nodes(nodes: &mut [Hash], children: &[Hash], get_index: impl Fn(usize) -> usize) {
-    hash_inputs::<128>(nodes, |position| {
-        let start = 4 * get_index(position);
-        children[start..children.len().min(start + 4)].as_flattened()
-    });
+fn hash_padded_records<T: Pod, const N: usize>(
+    leaves: &mut [Hash],
+    records: &[T],
+    count: usize,
+    get_index: impl Fn(usize) -> usize,
+) {
+    let mut buffers = [[0; N]; BATCH_LENGTH];
+    for start in (0..count).step_by(BATCH_LENGTH) {
+        let positions = start..count.min(start + BATCH_LENGTH);
+        for (buffer, position) in buffers.iter_mut().zip(positions.clone()) {
+            if position + PREFETCH_DISTANCE < count {
+                prefetch_item(records, get_index(position + PREFETCH_DISTANCE));
+                prefetch_item(leaves, get_index(position + PREFETCH_DISTANCE));
+            }
+            buffer[..size_of::<T>()].copy_from_slice(bytemuck::bytes_of(&records[get_index(position)]));
+        }
+        let outputs = hash_batch(&buffers.each_ref()[..positions.len()]);
+        for (position, output) in positions.zip(&outputs) {
+            leaves[get_index(position)] = *output;
+        }
+    }
+}
+
+/// Sets `nodes[index]` to the parent of the four `children` from `4 * index`, for the `count` indexes that `get_index`
+/// yields.
+fn hash_nodes(nodes: &mut [Hash], children: &[Hash], count: usize, get_index: impl Fn(usize) -> usize) {
+    let (groups, remainder) = children.as_flattened().as_chunks::<128>();
+    let mut last_group = [0; 128];
+    last_group[..remainder.len()].copy_from_slice(remainder);
+    let mut inputs = [&last_group; BATCH_LENGTH];
+    for start in (0..count).step_by(BATCH_LENGTH) {
+        let positions = start..count.min(start + BATCH_LENGTH);
+        for (input, position) in inputs.iter_mut().zip(positions.clone()) {
+            if position + PREFETCH_DISTANCE < count {
+                prefetch_item(groups, get_index(position + PREFETCH_DISTANCE));
+                prefetch_item(nodes, get_index(position + PREFETCH_DISTANCE));
+            }
+            *input = groups.get(get_index(position)).unwrap_or(&last_group);
+        }
+        let outputs = hash_batch(&inputs[..positions.len()]);
+        for (position, output) in positions.zip(&outputs) {
+            nodes[get_index(position)] = *output;
+        }
+    }
 }
 
 /// Returns the first node that is `level_count` levels above `nodes`, using the calling thread.
@@ -82,7 +108,7 @@ pub fn compute_root(nodes: &[Hash], level_count: usize) -> Hash {
         return nodes.first().copied().unwrap_or(ZERO);
     }
     let mut parents = vec![ZERO; nodes.len().div_ceil(4)];
-    hash_nodes(&mut parents, nodes, |index| index);
+    hash_nodes(&mut parents, nodes, nodes.len().div_ceil(4), |index| index);
     compute_root(&parents, level_count - 1)
 }
 
@@ -92,6 +118,19 @@ pub fn build_column(length: usize, fill: impl Fn(usize, &mut [Hash]) + Sync) -> 
     column.resize(length);
     column.par_chunks_mut(TASK_LENGTH).enumerate().for_each(|(task, chunk)| fill(task * TASK_LENGTH, chunk));
     column
+}
+
+/// Replaces ascending `indexes` with the distinct indexes of their parents. Unlike `Vec::dedup`, the loop has no
+/// data-dependent branch.
+fn replace_with_parents(indexes: &mut Vec<u32>) {
+    let (mut parent_count, mut previous_parent) = (0, u32::MAX);
+    for position in 0..indexes.len() {
+        let parent = indexes[position] / 4;
+        indexes[parent_count] = parent;
+        parent_count += usize::from(parent != previous_parent);
+        previous_parent = parent;
+    }
+    indexes.truncate(parent_count);
 }
 
 /// The interior nodes over leaves that the caller stores.
@@ -106,7 +145,7 @@ impl Tree {
         for _ in 0..DEPTH {
             let children = levels.last().map_or(leaves, |level| level);
             levels.push(build_column(children.len().div_ceil(4), |start, nodes| {
-                hash_nodes(nodes, children, |offset| start + offset);
+                hash_nodes(nodes, &children[4 * start..], nodes.len(), |index| index);
             }));
         }
         Self { levels }
@@ -118,18 +157,12 @@ impl Tree {
             return;
         }
         let mut indexes = changed_indexes.to_vec();
-        let mut nodes = vec![ZERO; indexes.len()];
         let mut children = leaves;
         for level in &mut self.levels {
             level.resize(children.len().div_ceil(4));
-            indexes.iter_mut().for_each(|index| *index /= 4);
-            indexes.dedup();
+            replace_with_parents(&mut indexes);
             let stored_count = indexes.partition_point(|index| (*index as usize) < level.len());
-            hash_nodes(&mut nodes[..stored_count], children, |position| indexes[position] as usize);
-            let level = &mut level[..];
-            for (&index, node) in indexes[..stored_count].iter().zip(&nodes) {
-                level[index as usize] = *node;
-            }
+            hash_nodes(level, children, stored_count, |position| indexes[position] as usize);
             children = level;
         }
     }

@@ -2,9 +2,12 @@
 
 use crate::Hash;
 use crate::merkle::{DEPTH, compute_root};
+use crate::message_hash::hash_messages;
 use crate::records::{Hold, Order};
 
 const RECEIPT_HEADER_BYTES: usize = 40;
+/// The initial capacity per receipt. A transfer takes 103 bytes, and a replacement of ten quotes 741.
+const TYPICAL_RECEIPT_BYTES: usize = 176;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Code {
@@ -92,7 +95,7 @@ impl Receipts {
         let mut offsets = Vec::with_capacity(receipt_count + 1);
         offsets.push(0);
         Self {
-            bytes: Vec::with_capacity(receipt_count * 128),
+            bytes: Vec::with_capacity(receipt_count * TYPICAL_RECEIPT_BYTES),
             offsets,
             codes: Vec::with_capacity(receipt_count),
             event_count: 0,
@@ -147,11 +150,7 @@ impl Receipts {
     }
 
     pub fn compute_hash(&self) -> Hash {
-        let leaves: Vec<Hash> = self
-            .offsets
-            .windows(2)
-            .map(|range| blake3::hash(&self.bytes[range[0]..range[1]]).into())
-            .collect();
-        compute_root(&leaves, DEPTH)
+        let get_receipt = |index: usize| &self.bytes[self.offsets[index]..self.offsets[index + 1]];
+        compute_root(&hash_messages(None, self.codes.len(), get_receipt), DEPTH)
     }
 }

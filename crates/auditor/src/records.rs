@@ -114,6 +114,8 @@ pub struct Order {
     pub pad: [u8; 7],
 }
 
+#[inline]
 pub fn is_vacant<T: Pod>(record: &T) -> bool {
-    bytemuck::bytes_of(record).iter().fold(0, |bits, byte| bits | byte) == 0
+    const { assert!(size_of::<T>().is_multiple_of(8)) };
+    bytemuck::bytes_of(record).as_chunks::<8>().0.iter().all(|word| *word == [0; 8])
 }

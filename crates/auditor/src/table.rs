@@ -6,6 +6,7 @@ use std::ops::Deref;
 use bytemuck::Pod;
 
 use crate::column::Column;
+use crate::radix_sort::sort_by_index;
 
 /// Lookup structures that are a function of a table's records.
 pub trait Index<T>: Default {
@@ -113,15 +114,12 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
 
     /// Ends a block: empties the log and returns the first overwritten value of each record.
     pub fn take_changes(&mut self) -> Changes<T> {
-        let mut sort_keys: Vec<u64> = self
-            .log
-            .iter()
-            .enumerate()
-            .map(|(position, entry)| u64::from(entry.0) << 32 | position as u64)
-            .collect();
-        sort_keys.sort_unstable();
-        sort_keys.dedup_by_key(|key| *key >> 32);
-        let (indexes, before) = sort_keys.iter().map(|key| self.log[*key as u32 as usize]).unzip();
+        let mut writes: Vec<(u32, u32)> =
+            self.log.iter().enumerate().map(|(position, entry)| (entry.0, position as u32)).collect();
+        sort_by_index(&mut writes, |write| write.0);
+        writes.dedup_by_key(|write| write.0);
+        let indexes = writes.iter().map(|write| write.0).collect();
+        let before = writes.iter().map(|write| self.log[write.1 as usize].1).collect();
         self.log.clear();
         let old_length = std::mem::replace(&mut self.old_length, self.records.len() as u32);
         Changes { old_length, indexes, before }

@@ -1,11 +1,13 @@
 //! Invariant 5: an account or seat loses no more than its owner signed for.
 
 use super::{Executed, Violation, ensure_invariant, subtract_amount};
+use crate::radix_sort::sort_by_index;
 use crate::records::{Account, BUY, Order, is_vacant};
 use crate::state::{State, StateChanges};
 use crate::transaction::{Instruction, NewOrder};
 
 /// A signed permission to lower an account's balance, its available amount, or both.
+#[derive(Clone, Copy)]
 struct Allowance {
     account: u32,
     amount: u64,
@@ -71,7 +73,7 @@ fn collect_allowances(state: &State, executed: &[Executed]) -> Result<Vec<Allowa
 
 pub fn check_accounts(state: &State, changes: &StateChanges, executed: &[Executed]) -> Result<(), Violation> {
     let mut allowances = collect_allowances(state, executed)?;
-    allowances.sort_unstable_by_key(|allowance| allowance.account);
+    sort_by_index(&mut allowances, |allowance| allowance.account);
     let mut allowances = allowances.iter().peekable();
     let compute_available = |account: &Account| subtract_amount(account.balance, account.held);
     for (id, before, after) in changes.accounts.iter_pairs(&state.accounts) {

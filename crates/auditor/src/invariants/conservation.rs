@@ -149,8 +149,9 @@ pub fn check_book(state: &State, changes: &BookChanges) -> Result<(), Violation>
             "seat {index} of market {market} differs from its orders by order_count {count}, base_locked {base}, quote_locked {quote}"
         );
     }
-    let find_best_price =
-        |side| book.orders.get_lookup().iter_side(side).next().map(|index| book.orders[index as usize].price);
+    let find_best_price = |side| {
+        book.orders.get_lookup().get_side(side).find_best().map(|index| book.orders[index as usize].price)
+    };
     if let (Some(buy_price), Some(sell_price)) = (find_best_price(BUY), find_best_price(SELL)) {
         ensure_invariant!(
             4,

@@ -3,12 +3,13 @@
 
 use super::{Executed, Violation, ensure_invariant};
 use crate::ZERO;
+use crate::radix_sort::sort_by_index;
 use crate::records::Wallet;
 use crate::state::State;
 use crate::table::Changes;
 use crate::transaction::{Instruction, NewOrder};
 
-/// The signer position of a sender. It sorts after the cosigners, whose keys precede the transaction's effects.
+/// The signer position of a sender. It is listed after the cosigners, whose keys precede the transaction's effects.
 const SENDER: u64 = 0xFF;
 
 pub fn check_wallets(
@@ -28,7 +29,7 @@ pub fn check_wallets(
             opening_keys.push(*key);
         }
     }
-    signatures.sort_unstable();
+    sort_by_index(&mut signatures, |signature| (signature >> 32) as u32);
     let opened_count = state.wallets.len() - changes.old_length as usize;
     ensure_invariant!(
         5,

@@ -48,9 +48,12 @@ impl Venue<'_> {
         self.book.orders.get_lookup().find_order(self.find_seat(wallet).ok()?.0, client_order_id)
     }
 
-    /// Yields the orders of `side`, best first.
-    pub fn iter_orders(&self, side: u8) -> impl Iterator<Item = &Order> {
-        self.book.orders.get_lookup().iter_side(side).map(|index| &self.book.orders[index as usize])
+    /// Returns the best price of `side` among the orders that do not belong to `excluded_wallet`.
+    pub fn find_best_price(&self, side: u8, excluded_wallet: Option<u32>) -> Option<u64> {
+        let orders = &self.book.orders;
+        let is_eligible = |index: u32| Some(orders[index as usize].wallet) != excluded_wallet;
+        let index = orders.get_lookup().get_side(side).find_best_eligible(&is_eligible)?;
+        Some(orders[index as usize].price)
     }
 
     /// Returns what `side` pays for `quantity` lots at `price`.
@@ -85,7 +88,7 @@ impl Venue<'_> {
             sequence
         });
         let order = Order { price, quantity, sequence, client_order_id, seat, wallet, side, pad: [0; 7] };
-        let vacant_index = self.book.orders.get_lookup().vacant.first().copied();
+        let vacant_index = self.book.orders.get_lookup().vacant.find_lowest();
         self.book.orders.store_record(vacant_index, order);
         self.receipts.emit_order(EventTag::OrderPlaced, self.market_id, &order, &[quantity]);
     }
@@ -120,7 +123,8 @@ impl Venue<'_> {
         let mut result = Match { remainder: taker.quote.quantity, ..Match::default() };
         let mut step_count = 0;
         while result.remainder > 0 {
-            let best_index = self.book.orders.get_lookup().iter_side(get_opposite(taker.quote.side)).next();
+            let best_index =
+                self.book.orders.get_lookup().get_side(get_opposite(taker.quote.side)).find_best();
             let Some(index) = best_index else { break };
             let order = self.book.orders[index as usize];
             if !crosses_price(&taker.quote, order.price) {

@@ -17,7 +17,7 @@ impl Interpreter<'_> {
         require_condition(account.wallet == transaction.sender.wallet, Code::NotAuthorized)?;
         let lookup = self.state.holds.get_lookup();
         require_condition(lookup.by_id.len() < MAX_LIVE_HOLDS, Code::LimitExceeded)?;
-        let vacant_index = lookup.vacant.first().copied();
+        let vacant_index = lookup.vacant.find_lowest();
         let (Leg { from, to, amount }, hold_id) = (leg, transaction.nonce);
         self.state.accounts.update_record(from, |account| account.held += amount);
         self.state.holds.store_record(vacant_index, Hold { from, to, hold_id, amount, expiry_slot });

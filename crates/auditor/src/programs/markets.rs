@@ -104,9 +104,9 @@ impl Interpreter<'_> {
         }
         require_condition(seat.get_funds_mut(quote.side).free >= requirement, Code::InsufficientFunds)?;
         if order.time_in_force == TimeInForce::PostOnly {
-            let best_order = venue.iter_orders(get_opposite(quote.side)).next();
+            let best_price = venue.find_best_price(get_opposite(quote.side), None);
             require_condition(
-                best_order.is_none_or(|best| !crosses_price(&quote, best.price)),
+                best_price.is_none_or(|price| !crosses_price(&quote, price)),
                 Code::WouldCross,
             )?;
         }
@@ -215,9 +215,7 @@ fn check_replacement(venue: &Venue, mut seat: Seat, quotes: &[Quote]) -> Result<
         reserve_funds(position, quote).map_err(|code| (position, code))?;
     }
 
-    let mut best_prices = [BUY, SELL].map(|side| {
-        venue.iter_orders(side).find(|order| order.wallet != seat.wallet).map(|order| order.price)
-    });
+    let mut best_prices = [BUY, SELL].map(|side| venue.find_best_price(side, Some(seat.wallet)));
     for (position, quote) in quotes.iter().enumerate() {
         if best_prices[usize::from(get_opposite(quote.side))].is_some_and(|price| crosses_price(quote, price))
         {

@@ -8,19 +8,18 @@ mod markets;
 mod payments;
 mod registry;
 
-use std::hint::black_box;
-
 use crate::ZERO;
 use crate::block::{CheckedBlock, Entry};
 use crate::fault::Fault;
+use crate::prefetch::prefetch_item;
 use crate::receipts::{Code, EventTag, Receipts};
 use crate::records::Account;
 use crate::state::State;
 use crate::transaction::{Instruction, Transaction};
 
 const EVENT_COST: u64 = 25;
-/// The records of this many entries are loaded together, so that their cache misses overlap.
-const PRELOAD_ENTRY_COUNT: usize = 32;
+/// How many entries ahead of the running one the records are prefetched.
+const PREFETCH_DISTANCE: usize = 12;
 
 type Outcome<T = ()> = Result<T, Code>;
 
@@ -45,11 +44,13 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
     let slot = block.header.slot;
     let mut interpreter =
         Interpreter { state, receipts, slot, fault, block_cost: 0, collected_fees: 0, failing_index: 0 };
-    for entries in block.entries.chunks(PRELOAD_ENTRY_COUNT) {
-        interpreter.preload_records(entries);
-        for entry in entries {
-            interpreter.run_entry(entry);
+    for (index, entry) in block.entries.iter().enumerate() {
+        if let Some(Entry { transaction: Some(transaction), .. }) =
+            block.entries.get(index + PREFETCH_DISTANCE)
+        {
+            interpreter.prefetch_records(transaction);
         }
+        interpreter.run_entry(entry);
     }
     for _ in block.entries.len()..block.entry_count {
         interpreter.reject_excess_entry();
@@ -65,20 +66,14 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
 }
 
 impl Interpreter<'_> {
-    fn preload_records(&self, entries: &[Entry]) {
-        let (wallets, accounts) = (&self.state.wallets[..], &self.state.accounts[..]);
-        let load_account = |id: u32| accounts.get(id as usize).map_or(0, |account| account.balance);
-        let mut checksum = 0;
-        for transaction in entries.iter().filter_map(|entry| entry.transaction.as_ref()) {
-            if let Some(wallet) = wallets.get(transaction.sender.wallet as usize) {
-                checksum ^= u64::from(wallet.key[0]) ^ wallet.nonce;
-            }
-            checksum ^= load_account(transaction.fee_account);
-            if let Instruction::Transfer(leg) = transaction.instruction {
-                checksum ^= load_account(leg.from) ^ load_account(leg.to);
-            }
+    fn prefetch_records(&self, transaction: &Transaction) {
+        let accounts = &self.state.accounts[..];
+        prefetch_item(&self.state.wallets, transaction.sender.wallet as usize);
+        prefetch_item(accounts, transaction.fee_account as usize);
+        if let Instruction::Transfer(leg) = transaction.instruction {
+            prefetch_item(accounts, leg.from as usize);
+            prefetch_item(accounts, leg.to as usize);
         }
-        black_box(checksum);
     }
 
     fn reject_excess_entry(&mut self) {

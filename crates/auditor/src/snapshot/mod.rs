@@ -141,7 +141,7 @@ fn compute_records_root<T: Pod>(records: &[T], level_count: usize) -> Hash {
         return compute_root(bytemuck::cast_slice(records), level_count);
     }
     let mut leaves = vec![ZERO; records.len()];
-    hash_records(&mut leaves, |index| &records[index]);
+    hash_records(&mut leaves, records, records.len(), |index| index);
     compute_root(&leaves, level_count)
 }
 

@@ -1,0 +1,121 @@
+//! One side of a book, as a binary min-heap that supports removal by table index.
+//!
+//! Most orders are cancelled without ever being the best. A heap inserts and removes those in constant expected
+//! time, and any order in logarithmic time.
+
+#[derive(Clone, Copy)]
+struct Node {
+    priority: u128,
+    index: u32,
+}
+
+/// Table indexes by ascending priority value.
+#[derive(Default)]
+pub struct OrderHeap {
+    nodes: Vec<Node>,
+    /// The position in `nodes` of each table index that the heap holds.
+    positions: Vec<u32>,
+}
+
+impl OrderHeap {
+    pub fn count_orders(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn find_best(&self) -> Option<u32> {
+        self.nodes.first().map(|node| node.index)
+    }
+
+    /// Returns the best index for which `is_eligible` holds. The time is linear in the number of ineligible indexes.
+    pub fn find_best_eligible(&self, is_eligible: &impl Fn(u32) -> bool) -> Option<u32> {
+        self.search_subtree(0, is_eligible).map(|node| node.index)
+    }
+
+    fn search_subtree(&self, position: usize, is_eligible: &impl Fn(u32) -> bool) -> Option<&Node> {
+        let node = self.nodes.get(position)?;
+        if is_eligible(node.index) {
+            return Some(node);
+        }
+        let children = [1, 2].map(|offset| self.search_subtree(2 * position + offset, is_eligible));
+        children.into_iter().flatten().min_by_key(|node| node.priority)
+    }
+
+    /// Adds `index`, which the heap must not hold.
+    pub fn insert(&mut self, index: u32, priority: u128) {
+        if self.positions.len() <= index as usize {
+            self.positions.resize(index as usize + 1, 0);
+        }
+        let node = Node { priority, index };
+        self.nodes.push(node);
+        self.sift_up(self.nodes.len() - 1, node);
+    }
+
+    /// Removes `index`, which the heap must hold.
+    pub fn remove(&mut self, index: u32) {
+        let mut position = self.positions[index as usize] as usize;
+        assert_eq!(self.nodes[position].index, index, "the order heap does not hold the removed index");
+        let last_node = self.nodes.pop().expect("the heap holds the removed index");
+        if position == self.nodes.len() {
+            return;
+        }
+        // Move the gap down to a leaf, and insert the last node there.
+        while 2 * position + 1 < self.nodes.len() {
+            let (left, right) = (2 * position + 1, (2 * position + 2).min(self.nodes.len() - 1));
+            let child = left + usize::from(self.nodes[right].priority < self.nodes[left].priority);
+            self.store_node(position, self.nodes[child]);
+            position = child;
+        }
+        self.sift_up(position, last_node);
+    }
+
+    #[inline]
+    fn sift_up(&mut self, mut position: usize, node: Node) {
+        while position > 0 && node.priority < self.nodes[(position - 1) / 2].priority {
+            self.store_node(position, self.nodes[(position - 1) / 2]);
+            position = (position - 1) / 2;
+        }
+        self.store_node(position, node);
+    }
+
+    #[inline]
+    fn store_node(&mut self, position: usize, node: Node) {
+        self.nodes[position] = node;
+        self.positions[node.index as usize] = position as u32;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn best_index_matches_a_linear_search() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for index_count in [1, 2, 5, 300] {
+            let (mut heap, mut priorities) = (OrderHeap::default(), BTreeMap::new());
+            for _ in 0..10_000 {
+                let index = match heap.find_best() {
+                    Some(best_index) if rng.random_bool(0.2) => best_index,
+                    _ => rng.random_range(0..index_count),
+                };
+                if priorities.remove(&index).is_some() {
+                    heap.remove(index);
+                } else {
+                    heap.insert(index, *priorities.entry(index).or_insert(rng.random::<u128>()));
+                }
+                let find_expected = |divisor: u32| {
+                    let eligible = priorities.iter().filter(|(index, _)| index.is_multiple_of(divisor));
+                    eligible.min_by_key(|(_, priority)| **priority).map(|(index, _)| *index)
+                };
+                assert_eq!(heap.count_orders(), priorities.len());
+                assert_eq!(heap.find_best(), find_expected(1));
+                assert_eq!(heap.find_best_eligible(&|index| index.is_multiple_of(7)), find_expected(7));
+            }
+        }
+    }
+}

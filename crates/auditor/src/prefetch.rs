@@ -1,0 +1,22 @@
+//! Cache prefetch hints. They have no effect on results, and none at all on other architectures than x86-64.
+
+use bytemuck::Pod;
+
+/// Starts to load the first and the last cache line of `items[index]`, if that exists.
+#[inline]
+pub fn prefetch_item<T: Pod>(items: &[T], index: usize) {
+    if let Some(item) = items.get(index) {
+        let bytes = bytemuck::bytes_of(item);
+        prefetch_byte(&bytes[0]);
+        // Large tables are page-aligned, so an item of up to 32 bytes lies within one line.
+        if bytes.len() > 32 {
+            prefetch_byte(&bytes[bytes.len() - 1]);
+        }
+    }
+}
+
+#[inline]
+fn prefetch_byte(_byte: &u8) {
+    #[cfg(target_arch = "x86_64")]
+    safe_arch::prefetch_t0(_byte);
+}
