@@ -1,5 +1,7 @@
 //! The limits that every server enforces. `docs/api.md` lists them.
 
+use std::time::Duration;
+
 /// The maximum length of an HTTP body or a WebSocket message from a client.
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// The maximum number of calls in a JSON-RPC batch.
@@ -18,3 +20,12 @@ pub const MAX_CONNECTION_SUBSCRIPTIONS: usize = 64;
 pub const DEFAULT_WAIT_MS: u64 = 30_000;
 /// The maximum wait of `submitAndWait`.
 pub const MAX_WAIT_MS: u64 = 120_000;
+/// How long a read may wait on the server, unless [`READ_TIMEOUT_SLOTS`] take longer.
+pub const MIN_READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// Three times the 32 slots that finalization takes at least. A finalized proof waits for that.
+pub const READ_TIMEOUT_SLOTS: u64 = 96;
+
+/// Computes how long a read may wait on the server of a chain with `slot_duration_ms`.
+pub fn compute_read_timeout(slot_duration_ms: u64) -> Duration {
+    MIN_READ_TIMEOUT.max(Duration::from_millis(slot_duration_ms.saturating_mul(READ_TIMEOUT_SLOTS)))
+}

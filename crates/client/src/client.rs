@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use mesa_api::limits::{MIN_READ_TIMEOUT, compute_read_timeout};
 use mesa_api::methods::{GetGenesis, GetSlot};
 use mesa_api::{GenesisInfo, Method, ReadMethod, ReadOptions, Response};
 use mesa_crypto::Committee;
@@ -23,7 +24,8 @@ pub struct ClientOptions {
     /// The chain to use. With `None`, the client trusts the first validator that answers, also for the stake
     /// table that checks proofs.
     pub chain_id: Option<ChainId>,
-    /// The longest wait for one validator's response.
+    /// The longest wait for one validator's response. Where 96 slots exceed 5 s, a validator may hold a read for
+    /// that long, so reads wait longer by the difference.
     pub request_timeout: Duration,
     /// How long a call is retried. Each validator is tried at least once.
     pub retry_timeout: Duration,
@@ -42,6 +44,12 @@ impl Default for ClientOptions {
             outcome_timeout: Duration::from_secs(120),
             transaction_lifetime: Duration::from_secs(30),
         }
+    }
+}
+
+impl ClientOptions {
+    fn compute_call_timeout(&self, slot_duration_ms: u64) -> Duration {
+        self.request_timeout.saturating_add(compute_read_timeout(slot_duration_ms) - MIN_READ_TIMEOUT)
     }
 }
 
@@ -169,6 +177,8 @@ impl Client {
         attempt: impl Fn(Connection) -> F,
     ) -> Result<T, ClientError> {
         let deadline = Instant::now() + self.0.options.retry_timeout;
+        let timeout = self.0.options.compute_call_timeout(self.get_genesis().genesis.slot_duration_ms);
+        let attempt = |connection: Connection| attempt(connection.with_timeout(timeout));
         loop {
             let mut last_error = None;
             for index in self.iter_endpoint_indexes() {
@@ -236,5 +246,17 @@ impl Client {
 
     pub(crate) fn get_address(&self, index: usize) -> &str {
         &self.0.endpoints[index].address
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_call_timeout_exceeds_the_longest_wait_on_the_server() {
+        // 320 ms is the slot of 3,000 validators, where a server holds a read for up to 30.72 s.
+        let timeouts = [16, 320].map(|slot_ms| ClientOptions::default().compute_call_timeout(slot_ms));
+        assert_eq!(timeouts, [Duration::from_secs(8), Duration::from_millis(33_720)]);
     }
 }

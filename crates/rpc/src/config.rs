@@ -38,7 +38,7 @@ impl Default for RpcConfig {
             request_memory_bytes: 128 << 20,
             response_memory_bytes: 256 << 20,
             history_read_threads: 4,
-            read_timeout: Duration::from_secs(5),
+            read_timeout: mesa_api::limits::MIN_READ_TIMEOUT,
             write_timeout: Duration::from_secs(10),
         }
     }

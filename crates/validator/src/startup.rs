@@ -173,10 +173,8 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
 }
 
 fn build_rpc_config(core_count: usize, slot_duration: Duration) -> RpcConfig {
-    let defaults = RpcConfig::default();
-    // A finalized proof waits for its block to become the root, which takes `TOWER_DEPTH` slots or more.
-    let read_timeout = defaults.read_timeout.max(slot_duration * 3 * mesa_consensus::TOWER_DEPTH as u32);
-    RpcConfig { submission_threads: core_count.div_ceil(4), read_timeout, ..defaults }
+    let read_timeout = mesa_api::limits::compute_read_timeout(slot_duration.as_millis() as u64);
+    RpcConfig { submission_threads: core_count.div_ceil(4), read_timeout, ..RpcConfig::default() }
 }
 
 /// Touches and frees `byte_count` bytes, so that a rising load finds mapped memory instead of page faults.

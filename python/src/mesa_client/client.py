@@ -48,6 +48,8 @@ class Client:
         self.endpoints = endpoints
         self.genesis = genesis
         self._committee = Committee(genesis.genesis)
+        # A validator holds a read for up to 5 s or 96 slots, whichever is longer.
+        self._extra_timeout = max(0, 96 * genesis.genesis.slot_duration_ms / 1000 - 5)
         self._slot_lock = asyncio.Lock()
         self._slot_reading = (-math.inf, 0)
 
@@ -82,7 +84,7 @@ class Client:
     ) -> U:
         async def attempt(index: int) -> U:
             connection = await self.endpoints.get_connection(index)
-            return check(await connection.call_method(method, params, result_type))
+            return check(await connection.call_method(method, params, result_type, self._extra_timeout))
 
         return await self.endpoints.retry_attempt(attempt, self.endpoints.options.retry_timeout)
 

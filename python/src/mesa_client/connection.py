@@ -141,13 +141,15 @@ class Connection:
     def is_open(self) -> bool:
         return self._failure is None
 
-    async def call_method(self, method: str, params: Mapping[str, Any], result_type: type[T]) -> T:
+    async def call_method(
+        self, method: str, params: Mapping[str, Any], result_type: type[T], extra_timeout: float = 0
+    ) -> T:
         request_id = next(self._request_ids)
         response: asyncio.Future[Message | None] = asyncio.get_running_loop().create_future()
         self._calls[request_id] = response
         try:
             with convert_transport_errors(self._socket.address):
-                async with asyncio.timeout(self._timeout):
+                async with asyncio.timeout(self._timeout + extra_timeout):
                     if self.is_open:
                         await self._socket.send_request(request_id, method, params)
                     message = await response if self.is_open else None

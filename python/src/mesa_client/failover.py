@@ -20,7 +20,7 @@ class ClientOptions:
     chain_id: str | None = None
     """With `None`, the first validator that answers is trusted, also for the stake table."""
     request_timeout: float = 8
-    """The longest wait for one validator's response."""
+    """The longest wait for a validator's response. A read adds the excess of 96 slots over 5 s."""
     retry_timeout: float = 15
     """How long a call is retried. Each validator is tried at least once."""
     outcome_timeout: float = 120
