@@ -27,7 +27,7 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    pub async fn open_connections(address: &str) -> Result<Self, ClientError> {
+    pub async fn open_connection(address: &str) -> Result<Self, ClientError> {
         let connection = Connection::connect(address).await?.with_timeout(STATUS_TIMEOUT);
         let status = connection.call(&GetStatus {}).await?.value;
         Ok(Self { address: address.to_owned(), connection: connection.with_timeout(CALL_TIMEOUT), status })
@@ -41,7 +41,7 @@ pub(crate) struct Endpoints(pub Vec<Endpoint>);
 impl Endpoints {
     /// Connects to each of `addresses` and keeps those that answer.
     pub async fn open_connections(addresses: &[String]) -> anyhow::Result<Self> {
-        let results = join_all(addresses.iter().map(|address| Endpoint::open_connections(address))).await;
+        let results = join_all(addresses.iter().map(|address| Endpoint::open_connection(address))).await;
         let first_error = results.iter().find_map(|result| result.as_ref().err().cloned());
         let endpoints: Vec<_> = results.into_iter().flatten().collect();
         if endpoints.is_empty() {

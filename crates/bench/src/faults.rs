@@ -83,7 +83,7 @@ pub struct FaultPlan {
 
 impl FaultPlan {
     /// Checks the faults' validator counts against the cluster's.
-    pub fn validate_fault(&self, cluster_size: usize) -> anyhow::Result<()> {
+    pub fn validate_counts(&self, cluster_size: usize) -> anyhow::Result<()> {
         for Fault { specification, validator_count, .. } in &self.faults {
             let count = validator_count.unwrap_or(cluster_size);
             ensure!(
@@ -243,7 +243,7 @@ mod tests {
         assert!("kill".parse::<Fault>().unwrap_err().contains("expected a positive integer"));
         assert!(
             FaultPlan { faults: vec!["kill:5".parse().unwrap()], ..FaultPlan::default() }
-                .validate_fault(4)
+                .validate_counts(4)
                 .is_err()
         );
     }

@@ -21,7 +21,7 @@ macro_rules! define_counts {
         }
 
         impl Counts {
-            fn merge_measurements(&mut self, other: &Self) {
+            fn merge_counts(&mut self, other: &Self) {
                 $(self.$field += other.$field;)*
             }
         }
@@ -49,7 +49,7 @@ pub(crate) struct Latencies {
 }
 
 impl Latencies {
-    pub fn merge_measurements(&mut self, other: &Self) {
+    pub fn merge_latencies(&mut self, other: &Self) {
         self.confirm.merge_histogram(&other.confirm);
         self.finalize.merge_histogram(&other.finalize);
     }
@@ -178,13 +178,13 @@ impl Measurements {
         self.last_confirmation_us = self.last_confirmation_us.max(other.last_confirmation_us);
         self.longest_confirmation_gap_us =
             self.longest_confirmation_gap_us.max(other.longest_confirmation_gap_us);
-        self.counts.merge_measurements(&other.counts);
+        self.counts.merge_counts(&other.counts);
         for (reason, count) in &other.refusals_by_reason {
             *self.refusals_by_reason.entry(reason.clone()).or_default() += count;
         }
-        self.payment.merge_measurements(&other.payment);
-        self.market.merge_measurements(&other.market);
-        self.unaffected.merge_measurements(&other.unaffected);
+        self.payment.merge_latencies(&other.payment);
+        self.market.merge_latencies(&other.market);
+        self.unaffected.merge_latencies(&other.unaffected);
         self.scheduling_lag.merge_histogram(&other.scheduling_lag);
         self.reads.merge_histogram(&other.reads);
         self.read_scheduling_lag.merge_histogram(&other.read_scheduling_lag);

@@ -105,7 +105,7 @@ impl Report {
     pub(crate) fn new(workload: String, measurements: Measurements, shard: Option<Shard>) -> Self {
         let Measurements { counts, ref payment, ref market, ref unaffected, ref reads, .. } = measurements;
         let mut all_classes = payment.clone();
-        all_classes.merge_measurements(market);
+        all_classes.merge_latencies(market);
         let timeline: Vec<_> = (measurements.seconds.iter())
             .map(|second| {
                 let Percentiles { p50: p50_ms, p99: p99_ms, max: max_ms, .. } =
@@ -203,7 +203,7 @@ pub fn merge_reports(reports: &[Report]) -> anyhow::Result<Report> {
     }
     let checks: Option<Vec<_>> = reports.iter().map(|report| report.check).collect();
     Ok(Report {
-        check: checks.and_then(|checks| checks.into_iter().reduce(CheckReport::merge_checkers)),
+        check: checks.and_then(|checks| checks.into_iter().reduce(CheckReport::merge_reports)),
         violations: reports.iter().flat_map(|report| report.violations.clone()).collect(),
         ..Report::new(first.workload.clone(), measurements, None)
     })

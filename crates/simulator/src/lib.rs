@@ -10,6 +10,7 @@ mod disk;
 mod faults;
 mod generator;
 mod guard;
+mod load;
 mod mempool;
 pub mod model;
 mod network;

@@ -334,8 +334,10 @@ impl Simulation {
                 authenticator: *authenticator,
                 chain_id: self.protocol.get_chain_id(),
             };
-            transmissions =
-                transmissions.into_iter().flat_map(|item| behavior.rewrite(&mut context, item)).collect();
+            transmissions = transmissions
+                .into_iter()
+                .flat_map(|item| behavior.rewrite_transmission(&mut context, item))
+                .collect();
         }
         transmissions.into_iter().for_each(|transmission| self.route_outgoing(index, transmission));
     }

@@ -1,7 +1,6 @@
 //! The event loop.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::BTreeMap;
 use std::hash::Hasher;
 use std::sync::Arc;
 use std::time::Duration;
@@ -80,10 +79,8 @@ pub struct Simulation {
     pub(crate) clients: Clients,
     pub(crate) checkers: Checkers,
     pub(crate) report: Report,
-    /// Nanoseconds, a sequence number that keeps simultaneous events in order, and an index into `events`.
-    queue: BinaryHeap<Reverse<(u64, u64, u32)>>,
-    events: Vec<Option<Event>>,
-    free_indexes: Vec<u32>,
+    /// Keyed by nanoseconds, and by a sequence number that keeps simultaneous events in order.
+    queue: BTreeMap<(u64, u64), Event>,
     next_sequence: u64,
     hasher: FxHasher,
 }
@@ -110,9 +107,7 @@ impl Simulation {
             clients: Clients::default(),
             checkers: Checkers::new(genesis_state),
             report: Report::default(),
-            queue: BinaryHeap::new(),
-            events: Vec::new(),
-            free_indexes: Vec::new(),
+            queue: BTreeMap::new(),
             next_sequence: 0,
             hasher: FxHasher::default(),
             scenario: scenario.clone(),
@@ -142,7 +137,7 @@ impl Simulation {
         let kinds: Vec<_> =
             byzantine.iter().filter(|(index, _)| *index == validator).map(|(_, kind)| *kind).collect();
         let mut core_faults = Faults { removed_rules: removed_rules.clone(), ..Faults::default() };
-        let behaviors = kinds.iter().filter_map(|kind| kind.activate(&mut core_faults)).collect();
+        let behaviors = kinds.iter().filter_map(|kind| kind.install_behavior(&mut core_faults)).collect();
         self.processes.push(Process {
             authenticator: FakeAuthenticator {
                 validator: ValidatorId(validator as u16),
@@ -180,15 +175,13 @@ impl Simulation {
     /// Advances virtual time by `duration`.
     pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
         let end = self.now + duration;
-        while let Some(&Reverse((time, sequence, index))) = self.queue.peek()
-            && Duration::from_nanos(time) <= end
+        while let Some(entry) =
+            self.queue.first_entry().filter(|entry| Duration::from_nanos(entry.key().0) <= end)
         {
-            self.queue.pop();
+            let ((time, sequence), event) = entry.remove_entry();
             self.now = Duration::from_nanos(time);
             self.hasher.write_u128(u128::from(time) << 64 | u128::from(sequence));
             self.report.event_count += 1;
-            self.free_indexes.push(index);
-            let event = self.events[index as usize].take().expect("every queue entry has an event");
             self.dispatch_event(event, sequence)?;
         }
         self.now = end;
@@ -229,17 +222,12 @@ impl Simulation {
     }
 
     pub(crate) fn schedule_event(&mut self, time: Duration, event: Event) {
-        self.enqueue(time, self.next_sequence, event);
+        self.enqueue_event(time, self.next_sequence, event);
         self.next_sequence += 1;
     }
 
-    fn enqueue(&mut self, time: Duration, sequence: u64, event: Event) {
-        let index = self.free_indexes.pop().unwrap_or_else(|| {
-            self.events.push(None);
-            self.events.len() as u32 - 1
-        });
-        self.events[index as usize] = Some(event);
-        self.queue.push(Reverse((time.as_nanos() as u64, sequence, index)));
+    fn enqueue_event(&mut self, time: Duration, sequence: u64, event: Event) {
+        self.queue.insert((time.as_nanos() as u64, sequence), event);
     }
 
     /// Schedules the arrival of `transmission` at every process of its recipients.
@@ -275,7 +263,7 @@ impl Simulation {
             }
             // Deferred events keep their sequence numbers, so they stay in order when the pause is extended.
             if running.paused_until >= self.now {
-                self.enqueue(running.paused_until + Duration::from_nanos(1), sequence, event);
+                self.enqueue_event(running.paused_until + Duration::from_nanos(1), sequence, event);
                 return Ok(());
             }
         }
@@ -328,46 +316,6 @@ impl Simulation {
                 }
             }
         }
-        self.drain_outputs(process)
-    }
-
-    /// Returns a random honest process that is running and not paused.
-    fn choose_available_process(&mut self) -> Option<usize> {
-        let (count, first) = (self.processes.len(), self.random.random_range(0..self.processes.len()));
-        (first..first + count).map(|index| index % count).find(|index| {
-            let process = &self.processes[*index];
-            process.is_honest
-                && process.running.as_ref().is_some_and(|running| running.paused_until < self.now)
-        })
-    }
-
-    fn submit_transaction(&mut self) -> Result<(), Violation> {
-        let interval = draw_duration(&mut self.random, self.scenario.transaction_interval * 2);
-        self.schedule_event(self.now + interval, Event::SubmitTransaction);
-        let wallet = self.random.random_range(0..WALLET_COUNT);
-        let Some(fallback) = self.choose_available_process() else { return Ok(()) };
-        let is_running = |index: usize| self.processes[index].running.is_some();
-        let (process, transactions) = self.clients.submit_transaction(wallet, self.now, fallback, is_running);
-        let running = self.get_running(process);
-        let state = *running.guard.get_confirmed();
-        let results = transactions
-            .into_iter()
-            .map(|pending| running.mempool.get_outbox().lock().insert(pending, state.nonces[wallet]));
-        let refused_count =
-            results.filter(|result| *result == Err(mesa_mempool::OutboxError::Overloaded)).count();
-        self.report.refused_count += refused_count as u64;
-        self.clients.observe_confirmed(process, &state, self.now);
-        self.forward_transactions(process);
-        self.drain_outputs(process)
-    }
-
-    fn submit_read(&mut self) -> Result<(), Violation> {
-        let interval = draw_duration(&mut self.random, self.scenario.read_interval * 2);
-        self.schedule_event(self.now + interval, Event::SubmitRead);
-        let Some(process) = self.choose_available_process() else { return Ok(()) };
-        let request =
-            self.checkers.reads.record_request(process, self.checkers.agreement.finalized_height, self.now);
-        self.feed_input(process, Input::ReadBarrier { request });
         self.drain_outputs(process)
     }
 

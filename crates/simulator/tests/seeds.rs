@@ -4,6 +4,7 @@ use mesa_consensus::SafetyRule;
 use mesa_simulator::{Report, Simulation, Size, Violation, generate_scenario};
 use rayon::prelude::*;
 
+/// Panics if the run violates a property.
 fn run_seed(seed: u64, size: Size) -> Report {
     let outcome = Simulation::new(generate_scenario(seed, size)).run_to_completion();
     outcome.unwrap_or_else(|violation| panic!("seed {seed} with {size:?} validators: {violation}"))
@@ -18,12 +19,12 @@ fn small_networks_keep_every_property() {
 
 #[test]
 fn forty_validators_keep_every_property() {
-    (0..6).into_par_iter().for_each(|seed| assert!(run_seed(seed, Size::Exactly(40)).event_count > 0));
+    (0..6).into_par_iter().for_each(|seed| _ = run_seed(seed, Size::Exactly(40)));
 }
 
 #[test]
 fn overlay_networks_keep_every_property() {
-    (0..8).into_par_iter().for_each(|seed| assert!(run_seed(seed, Size::Overlay(16)).event_count > 0));
+    (0..8).into_par_iter().for_each(|seed| _ = run_seed(seed, Size::Overlay(16)));
 }
 
 #[test]

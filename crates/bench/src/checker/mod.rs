@@ -44,7 +44,7 @@ pub struct CheckReport {
 
 impl CheckReport {
     /// Combines the checks of two shards, which replay the same chain.
-    pub(crate) fn merge_checkers(self, other: Self) -> Self {
+    pub(crate) fn merge_reports(self, other: Self) -> Self {
         Self {
             blocks: self.blocks.max(other.blocks),
             entries: self.entries.max(other.entries),

@@ -66,7 +66,7 @@ pub(super) async fn monitor_validator(
     let address = &context.addresses[endpoint];
     let usage = ValidatorUsage { address: address.clone(), is_complete: true, ..ValidatorUsage::default() };
     let mut record = ValidatorRecord { usage, ..ValidatorRecord::default() };
-    let mut connection = Endpoint::open_connections(address).await.ok().map(|endpoint| endpoint.connection);
+    let mut connection = Endpoint::open_connection(address).await.ok().map(|endpoint| endpoint.connection);
     let mut previous_status: Option<Status> = None;
     let mut is_stopped = false;
     while !is_stopped {
@@ -77,7 +77,7 @@ pub(super) async fn monitor_validator(
                 let open = open.with_timeout(Duration::from_secs(3));
                 open.call(&GetStatus {}).await.ok().map(|response| (open, response.value))
             }
-            None => Endpoint::open_connections(address)
+            None => Endpoint::open_connection(address)
                 .await
                 .ok()
                 .map(|endpoint| (endpoint.connection, endpoint.status)),

@@ -210,7 +210,7 @@ fn build_target(arguments: &Arguments) -> anyhow::Result<Target> {
         repeat_interval_transactions: arguments.fault_repeat,
     };
     #[cfg(feature = "fault-injection")]
-    faults.validate_fault(validator_count)?;
+    faults.validate_counts(validator_count)?;
     mesa_testnet::remove_clusters_on_interrupt()?;
     Ok(Target::Local {
         program: std::env::current_exe()?,

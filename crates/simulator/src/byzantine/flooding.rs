@@ -9,11 +9,11 @@ use rand::Rng;
 use super::{Behavior, Context, Transmission};
 use crate::network::Packet;
 
-const JUNK_BLOCK_COUNT: u64 = 6;
+const EXTRA_BLOCK_COUNT: u64 = 6;
 
 pub(super) struct Flooding;
 
-fn build_junk_messages(context: &mut Context, vote: Vote) -> Vec<Message> {
+fn build_irrelevant_messages(context: &mut Context, vote: Vote) -> Vec<Message> {
     let slot = Slot(
         vote.slot.0.saturating_add(context.random.random::<u64>() >> context.random.random_range(0..64)),
     );
@@ -33,20 +33,25 @@ fn build_junk_messages(context: &mut Context, vote: Vote) -> Vec<Message> {
 }
 
 impl Behavior for Flooding {
-    fn rewrite(&mut self, context: &mut Context, transmission: Transmission) -> Vec<Transmission> {
+    fn rewrite_transmission(
+        &mut self,
+        context: &mut Context,
+        transmission: Transmission,
+    ) -> Vec<Transmission> {
         let mut transmissions = vec![transmission.clone()];
         match (&transmission.packet, transmission.to) {
             (Packet::Messages(messages), None) => {
                 for message in messages.iter() {
                     if let Message::Vote(signed) = message {
-                        transmissions
-                            .push(transmission.with_messages(build_junk_messages(context, signed.statement)));
+                        transmissions.push(
+                            transmission.with_messages(build_irrelevant_messages(context, signed.statement)),
+                        );
                     }
                 }
             }
             (Packet::Proposal(original), None) => {
                 let header = *original.block.get_header();
-                for index in 1..=JUNK_BLOCK_COUNT {
+                for index in 1..=EXTRA_BLOCK_COUNT {
                     let parent_id =
                         if index % 2 == 0 { header.parent_id } else { BlockId(context.random.random()) };
                     let header =

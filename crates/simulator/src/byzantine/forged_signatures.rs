@@ -60,7 +60,11 @@ fn forge_from_vote(context: &mut Context, vote: Vote) -> Message {
 }
 
 impl Behavior for ForgedSignatures {
-    fn rewrite(&mut self, context: &mut Context, transmission: Transmission) -> Vec<Transmission> {
+    fn rewrite_transmission(
+        &mut self,
+        context: &mut Context,
+        transmission: Transmission,
+    ) -> Vec<Transmission> {
         let Packet::Messages(messages) = &transmission.packet else { return vec![transmission] };
         let rewrite_message = |message: &Message| match message {
             Message::Ack(signed) => Message::Ack(forge_signature(context, signed.statement)),

@@ -14,7 +14,11 @@ static OVERSIZED_ENTRY: [u8; 17_000] = [0; 17_000];
 pub(super) struct InvalidBlocks;
 
 impl Behavior for InvalidBlocks {
-    fn rewrite(&mut self, context: &mut Context, transmission: Transmission) -> Vec<Transmission> {
+    fn rewrite_transmission(
+        &mut self,
+        context: &mut Context,
+        transmission: Transmission,
+    ) -> Vec<Transmission> {
         let Packet::Proposal(original) = &transmission.packet else { return vec![transmission] };
         let (mut header, mut payload) = (*original.block.get_header(), original.block.get_payload().clone());
         let mut original = (**original).clone();

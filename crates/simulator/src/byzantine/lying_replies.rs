@@ -11,22 +11,26 @@ use crate::network::Packet;
 
 pub(super) struct LyingReplies;
 
-fn choose_number(context: &mut Context, truth: u64) -> u64 {
-    *[0, truth, truth / 2, truth.saturating_add(5), u64::MAX].choose(context.random).unwrap_or(&truth)
+fn choose_false_value(context: &mut Context, actual: u64) -> u64 {
+    *[0, actual, actual / 2, actual.saturating_add(5), u64::MAX].choose(context.random).unwrap_or(&actual)
 }
 
 impl Behavior for LyingReplies {
-    fn rewrite(&mut self, context: &mut Context, transmission: Transmission) -> Vec<Transmission> {
+    fn rewrite_transmission(
+        &mut self,
+        context: &mut Context,
+        transmission: Transmission,
+    ) -> Vec<Transmission> {
         let Packet::Messages(messages) = &transmission.packet else { return vec![transmission] };
         let rewrite_message = |message: &Message| match message {
             Message::RootReply { nonce, root_height } => {
-                Message::RootReply { nonce: *nonce, root_height: choose_number(context, *root_height) }
+                Message::RootReply { nonce: *nonce, root_height: choose_false_value(context, *root_height) }
             }
             Message::RangeReply(reply) => Message::RangeReply(RangeReply {
                 first_height: reply.first_height,
-                block_count: choose_number(context, reply.block_count),
-                first_stored_height: choose_number(context, reply.first_stored_height),
-                tip_height: choose_number(context, reply.tip_height),
+                block_count: choose_false_value(context, reply.block_count),
+                first_stored_height: choose_false_value(context, reply.first_stored_height),
+                tip_height: choose_false_value(context, reply.tip_height),
             }),
             // Hides all progress, and presents its own signature as the requester's.
             Message::RestartReply(reply) => {

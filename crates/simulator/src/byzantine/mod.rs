@@ -68,7 +68,7 @@ impl BehaviorKind {
     ];
 
     /// Sets the behavior's switches in the core, or returns its filter.
-    pub(crate) fn activate(self, faults: &mut Faults) -> Option<Box<dyn Behavior>> {
+    pub(crate) fn install_behavior(self, faults: &mut Faults) -> Option<Box<dyn Behavior>> {
         match self {
             Self::Twin => {}
             Self::Equivocation => faults.equivocate = true,
@@ -133,5 +133,9 @@ impl Context<'_> {
 
 /// Replaces each outgoing packet with any number of others.
 pub(crate) trait Behavior {
-    fn rewrite(&mut self, context: &mut Context, transmission: Transmission) -> Vec<Transmission>;
+    fn rewrite_transmission(
+        &mut self,
+        context: &mut Context,
+        transmission: Transmission,
+    ) -> Vec<Transmission>;
 }

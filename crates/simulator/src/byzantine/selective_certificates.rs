@@ -9,7 +9,11 @@ use crate::network::{Packet, draw_duration};
 pub(super) struct SelectiveCertificates;
 
 impl Behavior for SelectiveCertificates {
-    fn rewrite(&mut self, context: &mut Context, transmission: Transmission) -> Vec<Transmission> {
+    fn rewrite_transmission(
+        &mut self,
+        context: &mut Context,
+        transmission: Transmission,
+    ) -> Vec<Transmission> {
         let (Packet::Messages(messages), None) = (&transmission.packet, transmission.to) else {
             return vec![transmission];
         };

@@ -19,7 +19,11 @@ pub(super) struct SplitProposals {
 }
 
 impl Behavior for SplitProposals {
-    fn rewrite(&mut self, context: &mut Context, transmission: Transmission) -> Vec<Transmission> {
+    fn rewrite_transmission(
+        &mut self,
+        context: &mut Context,
+        transmission: Transmission,
+    ) -> Vec<Transmission> {
         let (Packet::Proposal(original), None) = (&transmission.packet, transmission.to) else {
             return vec![transmission];
         };

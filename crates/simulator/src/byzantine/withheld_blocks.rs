@@ -9,11 +9,16 @@ use crate::network::{Packet, draw_duration};
 pub(super) struct WithheldBlocks;
 
 impl Behavior for WithheldBlocks {
-    fn rewrite(&mut self, context: &mut Context, transmission: Transmission) -> Vec<Transmission> {
+    fn rewrite_transmission(
+        &mut self,
+        context: &mut Context,
+        transmission: Transmission,
+    ) -> Vec<Transmission> {
         match (&transmission.packet, transmission.to) {
             (Packet::Proposal(_), Some(_)) => Vec::new(),
             (Packet::Proposal(_), None) => {
                 let max_delay = from_millis(if context.random.random_bool(0.3) { 300 } else { 0 });
+                let validators = context.iter_validators();
                 let send = |to| {
                     let delay = draw_duration(context.random, max_delay);
                     context.random.random_bool(0.7).then(|| Transmission {
@@ -22,10 +27,7 @@ impl Behavior for WithheldBlocks {
                         ..transmission.clone()
                     })
                 };
-                (0..context.authenticator.validator_count as u16)
-                    .map(mesa_types::ValidatorId)
-                    .filter_map(send)
-                    .collect()
+                validators.filter_map(send).collect()
             }
             _ => vec![transmission],
         }

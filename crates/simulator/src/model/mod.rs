@@ -107,7 +107,7 @@ fn explore_tree(
     while let Some(&(state, ..)) = visited.get(index)
         && counterexample.get().is_none()
     {
-        let confirmed = find_quorums(state.map(|id| table.get(id).signed.votes));
+        let confirmed = find_quorums(state.map(|id| table.get_observation(id).signed.votes));
         let settled = if bounds.finalization { universe.get_roots(confirmed) } else { confirmed };
         settled_state_count += usize::from(settled & !1 != 0);
         if universe.has_conflict(settled) {
@@ -149,7 +149,7 @@ fn build_environment(
     state: GlobalState,
     position: usize,
 ) -> Environment {
-    let observations = state.map(|id| table.get(id));
+    let observations = state.map(|id| table.get_observation(id));
     // Certificates below the end of the prefix lie on every fork, so they are left out.
     let prefix_interior = (1u16 << bounds.prefix) - 1;
     let certified =

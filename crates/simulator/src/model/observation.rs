@@ -50,12 +50,12 @@ impl<'a> ObservationTable<'a> {
         table
     }
 
-    pub fn get(&self, id: ObservationId) -> Observation {
+    pub fn get_observation(&self, id: ObservationId) -> Observation {
         self.sets[id as usize].0
     }
 
     fn observe_state(&self, id: LocalId) -> Observation {
-        let Local { signed, restart_count, wipe_count, reply, .. } = *self.states.get(id);
+        let Local { signed, restart_count, wipe_count, reply, .. } = *self.states.get_state(id);
         Observation {
             signed,
             restart_count,
@@ -87,7 +87,7 @@ impl<'a> ObservationTable<'a> {
                 for action in self.list_actions(local, &environment) {
                     let next = self.states.apply_action(local, action);
                     // A validator that waits for more replies is the same as one that takes no further step.
-                    if self.states.get(next).lacks_replies || !reached.insert(next) {
+                    if self.states.get_state(next).lacks_replies || !reached.insert(next) {
                         continue;
                     }
                     let after = self.observe_state(next);
@@ -106,7 +106,7 @@ impl<'a> ObservationTable<'a> {
     }
 
     fn list_actions(&self, id: LocalId, environment: &Environment) -> Vec<Action> {
-        let (local, universe) = (self.states.get(id), self.states.universe);
+        let (local, universe) = (self.states.get_state(id), self.states.universe);
         let mut actions = Vec::new();
         let mut add = |is_enabled: bool, action| actions.extend(is_enabled.then_some(action));
         for block in 0..universe.count_blocks() {

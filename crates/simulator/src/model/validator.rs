@@ -126,7 +126,7 @@ impl<'a> StateTable<'a> {
         table
     }
 
-    pub fn get(&self, id: LocalId) -> &Local {
+    pub fn get_state(&self, id: LocalId) -> &Local {
         &self.locals[id as usize]
     }
 
@@ -134,7 +134,7 @@ impl<'a> StateTable<'a> {
         if let Some(next_id) = self.transitions.get(&(id, action)) {
             return *next_id;
         }
-        let mut local = self.get(id).clone();
+        let mut local = self.get_state(id).clone();
         self.perform_action(&mut local, action);
         let next_id = self.intern_state(local);
         self.transitions.insert((id, action), next_id);
@@ -165,7 +165,7 @@ impl<'a> StateTable<'a> {
         let universe = self.universe;
         let build_input = |block| Input::Proposal { from: ADVERSARY, proposal: universe.get_proposal(block) };
         match action {
-            Action::DeliverBlock { block } => self.run(local, build_input(block), true),
+            Action::DeliverBlock { block } => self.apply_input(local, build_input(block), true),
             Action::DeliverCertificate { block } => {
                 self.deliver_message(local, Message::Certificate(Arc::new(universe.build_certificate(block))))
             }
@@ -181,7 +181,7 @@ impl<'a> StateTable<'a> {
                 self.restart_core(local, [Some((0, 0)); 2]);
             }
             Action::CrashBeforeFsync { block } => {
-                self.run(local, build_input(block), false);
+                self.apply_input(local, build_input(block), false);
                 self.perform_action(local, Action::Restart);
             }
             Action::Wipe { replies } => {
@@ -215,10 +215,10 @@ impl<'a> StateTable<'a> {
         local.stored = local.durable_blocks;
         for block in 1..self.universe.count_blocks() {
             if local.stored & 1 << block != 0 {
-                self.run(local, Input::StoredProposal(self.universe.get_proposal(block)), true);
+                self.apply_input(local, Input::StoredProposal(self.universe.get_proposal(block)), true);
             }
         }
-        self.run(local, Input::ReplayFinished, true);
+        self.apply_input(local, Input::ReplayFinished, true);
         let replies =
             (1..).map(ValidatorId).zip(replies.into_iter().chain([Some((0, 0))])).filter(|_| !was_recovering);
         for (from, (block, window)) in replies.filter_map(|(from, reply)| Some((from, reply?))) {
@@ -229,21 +229,25 @@ impl<'a> StateTable<'a> {
                     .then(|| Arc::new(self.universe.build_timeout_certificate(window, block))),
                 history: SignedHistory::default(),
             };
-            self.run(local, Input::Message { from, message: Message::RestartReply(Arc::new(reply)) }, true);
+            self.apply_input(
+                local,
+                Input::Message { from, message: Message::RestartReply(Arc::new(reply)) },
+                true,
+            );
         }
     }
 
     fn fire_timer(&self, local: &mut Local) {
         local.now += TIMER_STEP;
-        self.run(local, Input::Tick, true);
+        self.apply_input(local, Input::Tick, true);
     }
 
     fn deliver_message(&self, local: &mut Local, message: Message) {
-        self.run(local, Input::Message { from: ADVERSARY, message }, true);
+        self.apply_input(local, Input::Message { from: ADVERSARY, message }, true);
     }
 
     /// Applies `input`, and answers executions and, if `can_sync`, fsyncs at once.
-    fn run(&self, local: &mut Local, input: Input, can_sync: bool) {
+    fn apply_input(&self, local: &mut Local, input: Input, can_sync: bool) {
         local.core.handle_input(local.now, input);
         while let Some(output) = local.core.poll_output() {
             match output {
