@@ -72,7 +72,7 @@ impl ExecutorPair {
             assert!(
                 receipt.as_bytes() == audited,
                 "slot {slot}, entry {index}: {:?}\nprimary: {:?}\nauditor: {:?}",
-                prepared.as_entries().get(index),
+                prepared.iter_entries().nth(index),
                 describe_receipt(receipt),
                 ReceiptView::decode_prefix(&mut audited).map(describe_receipt),
             );

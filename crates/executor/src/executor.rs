@@ -107,14 +107,19 @@ impl Executor {
         prepared: &PreparedBlock,
         segments: &[Segment],
     ) -> Result<ExecutionOutput, CostLimitReached> {
-        let (slot, entries) = (prepared.block.get_header().slot, &prepared.entries);
+        let slot = prepared.block.get_header().slot;
         self.state.begin_block(&prepared.write_set);
-        let mut output = ExecutionOutput::with_capacity(entries.len());
-        for segment in segments {
-            self.run_serially(slot, &entries[output.receipts.len()..segment.range.start], &mut output);
-            run_segment(&self.state, slot, entries, segment, &mut output)?;
+        let mut output = ExecutionOutput::with_capacity(prepared.block.get_entry_count());
+        // A block that has segments has one batch.
+        for entries in &prepared.batches {
+            let mut index = 0;
+            for segment in segments {
+                self.run_serially(slot, &entries[index..segment.range.start], &mut output);
+                run_segment(&self.state, slot, entries, segment, &mut output)?;
+                index = segment.range.end;
+            }
+            self.run_serially(slot, &entries[index..], &mut output);
         }
-        self.run_serially(slot, &entries[output.receipts.len()..], &mut output);
         Ok(output)
     }
 

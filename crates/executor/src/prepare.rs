@@ -1,22 +1,34 @@
 //! The stateless stage: decoding, signature checks, the write set and the schedule.
 
-use mesa_crypto::{SignatureCheck, verify_signatures};
+use std::sync::Arc;
+
+use mesa_crypto::{SignatureCheck, hash_keyed_inputs, verify_signatures};
 use mesa_ledger::{Entry, WriteSet};
-use mesa_types::{Block, ChainId, SigningDomain, Transaction};
+use mesa_types::{Block, ChainId, SigningDomain, Transaction, TransactionId};
+use parking_lot::Mutex;
 
-use crate::schedule::{Schedule, Strategy};
+use crate::schedule::{Schedule, Strategy, estimate_total_duration_ns};
 
-/// Each batch has a fixed cost of about 60 us, and the cost per signature stops falling at about 1,024.
-const MIN_BATCH_ENTRIES: usize = 256;
-const MAX_BATCH_ENTRIES: usize = 1024;
+/// Each batch has a fixed cost of about 200 us. Repeated keys lower the cost per signature up to the maximum.
+const MIN_BATCH_ENTRIES: usize = 384;
+const MAX_BATCH_ENTRIES: usize = 4096;
 
 /// A block that is ready to execute on any state.
 pub struct PreparedBlock {
     pub(crate) block: Block,
-    pub(crate) entries: Vec<Entry>,
+    /// The entries in block order. If there is a schedule, they are in one batch.
+    pub(crate) batches: Vec<Vec<Entry>>,
     pub(crate) write_set: WriteSet,
     /// `None` if the block runs serially.
     pub(crate) schedule: Option<Schedule>,
+}
+
+/// Consecutive entries, with everything that one worker computes while they are in its cache.
+#[derive(Default)]
+struct Batch {
+    entries: Vec<Entry>,
+    write_set: WriteSet,
+    serial_ns: u64,
 }
 
 impl PreparedBlock {
@@ -25,34 +37,72 @@ impl PreparedBlock {
         Self::with_verifier(chain_id, block, strategy, verify_signatures)
     }
 
-    /// Like [`Self::new`], but `verify` returns the verdict of each signature. A validator must not use it;
-    /// it serves soak tests, fuzzing and fault injection.
+    /// Like [`Self::new`], but `verify` returns the verdict of each signature. It serves soak tests, fuzzing and
+    /// fault injection.
     pub fn with_verifier(
         chain_id: &ChainId,
         block: Block,
         strategy: Strategy,
         verify: impl Fn(&[SignatureCheck]) -> Vec<bool> + Sync,
     ) -> Self {
-        let encoded_entries: Vec<&[u8]> = block.iter_entries().collect();
-        let mut entries = vec![Entry::new_malformed(0); encoded_entries.len()];
-        let batch_count = (entries.len() / MIN_BATCH_ENTRIES)
-            .clamp(1, rayon::current_num_threads())
-            .max(entries.len().div_ceil(MAX_BATCH_ENTRIES));
-        if batch_count == 1 {
-            check_batch(chain_id, &encoded_entries, &mut entries, &verify);
-        } else {
-            let batch_size = entries.len().div_ceil(batch_count);
-            // Jobs queued from outside the pool run in FIFO order, and no worker waits for another.
-            rayon::in_place_scope(|scope| {
-                for (encoded, decoded) in
-                    encoded_entries.chunks(batch_size).zip(entries.chunks_mut(batch_size))
-                {
-                    scope.spawn(|_| check_batch(chain_id, encoded, decoded, &verify));
+        let (mut prepared, thread_count) = (None, rayon::current_num_threads());
+        let store_result = |block| prepared = Some(block);
+        rayon::in_place_scope(|scope| {
+            Self::spawn_batches(scope, chain_id, &block, strategy, thread_count, &verify, store_result);
+        });
+        prepared.expect("the scope waits for its last batch")
+    }
+
+    /// Like [`Self::with_verifier`], but it only queues batches for `thread_count` threads on `scope`. The worker
+    /// that ends last calls `finish`. A validator must pass [`verify_signatures`] as `verify`.
+    pub fn spawn_batches<'scope>(
+        scope: &rayon::Scope<'scope>,
+        chain_id: &'scope ChainId,
+        block: &'scope Block,
+        strategy: Strategy,
+        thread_count: usize,
+        verify: &'scope (impl Fn(&[SignatureCheck]) -> Vec<bool> + Sync),
+        finish: impl FnOnce(Self) + Send + 'scope,
+    ) {
+        let (entry_count, mut encoded_entries) = (block.get_entry_count(), block.iter_entries());
+        if entry_count < MIN_BATCH_ENTRIES / 8 {
+            let batch = Batch::new(chain_id, &Vec::from_iter(encoded_entries), verify);
+            return finish(Self::from_batches(block, vec![batch], strategy));
+        }
+        let batch_count = (entry_count / MIN_BATCH_ENTRIES)
+            .clamp(1, entry_count.div_ceil(MAX_BATCH_ENTRIES).next_multiple_of(thread_count.max(1)));
+        let batches = Vec::from_iter(std::iter::repeat_with(Batch::default).take(batch_count));
+        let shared = Arc::new(Mutex::new((batches, finish)));
+        // Jobs queued from outside the pool run in FIFO order, and no worker waits for another.
+        for (index, shared) in std::iter::repeat_n(shared, batch_count).enumerate() {
+            let encoded = Vec::from_iter(encoded_entries.by_ref().take(entry_count.div_ceil(batch_count)));
+            scope.spawn(move |_| {
+                let batch = Batch::new(chain_id, &encoded, verify);
+                shared.lock().0[index] = batch;
+                if let Some((batches, finish)) = Arc::into_inner(shared).map(Mutex::into_inner) {
+                    finish(Self::from_batches(block, batches, strategy));
                 }
             });
         }
-        let (write_set, schedule) = (WriteSet::new(&entries), Schedule::new(&entries, strategy));
-        Self { block, entries, write_set, schedule }
+    }
+
+    fn from_batches(block: &Block, batches: Vec<Batch>, strategy: Strategy) -> Self {
+        let serial_ns = batches.iter().map(|batch| batch.serial_ns).sum();
+        let (batches, write_sets): (_, Vec<_>) =
+            batches.into_iter().map(|batch| (batch.entries, batch.write_set)).unzip();
+        let write_set = WriteSet::merge_sets(write_sets);
+        let mut prepared = Self { block: block.clone(), batches, write_set, schedule: None };
+        if strategy.selects_scheduler(block.get_entry_count(), serial_ns, 0) {
+            prepared.build_schedule(strategy);
+        }
+        prepared
+    }
+
+    fn build_schedule(&mut self, strategy: Strategy) {
+        let mut entries = Vec::with_capacity(self.block.get_entry_count());
+        self.batches.drain(..).for_each(|batch| entries.extend(batch));
+        self.schedule = Schedule::new(&entries, strategy);
+        self.batches.push(entries);
     }
 
     /// Returns the block.
@@ -60,50 +110,67 @@ impl PreparedBlock {
         &self.block
     }
 
-    /// Returns the decoded entries.
-    pub fn as_entries(&self) -> &[Entry] {
-        &self.entries
+    /// Iterates over the decoded entries.
+    pub fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.batches.iter().flatten()
     }
 
     /// Replaces the schedule with one that grants a transaction its locks before a conflicting earlier one.
     #[cfg(feature = "fault-injection")]
     pub fn inject_scheduler_race(&mut self) {
-        self.schedule = Schedule::new(&self.entries, Strategy::Parallel);
+        self.build_schedule(Strategy::Parallel);
         if let Some(schedule) = &mut self.schedule {
-            schedule.inject_race(&self.entries);
+            schedule.inject_race(&self.batches[0]);
         }
     }
 }
 
-fn check_batch(
-    chain_id: &ChainId,
-    encoded_entries: &[&[u8]],
-    entries: &mut [Entry],
-    verify: impl Fn(&[SignatureCheck]) -> Vec<bool>,
-) {
-    let mut checks = Vec::with_capacity(entries.len());
-    let mut entry_indexes = Vec::with_capacity(entries.len());
-    for (index, encoded) in encoded_entries.iter().enumerate() {
-        let Ok(transaction) = Transaction::decode(encoded) else {
-            entries[index] = Entry::new_malformed(encoded.len());
-            continue;
-        };
-        let id = transaction.compute_id(chain_id);
-        checks.extend(transaction.authorizations.iter().map(|authorization| SignatureCheck {
-            public_key: authorization.public_key,
-            signature: authorization.signature,
-            domain: SigningDomain::Transaction,
-            digest: id.0,
-        }));
-        entry_indexes.resize(checks.len(), index);
-        entries[index] = Entry::new(id, transaction);
-    }
-    if checks.is_empty() {
-        return;
-    }
-    let verdicts = verify(&checks);
-    assert_eq!(verdicts.len(), checks.len(), "the verifier returns one verdict per signature");
-    for (index, _) in entry_indexes.into_iter().zip(verdicts).filter(|(_, is_valid)| !is_valid) {
-        entries[index].reject_signature();
+impl Batch {
+    fn new(
+        chain_id: &ChainId,
+        encoded_entries: &[&[u8]],
+        verify: impl Fn(&[SignatureCheck]) -> Vec<bool>,
+    ) -> Self {
+        let mut entries = Vec::with_capacity(encoded_entries.len());
+        let mut bodies = Vec::with_capacity(encoded_entries.len());
+        // The index and the authorizations of each well-formed entry.
+        let mut signed_entries = Vec::with_capacity(encoded_entries.len());
+        for encoded in encoded_entries {
+            entries.push(match Transaction::decode(encoded) {
+                Ok(transaction) => {
+                    bodies.push(transaction.body_bytes);
+                    signed_entries.push((entries.len(), transaction.authorizations));
+                    Entry::new(TransactionId::ZERO, transaction)
+                }
+                Err(_) => Entry::new_malformed(encoded.len()),
+            });
+        }
+        let signature_count = signed_entries.iter().map(|(_, authorizations)| authorizations.len()).sum();
+        let mut checks = Vec::with_capacity(signature_count);
+        for ((index, authorizations), id) in
+            signed_entries.iter().zip(hash_keyed_inputs(&chain_id.0, &bodies))
+        {
+            entries[*index].id = TransactionId(id.0);
+            checks.extend(authorizations.iter().map(|authorization| SignatureCheck {
+                public_key: authorization.public_key,
+                signature: authorization.signature,
+                domain: SigningDomain::Transaction,
+                digest: id.0,
+            }));
+        }
+        // The signature checks evict the entries from the cache, so this comes first.
+        let (mut write_set, serial_ns) = (WriteSet::new(&entries), estimate_total_duration_ns(&entries));
+        let verdicts = if checks.is_empty() { Vec::new() } else { verify(&checks) };
+        assert_eq!(verdicts.len(), checks.len(), "the verifier returns one verdict per signature");
+        if verdicts.contains(&false) {
+            let mut remaining = verdicts.as_slice();
+            for (index, authorizations) in signed_entries {
+                if remaining.split_off(..authorizations.len()).is_none_or(|own| own.contains(&false)) {
+                    entries[index].reject_signature();
+                }
+            }
+            write_set = WriteSet::new(&entries);
+        }
+        Self { entries, write_set, serial_ns }
     }
 }

@@ -37,6 +37,20 @@ pub enum Strategy {
     Parallel,
 }
 
+impl Strategy {
+    /// Whether `entry_count` entries, with an estimated serial duration of `serial_ns` and a longest dependency
+    /// chain of `critical_path_ns`, run through the scheduler.
+    pub(crate) fn selects_scheduler(self, entry_count: usize, serial_ns: u64, critical_path_ns: u64) -> bool {
+        let overhead_ns = PARALLEL_FIXED_COST_NS + PARALLEL_COST_PER_ENTRY_NS * entry_count as u64;
+        let worker_ns = critical_path_ns + serial_ns / count_execution_threads() as u64;
+        match self {
+            Self::Auto => overhead_ns + PARALLEL_SLOWDOWN * worker_ns < serial_ns,
+            Self::Serial => false,
+            Self::Parallel => entry_count > 1,
+        }
+    }
+}
+
 /// Consecutive entries, none of which writes the registry, that run in parallel.
 pub(crate) struct Segment {
     pub(crate) range: Range<usize>,
@@ -71,9 +85,6 @@ pub(crate) struct Schedule(pub(crate) Vec<Segment>);
 impl Schedule {
     /// Returns `None` if the whole block is to run serially.
     pub(crate) fn new(entries: &[Entry], strategy: Strategy) -> Option<Self> {
-        if strategy == Strategy::Serial {
-            return None;
-        }
         let thread_count = count_execution_threads() as u64;
         let is_barrier =
             |entry: &Entry| entry.as_transaction().is_some_and(VerifiedTransaction::writes_registry);
@@ -81,15 +92,9 @@ impl Schedule {
         let segments = entries.split(is_barrier).filter_map(|run| {
             let range = start..start + run.len();
             start = range.end + 1;
-            let serial_ns: u64 = run.iter().map(|entry| u64::from(estimate_duration_ns(entry))).sum();
-            let overhead_ns = PARALLEL_FIXED_COST_NS + PARALLEL_COST_PER_ENTRY_NS * run.len() as u64;
-            let is_selected = |critical_path_ns: u64| match strategy {
-                Strategy::Parallel => run.len() > 1,
-                _ => {
-                    overhead_ns + PARALLEL_SLOWDOWN * (critical_path_ns + serial_ns / thread_count)
-                        < serial_ns
-                }
-            };
+            let serial_ns = estimate_total_duration_ns(run);
+            let is_selected =
+                |critical_path_ns| strategy.selects_scheduler(run.len(), serial_ns, critical_path_ns);
             let entry_indexes = range.start as u32..range.end as u32;
             (is_selected(0).then(|| Segment::new(entries, range, entry_indexes.collect(), thread_count)))
                 .filter(|segment| is_selected(segment.graph.compute_critical_path(&segment.weights)))
@@ -112,6 +117,10 @@ impl Schedule {
             }
         }
     }
+}
+
+pub(crate) fn estimate_total_duration_ns(entries: &[Entry]) -> u64 {
+    entries.iter().map(|entry| u64::from(estimate_duration_ns(entry))).sum()
 }
 
 /// Estimates the serial execution time of `entry`. The figures come from the executor benchmark.

@@ -4,16 +4,16 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use mesa_executor::Strategy;
+use mesa_executor::{PreparedBlock, Strategy};
 use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, Block, BlockId, ExecutedBlock};
 use parking_lot::Mutex;
 
-use crate::executors::{Executors, Outcome};
+use crate::executors::{CONCURRENT_ENTRY_COUNT, Executors, Outcome, RunningBlock};
 use crate::guard::{GuardConfig, GuardEvent};
 use crate::incident::Incident;
 use crate::status::{GuardStatus, to_microseconds};
-use crate::verification::{VerifiedBlock, Verifier};
+use crate::verification::{Verification, Verifier, measure_duration};
 
 /// Why the guard stops.
 pub(crate) type HaltReason = String;
@@ -25,7 +25,7 @@ struct RetainedBlock {
 }
 
 pub(crate) struct Engine {
-    config: GuardConfig,
+    pub(crate) config: GuardConfig,
     pub(crate) verifier: Verifier,
     pub(crate) executors: Executors,
     /// The executed blocks above the finalized one, on every fork. Consensus bounds their number.
@@ -43,7 +43,7 @@ impl Engine {
         executors: Executors,
         emit: Box<dyn FnMut(GuardEvent) + Send>,
     ) -> Self {
-        let executed_slot = mesa_types::Slot(executors.auditor.get_head().slot);
+        let executed_slot = mesa_types::Slot(executors.auditor.lock().get_head().slot);
         Self {
             config,
             verifier,
@@ -56,9 +56,13 @@ impl Engine {
         }
     }
 
+    pub(crate) fn is_halted(&self) -> bool {
+        self.status.lock().halt_reason.is_some()
+    }
+
     /// Runs `operation` unless the guard has halted, and halts if it fails.
     pub(crate) fn run_operation(&mut self, operation: impl FnOnce(&mut Self) -> Result<(), HaltReason>) {
-        if self.status.lock().halt_reason.is_none()
+        if !self.is_halted()
             && let Err(reason) = operation(self)
         {
             self.status.lock().halt_reason = Some(reason.clone());
@@ -66,31 +70,67 @@ impl Engine {
         }
     }
 
-    pub(crate) fn execute_block(&mut self, verified: VerifiedBlock) -> Result<(), HaltReason> {
-        let block = verified.prepared.as_block();
-        let (block_id, parent_id) = (block.get_id(), block.get_header().parent_id);
+    /// Starts a block on any fork while none is running. Returns `None` if it needs no execution.
+    pub(crate) fn switch_and_start_block(
+        &mut self,
+        verification: Verification,
+    ) -> Result<Option<RunningBlock>, HaltReason> {
+        let (block_id, parent_id) = (verification.block.get_id(), verification.block.get_header().parent_id);
         if let Some(retained) = self.blocks.get(&block_id) {
             (self.emit)(GuardEvent::Executed(retained.executed.clone()));
         } else if self.switch_to(parent_id)? {
-            let is_serial = self.status.lock().is_serial;
-            self.run_block(verified, is_serial)?;
+            let is_inline = verification.block.get_entry_count() < CONCURRENT_ENTRY_COUNT;
+            return Ok(Some(self.start_child(verification, is_inline)));
         } else {
             (self.emit)(GuardEvent::Discarded { block_id });
+        }
+        Ok(None)
+    }
+
+    /// Whether `block` may start while `last_running` and its ancestors are running.
+    pub(crate) fn may_overlap(&self, block: &Block, last_running: &Block) -> bool {
+        #[cfg(feature = "fault-injection")]
+        if self.faults.requires_earlier_outcomes() {
+            return false;
+        }
+        block.get_header().parent_id == last_running.get_id() && !self.blocks.contains_key(&block.get_id())
+    }
+
+    /// Starts a child of the last started block.
+    pub(crate) fn start_child(&mut self, verification: Verification, is_inline: bool) -> RunningBlock {
+        let is_serial = self.status.lock().is_serial;
+        let options = self.build_options(&verification.block, is_serial);
+        self.executors.start_block(verification, options, is_inline)
+    }
+
+    #[cfg(not(feature = "fault-injection"))]
+    fn build_options(&self, _block: &Block, is_serial: bool) -> crate::executors::RunOptions {
+        crate::executors::RunOptions { is_serial }
+    }
+
+    /// Whether `block_id` is an ancestor of `block` that is agreed and not finalized.
+    pub(crate) fn is_agreed_ancestor(&self, block_id: BlockId, block: &Block) -> bool {
+        let get_parent =
+            |child: &&Block| Some(&self.blocks.get(&child.get_header().parent_id)?.executed.block);
+        std::iter::successors(get_parent(&block), get_parent).any(|ancestor| ancestor.get_id() == block_id)
+    }
+
+    /// Finalizes a block on any fork while none is running.
+    pub(crate) fn finalize_block(&mut self, block_id: BlockId) -> Result<(), HaltReason> {
+        if self.blocks.contains_key(&block_id)
+            && (self.executors.contains_block(block_id) || self.switch_to(block_id)?)
+        {
+            self.finalize_ancestor(block_id);
+            self.executors.apply_finalization();
         }
         Ok(())
     }
 
-    pub(crate) fn finalize_block(&mut self, block_id: BlockId) -> Result<(), HaltReason> {
-        let Some(height) =
-            self.blocks.get(&block_id).map(|retained| retained.executed.block.get_header().height)
-        else {
-            return Ok(());
-        };
-        if self.executors.primary.contains_block(block_id) || self.switch_to(block_id)? {
-            self.executors.finalize_block(block_id);
-            self.blocks.retain(|_, retained| retained.executed.block.get_header().height > height);
-        }
-        Ok(())
+    /// Finalizes a retained block on the executors' chain. Its descendants may be running.
+    pub(crate) fn finalize_ancestor(&mut self, block_id: BlockId) {
+        let height = self.blocks[&block_id].executed.block.get_header().height;
+        self.executors.defer_finalization(block_id);
+        self.blocks.retain(|_, retained| retained.executed.block.get_header().height > height);
     }
 
     /// Rule H2: re-runs a block without the scheduler because another validator dissents.
@@ -99,7 +139,7 @@ impl Engine {
             (self.emit)(GuardEvent::Discarded { block_id });
             return Ok(());
         };
-        let (executed, tip_id) = (executed.clone(), self.executors.primary.get_tip().block_id);
+        let (executed, tip_id) = (executed.clone(), self.executors.get_tip_id());
         if !is_settled {
             if !self.switch_to(executed.block.get_header().parent_id)? {
                 (self.emit)(GuardEvent::Discarded { block_id });
@@ -113,19 +153,19 @@ impl Engine {
     }
 
     pub(crate) fn prove_account(&self, account_id: AccountId) -> Option<AccountProof> {
-        let primary = &self.executors.primary;
+        let primary = self.executors.primary.lock();
         primary.as_state().prove_account(account_id, *primary.get_tip()).filter(AccountProof::verify)
     }
 
     /// Makes `block_id` the tip of both executors. Returns false if it does not descend from the finalized block.
     fn switch_to(&mut self, block_id: BlockId) -> Result<bool, HaltReason> {
         let (mut ancestor_id, mut branch) = (block_id, Vec::new());
-        while !self.executors.primary.contains_block(ancestor_id) {
+        while !self.executors.contains_block(ancestor_id) {
             let Some(retained) = self.blocks.get(&ancestor_id) else { return Ok(false) };
             ancestor_id = retained.executed.block.get_header().parent_id;
             branch.push(retained.executed.block.clone());
         }
-        if ancestor_id != self.executors.primary.get_tip().block_id {
+        if ancestor_id != self.executors.get_tip_id() {
             self.executors.roll_back_to(ancestor_id);
             self.status.lock().rollback_count += 1;
         }
@@ -135,25 +175,31 @@ impl Engine {
 
     /// Runs a retained child of the tip again, from its bytes and without the scheduler.
     fn rerun_block(&mut self, block: &Block) -> Result<(), HaltReason> {
-        self.run_block(self.verifier.verify_block(block, Strategy::Serial, Instant::now()), true)
+        let verification = self.verifier.verify_block(block.clone(), Strategy::Serial, Instant::now());
+        let options = self.build_options(block, true);
+        let running = self.executors.start_block(
+            verification,
+            options,
+            block.get_entry_count() < CONCURRENT_ENTRY_COUNT,
+        );
+        self.conclude_block(running.wait_for_outcome())
     }
 
-    /// Runs a child of the tip on both executors. This is the only path to an `Executed` event.
-    fn run_block(&mut self, verified: VerifiedBlock, is_serial: bool) -> Result<(), HaltReason> {
-        #[cfg(feature = "fault-injection")]
-        let (verified, is_serial) = self.arm_faults(verified, is_serial);
-        let mut outcome = self.executors.execute_block(&verified, is_serial);
-        let (block_id, slot) = (outcome.executed.block.get_id(), outcome.executed.block.get_header().slot);
+    /// Compares the results of a block. If they differ, no later block has run. This is the only path to an
+    /// `Executed` event with a new result.
+    pub(crate) fn conclude_block(&mut self, mut outcome: Outcome) -> Result<(), HaltReason> {
+        let block = &outcome.primary.executed.block;
+        let (block_id, slot) = (block.get_id(), block.get_header().slot);
         let is_vetoed = !outcome.is_agreed();
         #[cfg(feature = "fault-injection")]
         let is_vetoed = self.observe_faults(&outcome, is_vetoed);
         if is_vetoed {
-            self.break_tie(&verified, &mut outcome)?;
+            self.break_tie(&mut outcome)?;
         }
-        self.record_block(&verified, &outcome);
+        self.record_block(&outcome);
 
-        let result_hash = outcome.executed.result.compute_hash();
-        let executed = Arc::new(outcome.executed);
+        let result_hash = outcome.primary.executed.result.compute_hash();
+        let executed = Arc::new(outcome.primary.executed);
         let is_new = !self.blocks.contains_key(&block_id);
         let retained = self
             .blocks
@@ -176,33 +222,32 @@ impl Engine {
     }
 
     /// Vetoes the block and re-runs it serially on the primary. On success, `outcome` holds the agreed result.
-    fn break_tie(&mut self, verified: &VerifiedBlock, outcome: &mut Outcome) -> Result<(), HaltReason> {
-        let block = verified.prepared.as_block();
+    fn break_tie(&mut self, outcome: &mut Outcome) -> Result<(), HaltReason> {
+        let block = outcome.primary.executed.block.clone();
         let (slot, parent_id) = (block.get_header().slot, block.get_header().parent_id);
         let auditor_result_hash = outcome.get_auditor_hash();
         self.status.lock().veto_count += 1;
         (self.emit)(GuardEvent::Veto { block_id: block.get_id(), auditor_result_hash });
 
-        self.executors.primary.roll_back_to(parent_id);
-        let incident = Incident::new(self.verifier.chain_id, &self.executors, &verified.prepared, outcome);
+        self.executors.primary.lock().roll_back_to(parent_id);
+        let incident = Incident::new(self.verifier.chain_id, &self.executors, outcome);
         let bundle = match incident.write(&self.config.incident_directory) {
             Ok(path) => format!("incident bundle {}", path.display()),
             Err(error) => format!("the incident bundle was not written: {error}"),
         };
-        let reason = match &outcome.audit {
+        let reason = match &outcome.audit.result {
             Err(refusal) => format!("the auditor refused slot {slot}: {refusal}; {bundle}"),
             Ok(_) => {
-                let verified = self.verifier.verify_block(block, Strategy::Serial, Instant::now());
-                #[cfg(feature = "fault-injection")]
-                let (verified, _) = self.arm_faults(verified, true);
-                (outcome.executed, outcome.report) =
-                    self.executors.primary.execute_block(&verified.prepared, true);
+                let options = self.build_options(&block, true);
+                let prepared =
+                    measure_duration(|| PreparedBlock::new(&self.verifier.chain_id, block, Strategy::Serial));
+                outcome.primary = options.run_primary(&mut self.executors.primary.lock(), prepared);
                 if outcome.is_agreed() {
                     self.status.lock().is_serial = true;
                     tracing::error!(%slot, "the tie-break settled a veto; execution is now serial; {bundle}");
                     return Ok(());
                 }
-                let actual = outcome.executed.result.compute_hash();
+                let actual = outcome.primary.executed.result.compute_hash();
                 format!(
                     "a serial re-run of slot {slot} gave result_hash {actual}, \
                      expected the auditor's {auditor_result_hash}; {bundle}"
@@ -214,18 +259,18 @@ impl Engine {
         Err(reason)
     }
 
-    fn record_block(&self, verified: &VerifiedBlock, outcome: &Outcome) {
+    fn record_block(&self, Outcome { primary, audit, submit_time }: &Outcome) {
         let status = &mut *self.status.lock();
-        status.executed_slot = outcome.executed.block.get_header().slot;
+        status.executed_slot = primary.executed.block.get_header().slot;
         status.block_count += 1;
-        status.parallel_block_count += u64::from(outcome.report.is_parallel);
-        status.transaction_count += outcome.executed.block.get_entry_count() as u64;
+        status.parallel_block_count += u64::from(primary.report.is_parallel);
+        status.transaction_count += primary.executed.block.get_entry_count() as u64;
         let times = &mut status.stage_times;
-        times.primary_verify_us += to_microseconds(verified.primary_duration);
-        times.auditor_verify_us += to_microseconds(outcome.audit_times.verify);
-        times.primary_run_us += to_microseconds(outcome.report.run_duration);
-        times.primary_hash_us += to_microseconds(outcome.report.hash_duration);
-        times.auditor_execute_us += to_microseconds(outcome.audit_times.execute);
-        times.total_us += to_microseconds(verified.submit_time.elapsed());
+        times.primary_verify_us += to_microseconds(primary.verify_duration);
+        times.auditor_verify_us += to_microseconds(audit.verify_duration);
+        times.primary_run_us += to_microseconds(primary.report.run_duration);
+        times.primary_hash_us += to_microseconds(primary.report.hash_duration);
+        times.auditor_execute_us += to_microseconds(audit.execute_duration);
+        times.total_us += to_microseconds(submit_time.elapsed());
     }
 }

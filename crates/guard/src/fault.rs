@@ -4,13 +4,12 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use mesa_executor::{PreparedBlock, Strategy};
+use mesa_executor::{Executor, PreparedBlock, Strategy};
 use mesa_ledger::LedgerFault;
-use mesa_types::Slot;
+use mesa_types::{Block, ChainId, Slot};
 
 use crate::engine::Engine;
-use crate::executors::Outcome;
-use crate::verification::VerifiedBlock;
+use crate::executors::{Outcome, RunOptions};
 
 /// A cause of a wrong or late result. `docs/guard.md` lists the names that parse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,17 +101,53 @@ impl FaultInjector {
     pub(crate) fn add_fault(&mut self, fault: Fault) {
         self.0.push(ScheduledFault { fault, has_occurred: false, remaining_transactions: Some(0) });
     }
+
+    /// Whether a block's faults depend on the outcome of earlier blocks that are not vetoed. Such a block cannot
+    /// start before they have finished.
+    pub(crate) fn requires_earlier_outcomes(&self) -> bool {
+        self.0.iter().any(|scheduled| {
+            let Fault { kind, repeat_interval_transactions, .. } = scheduled.fault;
+            scheduled.remaining_transactions.is_some()
+                && (repeat_interval_transactions.is_some()
+                    || matches!(kind, FaultKind::Stall(_) | FaultKind::RemoveGate))
+        })
+    }
+}
+
+/// The faults of one block.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ArmedFaults {
+    has_scheduler_race: bool,
+    /// If set, the primary accepts every signature of this chain.
+    forged_chain_id: Option<ChainId>,
+    ledger_fault: Option<LedgerFault>,
+    pub(crate) auditor_fault: Option<mesa_auditor::Fault>,
+}
+
+impl ArmedFaults {
+    pub(crate) fn inject_into_primary(
+        self,
+        executor: &mut Executor,
+        mut prepared: PreparedBlock,
+    ) -> PreparedBlock {
+        if let Some(chain_id) = &self.forged_chain_id {
+            let block = prepared.as_block().clone();
+            prepared = PreparedBlock::with_verifier(chain_id, block, Strategy::Serial, |checks| {
+                vec![true; checks.len()]
+            });
+        }
+        if self.has_scheduler_race {
+            prepared.inject_scheduler_race();
+        }
+        executor.set_fault(self.ledger_fault);
+        prepared
+    }
 }
 
 impl Engine {
-    /// Activates the faults of the block that is about to run, and returns it with its execution mode.
-    pub(crate) fn arm_faults(
-        &mut self,
-        mut verified: VerifiedBlock,
-        mut is_serial: bool,
-    ) -> (VerifiedBlock, bool) {
-        let block = verified.prepared.as_block().clone();
-        let (mut ledger_fault, mut auditor_fault) = (None, None);
+    /// Activates the faults of the block that is about to run.
+    pub(crate) fn build_options(&self, block: &Block, mut is_serial: bool) -> RunOptions {
+        let mut faults = ArmedFaults::default();
         for scheduled in self.faults.0.iter().filter(|scheduled| scheduled.is_active(block.get_header().slot))
         {
             match scheduled.fault.kind {
@@ -121,34 +156,26 @@ impl Engine {
                         is_serial = false;
                         self.status.lock().is_serial = false;
                     }
-                    verified.prepared.inject_scheduler_race();
+                    faults.has_scheduler_race = true;
                 }
-                FaultKind::Ledger(fault) | FaultKind::Transient(fault) => ledger_fault = Some(fault),
-                FaultKind::ForgedSignature => {
-                    let (chain_id, block) = (&self.verifier.chain_id, block.clone());
-                    verified.prepared =
-                        PreparedBlock::with_verifier(chain_id, block, Strategy::Serial, |checks| {
-                            vec![true; checks.len()]
-                        });
-                }
-                FaultKind::AuditorBug => auditor_fault = Some(mesa_auditor::Fault::WrongFee),
+                FaultKind::Ledger(fault) | FaultKind::Transient(fault) => faults.ledger_fault = Some(fault),
+                FaultKind::ForgedSignature => faults.forged_chain_id = Some(self.verifier.chain_id),
+                FaultKind::AuditorBug => faults.auditor_fault = Some(mesa_auditor::Fault::WrongFee),
                 FaultKind::CreateValue => {
-                    ledger_fault = Some(LedgerFault::CreateValue);
-                    auditor_fault = Some(mesa_auditor::Fault::TransferCreatesValue);
+                    faults.ledger_fault = Some(LedgerFault::CreateValue);
+                    faults.auditor_fault = Some(mesa_auditor::Fault::TransferCreatesValue);
                 }
                 FaultKind::Stall(duration) => std::thread::sleep(duration),
                 FaultKind::RemoveGate => {}
             }
         }
-        self.executors.primary.set_fault(ledger_fault);
-        self.executors.auditor.set_fault(auditor_fault);
         // A ledger fault takes its first opportunity, which is the same everywhere only in serial order.
-        (verified, is_serial || ledger_fault.is_some())
+        RunOptions { is_serial: is_serial || faults.ledger_fault.is_some(), faults }
     }
 
     /// Retires the one-time faults that occurred in this block, and returns whether the block is vetoed.
     pub(crate) fn observe_faults(&mut self, outcome: &Outcome, is_disputed: bool) -> bool {
-        let (block, mut is_vetoed) = (&outcome.executed.block, is_disputed);
+        let (block, mut is_vetoed) = (&outcome.primary.executed.block, is_disputed);
         for scheduled in &mut self.faults.0 {
             let is_active = scheduled.is_active(block.get_header().slot);
             let has_occurred = match scheduled.fault.kind {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::Instant;
 
-use crossbeam_channel::{Receiver, Sender, TrySendError, bounded};
+use crossbeam_channel::{Sender, TrySendError, bounded};
 use mesa_executor::Strategy;
 use mesa_types::state::{AccountProof, StateTables};
 use mesa_types::{AccountId, Block, BlockId, BlockResult, ChainId, ExecutedBlock, Hash};
@@ -14,14 +14,13 @@ use parking_lot::Mutex;
 
 use crate::engine::Engine;
 use crate::executors::Executors;
+use crate::pipeline::{Command, MAX_BLOCKS_IN_PIPELINE, Pipeline};
 use crate::status::GuardStatus;
-use crate::verification::{AUDITOR_THREAD_COUNT, Verifier, check_block};
+use crate::verification::{VERIFIER_THREAD_COUNT, Verifier};
 
 const COMMAND_CAPACITY: usize = 4096;
 /// Proofs are refused once this many commands are queued, so that clients cannot displace blocks.
 const PROOF_QUEUE_LIMIT: usize = COMMAND_CAPACITY / 4;
-/// The number of commands by which verification may run ahead of execution.
-const VERIFIED_CAPACITY: usize = 10;
 
 /// The guard's settings.
 #[derive(Clone, Debug)]
@@ -95,13 +94,6 @@ pub enum CommandError {
     Stopped,
 }
 
-type Operation = Box<dyn FnOnce(&mut Engine) + Send>;
-
-enum Command {
-    Execute(Block, Instant),
-    Run(Operation),
-}
-
 /// The handle of a running guard. No method blocks. Dropping it abandons queued commands and joins the threads.
 pub struct Guard {
     /// `None` only while dropping.
@@ -112,7 +104,7 @@ pub struct Guard {
 }
 
 impl Guard {
-    /// Loads and verifies both copies of the state. `handle_event` runs on the execution thread.
+    /// Loads and verifies both copies of the state. `handle_event` runs on the `guard` thread.
     pub fn start(
         config: GuardConfig,
         chain_id: ChainId,
@@ -120,29 +112,22 @@ impl Guard {
         handle_event: impl FnMut(GuardEvent) + Send + 'static,
     ) -> Result<Self, StartError> {
         let executors = Executors::load(chain_id, &base)?;
-        let (checker, strategy) = (executors.auditor.get_checker(), config.strategy);
-        let (auditor_requests, request_receiver) = bounded(VERIFIED_CAPACITY);
-        let verifier =
-            Verifier { chain_id, checker, auditor_requests, unchecked_block_count: Arc::default() };
-        let mut engine = Engine::new(config, verifier.clone(), executors, Box::new(handle_event));
+        let verifier = Verifier::new(chain_id, executors.auditor.lock().get_checker());
+        let engine = Engine::new(config, verifier.clone(), executors, Box::new(handle_event));
         let (commands, command_receiver) = bounded(COMMAND_CAPACITY);
-        let (operations, operation_receiver) = bounded::<Operation>(VERIFIED_CAPACITY);
+        let (requests, request_receiver) = bounded(MAX_BLOCKS_IN_PIPELINE);
         let (status, is_stopping) = (engine.status.clone(), Arc::new(AtomicBool::new(false)));
         let mut guard =
             Self { commands: Some(commands), status, is_stopping: is_stopping.clone(), threads: Vec::new() };
-        for _ in 0..AUDITOR_THREAD_COUNT {
-            let (requests, block_count) = (request_receiver.clone(), verifier.unchecked_block_count.clone());
-            guard.spawn_thread("auditor-verify", move || {
-                requests.iter().for_each(|request| check_block(&checker, &block_count, request));
+        // If a thread fails to start, this is dropped before `guard`, which ends the threads that `guard` joins.
+        let pipeline = Pipeline::new(engine, requests);
+        for _ in 0..VERIFIER_THREAD_COUNT {
+            let (requests, verifier) = (request_receiver.clone(), verifier.clone());
+            guard.spawn_thread("guard-verify", move || {
+                requests.iter().for_each(|request| verifier.run_request(request));
             })?;
         }
-        guard.spawn_thread("guard-verify", move || {
-            run_verifier(verifier, strategy, &command_receiver, &operations)
-        })?;
-        guard.spawn_thread("guard-execute", move || {
-            let operations = operation_receiver.iter().take_while(|_| !is_stopping.load(Ordering::Relaxed));
-            operations.for_each(|operation| operation(&mut engine));
-        })?;
+        guard.spawn_thread("guard", move || pipeline.run_commands(&command_receiver, &is_stopping))?;
         Ok(guard)
     }
 
@@ -153,12 +138,12 @@ impl Guard {
 
     /// Executes `block`, whose parent was submitted earlier, on any fork. Repeating it repeats the event.
     pub fn execute_block(&self, block: Block) -> Result<(), CommandError> {
-        self.send_command(Command::Execute(block, Instant::now()))
+        self.send_command(Command::Execute((block, Instant::now())))
     }
 
     /// Drops the undo of `block_id` and its ancestors, and the blocks that do not rise above it.
     pub fn finalize_block(&self, block_id: BlockId) -> Result<(), CommandError> {
-        self.send_operation(move |engine| engine.run_operation(|engine| engine.finalize_block(block_id)))
+        self.send_command(Command::Finalize(block_id))
     }
 
     /// Re-runs an executed block serially on both executors, because another validator disputes its result.
@@ -216,27 +201,6 @@ impl Drop for Guard {
         // A callback may own the last reference to the guard, and a thread cannot join itself.
         if self.threads.iter().all(|thread| thread.thread().id() != std::thread::current().id()) {
             self.threads.drain(..).for_each(|thread| drop(thread.join()));
-        }
-    }
-}
-
-/// Verifies blocks, and passes every command on in order.
-fn run_verifier(
-    verifier: Verifier,
-    strategy: Strategy,
-    commands: &Receiver<Command>,
-    operations: &Sender<Operation>,
-) {
-    for command in commands {
-        let operation: Operation = match command {
-            Command::Execute(block, submit_time) => {
-                let verified = verifier.verify_block(&block, strategy, submit_time);
-                Box::new(|engine| engine.run_operation(|engine| engine.execute_block(verified)))
-            }
-            Command::Run(operation) => operation,
-        };
-        if operations.send(operation).is_err() {
-            return;
         }
     }
 }

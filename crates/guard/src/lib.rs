@@ -10,6 +10,7 @@ mod executors;
 mod fault;
 mod guard;
 pub mod incident;
+mod pipeline;
 mod status;
 mod verification;
 

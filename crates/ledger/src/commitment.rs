@@ -36,7 +36,7 @@ pub fn compute_state_hash(tables: &StateTables) -> Hash {
 pub fn compute_receipts_hash(receipts: &ReceiptList) -> Hash {
     compute_root(receipts.len(), |range| {
         let receipts = range.filter_map(|index| receipts.get(index));
-        receipts.map(|receipt| Hash(blake3::hash(receipt.as_bytes()).into())).collect()
+        mesa_crypto::hash_inputs(&Vec::from_iter(receipts.map(|receipt| receipt.as_bytes())))
     })
 }
 

@@ -36,7 +36,8 @@ impl VerifiedTransaction {
 /// One entry of a block, ready to execute.
 #[derive(Clone, Debug)]
 pub struct Entry {
-    pub(crate) id: TransactionId,
+    /// The transaction id, or `ZERO` if the entry is malformed.
+    pub id: TransactionId,
     pub(crate) static_cost: u64,
     /// The error is the rejection code.
     pub(crate) transaction: Result<VerifiedTransaction, Code>,
@@ -90,6 +91,22 @@ impl WriteSet {
     /// Collects the write set of `entries`.
     pub fn new(entries: &[Entry]) -> Self {
         Self::collect(entries, |access| access == Access::Write)
+    }
+
+    /// Computes the union of `sets`.
+    pub fn merge_sets(sets: impl IntoIterator<Item = Self>) -> Self {
+        let mut union = Self::default();
+        for set in sets {
+            union.wallets.extend(set.wallets);
+            union.accounts.extend(set.accounts);
+            union.assets.extend(set.assets);
+        }
+        for indexes in [&mut union.wallets, &mut union.accounts, &mut union.assets] {
+            // The stable sort merges the sorted runs.
+            indexes.sort();
+            indexes.dedup();
+        }
+        union
     }
 
     pub(crate) fn collect(entries: &[Entry], is_included: impl Fn(Access) -> bool) -> Self {

@@ -5,6 +5,7 @@ use bytes::Buf;
 
 use crate::encoding::append_encoded;
 use crate::instruction::Access;
+use crate::state::Wallet;
 use crate::{
     AccountId, ChainId, Instruction, PublicKey, Resource, ShortList, Signature, Slot, TransactionId, WalletId,
 };
@@ -102,6 +103,17 @@ impl TransactionBody {
                 && (resource == Resource::REGISTRY
                     || self.reads.contains(&resource)
                     || self.cosigners.iter().any(|wallet| resource == Resource::Wallet(*wallet)))
+    }
+
+    /// Whether `key` may sign this body for `sender`: it is the wallet's key, or it is the wallet's trade key, the
+    /// instruction permits one and the fee is `min_fee`.
+    #[inline]
+    pub fn accepts_sender_key(&self, key: &PublicKey, sender: &Wallet, min_fee: u64) -> bool {
+        *key == sender.key
+            || *key == sender.trade_key
+                && sender.trade_key != PublicKey::ZERO
+                && self.envelope.fee == min_fee
+                && self.instruction.permits_trade_key()
     }
 
     /// Iterates over the sender and then the cosigners.

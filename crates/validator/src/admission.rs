@@ -5,7 +5,7 @@ use mesa_crypto::{SignatureCheck, verify_signatures};
 use mesa_mempool::PendingTransaction;
 use mesa_rpc::Refusal;
 use mesa_storage::{ChainStore, ReadLevel, StateView};
-use mesa_types::{AssetId, ChainId, PublicKey, SigningDomain, Slot, Transaction};
+use mesa_types::{AssetId, ChainId, SigningDomain, Slot, Transaction};
 
 /// Returns one verdict per entry. The outbox checks nonces that are not yet consumed.
 pub(crate) fn validate_transactions<'a>(
@@ -62,12 +62,11 @@ fn check_against_state(transaction: &Transaction<'_>, state: &StateView<'_>) -> 
             return Err(Refusal::NonceConsumed { nonce: envelope.nonce, next_nonce: record.nonce });
         }
         let actual = authorization.public_key;
-        let is_trade_key_use = is_sender
-            && actual == record.trade_key
-            && actual != PublicKey::ZERO
-            && envelope.fee == min_fee
-            && transaction.body.instruction.permits_trade_key();
-        if actual != record.key && !is_trade_key_use {
+        let is_authorized = match is_sender {
+            true => transaction.body.accepts_sender_key(&actual, &record, min_fee),
+            false => actual == record.key,
+        };
+        if !is_authorized {
             return Err(Refusal::UnauthorizedKey { wallet, expected: record.key, actual });
         }
     }

@@ -105,7 +105,7 @@ fn measure_plan(name: &str, state: &mut State, blocks: &[Block], build_plan: fn(
     let (mut stage_count, mut largest_group) = (0, 0);
     let samples = blocks.iter().map(|block| {
         let (prepared, _) = prepare_block(block, Strategy::Serial);
-        let (entries, slot) = (prepared.as_entries(), block.get_header().slot);
+        let (entries, slot) = (&Vec::from_iter(prepared.iter_entries().cloned())[..], block.get_header().slot);
         let (write_set, start_time) = (WriteSet::new(entries), Instant::now());
         let plan = build_plan(entries);
         let planning = start_time.elapsed();

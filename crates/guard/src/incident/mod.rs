@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use mesa_executor::PreparedBlock;
+use mesa_ledger::Entry;
 use mesa_types::{BlockHeader, BlockResult, ChainId, Hash, ReceiptList, Resource};
 
 use self::records::{EncodedState, list_record_differences};
@@ -66,34 +66,31 @@ pub struct Incident {
 
 impl Incident {
     /// Collects the bundle. The primary is at the block's parent, and the auditor as `outcome` left it.
-    pub(crate) fn new(
-        chain_id: ChainId,
-        executors: &Executors,
-        prepared: &PreparedBlock,
-        outcome: &Outcome,
-    ) -> Self {
-        let (block, executed, state) = (prepared.as_block(), &outcome.executed, executors.primary.as_state());
+    pub(crate) fn new(chain_id: ChainId, executors: &Executors, outcome: &Outcome) -> Self {
+        let (primary, executed) = (executors.primary.lock(), &outcome.primary.executed);
+        let (block, state) = (&executed.block, primary.as_state());
+        let entries = Vec::from_iter(outcome.primary.prepared.iter_entries().cloned());
         let (mut record_differences, mut first_differing_index) = (Vec::new(), None);
-        if let Ok(audit) = &outcome.audit {
-            record_differences = list_record_differences(&executed.delta, &executors.auditor);
+        if let Ok(audit) = &outcome.audit.result {
+            record_differences = list_record_differences(&executed.delta, &executors.auditor.lock());
             first_differing_index = find_differing_receipt(&executed.receipts, audit.iter_receipts())
-                .or_else(|| find_first_writer(prepared, &record_differences));
+                .or_else(|| find_first_writer(&entries, &record_differences));
         }
         Self {
             chain_id,
             header: *block.get_header(),
             payload: block.get_payload().clone(),
-            parent: *executors.primary.get_tip(),
+            parent: *primary.get_tip(),
             inputs: EncodedState::new(
                 state.get_global(),
-                &state.extract_inputs(block.get_header().slot, prepared.as_entries()),
+                &state.extract_inputs(block.get_header().slot, &entries),
             ),
             primary: RecordedResult {
                 result_hash: executed.result.compute_hash(),
                 state_hash: executed.result.state_hash,
                 receipts: executed.receipts.as_bytes().to_vec(),
             },
-            auditor: outcome.audit.clone().map(|audit| RecordedResult {
+            auditor: outcome.audit.result.clone().map(|audit| RecordedResult {
                 result_hash: Hash(audit.result_hash),
                 state_hash: Hash(audit.state_hash),
                 receipts: audit.receipt_bytes,
@@ -139,10 +136,10 @@ fn find_differing_receipt<'a>(receipts: &ReceiptList, others: impl Iterator<Item
         .map(|index| index as u32)
 }
 
-fn find_first_writer(prepared: &PreparedBlock, differences: &[RecordDifference]) -> Option<u32> {
+fn find_first_writer(entries: &[Entry], differences: &[RecordDifference]) -> Option<u32> {
     let resources: std::collections::HashSet<Resource> =
         differences.iter().map(|difference| difference.key.to_resource()).collect();
-    let index = prepared.as_entries().iter().position(|entry| {
+    let index = entries.iter().position(|entry| {
         let mut is_writer = false;
         if let Some(transaction) = entry.as_transaction() {
             transaction.visit_accesses(|resource, access| {

@@ -74,7 +74,7 @@ impl Incident {
                 Some(format!("{:?} {:?}", receipt.get_code(), receipt.iter_events().collect::<Vec<_>>()))
             };
             let transaction =
-                prepared.as_entries().get(index as usize).and_then(|entry| entry.as_transaction());
+                prepared.iter_entries().nth(index as usize).and_then(|entry| entry.as_transaction());
             ReceiptDifference {
                 index,
                 transaction_id: replayed

@@ -13,7 +13,7 @@ use crate::support::{TestGuard, append_block, append_random_block, assert_same_r
 const LEDGER_FAULTS: [&str; 5] =
     ["stale-read", "lost-write", "wrong-merkle-node", "program-bug", "wrong-receipt"];
 
-/// With this many extra entries, a block runs concurrently and speculatively. With none, it runs on one thread.
+/// With this many extra entries, a block runs on the executors' threads. With none, it runs on one thread.
 const PADDING_COUNT: usize = 14;
 
 /// Appends a block in which every fault has an opportunity. Entry 5 has an invalid signature.
@@ -174,6 +174,68 @@ fn assert_persistent_bugs_halt(padding_count: usize) {
         assert!(test.execute_block(&expected).is_empty(), "{kind}: a halted guard executes nothing");
         test.assert_tip(&parent);
         TestGuard::start(&parent).assert_executes(&expected);
+    }
+}
+
+/// Queues eight blocks and their finalizations before the guard takes the first. The fault starts at the third.
+fn execute_overlapping_blocks(kind: &str) -> (TestGuard, Vec<Chain>, Vec<ExecutedBlock>) {
+    let mut chain = build_genesis();
+    let test = TestGuard::start(&chain);
+    inject_fault(&test, kind, Slot(chain.slot.0 + 4), None);
+    let root = append_target_block(&mut chain, PADDING_COUNT);
+    test.assert_executes(&root);
+    let (blocks, chains): (Vec<_>, Vec<_>) =
+        (0..8).map(|_| (append_target_block(&mut chain, PADDING_COUNT), chain.clone())).unzip();
+    let (release, blocked) = crossbeam_channel::bounded::<()>(0);
+    test.guard.prove_account(get_account(0, 0), move |_| assert!(blocked.recv().is_err())).unwrap();
+    for (index, executed) in blocks.iter().enumerate() {
+        test.guard.execute_block(executed.block.clone()).unwrap();
+        match index {
+            3 => test.guard.finalize_block(root.block.get_id()).unwrap(),
+            6 => test.guard.finalize_block(blocks[4].block.get_id()).unwrap(),
+            _ => {}
+        }
+    }
+    drop(release);
+    (test, chains, blocks)
+}
+
+#[test]
+fn blocks_that_ran_after_a_vetoed_block_run_again_once_it_is_settled() {
+    let transient_kinds = LEDGER_FAULTS.map(|kind| format!("transient-{kind}"));
+    for kind in transient_kinds.iter().map(String::as_str).chain(["scheduler-race"]) {
+        let (test, chains, blocks) = execute_overlapping_blocks(kind);
+        let mut events = test.take_events();
+        let dispute = Vec::from_iter(events.drain(2..4));
+        assert!(matches!(dispute[..], [GuardEvent::Veto { .. }, GuardEvent::Settled { .. }]), "{kind}");
+        assert_eq!(events.len(), blocks.len(), "{kind}");
+        for (event, expected) in events.iter().zip(&blocks) {
+            let GuardEvent::Executed(actual) = event else { panic!("event is {event:?}, expected Executed") };
+            assert_same_result(actual, expected);
+        }
+        assert!(replay_incident(&test, chains[2].slot).replay_matches_auditor, "{kind}");
+        test.assert_tip(&chains[7]);
+    }
+}
+
+#[test]
+fn a_halt_releases_no_later_block_and_returns_to_the_last_agreed_one() {
+    for kind in LEDGER_FAULTS.into_iter().chain(["forged-signature", "auditor-bug", "create-value"]) {
+        let (test, chains, _) = execute_overlapping_blocks(kind);
+        let events = test.take_events();
+        assert!(
+            matches!(
+                events[..],
+                [
+                    GuardEvent::Executed(_),
+                    GuardEvent::Executed(_),
+                    GuardEvent::Veto { .. },
+                    GuardEvent::Halted(_)
+                ]
+            ),
+            "{kind}: events are {events:?}"
+        );
+        test.assert_tip(&chains[1]);
     }
 }
 

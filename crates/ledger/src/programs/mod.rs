@@ -11,8 +11,8 @@ use mesa_types::receipt::BalanceChange;
 use mesa_types::state::{Account, Wallet};
 use mesa_types::transaction::EVENT_COST;
 use mesa_types::{
-    AccountId, AssetId, BlockId, Code, Event, Instruction, PublicKey, ReceiptList, Resource, Slot,
-    TransactionId, WalletId,
+    AccountId, AssetId, BlockId, Code, Event, Instruction, ReceiptList, Resource, Slot, TransactionId,
+    WalletId,
 };
 
 use crate::entry::{Entry, VerifiedTransaction};
@@ -264,11 +264,7 @@ impl Context<'_> {
         require_condition(envelope.fee >= min_fee, Code::FeeTooLow)?;
         require_condition(body.iter_signers().all(|wallet| wallet.0 < wallets.len()), Code::UnknownSigner)?;
         let sender = wallets.read(envelope.wallet.0);
-        let is_sender_authorized = *sender_key == sender.key
-            || *sender_key == sender.trade_key
-                && sender.trade_key != PublicKey::ZERO
-                && envelope.fee == min_fee
-                && body.instruction.permits_trade_key();
+        let is_sender_authorized = body.accepts_sender_key(sender_key, &sender, min_fee);
         let are_cosigners_authorized =
             body.cosigners.iter().zip(cosigner_keys).all(|(wallet, key)| wallets.read(wallet.0).key == *key);
         require_condition(is_sender_authorized && are_cosigners_authorized, Code::UnauthorizedKey)?;

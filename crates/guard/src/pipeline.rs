@@ -1,0 +1,151 @@
+//! Overlaps consecutive blocks, and keeps the events in the order of the commands.
+//!
+//! A block that extends the chain starts on both executors before its parent's results are compared. Any other
+//! command waits until no block is running, so the engine decides on executors that are at the same block.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use crossbeam_channel::{Receiver, Select, Sender, TryRecvError};
+use mesa_types::{Block, BlockId};
+
+use crate::engine::Engine;
+use crate::executors::{CONCURRENT_ENTRY_COUNT, RunningBlock};
+use crate::verification::{Verification, VerificationRequest};
+
+/// The number of blocks that are in verification or execution at once.
+pub(crate) const MAX_BLOCKS_IN_PIPELINE: usize = 8;
+/// The number of commands that are taken from the queue before they can start.
+const MAX_WAITING_COMMANDS: usize = 64;
+
+pub(crate) type Operation = Box<dyn FnOnce(&mut Engine) + Send>;
+
+/// A command, whose block is of type `B`.
+pub(crate) enum Command<B = (Block, Instant)> {
+    Execute(B),
+    Finalize(BlockId),
+    Run(Operation),
+}
+
+pub(crate) struct Pipeline {
+    engine: Engine,
+    verification_requests: Sender<VerificationRequest>,
+    waiting: VecDeque<Command<Verification>>,
+    /// A chain of blocks that starts at a child of the last agreed block.
+    running: VecDeque<RunningBlock>,
+}
+
+impl Pipeline {
+    pub(crate) fn new(engine: Engine, verification_requests: Sender<VerificationRequest>) -> Self {
+        Self { engine, verification_requests, waiting: VecDeque::new(), running: VecDeque::new() }
+    }
+
+    /// Runs commands until `is_stopping` is set or `commands` is disconnected.
+    pub(crate) fn run_commands(mut self, commands: &Receiver<Command>, is_stopping: &AtomicBool) {
+        while !is_stopping.load(Ordering::Relaxed) {
+            if let Some(running) = self.running.pop_front_if(|running| running.is_finished()) {
+                self.finish_block(running);
+            } else if self.try_start_command() {
+                continue;
+            } else if !self.has_capacity() {
+                let running = self.running.pop_front().expect("commands wait only for a running block");
+                self.finish_block(running);
+            } else {
+                match commands.try_recv() {
+                    Ok(command) => self.accept_command(command),
+                    Err(TryRecvError::Empty) => self.wait_for_input(commands),
+                    Err(TryRecvError::Disconnected) => break,
+                }
+            }
+        }
+        // The jobs hold the state, which the caller expects to be freed.
+        self.running.drain(..).for_each(|running| drop(running.wait_for_outcome()));
+    }
+
+    fn has_capacity(&self) -> bool {
+        let block_count =
+            self.waiting.iter().filter(|command| matches!(command, Command::Execute(_))).count();
+        self.waiting.len() < MAX_WAITING_COMMANDS && block_count + self.running.len() < MAX_BLOCKS_IN_PIPELINE
+    }
+
+    fn wait_for_input(&self, commands: &Receiver<Command>) {
+        let mut select = Select::new();
+        select.recv(commands);
+        self.running.front().into_iter().for_each(|running| running.register_wait(&mut select));
+        select.ready();
+    }
+
+    fn accept_command(&mut self, command: Command) {
+        let command = match command {
+            Command::Execute(_) if self.engine.is_halted() => return,
+            Command::Execute((block, submit_time)) => {
+                Command::Execute(self.start_verification(block, submit_time))
+            }
+            Command::Finalize(block_id) => Command::Finalize(block_id),
+            Command::Run(operation) => Command::Run(operation),
+        };
+        self.waiting.push_back(command);
+    }
+
+    fn start_verification(&self, block: Block, submit_time: Instant) -> Verification {
+        let (verifier, strategy) = (&self.engine.verifier, self.engine.config.strategy);
+        if block.get_entry_count() < CONCURRENT_ENTRY_COUNT {
+            return verifier.verify_block(block, strategy, submit_time);
+        }
+        let (request, verification) = verifier.create_request(block, strategy, submit_time);
+        self.verification_requests.send(request).expect("the verification threads outlive their queue");
+        verification
+    }
+
+    /// Starts the first waiting command. Returns false if there is none, or if it must wait for a running block.
+    fn try_start_command(&mut self) -> bool {
+        let (engine, running) = (&mut self.engine, &mut self.running);
+        let Some(command) =
+            self.waiting.pop_front_if(|command| match (&*command, running.front(), running.back()) {
+                (_, None, _) | (_, _, None) => true,
+                (Command::Execute(verification), _, Some(last)) => {
+                    engine.may_overlap(&verification.block, &last.block)
+                }
+                (Command::Finalize(block_id), Some(first), _) => {
+                    engine.is_agreed_ancestor(*block_id, &first.block)
+                }
+                (Command::Run(_), ..) => false,
+            })
+        else {
+            return false;
+        };
+        match command {
+            Command::Execute(verification) if running.is_empty() => engine.run_operation(|engine| {
+                running.extend(engine.switch_and_start_block(verification)?);
+                Ok(())
+            }),
+            Command::Execute(verification) => running.push_back(engine.start_child(verification, false)),
+            Command::Finalize(block_id) if running.is_empty() => {
+                engine.run_operation(|engine| engine.finalize_block(block_id));
+            }
+            Command::Finalize(block_id) => engine.finalize_ancestor(block_id),
+            Command::Run(operation) => operation(engine),
+        }
+        true
+    }
+
+    /// Compares the results of the oldest block. If they differ, its descendants are undone and wait again.
+    fn finish_block(&mut self, running: RunningBlock) {
+        let block_id = running.block.get_id();
+        let outcome = running.wait_for_outcome();
+        if !outcome.is_agreed() && !self.running.is_empty() {
+            let descendants = Vec::from_iter(self.running.drain(..).map(RunningBlock::wait_for_outcome));
+            self.engine.executors.roll_back_to(block_id);
+            for descendant in descendants.into_iter().rev() {
+                let verification =
+                    self.start_verification(descendant.primary.executed.block, descendant.submit_time);
+                self.waiting.push_front(Command::Execute(verification));
+            }
+        }
+        if self.running.is_empty() {
+            self.engine.executors.apply_finalization();
+        }
+        self.engine.run_operation(|engine| engine.conclude_block(outcome));
+    }
+}
