@@ -97,6 +97,8 @@ pub struct Config {
     pub read_round_interval: Duration,
     /// Whether read-barrier requests and replies may share broadcasts. It needs a full mesh.
     pub coalesces_read_rounds: bool,
+    /// Whether a confirmation finalizes its root before our executors have run the confirmed block itself.
+    pub finalizes_early: bool,
     /// The time after which a read barrier fails.
     pub read_timeout: Duration,
 }
@@ -113,6 +115,7 @@ impl Config {
             snapshot_lag_blocks: 15_000,
             read_round_interval: protocol.slot_duration / 4,
             coalesces_read_rounds: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
+            finalizes_early: true,
             read_timeout: protocol.window_timeout * 5,
             protocol,
         }

@@ -104,6 +104,35 @@ fn the_root_is_31_blocks_below_the_confirmed_ancestor() {
     assert_eq!(harness.core.get_status().finalized_height, 2);
 }
 
+/// Delivers a confirmation of a block that the core does not have, whose root is `root`. Returns the finalized height.
+fn confirm_unknown_block(harness: &mut Harness, slot: u64, root: &Proposal, root_result_hash: Hash) -> u64 {
+    let (block_id, root_id) = (BlockId(Hash::digest(&[&slot.to_le_bytes()]).0), root.block.get_id());
+    let vote = Vote { slot: Slot(slot), block_id, result_hash: Hash::ZERO, root_id, root_result_hash };
+    harness.receive_message(1, build_confirmation(harness, vote));
+    harness.core.get_status().finalized_height
+}
+
+#[test]
+fn a_confirmation_finalizes_its_verified_root_before_its_block_is_executed() {
+    let get_result_hash = |proposal: &Proposal| Hash(proposal.block.get_id().0);
+    let start_chain = || {
+        let (mut harness, mut chain) = (start(), Vec::new());
+        (0..34).for_each(|_| assert!(confirm_next(&mut harness, &mut chain).is_some()));
+        let status = harness.core.get_status();
+        assert_eq!((status.confirmed_slot, status.finalized_height), (Slot(37), 2));
+        (harness, chain.swap_remove(2))
+    };
+    let (mut harness, root) = start_chain();
+    assert_eq!(confirm_unknown_block(&mut harness, 38, &root, Hash::ZERO), 2, "another result");
+    assert_eq!(confirm_unknown_block(&mut harness, 46, &root, get_result_hash(&root)), 2, "too far ahead");
+    assert_eq!(confirm_unknown_block(&mut harness, 45, &root, get_result_hash(&root)), 3);
+    assert_eq!(harness.core.get_status().confirmed_slot, Slot(37));
+
+    let (mut harness, root) = start_chain();
+    harness.handle_input(Input::Halt { description: "test".to_owned() });
+    assert_eq!(confirm_unknown_block(&mut harness, 38, &root, get_result_hash(&root)), 2, "H1");
+}
+
 #[test]
 fn a_veto_holds_finalization_and_covering_votes_until_the_rerun() {
     let (mut harness, mut chain) = (start(), Vec::new());

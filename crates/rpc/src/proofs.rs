@@ -29,13 +29,23 @@ fn prove_result(backend: &Backend, height: u64, commitment: Commitment) -> RpcRe
     loop {
         let next_height = height + results.len() as u64;
         let proof = backend.store.read_confirmation_proof(next_height).map_err(convert_storage_error)?;
-        let mesa_storage::ConfirmationProof { results: descendants, confirmation } =
-            proof.ok_or_else(build_error)?;
+        // A confirmation can finalize its root before the block that it names is in the store.
+        let is_last_attempt = proof.is_none();
+        let (descendants, confirmation) = match proof {
+            Some(proof) => (proof.results, proof.confirmation),
+            None if commitment == Commitment::Finalized => {
+                (Vec::new(), backend.store.find_finality(height).ok_or_else(build_error)?)
+            }
+            None => return Err(build_error()),
+        };
         results.extend(descendants);
         if commitment == Commitment::Finalized {
             let Some(root_index) =
                 results.iter().position(|result| result.block_id == confirmation.vote.root_id)
             else {
+                if is_last_attempt {
+                    return Err(build_error());
+                }
                 continue;
             };
             results.truncate(root_index + 1);

@@ -148,8 +148,8 @@ impl ChainStore {
         Ok(())
     }
 
-    /// Keeps a verified confirmation for proofs and snapshots. Call it after `confirm_block` of the block that it names
-    /// and before `finalize_block` of its root.
+    /// Keeps a verified confirmation for proofs and snapshots. Call it after `confirm_block` of the block that it names,
+    /// and call it before `finalize_block` of its root.
     pub fn record_confirmation(&self, confirmation: &Confirmation) {
         let (chain, vote) = (self.shared.load_chain(), &confirmation.vote);
         let find_entry = |block_id, result_hash| {
@@ -161,6 +161,13 @@ impl ChainStore {
         if let Some(entry) = find_entry(&vote.root_id, vote.root_result_hash) {
             entry.finality.get_or_init(|| confirmation.clone());
         }
+    }
+
+    /// Returns the recorded confirmation with the lowest root at or above `height`, among the blocks in memory.
+    pub fn find_finality(&self, height: u64) -> Option<Confirmation> {
+        let chain = self.shared.load_chain();
+        let entries = chain.entries.iter().filter(|entry| entry.get_position().height >= height);
+        entries.filter_map(|entry| entry.finality.get()).next().cloned()
     }
 
     /// Finalizes a confirmed block and its ancestors. A block that is not above the finalized one is ignored.

@@ -17,7 +17,8 @@ pub(crate) const QUEUE_CAPACITY: usize = 512;
 pub(crate) enum Commit {
     /// A confirmed block, with the confirmation that names it if there is one.
     Confirmed(Arc<ExecutedBlock>, Option<Box<Confirmation>>),
-    Finalized(BlockId),
+    /// A finalized block, and a confirmation whose root covers it. The confirmed block may come later.
+    Finalized(BlockId, Box<Confirmation>),
     ReadBarrier {
         request: u64,
         is_ready: bool,
@@ -43,7 +44,8 @@ impl Committer {
                     self.server.notify_confirmed(executed.clone());
                     self.mempool.notify_confirmed(executed);
                 }
-                Commit::Finalized(block_id) => {
+                Commit::Finalized(block_id, confirmation) => {
+                    self.store.record_confirmation(&confirmation);
                     self.store.finalize_block(&block_id)?;
                     self.server.notify_finalized();
                 }

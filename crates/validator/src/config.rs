@@ -47,6 +47,8 @@ pub struct Tuning {
     /// The minimum interval between two broadcasts that are sent only for finalized reads. Defaults to a quarter of a
     /// slot, or two slots above 64 validators.
     pub read_round_interval_us: Option<u64>,
+    /// Whether a confirmation finalizes its root before this validator has executed the confirmed block itself.
+    pub finalizes_early: bool,
     /// The static cost up to which this validator fills its blocks. A transfer costs about 255.
     pub block_cost_target: u64,
     /// A snapshot is written after this many transactions.
@@ -72,6 +74,7 @@ impl Default for Tuning {
             mempool_capacity: 131_072,
             forward_interval_ms: 3,
             read_round_interval_us: None,
+            finalizes_early: true,
             block_cost_target: 3_500_000,
             snapshot_interval_transactions: 1_000_000,
             snapshot_interval_blocks: 30_000,

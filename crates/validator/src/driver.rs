@@ -156,10 +156,10 @@ impl Driver {
                 self.execution.guard.recheck_block(block_id)?;
             }
             Output::Confirmed(settled) => self.commit_confirmed(settled)?,
-            Output::Finalized(SettledBlock { block, .. }) => {
+            Output::Finalized(SettledBlock { block, confirmation, .. }) => {
                 self.finalized_height = block.get_header().height;
                 self.execution.guard.finalize_block(block.get_id())?;
-                self.post_commit(Commit::Finalized(block.get_id()))?;
+                self.post_commit(Commit::Finalized(block.get_id(), Box::new(confirmation)))?;
             }
             Output::ViewChanged(view) => {
                 #[cfg(feature = "fault-injection")]

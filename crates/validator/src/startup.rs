@@ -71,6 +71,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         mempool.clone(),
         sync.clone(),
     )?;
+    core_config.finalizes_early = config.tuning.finalizes_early;
     if let Some(interval_us) = config.tuning.read_round_interval_us {
         core_config.read_round_interval = Duration::from_micros(interval_us);
     }

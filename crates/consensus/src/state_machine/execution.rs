@@ -13,6 +13,8 @@ use crate::tree::Node;
 const MAX_OUTSTANDING_EXECUTIONS: usize = 16;
 /// No block joins the tree while this many confirmed blocks await execution.
 const MAX_BACKLOG_BLOCKS: u64 = 128;
+/// A confirmation at most this far above the last reported block finalizes its root before its own block is executed.
+const MAX_EARLY_FINALITY_SLOTS: u64 = 8;
 
 #[derive(Clone)]
 pub(super) struct Execution {
@@ -23,7 +25,7 @@ pub(super) struct Execution {
     path: VecDeque<BlockId>,
     outstanding: VecDeque<BlockId>,
     is_abandoned: bool,
-    /// The last reported confirmation and the height of its root.
+    /// The confirmation whose root is finalized next, and the height of that root.
     finality: Option<(u64, Confirmation)>,
 }
 
@@ -98,6 +100,7 @@ impl Core {
     pub(super) fn advance_execution(&mut self) {
         self.report_confirmed();
         self.report_finalized();
+        self.report_finalized_early();
         while self.execution.outstanding.len() < MAX_OUTSTANDING_EXECUTIONS
             && let Some(target) = self.choose_execution_target()
         {
@@ -205,6 +208,35 @@ impl Core {
             self.votes.raise_floor(floor);
             self.vetoes.raise_floor(floor);
         }
+    }
+
+    /// Finalizes the roots of confirmations that still await our executors. Both executors agreed on those roots long
+    /// ago, so a finalized read need not wait for the newest block's execution.
+    fn report_finalized_early(&mut self) {
+        while let Some((root_height, confirmation)) = self.find_early_finality() {
+            self.execution.finality = Some((root_height, confirmation.clone()));
+            self.report_finalized();
+            if self.tree.get_base().height < root_height {
+                break; // H2
+            }
+        }
+    }
+
+    /// Returns the lowest pending confirmation whose root is reported as confirmed, with our result, but not finalized.
+    fn find_early_finality(&self) -> Option<(u64, &Confirmation)> {
+        if !self.config.finalizes_early || self.state.halt.is_some() || !self.recovery.is_replayed {
+            return None;
+        }
+        let max_slot = Slot(self.execution.reported_slot.0 + MAX_EARLY_FINALITY_SLOTS);
+        let heights = self.tree.get_base().height + 1..self.execution.reported_height;
+        let pending = self.certificates.pending_confirmations.values();
+        pending.take_while(|confirmation| confirmation.vote.slot <= max_slot).find_map(|confirmation| {
+            let root = self.tree.get(confirmation.vote.root_id)?;
+            let is_verified = heights.contains(&root.height)
+                && self.tree.is_on_trunk(root)
+                && root.result_hash == Some(confirmation.vote.root_result_hash);
+            is_verified.then_some((root.height, confirmation))
+        })
     }
 
     fn build_settled_block(&self, height: u64, confirmation: &Confirmation) -> SettledBlock {

@@ -186,8 +186,21 @@ impl TestChain {
     pub fn store_block(&self, entries: &[Bytes]) -> Arc<ExecutedBlock> {
         let mut executor = self.executor.lock();
         let executed = Arc::new(self.execute_block(&mut executor, entries));
-        let header = *executed.block.get_header();
         self.store.confirm_block(executed.clone()).unwrap();
+        executor.finalize_block(self.finalize_root(&executed));
+        executed
+    }
+
+    /// Finalizes the root of the next block, which the store does not get.
+    pub fn finalize_early(&self) {
+        let executed = self.execute_block(&mut self.executor.lock(), &[]);
+        self.finalize_root(&executed);
+        self.servers.lock().iter().for_each(RpcServer::notify_finalized);
+    }
+
+    /// Records a confirmation of `executed` and finalizes its root in the store. Returns the root.
+    fn finalize_root(&self, executed: &ExecutedBlock) -> mesa_types::BlockId {
+        let header = executed.block.get_header();
         let root = self.store.get_recent_block(header.height.saturating_sub(ROOT_DEPTH));
         let root = root.map_or(self.genesis.compute_result(), |block| block.result);
         let vote = Vote {
@@ -205,8 +218,7 @@ impl TestChain {
         let signature = self.committee.aggregate_shares(&[(ValidatorId(0), share)]).unwrap();
         self.store.record_confirmation(&Confirmation { vote, signature });
         self.store.finalize_block(&root.block_id).unwrap();
-        executor.finalize_block(root.block_id);
-        executed
+        root.block_id
     }
 
     pub fn notify_servers(&self, block: &Arc<ExecutedBlock>) {

@@ -203,6 +203,18 @@ async fn account_proof_from_an_abandoned_block_is_replaced() {
     }
 }
 
+#[tokio::test]
+async fn root_that_was_finalized_before_its_confirmed_block_has_a_proof() {
+    let fixture = Fixture::start().await;
+    let transaction = fixture.sign_transfer(1, 0, 5);
+    let height = fixture.chain.confirm_block(std::slice::from_ref(&transaction));
+    fixture.confirm_empty_blocks(ROOT_DEPTH - 1);
+    fixture.chain.finalize_early();
+    let (client, id) = (fixture.connect_client().await, fixture.compute_key(&transaction).id);
+    let proven = client.get_verified_receipt(id, ReadOptions::FINALIZED).await.unwrap();
+    assert_eq!((proven.context.height, proven.context.commitment), (height, Commitment::Finalized));
+}
+
 fn flip_bit(bytes: &mut Base64, index: usize) {
     let mut changed = bytes.0.to_vec();
     changed[index] ^= 1;
