@@ -12,7 +12,7 @@ use crate::stake::StakeTable;
 /// The confirmation count at which a block becomes the root (L1).
 pub const TOWER_DEPTH: u64 = 32;
 /// The largest network in which every validator hears every other one directly.
-const MAX_FULL_MESH_VALIDATORS: usize = 64;
+pub const MAX_FULL_MESH_VALIDATORS: usize = 64;
 
 /// What all validators of a network derive from its genesis.
 #[derive(Clone, Debug)]

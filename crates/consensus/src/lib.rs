@@ -22,7 +22,7 @@ mod tree;
 pub mod window;
 
 pub use authenticator::{Authenticator, CommitteeAuthenticator};
-pub use config::{Config, Protocol, Restore, RestoreError, TOWER_DEPTH};
+pub use config::{Config, MAX_FULL_MESH_VALIDATORS, Protocol, Restore, RestoreError, TOWER_DEPTH};
 #[cfg(feature = "fault-injection")]
 pub use faults::{Faults, SafetyRule};
 pub use interface::{

@@ -16,5 +16,6 @@ mod wire;
 pub use cache::CachingAuthenticator;
 pub use grid::Grid;
 pub use leaders::RecentLeaders;
+pub use mesa_consensus::MAX_FULL_MESH_VALIDATORS;
 pub use overlay::{Action, Event, Overlay, OverlayConfig, OverlayCounters};
-pub use parameters::{MAX_FULL_MESH_VALIDATORS, NetworkParameters, configure_core, derive_parameters};
+pub use parameters::{NetworkParameters, configure_core, derive_parameters};

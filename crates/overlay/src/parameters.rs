@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use crate::Grid;
+use mesa_consensus::MAX_FULL_MESH_VALIDATORS;
 
-/// Networks of at most this size are a full mesh and use no overlay.
-pub const MAX_FULL_MESH_VALIDATORS: usize = 64;
+use crate::Grid;
 
 /// The genesis defaults of a network that uses the overlay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,18 +9,17 @@ use indicatif::{ProgressBar, ProgressStyle};
 use mesa_api::methods::{GetSlot, GetWallet};
 use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, WalletInfo};
 use mesa_client::{Outcome, SignedTransaction};
-use mesa_types::{AssetId, Code, Instruction, Leg, Slot, TransactionId, WalletId};
+use mesa_types::{AssetId, Code, Instruction, Leg, WalletId};
 
 use crate::output::OutputFormat;
 use crate::payout::DecimalSeparator;
 use crate::payout::journal::{Attempt, Ending, Journal, RowKey};
+use crate::payout::results::{Summary, count_rows, format_summary, write_results};
 use crate::payout::sheet::{Payment, Row, SheetOptions, parse_sheet, report_line_errors};
-use crate::user::amount::format_amount;
 use crate::user::catalog::describe_missing_account;
 use crate::user::execution::{Sender, SignerArguments, parse_reference};
-use crate::user::format::escape_for_spreadsheet;
 use crate::user::network::NetworkArguments;
-use crate::user::{PendingFile, run_future};
+use crate::user::run_future;
 
 const MAX_FILE_BYTES: u64 = 256 << 20;
 /// The rows that are signed, journaled and confirmed together.
@@ -54,35 +53,6 @@ fn parse_encoding(label: &str) -> Result<&'static encoding_rs::Encoding, &'stati
         .ok_or("expected an encoding such as utf-8 or windows-1252")
 }
 
-#[derive(Default, serde::Serialize)]
-struct Summary {
-    row_count: usize,
-    /// Paid before this run, or by a transaction from an earlier run.
-    already_paid: usize,
-    paid: usize,
-    /// In a dry run, the rows that a real run would send.
-    unpaid: usize,
-    /// Sent without a known outcome. The next run resolves them.
-    unresolved: usize,
-    /// The amounts that this run sends, and its fees.
-    totals: Vec<String>,
-    fees: String,
-    result_file: Option<String>,
-}
-
-#[derive(serde::Serialize)]
-struct ResultRow<'a> {
-    line: u64,
-    wallet: WalletId,
-    amount: String,
-    asset: &'a str,
-    reference: String,
-    status: &'static str,
-    detail: &'a str,
-    slot: Option<Slot>,
-    transaction_id: Option<TransactionId>,
-}
-
 struct Payout {
     sender: Sender,
     /// Each row's line and identity.
@@ -114,8 +84,8 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         if journal.get_attempts().is_empty() {
             return result;
         }
-        payout.count_rows(journal.get_attempts(), &mut summary);
-        payout.write_results(journal.get_attempts(), &result_path)?;
+        count_rows(&payout.rows, journal.get_attempts(), &mut summary);
+        write_results(&payout.rows, &payout.sender.catalog, journal.get_attempts(), &result_path)?;
         summary.result_file = Some(result_path.to_string_lossy().into_owned());
         output.print_result(&summary, || format_summary(&summary))?;
         result.context("the payout stopped; run the same command again to continue")?;
@@ -144,19 +114,6 @@ fn read_text(arguments: &Arguments) -> anyhow::Result<String> {
         encoding.name()
     );
     Ok(text.into_owned())
-}
-
-fn format_summary(summary: &Summary) -> String {
-    let Summary { row_count, already_paid, paid, unpaid, unresolved, totals, fees, result_file } = summary;
-    let mut text = format!(
-        "{row_count} rows: {paid} paid now, {already_paid} already paid, {unpaid} unpaid, {unresolved} unresolved"
-    );
-    text.extend(
-        (!totals.is_empty())
-            .then(|| format!("\nTotal of this run: {}, plus {fees} in fees", totals.join(", "))),
-    );
-    text.extend(result_file.iter().map(|path| format!("\nResults: {path}")));
-    text
 }
 
 fn start_progress_bar(action: &'static str, count: usize) -> ProgressBar {
@@ -219,7 +176,7 @@ impl Payout {
         };
         let mut summary = Summary::default();
         self.plan_transfers(&attempts, &mut summary).await?;
-        self.count_rows(&attempts, &mut summary);
+        count_rows(&self.rows, &attempts, &mut summary);
         Ok(summary)
     }
 
@@ -372,54 +329,5 @@ impl Payout {
                 .context("the payments are confirmed, but not yet finalized")?;
         }
         Ok(())
-    }
-
-    fn count_rows(&self, attempts: &HashMap<RowKey, Attempt>, summary: &mut Summary) {
-        for (_, row) in &self.rows {
-            match attempts.get(row).map(|attempt| &attempt.ending) {
-                Some(Some(Ending::Paid { .. })) => summary.already_paid += 1,
-                Some(None) => summary.unresolved += 1,
-                Some(Some(Ending::Unpaid { .. })) | None => summary.unpaid += 1,
-            }
-        }
-        summary.row_count = self.rows.len();
-        summary.already_paid -= summary.paid;
-    }
-
-    fn write_results(&self, attempts: &HashMap<RowKey, Attempt>, path: &Path) -> anyhow::Result<()> {
-        let mut file = PendingFile::create(path)?;
-        let mut writer = csv::Writer::from_writer(file.get_writer());
-        for &(line, ref row) in &self.rows {
-            let (attempt, asset) = (attempts.get(row), self.sender.catalog.get_asset(row.payment.asset)?);
-            let (status, detail, slot) = match attempt {
-                Some(Attempt { ending: Some(Ending::Paid { slot }), .. }) => ("paid", "", Some(*slot)),
-                Some(Attempt { ending: Some(Ending::Unpaid { cause }), .. }) => {
-                    ("unpaid", cause.as_str(), None)
-                }
-                Some(_) => ("unresolved", "", None),
-
-                None => ("unpaid", "not sent", None),
-            };
-            let (amount, reference) = (
-                format_amount(row.payment.amount, asset.decimals),
-                escape_for_spreadsheet(&row.payment.reference),
-            );
-            let (wallet, transaction_id) =
-                (row.payment.wallet, attempt.map(|attempt| attempt.transaction.id));
-            writer.serialize(ResultRow {
-                line,
-                wallet,
-                amount,
-                asset: &asset.symbol,
-                reference,
-                status,
-                detail,
-                slot,
-                transaction_id,
-            })?;
-        }
-        writer.flush()?;
-        drop(writer);
-        file.commit_file()
     }
 }

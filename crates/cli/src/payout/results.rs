@@ -1,0 +1,106 @@
+//! The summary and the result file of a payout.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use mesa_types::{Slot, TransactionId, WalletId};
+
+use super::journal::{Attempt, Ending, RowKey};
+use crate::user::PendingFile;
+use crate::user::amount::format_amount;
+use crate::user::catalog::Catalog;
+use crate::user::format::escape_for_spreadsheet;
+
+#[derive(Default, serde::Serialize)]
+pub struct Summary {
+    pub row_count: usize,
+    /// Paid before this run, or by a transaction from an earlier run.
+    pub already_paid: usize,
+    pub paid: usize,
+    /// In a dry run, the rows that a real run would send.
+    pub unpaid: usize,
+    /// Sent without a known outcome. The next run resolves them.
+    pub unresolved: usize,
+    /// The amounts that this run sends, and its fees.
+    pub totals: Vec<String>,
+    pub fees: String,
+    pub result_file: Option<String>,
+}
+
+#[derive(serde::Serialize)]
+struct ResultRow<'a> {
+    line: u64,
+    wallet: WalletId,
+    amount: String,
+    asset: &'a str,
+    reference: String,
+    status: &'static str,
+    detail: &'a str,
+    slot: Option<Slot>,
+    transaction_id: Option<TransactionId>,
+}
+
+pub fn format_summary(summary: &Summary) -> String {
+    let Summary { row_count, already_paid, paid, unpaid, unresolved, totals, fees, result_file } = summary;
+    let mut text = format!(
+        "{row_count} rows: {paid} paid now, {already_paid} already paid, {unpaid} unpaid, {unresolved} unresolved"
+    );
+    text.extend(
+        (!totals.is_empty())
+            .then(|| format!("\nTotal of this run: {}, plus {fees} in fees", totals.join(", "))),
+    );
+    text.extend(result_file.iter().map(|path| format!("\nResults: {path}")));
+    text
+}
+
+/// Adds the state of each of `rows` to `summary`, whose `paid` is already set.
+pub fn count_rows(rows: &[(u64, RowKey)], attempts: &HashMap<RowKey, Attempt>, summary: &mut Summary) {
+    for (_, row) in rows {
+        match attempts.get(row).map(|attempt| &attempt.ending) {
+            Some(Some(Ending::Paid { .. })) => summary.already_paid += 1,
+            Some(None) => summary.unresolved += 1,
+            Some(Some(Ending::Unpaid { .. })) | None => summary.unpaid += 1,
+        }
+    }
+    summary.row_count = rows.len();
+    summary.already_paid -= summary.paid;
+}
+
+/// Writes the result file, with one line for each of `rows`.
+pub fn write_results(
+    rows: &[(u64, RowKey)],
+    catalog: &Catalog,
+    attempts: &HashMap<RowKey, Attempt>,
+    path: &Path,
+) -> anyhow::Result<()> {
+    let mut file = PendingFile::create(path)?;
+    let mut writer = csv::Writer::from_writer(file.get_writer());
+    for &(line, ref row) in rows {
+        let (attempt, asset) = (attempts.get(row), catalog.get_asset(row.payment.asset)?);
+        let (status, detail, slot) = match attempt {
+            Some(Attempt { ending: Some(Ending::Paid { slot }), .. }) => ("paid", "", Some(*slot)),
+            Some(Attempt { ending: Some(Ending::Unpaid { cause }), .. }) => ("unpaid", cause.as_str(), None),
+            Some(_) => ("unresolved", "", None),
+            None => ("unpaid", "not sent", None),
+        };
+        let (amount, reference) = (
+            format_amount(row.payment.amount, asset.decimals),
+            escape_for_spreadsheet(&row.payment.reference),
+        );
+        let (wallet, transaction_id) = (row.payment.wallet, attempt.map(|attempt| attempt.transaction.id));
+        writer.serialize(ResultRow {
+            line,
+            wallet,
+            amount,
+            asset: &asset.symbol,
+            reference,
+            status,
+            detail,
+            slot,
+            transaction_id,
+        })?;
+    }
+    writer.flush()?;
+    drop(writer);
+    file.commit_file()
+}
