@@ -1,5 +1,7 @@
 //! Support for background threads: cancellation, low priority, and writes that do not delay the log's fdatasync.
 
+use std::fs::File;
+use std::path::Path;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
@@ -7,10 +9,13 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::direct_io::AppendBuffer;
 use crate::error::{Result, StorageError};
-use crate::files::NamedFile;
+use crate::files::{self, NamedFile};
 
 /// The most background data that one thread has in flight, and so the most that an fdatasync of the log queues behind.
 pub(crate) const WRITE_PIECE_BYTES: usize = 512 << 10;
+/// A large file is freed by this many bytes per `REMOVAL_STEP_INTERVAL`.
+const REMOVAL_STEP_BYTES: u64 = 8 << 20;
+const REMOVAL_STEP_INTERVAL: Duration = Duration::from_millis(8);
 
 /// Tells background threads to stop, and why.
 #[derive(Default)]
@@ -67,11 +72,7 @@ impl<'a> PacedWriter<'a> {
 
     pub fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
-            let (head, tail) =
-                bytes.split_at(bytes.len().min(WRITE_PIECE_BYTES - self.buffer.get_buffered_length()));
-            self.buffer.push(head);
-            bytes = tail;
-            if self.buffer.get_buffered_length() == WRITE_PIECE_BYTES {
+            if self.buffer.fill_to(WRITE_PIECE_BYTES, &mut bytes) {
                 self.write_piece()?;
             }
         }
@@ -91,57 +92,40 @@ impl<'a> PacedWriter<'a> {
     }
 }
 
-/// Sends a range of dirty pages to the device and waits for them, so that the kernel never writes a large backlog.
+/// Removes `path`, and frees its blocks in steps unless something else refers to them. Freeing a snapshot at once
+/// delays the log's fdatasync by over 40 ms (`journal/storage-cost.md`).
+pub(crate) fn remove_file_gradually(path: &Path) -> Result<()> {
+    let file = File::options().write(true).open(path);
+    files::remove_file(path)?;
+    if let Ok(file) = file
+        && let Some(mut length) = get_unreferenced_length(&file)
+    {
+        // After a failure, closing the file frees the rest.
+        while length > REMOVAL_STEP_BYTES && file.set_len(length - REMOVAL_STEP_BYTES).is_ok() {
+            length -= REMOVAL_STEP_BYTES;
+            std::thread::sleep(REMOVAL_STEP_INTERVAL);
+        }
+    }
+    Ok(())
+}
+
+/// Returns the length of `file` if it has no name and no other open descriptor in any process.
 #[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "the standard library has no sync_file_range")]
-pub(crate) fn write_back(file: &NamedFile, offset: u64, length: usize) -> Result<()> {
+#[allow(unsafe_code, reason = "neither the standard library nor rustix has F_SETLEASE")]
+fn get_unreferenced_length(file: &File) -> Option<u64> {
     use std::os::fd::AsRawFd;
+    use std::os::unix::fs::MetadataExt;
 
-    use crate::error::IoContext;
-
-    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    let length = file.metadata().ok().filter(|metadata| metadata.nlink() == 0)?.len();
     // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
-    if unsafe { libc::sync_file_range(file.file.as_raw_fd(), offset as i64, length as i64, flags) } == 0 {
-        return Ok(());
-    }
-    match std::io::Error::last_os_error() {
-        error if error.kind() == std::io::ErrorKind::Unsupported => file.sync_data(),
-        error => Err(error).add_context("write back", &file.path),
-    }
+    let set_lease = |kind: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, kind) == 0 };
+    // The kernel grants a write lease only on a file's sole descriptor.
+    (length > REMOVAL_STEP_BYTES && set_lease(libc::F_WRLCK) && set_lease(libc::F_UNLCK)).then_some(length)
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn write_back(file: &NamedFile, _offset: u64, _length: usize) -> Result<()> {
-    file.sync_data()
-}
-
-/// Evicts the pages of an append-only file behind its writer, so that the kernel reuses them. On a virtual machine,
-/// a page that was never used costs several times as much to write to (`journal/block-log.md`).
-#[derive(Default)]
-pub(crate) struct CacheEvictor {
-    evicted_length: u64,
-}
-
-impl CacheEvictor {
-    /// A multiple of the largest folio, because the kernel skips a folio that a range covers only in part.
-    const STEP_BYTES: u64 = 2 << 20;
-
-    /// Evicts the whole steps before `offset`. Dirty pages stay.
-    pub fn evict_before(&mut self, file: &NamedFile, offset: u64) {
-        if offset < self.evicted_length + Self::STEP_BYTES {
-            return;
-        }
-        let end = offset / Self::STEP_BYTES * Self::STEP_BYTES;
-        let start = std::mem::replace(&mut self.evicted_length, end);
-        // A failure only keeps the pages.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(
-            &file.file,
-            start,
-            std::num::NonZeroU64::new(end - start),
-            rustix::fs::Advice::DontNeed,
-        );
-    }
+fn get_unreferenced_length(_file: &File) -> Option<u64> {
+    None
 }
 
 /// Runs `job` on a thread called `name` that gets a core only when no other thread needs it. Such a thread can wait
@@ -175,3 +159,26 @@ fn enter_idle_class() {
 const IOPRIO_WHO_PROCESS: libc::c_int = 1;
 #[cfg(target_os = "linux")]
 const LOWEST_BEST_EFFORT_IOPRIO: libc::c_int = 2 << 13 | 7;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gradual_removal_keeps_the_content_for_a_reader_or_a_hard_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, link_path) = (directory.path().join("file"), directory.path().join("link"));
+        let length = 3 * REMOVAL_STEP_BYTES;
+        File::create(&path).unwrap().set_len(length).unwrap();
+        std::fs::hard_link(&path, &link_path).unwrap();
+        remove_file_gradually(&path).unwrap();
+        let reader = File::open(&link_path).unwrap();
+        remove_file_gradually(&link_path).unwrap();
+        assert_eq!(reader.metadata().unwrap().len(), length);
+
+        File::create(&path).unwrap().set_len(length).unwrap();
+        remove_file_gradually(&path).unwrap();
+        remove_file_gradually(&path).unwrap();
+        assert!(files::list_names(directory.path()).unwrap().is_empty());
+    }
+}

@@ -152,6 +152,20 @@ impl AppendBuffer {
         self.length += bytes.len();
     }
 
+    /// Moves the start of `bytes` into the buffer until that holds `length` bytes. Returns whether it does.
+    pub fn fill_to(&mut self, length: usize, bytes: &mut &[u8]) -> bool {
+        let head;
+        (head, *bytes) = bytes.split_at(bytes.len().min(length - self.length));
+        self.push(head);
+        self.length == length
+    }
+
+    /// Frees the memory beyond the buffered bytes.
+    pub fn shrink_buffer(&mut self) {
+        self.buffer.0.truncate(self.length.div_ceil(ALIGNMENT));
+        self.buffer.0.shrink_to_fit();
+    }
+
     /// Returns the bytes that were pushed at `offset` and later, which must not have been written yet.
     pub fn get_pushed_bytes(&mut self, offset: u64) -> &mut [u8] {
         &mut self.buffer.reserve_bytes(self.length)[(offset - self.start) as usize..]

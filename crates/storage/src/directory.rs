@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use mesa_types::ChainId;
 
+use crate::background::remove_file_gradually;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, Metadata, NamedFile, TEMPORARY_SUFFIX};
 use crate::{SnapshotHeader, SnapshotSidecar};
@@ -138,7 +139,7 @@ impl DataDirectory {
     fn remove_snapshot(&self, height: u64) -> Result<()> {
         let path = self.get_snapshot_path(height);
         files::remove_file(&path.with_extension("sidecar"))?;
-        files::remove_file(&path)
+        remove_file_gradually(&path)
     }
 
     /// Withdraws a snapshot whose tables are damaged. The last such file is kept for inspection.

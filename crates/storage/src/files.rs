@@ -59,12 +59,6 @@ impl NamedFile {
         self.file.read_exact_at(buffer, offset).add_context("read", &self.path)
     }
 
-    pub fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
-        let mut buffer = vec![0; length];
-        self.read_into(&mut buffer, offset)?;
-        Ok(buffer)
-    }
-
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
         self.file.write_all_at(bytes, offset).add_context("write", &self.path)
     }

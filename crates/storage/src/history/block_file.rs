@@ -14,6 +14,7 @@ use mesa_types::{
     Block, BlockId, BlockResult, ChainId, Confirmation, PayloadBuilder, ReceiptList, ReceiptView, Slot,
 };
 
+use super::data_file::DataFile;
 use crate::checksum::{compute_checksum, extend_checksum};
 use crate::error::{Result, StorageError};
 use crate::files::{Metadata, NamedFile, encode};
@@ -128,7 +129,7 @@ fn compute_chunks(block: &Block, receipts: &ReceiptList) -> Vec<Chunk> {
 
 pub(super) struct BlockFiles {
     pub first_height: u64,
-    pub data: NamedFile,
+    data: DataFile,
     rows: NamedFile,
     chain_id: ChainId,
     log: LogReader,
@@ -159,11 +160,17 @@ impl BlockFiles {
                 _ => {}
             }
         }
+        let data = DataFile::new(data, data_length)?;
         Ok(Self { first_height: heights.start, data, rows, chain_id, log })
     }
 
-    pub fn sync_data(&self) -> Result<()> {
-        self.data.sync_data()?;
+    pub fn get_data_length(&self) -> u64 {
+        self.data.get_length()
+    }
+
+    /// Makes both files durable. Unless `expects_more_blocks`, it frees the write buffer.
+    pub fn sync_data(&self, expects_more_blocks: bool) -> Result<()> {
+        self.data.sync_data(expects_more_blocks)?;
         self.rows.sync_data()
     }
 
@@ -178,14 +185,8 @@ impl BlockFiles {
         Some((location, !probe.is_empty() && read_suffix().is_some_and(|suffix| suffix == probe)))
     }
 
-    /// Writes a block's data at `data_length` and advances that. Unless `may_use_log`, it includes the payload.
-    pub fn write_data(
-        &self,
-        parts: BlockParts<'_>,
-        first_ordinal: u32,
-        data_length: &mut u64,
-        may_use_log: bool,
-    ) -> Result<Row> {
+    /// Appends a block's data. Unless `may_use_log`, it includes the payload.
+    pub fn write_data(&self, parts: BlockParts<'_>, first_ordinal: u32, may_use_log: bool) -> Result<Row> {
         let BlockParts { block, result, receipts, confirmation } = parts;
         let (proposal, is_payload_in_log) =
             may_use_log.then(|| self.find_proposal(block)).flatten().unwrap_or_default();
@@ -201,7 +202,7 @@ impl BlockFiles {
             block_id: block.get_id(),
             first_ordinal,
             receipt_count: receipts.len() as u32,
-            data_offset: *data_length,
+            data_offset: self.data.get_length(),
             metadata_bytes: prefix.len() as u32,
             receipts_bytes: receipts.as_bytes().len() as u32,
             payload_bytes: block.get_payload().len() as u32,
@@ -211,8 +212,7 @@ impl BlockFiles {
         prefix.extend_from_slice(bytemuck::cast_slice(&compute_chunks(block, receipts)));
         let payload: &[u8] = if is_payload_in_log { &[] } else { block.get_payload() };
         for bytes in [prefix.as_slice(), receipts.as_bytes(), payload] {
-            self.data.write_at(bytes, *data_length)?;
-            *data_length += bytes.len() as u64;
+            self.data.append_bytes(bytes)?;
         }
         Ok(row)
     }
@@ -238,7 +238,7 @@ impl BlockFiles {
     pub fn read_metadata(&self, row: &Row) -> Result<BlockMetadata> {
         BlockMetadata::decode_framed(
             &self.data.read_at(row.data_offset, row.metadata_bytes as usize)?,
-            &self.data.path,
+            &self.data.reader.path,
         )
     }
 
@@ -262,7 +262,7 @@ impl BlockFiles {
         let bytes = read(extent.offset.into(), extent.length.min(section_bytes) as usize)?;
         if compute_checksum(&bytes) != extent.checksum {
             return Err(StorageError::from_corruption(
-                &self.data.path,
+                &self.data.reader.path,
                 format!("block {height} has an invalid chunk"),
             ));
         }
@@ -273,7 +273,7 @@ impl BlockFiles {
         let BlockMetadata { summary, confirmation, receipts_checksum } = self.read_metadata(row)?;
         let describe_damage = |reason: &dyn ToString| {
             StorageError::from_corruption(
-                &self.data.path,
+                &self.data.reader.path,
                 format!("block {}: {}", summary.header.height, reason.to_string()),
             )
         };
@@ -315,7 +315,7 @@ impl BlockFiles {
                 let offset_in_chunk = index as usize % CHUNK_RECEIPTS;
                 let receipt = receipts.get(offset_in_chunk).ok_or_else(|| {
                     StorageError::from_corruption(
-                        &self.data.path,
+                        &self.data.reader.path,
                         format!("block {height} lacks receipt {index}"),
                     )
                 })?;

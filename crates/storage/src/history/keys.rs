@@ -145,30 +145,6 @@ pub(crate) fn compute_index_entries(block: &Block, receipts: &ReceiptList) -> Ve
     index_entries
 }
 
-/// Sorts `entries`, whose ordinals ascend, into `sorted`. A stable radix sort of the keys alone keeps that order.
-pub(crate) fn sort_entries(entries: &[u64], sorted: &mut Vec<u64>, scratch: &mut Vec<u64>) {
-    const DIGIT_BITS: usize = 11;
-    let get_digit =
-        |entry: u64, pass: usize| (entry >> (32 + pass * DIGIT_BITS)) as usize % (1 << DIGIT_BITS);
-    let mut counts = [[0u32; 1 << DIGIT_BITS]; 3];
-    for &entry in entries {
-        (0..).zip(&mut counts).for_each(|(pass, counts)| counts[get_digit(entry, pass)] += 1);
-    }
-    let mut scatter_entries = |source: &[u64], target: &mut Vec<u64>, pass: usize| {
-        let (offsets, mut total) = (&mut counts[pass], 0);
-        offsets.iter_mut().for_each(|count| total += std::mem::replace(count, total));
-        target.resize(source.len(), 0);
-        for &entry in source {
-            let offset = &mut offsets[get_digit(entry, pass)];
-            target[*offset as usize] = entry;
-            *offset += 1;
-        }
-    };
-    scatter_entries(entries, sorted, 0);
-    scatter_entries(sorted, scratch, 1);
-    scatter_entries(scratch, sorted, 2);
-}
-
 /// Selects the first `limit` ordinals of `key` in `start..end`, from either end.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct IndexScan {
@@ -241,10 +217,10 @@ mod tests {
             timestamp_ms: 0,
             payload_hash: Hash::digest(&[&payload]),
         };
-        let entries = compute_index_entries(&Block::new(&chain_id, header, payload).unwrap(), &receipts);
-        let mut sorted = vec![1; 100_000];
-        sort_entries(&entries, &mut sorted, &mut Vec::new());
+        let mut entries = compute_index_entries(&Block::new(&chain_id, header, payload).unwrap(), &receipts);
+        assert!(entries.is_sorted_by_key(|entry| *entry as u32));
+        entries.sort_unstable();
         expected.sort_unstable();
-        assert_eq!(sorted, expected);
+        assert_eq!(entries, expected);
     }
 }

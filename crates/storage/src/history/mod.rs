@@ -3,10 +3,12 @@
 //! Heights between two volumes are a gap, which a state sync leaves and a backfill closes.
 
 pub(crate) mod block_file;
+mod data_file;
 pub(crate) mod keys;
 pub(crate) mod memory;
 pub(crate) mod query;
 mod run;
+mod sort;
 mod volume;
 
 use std::ops::Range;
@@ -18,7 +20,7 @@ use parking_lot::RwLock;
 use self::block_file::{BlockParts, Row};
 use self::keys::compute_index_entries;
 use self::volume::Volume;
-use crate::background::StopSignal;
+use crate::background::{StopSignal, remove_file_gradually};
 use crate::error::{IoContext, Result, StorageError};
 use crate::{DataDirectory, LogReader, StoreConfig, files};
 
@@ -251,7 +253,10 @@ impl History {
             // The checkpoint leaves a concurrent one nothing to write.
             volume.write_checkpoint(false, &StopSignal::default())?;
             volume.remove_manifest()?;
-            std::fs::remove_dir_all(&volume.path).add_context("remove", &volume.path)?;
+            let path = volume.path.clone();
+            drop(volume);
+            files::list_names(&path)?.iter().try_for_each(|name| remove_file_gradually(&path.join(name)))?;
+            std::fs::remove_dir_all(&path).add_context("remove", &path)?;
         }
         // A restart from the older snapshot needs the log above it.
         let oldest_snapshot_height = self.directory.list_snapshot_heights()?.pop().unwrap_or(0);

@@ -13,10 +13,11 @@ use mesa_types::ChainId;
 use parking_lot::{Mutex, RwLock};
 
 use super::block_file::{BlockFiles, BlockParts, Row};
-use super::keys::{IndexScan, compute_index_entries, sort_entries};
+use super::keys::{IndexScan, compute_index_entries};
 use super::memory::MemoryIndex;
 use super::run::{Run, RunInfo};
-use crate::background::{CacheEvictor, StopSignal, WRITE_PIECE_BYTES, run_at_idle_priority, write_back};
+use super::sort::sort_entries;
+use crate::background::{StopSignal, remove_file_gradually, run_at_idle_priority};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, Metadata, TEMPORARY_SUFFIX};
 use crate::{DataDirectory, LogReader, ReceiptLocation, TransactionRecord};
@@ -25,8 +26,6 @@ const MANIFEST_FILE: &str = "manifest";
 const MERGE_RUN_COUNT: usize = 8;
 const MERGE_BYTES_PER_SECOND: u64 = 64 << 20;
 const FLUSH_BYTES_PER_SECOND: u64 = 256 << 20;
-/// The newest receipts stay in the page cache, because most lookups are for them.
-const CACHED_DATA_BYTES: u64 = 16 << 20;
 const DAMAGE_PROBE_BLOCKS: usize = 64;
 const MAX_DAMAGED_HEIGHT_COUNT: usize = 4096;
 
@@ -48,9 +47,6 @@ impl Metadata for Manifest {
 struct WriterState {
     /// The manifest that is on the disk.
     manifest: Manifest,
-    data_length: u64,
-    written_back_length: u64,
-    evictor: CacheEvictor,
     /// The allocations in which index entries are sorted.
     sort_buffers: [Vec<u64>; 2],
 }
@@ -105,13 +101,7 @@ impl Volume {
             }),
             files: BlockFiles::open(path, chain_id, log.clone(), heights, data_length)?,
             damaged_heights: Mutex::default(),
-            writer: Mutex::new(WriterState {
-                manifest,
-                data_length,
-                written_back_length: data_length,
-                evictor: CacheEvictor::default(),
-                sort_buffers: Default::default(),
-            }),
+            writer: Mutex::new(WriterState { manifest, sort_buffers: Default::default() }),
         })
     }
 
@@ -135,17 +125,11 @@ impl Volume {
         index_entries: &[u64],
         memory_entry_limit: usize,
     ) -> Result<usize> {
-        let mut writer = self.writer.lock();
+        let _writer_guard = self.writer.lock();
         let (height, first_ordinal) = (parts.block.get_header().height, self.get_receipt_count());
         assert_eq!(height, self.get_heights().end, "a volume's heights are consecutive");
-        let row = self.files.write_data(parts, first_ordinal, &mut writer.data_length, true)?;
+        let row = self.files.write_data(parts, first_ordinal, true)?;
         self.files.write_row(height, &row)?;
-        while writer.data_length - writer.written_back_length >= 2 * WRITE_PIECE_BYTES as u64 {
-            write_back(&self.files.data, writer.written_back_length, WRITE_PIECE_BYTES)?;
-            writer.written_back_length += WRITE_PIECE_BYTES as u64;
-        }
-        let uncached_length = writer.written_back_length.saturating_sub(CACHED_DATA_BYTES);
-        writer.evictor.evict_before(&self.files.data, uncached_length);
         let mut visible = self.visible.write();
         visible.memory.insert(index_entries, first_ordinal, memory_entry_limit);
         visible.receipt_count += row.receipt_count;
@@ -161,10 +145,10 @@ impl Volume {
         sort_entries(self.visible.read().memory.get_entries(), &mut entries, &mut scratch);
         let run = self.write_run(heights.clone(), &entries, stop)?;
         if !heights.is_empty() {
-            self.files.sync_data()?;
+            self.files.sync_data(expects_more_blocks)?;
             let mut manifest = writer.manifest.clone();
             (manifest.heights.end, manifest.receipt_count) = (heights.end, self.get_receipt_count());
-            manifest.data_length = writer.data_length;
+            manifest.data_length = self.files.get_data_length();
             manifest.runs.extend(run.iter().map(|run| run.info.clone()));
             self.commit_manifest(&mut writer, manifest)?;
         }
@@ -214,7 +198,10 @@ impl Volume {
         let range = index..index + MERGE_RUN_COUNT;
         let merge_runs = || Run::merge_runs(&self.path, &runs[range.clone()], MERGE_BYTES_PER_SECOND, stop);
         match run_at_idle_priority("storage-merge", merge_runs).add_context("merge runs in", &self.path)? {
-            Ok(merged) => self.replace_runs(range, vec![Arc::new(merged)]).map(|()| true),
+            Ok(merged) => {
+                drop(runs);
+                self.replace_runs(range, vec![Arc::new(merged)]).map(|()| true)
+            }
             Err(_) if runs.iter().any(|run| run.is_damaged.load(Ordering::Relaxed)) => Ok(true),
             Err(error) => Err(error),
         }
@@ -251,7 +238,7 @@ impl Volume {
         let open_runs: Vec<_> = self.visible.write().runs.splice(range, runs.iter().cloned()).collect();
         drop((writer, open_runs));
         for info in removed.iter().filter(|info| !runs.iter().any(|run| run.info.heights == info.heights)) {
-            files::remove_file(&info.get_path(&self.path))?;
+            remove_file_gradually(&info.get_path(&self.path))?;
         }
         Ok(())
     }
@@ -264,12 +251,12 @@ impl Volume {
             false => self.read_with_row(height - 1, |row| Ok(row.first_ordinal + row.receipt_count))?,
         };
         let mut writer = self.writer.lock();
-        let row = self.files.write_data(parts, first_ordinal, &mut writer.data_length, false)?;
-        self.files.sync_data()?;
-        let manifest = Manifest { data_length: writer.data_length, ..writer.manifest.clone() };
+        let row = self.files.write_data(parts, first_ordinal, false)?;
+        self.files.sync_data(false)?;
+        let manifest = Manifest { data_length: self.files.get_data_length(), ..writer.manifest.clone() };
         self.commit_manifest(&mut writer, manifest)?;
         self.files.write_row(height, &row)?;
-        self.files.sync_data()?;
+        self.files.sync_data(false)?;
         self.damaged_heights.lock().remove(&height);
         Ok(())
     }

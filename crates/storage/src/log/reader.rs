@@ -12,9 +12,9 @@ use rustc_hash::FxHashMap;
 use super::LogRecord;
 use super::format::{DecodedRecord, PROPOSAL_PREFIX_BYTES, SegmentName, decode_record};
 use crate::DataDirectory;
+use crate::background::remove_file_gradually;
 use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
-use crate::files;
 
 /// The position of a record in the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -137,7 +137,7 @@ impl LogReader {
             .windows(2)
             .take_while(|pair| pair[1].prior_height <= height)
         {
-            files::remove_file(&pair[0].get_path(&log_path))?;
+            remove_file_gradually(&pair[0].get_path(&log_path))?;
         }
         Ok(())
     }
