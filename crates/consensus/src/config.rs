@@ -1,5 +1,6 @@
 //! The core's parameters, and what it restores from disk.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,6 +92,8 @@ pub struct Config {
     /// Whether to sign TIMEOUT at once in the window of a leader that has been silent for a window timeout.
     /// It needs a full mesh, where silence is observable.
     pub skips_silent_leaders: bool,
+    /// Lengthens the slot after a block in proportion to its payload, to double at this many bytes. `None` fixes it.
+    pub slot_doubling_bytes: Option<NonZeroU32>,
     /// The lag, in blocks, above which the core asks for a snapshot.
     pub snapshot_lag_blocks: u64,
     /// The minimum interval between frames that are sent only for read barriers.
@@ -112,6 +115,7 @@ impl Config {
             repair_peers: protocol.stakes.iter_validators().filter(|peer| *peer != validator).collect(),
             skips_silent_leaders: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
             restart_peers: None,
+            slot_doubling_bytes: None,
             snapshot_lag_blocks: 15_000,
             read_round_interval: protocol.slot_duration / 4,
             coalesces_read_rounds: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,

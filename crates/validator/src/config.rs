@@ -51,6 +51,8 @@ pub struct Tuning {
     pub finalizes_early: bool,
     /// The static cost up to which this validator fills its blocks. A transfer costs about 255.
     pub block_cost_target: u64,
+    /// Lengthens the slot after a block in proportion to its payload, to double at this many bytes. 0 fixes it.
+    pub slot_doubling_bytes: u32,
     /// A snapshot is written after this many transactions.
     pub snapshot_interval_transactions: u64,
     /// A snapshot is written after this many blocks, however few transactions they hold.
@@ -76,6 +78,7 @@ impl Default for Tuning {
             read_round_interval_us: None,
             finalizes_early: true,
             block_cost_target: 3_500_000,
+            slot_doubling_bytes: 0,
             snapshot_interval_transactions: 1_000_000,
             snapshot_interval_blocks: 30_000,
             snapshot_min_interval_s: 30,

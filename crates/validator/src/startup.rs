@@ -1,6 +1,7 @@
 //! Builds every component of a validator and starts its threads.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,6 +11,7 @@ use mesa_mempool::Mempool;
 use mesa_overlay::CachingAuthenticator;
 use mesa_rpc::{RpcConfig, RpcServer};
 use mesa_storage::{DataDirectory, ReadLevel};
+use rayon::prelude::*;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
@@ -31,8 +33,8 @@ use crate::state_sync::{self, StateSync, SyncHandle};
 use crate::threads::{Supervisor, start_worker_pool};
 use crate::{Config, block_server, committer, log_writer};
 
-/// Sizes the prefaulted heap. The state's size stands in for the expected load: 20M accounts give 640 MB.
-const HEAP_BYTES_PER_ACCOUNT: usize = 32;
+/// Sizes the prefaulted heap. The state's size stands in for the expected load: 20M accounts give 1.6 GB.
+const HEAP_BYTES_PER_ACCOUNT: usize = 80;
 
 /// Runs a validator in this process. It returns only with a fatal error or [`crate::RestartRequired`].
 pub fn run_validator(config: &Config) -> anyhow::Result<()> {
@@ -60,6 +62,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let (sync, sync_queues) = SyncHandle::new(identity.committee.get_validator_count());
     let mut core_config = mesa_consensus::Config::new(protocol.clone(), validator, rand::random());
     core_config.snapshot_lag_blocks = state_sync::LAG_BLOCKS;
+    core_config.slot_doubling_bytes = NonZeroU32::new(config.tuning.slot_doubling_bytes);
     let authenticator = CommitteeAuthenticator::new(identity.committee.clone(), identity.keys.clone());
     let authenticator = Arc::new(CachingAuthenticator::new(authenticator));
     let (router, transport) = Router::start(
@@ -180,8 +183,10 @@ fn build_rpc_config(core_count: usize, slot_duration: Duration) -> RpcConfig {
 
 /// Touches and frees `byte_count` bytes, so that a rising load finds mapped memory instead of page faults.
 fn prefault_heap(byte_count: usize) {
-    const CHUNK_BYTES: usize = 16 << 20;
-    let chunks: Vec<_> = (0..byte_count / CHUNK_BYTES).map(|_| vec![1u8; CHUNK_BYTES]).collect();
+    // mimalloc fits only one 16 MiB allocation into each 32 MiB of its arena, which would leave half unmapped.
+    const CHUNK_BYTES: usize = 1 << 20;
+    let chunks: Vec<_> =
+        (0..byte_count / CHUNK_BYTES).into_par_iter().map(|_| vec![1u8; CHUNK_BYTES]).collect();
     drop(std::hint::black_box(chunks));
 }
 

@@ -204,7 +204,18 @@ impl Core {
                 .received_at
                 .saturating_sub(self.leader.transit.get_duration().min(self.protocol.slot_duration)),
         };
-        built_at + self.protocol.slot_duration
+        built_at + self.compute_slot_duration(parent)
+    }
+
+    /// Returns the length of the slot that follows `parent`. A window never takes over 2/3 of its timeout.
+    fn compute_slot_duration(&self, parent: &Node) -> Duration {
+        let base = self.protocol.slot_duration;
+        let Some((doubling_bytes, proposal)) = self.config.slot_doubling_bytes.zip(parent.proposal.as_ref())
+        else {
+            return base;
+        };
+        let limit = (self.protocol.window_timeout * 2 / 3 / Slot::PER_WINDOW as u32).clamp(base, base * 2);
+        limit.min(base + base * proposal.block.get_payload().len() as u32 / doubling_bytes.get())
     }
 
     fn build_template(&self, slot: Slot, parent: &Node) -> (BlockTemplate, Proofs) {
