@@ -33,7 +33,21 @@ pub struct Changes<T> {
     pub before: Vec<T>,
 }
 
-impl<T> Changes<T> {
+impl<T: Pod> Changes<T> {
+    /// Copies the changed records out of `records`, so that several passes over them miss the cache only once.
+    pub fn gather_records(&self, records: &[T]) -> Vec<T> {
+        self.indexes.iter().map(|index| records[*index as usize]).collect()
+    }
+
+    /// Like `iter_pairs`, for the result of `gather_records`.
+    pub fn iter_gathered<'a>(&'a self, after: &'a [T]) -> impl Iterator<Item = (u32, &'a T, &'a T)> {
+        self.indexes
+            .iter()
+            .zip(&self.before)
+            .zip(after)
+            .map(|((&index, before), after)| (index, before, after))
+    }
+
     /// Yields the index, the prior value and the value in `records` of each changed record.
     pub fn iter_pairs<'a>(&'a self, records: &'a [T]) -> impl Iterator<Item = (u32, &'a T, &'a T)> {
         self.indexes
@@ -46,8 +60,11 @@ impl<T> Changes<T> {
 pub struct LoggedTable<T, I = ()> {
     records: Column<T>,
     lookup: I,
-    /// The overwritten values, in write order, since the last `take_changes`.
+    /// The overwritten values, in write order, since the last `take_changes`. Of consecutive writes to one record,
+    /// only the first is logged, unless the savepoint lies between them.
     log: Vec<(u32, T)>,
+    /// A length of `log`.
+    savepoint: usize,
     old_length: u32,
 }
 
@@ -57,7 +74,7 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
         for (index, record) in records.iter().enumerate() {
             lookup.insert(index as u32, record);
         }
-        Self { old_length: records.len() as u32, records, lookup, log: Vec::new() }
+        Self { old_length: records.len() as u32, records, lookup, log: Vec::new(), savepoint: 0 }
     }
 
     pub fn get_lookup(&self) -> &I {
@@ -79,7 +96,9 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
             self.lookup.remove(index, &old);
             self.lookup.insert(index, record);
         }
-        self.log.push((index, old));
+        if self.log[self.savepoint..].last().is_none_or(|last_write| last_write.0 != index) {
+            self.log.push((index, old));
+        }
         output
     }
 
@@ -104,12 +123,16 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
         self.log.len()
     }
 
-    /// Undoes the updates after the first `log_length`. None of them may be an append.
-    pub fn revert_log(&mut self, log_length: usize) {
-        for (index, old) in self.log.split_off(log_length).into_iter().rev() {
+    pub fn set_savepoint(&mut self) {
+        self.savepoint = self.log.len();
+    }
+
+    /// Undoes the updates since `set_savepoint`. None of them may be an append.
+    pub fn revert_to_savepoint(&mut self) {
+        for (index, old) in self.log.split_off(self.savepoint).into_iter().rev() {
             self.update_record(index, |record| *record = old);
         }
-        self.log.truncate(log_length);
+        self.log.truncate(self.savepoint);
     }
 
     /// Ends a block: empties the log and returns the first overwritten value of each record.
@@ -121,6 +144,7 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
         let indexes = writes.iter().map(|write| write.0).collect();
         let before = writes.iter().map(|write| self.log[write.1 as usize].1).collect();
         self.log.clear();
+        self.savepoint = 0;
         let old_length = std::mem::replace(&mut self.old_length, self.records.len() as u32);
         Changes { old_length, indexes, before }
     }

@@ -2,12 +2,17 @@
 
 use rustc_hash::FxHashMap;
 
-use super::{Executed, Violation, ensure_invariant, subtract_amount};
-use crate::records::{BUY, Funds, MAX_ASSETS, SELL, is_vacant};
+use super::{Violation, ensure_invariant, subtract_amount};
+use crate::records::{Account, BUY, Funds, MAX_ASSETS, SELL, is_vacant};
 use crate::state::{BookChanges, State, StateChanges};
-use crate::transaction::Instruction;
+use crate::transaction::{Instruction, Transaction};
 
-pub fn check_supplies(state: &State, changes: &StateChanges, executed: &[Executed]) -> Result<(), Violation> {
+pub fn check_supplies(
+    state: &State,
+    changes: &StateChanges,
+    accounts: &[Account],
+    issuances: &[(u16, &Transaction)],
+) -> Result<(), Violation> {
     #[derive(Clone, Copy, Default)]
     struct Deltas {
         funds: i128,
@@ -15,7 +20,7 @@ pub fn check_supplies(state: &State, changes: &StateChanges, executed: &[Execute
         issued: i128,
     }
     let mut deltas = vec![Deltas::default(); state.assets.len().min(MAX_ASSETS)];
-    for (id, before, after) in changes.accounts.iter_pairs(&state.accounts) {
+    for (id, before, after) in changes.accounts.iter_gathered(accounts) {
         let keeps_asset = id >= changes.accounts.old_length || before.asset == after.asset;
         let is_valid = keeps_asset && (after.asset as usize) < deltas.len();
         ensure_invariant!(
@@ -60,7 +65,7 @@ pub fn check_supplies(state: &State, changes: &StateChanges, executed: &[Execute
         );
         deltas[id as usize].supply = subtract_amount(after.supply, before.supply);
     }
-    for Executed { entry_index, transaction, .. } in executed.iter().filter(|entry| entry.is_applied) {
+    for (entry_index, transaction) in issuances {
         let (id, issued) = match transaction.instruction {
             Instruction::Mint { asset, amount, .. } => (asset, i128::from(amount)),
             Instruction::Burn { asset, amount, .. } => (asset, -i128::from(amount)),
@@ -85,10 +90,10 @@ pub fn check_supplies(state: &State, changes: &StateChanges, executed: &[Execute
     Ok(())
 }
 
-pub fn check_holds(state: &State, changes: &StateChanges) -> Result<(), Violation> {
+pub fn check_holds(state: &State, changes: &StateChanges, accounts: &[Account]) -> Result<(), Violation> {
     // For each account, the change of `held` less the change of its holds.
     let mut differences: FxHashMap<u32, i128> = FxHashMap::default();
-    for (id, before, after) in changes.accounts.iter_pairs(&state.accounts) {
+    for (id, before, after) in changes.accounts.iter_gathered(accounts) {
         ensure_invariant!(
             2,
             after.held <= after.balance,

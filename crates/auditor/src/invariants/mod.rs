@@ -5,13 +5,14 @@
 //! differences only: the snapshot scan establishes the base case.
 
 mod authorization;
+mod claims;
 mod conservation;
 mod signers;
 
 use crate::block::CheckedBlock;
 use crate::receipts::Code;
 use crate::state::{State, StateChanges};
-use crate::transaction::Transaction;
+use claims::Claims;
 
 /// A broken invariant.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,13 +34,6 @@ macro_rules! ensure_invariant {
 }
 pub(crate) use ensure_invariant;
 
-/// An entry that was applied or failed.
-struct Executed<'a> {
-    entry_index: usize,
-    transaction: &'a Transaction,
-    is_applied: bool,
-}
-
 /// Checks `state` after `block` made `changes` and yielded `codes`.
 pub fn check_block(
     state: &State,
@@ -47,23 +41,16 @@ pub fn check_block(
     block: &CheckedBlock,
     codes: &[Code],
 ) -> Result<(), Violation> {
-    let mut executed = Vec::with_capacity(block.entries.len());
-    for (entry_index, (entry, code)) in block.entries.iter().zip(codes).enumerate() {
-        if !code.is_rejection() {
-            let transaction = entry.transaction.as_ref().filter(|_| entry.has_valid_signatures);
-            ensure_invariant!(5, transaction.is_some(), "entry {entry_index} ran without valid signatures");
-            let is_applied = *code == Code::Applied;
-            executed.extend(transaction.map(|transaction| Executed { entry_index, transaction, is_applied }));
-        }
-    }
-    conservation::check_supplies(state, changes, &executed)?;
-    conservation::check_holds(state, changes)?;
+    let claims = Claims::collect_claims(state, block, codes)?;
+    let accounts = changes.accounts.gather_records(&state.accounts);
+    conservation::check_supplies(state, changes, &accounts, &claims.issuances)?;
+    conservation::check_holds(state, changes, &accounts)?;
     for book_changes in &changes.books {
         conservation::check_book(state, book_changes)?;
     }
-    signers::check_wallets(state, &changes.wallets, &executed)?;
-    authorization::check_accounts(state, changes, &executed)?;
-    authorization::check_seats(state, changes, &executed)
+    signers::check_wallets(state, &changes.wallets, block, &claims)?;
+    authorization::check_accounts(state, &changes.accounts, &accounts, &claims.allowances)?;
+    authorization::check_seats(state, changes, &claims.seat_spenders)
 }
 
 fn subtract_amount(after: u64, before: u64) -> i128 {

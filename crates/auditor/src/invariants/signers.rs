@@ -1,35 +1,23 @@
 //! Invariant 6, and the premise of invariant 5: each transaction that ran was signed with its signers' current
 //! keys, and keys change only on their owner's instruction.
 
-use super::{Executed, Violation, ensure_invariant};
+use super::claims::{Claims, Role, Signature};
+use super::{Violation, ensure_invariant};
 use crate::ZERO;
+use crate::block::CheckedBlock;
 use crate::radix_sort::sort_by_index;
 use crate::records::Wallet;
 use crate::state::State;
 use crate::table::Changes;
-use crate::transaction::{Instruction, NewOrder};
-
-/// The signer position of a sender. It is listed after the cosigners, whose keys precede the transaction's effects.
-const SENDER: u64 = 0xFF;
+use crate::transaction::Instruction;
 
 pub fn check_wallets(
     state: &State,
     changes: &Changes<Wallet>,
-    executed: &[Executed],
+    block: &CheckedBlock,
+    claims: &Claims,
 ) -> Result<(), Violation> {
-    // Wallet (32 bits), position in `executed` (24 bits) and signer position (8 bits) of every signature.
-    let mut signatures: Vec<u64> = Vec::with_capacity(executed.len());
-    let mut opening_keys = Vec::new();
-    for (position, entry) in (0u64..).zip(executed) {
-        let cosigners = (0..).zip(&entry.transaction.cosigners);
-        for (signer_position, signer) in cosigners.chain([(SENDER, &entry.transaction.sender)]) {
-            signatures.push(u64::from(signer.wallet) << 32 | position << 8 | signer_position);
-        }
-        if let (true, Instruction::OpenWallet { key }) = (entry.is_applied, &entry.transaction.instruction) {
-            opening_keys.push(*key);
-        }
-    }
-    sort_by_index(&mut signatures, |signature| (signature >> 32) as u32);
+    let opening_keys = &claims.opening_keys;
     let opened_count = state.wallets.len() - changes.old_length as usize;
     ensure_invariant!(
         5,
@@ -38,25 +26,30 @@ pub fn check_wallets(
         opening_keys.len()
     );
 
-    let mut signatures = signatures.into_iter().peekable();
-    let mut changed = changes.iter_pairs(&state.wallets).peekable();
+    let wallets = changes.gather_records(&state.wallets);
+    // The wallet and the position in `claims.signatures` of every signature.
+    let mut signers: Vec<(u32, u32)> =
+        claims.signatures.iter().map(|signature| signature.wallet).zip(0..).collect();
+    sort_by_index(&mut signers, |signer| signer.0);
+
+    let mut signers = signers.into_iter().peekable();
+    let mut changed = changes.iter_gathered(&wallets).peekable();
     loop {
-        let next_ids =
-            [signatures.peek().map(|signature| (signature >> 32) as u32), changed.peek().map(|pair| pair.0)];
-        let Some(id) = next_ids.into_iter().flatten().min() else { return Ok(()) };
+        let id = match (signers.peek(), changed.peek()) {
+            (Some(signer), Some(pair)) => signer.0.min(pair.0),
+            (Some((id, _)), None) | (None, Some((id, ..))) => *id,
+            (None, None) => return Ok(()),
+        };
         ensure_invariant!(5, (id as usize) < state.wallets.len(), "signer {id} does not exist");
-        let after = &state.wallets[id as usize];
-        let mut expected = *changed.next_if(|pair| pair.0 == id).map_or(after, |pair| pair.1);
+        let (mut expected, after) = match changed.next_if(|pair| pair.0 == id) {
+            Some((_, before, after)) => (*before, after),
+            None => (state.wallets[id as usize], &state.wallets[id as usize]),
+        };
         if id >= changes.old_length {
             expected.key = opening_keys[(id - changes.old_length) as usize];
         }
-        while let Some(signature) = signatures.next_if(|signature| (signature >> 32) as u32 == id) {
-            follow_signature(
-                id,
-                &mut expected,
-                &executed[(signature as u32 >> 8) as usize],
-                signature & 0xFF,
-            )?;
+        while let Some((_, position)) = signers.next_if(|signer| signer.0 == id) {
+            follow_signature(&mut expected, &claims.signatures[position as usize], block)?;
         }
         ensure_invariant!(
             6,
@@ -75,41 +68,33 @@ pub fn check_wallets(
 }
 
 /// Checks one signature against `wallet`, and advances `wallet` past the transaction.
+#[inline]
 fn follow_signature(
-    id: u32,
     wallet: &mut Wallet,
-    entry: &Executed,
-    signer_position: u64,
+    signature: &Signature,
+    block: &CheckedBlock,
 ) -> Result<(), Violation> {
-    use Instruction::*;
-    let Executed { entry_index, transaction, is_applied } = *entry;
-    if signer_position != SENDER {
-        let is_owner = transaction.cosigners[signer_position as usize].key == wallet.key;
-        ensure_invariant!(5, is_owner, "entry {entry_index} ran without the key of cosigner {id}");
+    let Signature { ref key, nonce, wallet: id, entry_index, role } = *signature;
+    if role == Role::Cosigner {
+        ensure_invariant!(5, *key == wallet.key, "entry {entry_index} ran without the key of cosigner {id}");
         return Ok(());
     }
-    let only_trades = matches!(
-        transaction.instruction,
-        Noop | PlaceOrder(NewOrder { funding_accounts: None, .. })
-            | CancelOrder { .. }
-            | ReplaceQuotes { .. }
-            | ScheduleCancel { .. }
-    );
-    let key = &transaction.sender.key;
-    let is_owner = *key == wallet.key || (only_trades && *key == wallet.trade_key && *key != ZERO);
+    let is_owner = *key == wallet.key || (role == Role::Trader && *key == wallet.trade_key && *key != ZERO);
     ensure_invariant!(5, is_owner, "entry {entry_index} ran without the key of sender {id}");
     ensure_invariant!(
         6,
-        transaction.nonce == wallet.nonce && wallet.nonce != u64::MAX,
-        "entry {entry_index} of wallet {id} ran with nonce {}, expected {}",
-        transaction.nonce,
+        nonce == wallet.nonce && wallet.nonce != u64::MAX,
+        "entry {entry_index} of wallet {id} ran with nonce {nonce}, expected {}",
         wallet.nonce
     );
     wallet.nonce += 1;
-    match transaction.instruction {
-        RotateKey { key } if is_applied => (wallet.key, wallet.trade_key) = (key, ZERO),
-        SetTradeKey { key } if is_applied => wallet.trade_key = key,
-        _ => {}
+    if role == Role::KeySetter {
+        let transaction = block.entries[usize::from(entry_index)].transaction.as_ref();
+        match transaction.map(|transaction| &transaction.instruction) {
+            Some(Instruction::RotateKey { key }) => (wallet.key, wallet.trade_key) = (*key, ZERO),
+            Some(Instruction::SetTradeKey { key }) => wallet.trade_key = *key,
+            _ => {}
+        }
     }
     Ok(())
 }

@@ -18,8 +18,8 @@ use crate::state::State;
 use crate::transaction::{Instruction, Transaction};
 
 const EVENT_COST: u64 = 25;
-/// How many entries ahead of the running one the records are prefetched.
-const PREFETCH_DISTANCE: usize = 12;
+/// The records of this many entries are prefetched together, so that their page table walks overlap.
+const PREFETCH_ENTRY_COUNT: usize = 32;
 
 type Outcome<T = ()> = Result<T, Code>;
 
@@ -44,13 +44,11 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
     let slot = block.header.slot;
     let mut interpreter =
         Interpreter { state, receipts, slot, fault, block_cost: 0, collected_fees: 0, failing_index: 0 };
-    for (index, entry) in block.entries.iter().enumerate() {
-        if let Some(Entry { transaction: Some(transaction), .. }) =
-            block.entries.get(index + PREFETCH_DISTANCE)
-        {
-            interpreter.prefetch_records(transaction);
+    for entries in block.entries.chunks(PREFETCH_ENTRY_COUNT) {
+        interpreter.prefetch_records(entries);
+        for entry in entries {
+            interpreter.run_entry(entry);
         }
-        interpreter.run_entry(entry);
     }
     for _ in block.entries.len()..block.entry_count {
         interpreter.reject_excess_entry();
@@ -66,13 +64,21 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
 }
 
 impl Interpreter<'_> {
-    fn prefetch_records(&self, transaction: &Transaction) {
-        let accounts = &self.state.accounts[..];
-        prefetch_item(&self.state.wallets, transaction.sender.wallet as usize);
-        prefetch_item(accounts, transaction.fee_account as usize);
-        if let Instruction::Transfer(leg) = transaction.instruction {
-            prefetch_item(accounts, leg.from as usize);
-            prefetch_item(accounts, leg.to as usize);
+    fn prefetch_records(&self, entries: &[Entry]) {
+        // Collecting the indexes first keeps the prefetches adjacent, within the CPU's reorder window.
+        let mut indexes = [[0; 4]; PREFETCH_ENTRY_COUNT];
+        let transactions = entries.iter().filter_map(|entry| entry.transaction.as_ref());
+        for (indexes, transaction) in indexes.iter_mut().zip(transactions) {
+            let (from, to) = match transaction.instruction {
+                Instruction::Transfer(leg) => (leg.from, leg.to),
+                _ => (0, 0),
+            };
+            *indexes = [transaction.sender.wallet, transaction.fee_account, from, to];
+        }
+        let (wallets, accounts) = (&self.state.wallets[..], &self.state.accounts[..]);
+        for [wallet, account_ids @ ..] in indexes {
+            prefetch_item(wallets, wallet as usize);
+            account_ids.into_iter().for_each(|id| prefetch_item(accounts, id as usize));
         }
     }
 

@@ -31,10 +31,11 @@ impl Interpreter<'_> {
 
     pub(super) fn settle_legs(&mut self, transaction: &Transaction, legs: &[Leg]) -> Outcome {
         require_condition(!legs.is_empty(), Code::InvalidAmount)?;
-        let (log_length, savepoint) = (self.state.accounts.get_log_length(), self.receipts.get_savepoint());
+        self.state.accounts.set_savepoint();
+        let savepoint = self.receipts.get_savepoint();
         for (index, leg) in (0..).zip(legs) {
             if let Err(code) = self.check_route(transaction, *leg) {
-                self.state.accounts.revert_log(log_length);
+                self.state.accounts.revert_to_savepoint();
                 self.receipts.discard_events(savepoint);
                 self.failing_index = index;
                 return Err(code);
