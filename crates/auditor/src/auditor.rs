@@ -17,15 +17,14 @@ use crate::snapshot::{self, SnapshotError};
 use crate::state::{RecordChange, State, StateChanges, Table};
 use crate::{Hash, ZERO, hash_parts, programs};
 
-/// Blocks whose receipts are smaller than this are hashed on the calling thread, because waking `HASH_POOL`
-/// costs more than it saves.
-const MIN_PARALLEL_RECEIPT_BYTES: usize = 32 << 10;
+/// Smaller blocks are hashed on the calling thread, because waking `HASH_POOL` adds over 10% to their CPU time.
+const MIN_PARALLEL_RECEIPT_BYTES: usize = 192 << 10;
 
-/// Runs the three tasks that overlap the hashing of accounts. On the global pool they would wait behind the next
+/// Hashes while the calling thread checks the invariants. On the global pool these tasks would wait behind the next
 /// block's signature batches.
 static HASH_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     let builder =
-        ThreadPoolBuilder::new().num_threads(3).thread_name(|index| format!("auditor-hash-{index}"));
+        ThreadPoolBuilder::new().num_threads(2).thread_name(|index| format!("auditor-hash-{index}"));
     builder.build().expect("cannot start the auditor's hashing threads")
 });
 
@@ -176,22 +175,23 @@ impl Auditor {
     ) -> Result<Hash, Violation> {
         let (state, Commitment { wallets, accounts, minor }) = (&self.state, &mut self.commitment);
         let (mut verdict, mut receipts_hash) = (Ok(()), ZERO);
-        let tasks: [&mut (dyn FnMut() + Send); 3] = [
-            &mut || wallets.update_records(&state.wallets, &changes.wallets.indexes),
-            &mut || verdict = invariants::check_block(state, changes, block, &receipts.codes),
-            &mut || {
+        let tasks: [&mut (dyn FnMut() + Send); 2] =
+            [&mut || accounts.update_records(&state.accounts, &changes.accounts.indexes), &mut || {
+                wallets.update_records(&state.wallets, &changes.wallets.indexes);
                 receipts_hash = receipts.compute_hash();
-                minor.update_tables(state, changes);
-            },
-        ];
-        let mut hash_accounts = || accounts.update_records(&state.accounts, &changes.accounts.indexes);
+            }];
+        // These read what the programs have left in this core's cache.
+        let mut run_local_tasks = || {
+            verdict = invariants::check_block(state, changes, block, &receipts.codes);
+            minor.update_tables(state, changes);
+        };
         if receipts.bytes.len() < MIN_PARALLEL_RECEIPT_BYTES {
+            run_local_tasks();
             tasks.into_iter().for_each(|task| task());
-            hash_accounts();
         } else {
             HASH_POOL.in_place_scope(|scope| {
                 tasks.into_iter().for_each(|task| scope.spawn(|_| task()));
-                hash_accounts();
+                run_local_tasks();
             });
         }
         verdict.map(|()| receipts_hash)

@@ -1,21 +1,18 @@
 //! The stateless first stage: block id, decoding, transaction ids and signature verdicts.
 
 use crate::cursor::Cursor;
-use crate::signatures::{SignedDigest, verify_signatures};
+use crate::message_hash::hash_messages;
+use crate::signatures::{BlockSignature, select_valid_signatures};
 use crate::transaction::{Instruction, SIGNER_BYTES, Transaction};
 use crate::{Hash, ZERO};
 
 const HEADER_BYTES: usize = 121;
 const MAX_PAYLOAD_BYTES: usize = 4_194_304;
 const MAX_ENTRIES: usize = 32_768;
-const TRANSACTION_DOMAIN: u8 = 0;
+/// Entries are decoded and hashed this many at a time, so that both steps find them in the L2 cache.
+const DECODE_ENTRY_COUNT: usize = 1024;
 const SIGNATURE_COST: u64 = 100;
 const OPEN_ACCOUNT_COST: u64 = 2000;
-
-/// Bounds on the signatures per batch. Larger batches cost less per signature, and smaller ones use more
-/// cores; see `journal/auditor.md`.
-const MIN_BATCH_SIGNATURES: usize = 192;
-const MAX_BATCH_SIGNATURES: usize = 2048;
 
 /// Why a block is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -103,12 +100,6 @@ impl Entry {
         let (body, signers) = bytes.split_at(bytes.len() - self.count_signers() * SIGNER_BYTES);
         (body, signers.as_chunks().0)
     }
-
-    fn compute_id(&mut self, chain_id: &Hash, bytes: &[u8]) {
-        if self.transaction.is_some() {
-            self.id = blake3::keyed_hash(chain_id, self.split_body(bytes).0).into();
-        }
-    }
 }
 
 /// A valid block, ready for [`Auditor::execute_block`](crate::Auditor::execute).
@@ -143,8 +134,8 @@ impl BlockChecker {
         self.check_block_on_threads(header, payload, rayon::current_num_threads())
     }
 
-    /// Like [`check_block`](Self::check_block), with batches sized for `thread_count` threads. Fewer threads take
-    /// longer and use less CPU.
+    /// Like [`check_block`](Self::check_block), on at most `thread_count` threads, the calling one included.
+    /// Fewer threads take longer and use less CPU.
     pub fn check_block_on_threads(
         &self,
         header: &[u8],
@@ -152,22 +143,18 @@ impl BlockChecker {
         thread_count: usize,
     ) -> Result<CheckedBlock, BlockError> {
         let (mut block, entry_bytes) = self.decode_block(header, payload)?;
-        let signature_count: usize = block.entries.iter().map(Entry::count_signers).sum();
-
-        let batch_count = (signature_count / MIN_BATCH_SIGNATURES)
-            .min(signature_count.div_ceil(MAX_BATCH_SIGNATURES).next_multiple_of(thread_count.max(1)));
-        if batch_count <= 1 {
-            self.verify_entries(&mut block.entries, &entry_bytes);
-        } else {
-            // Unlike a parallel iterator, this makes no worker wait for another, so none of them delays this
-            // block by starting on unrelated jobs in the meantime.
-            let batches =
-                split_batches(&mut block.entries, &entry_bytes, signature_count.div_ceil(batch_count));
-            rayon::in_place_scope(|scope| {
-                for (entries, entry_bytes) in batches {
-                    scope.spawn(|_| self.verify_entries(entries, entry_bytes));
-                }
-            });
+        let mut signatures = Vec::with_capacity(block.entries.len());
+        for (entry_index, (entry, bytes)) in block.entries.iter().zip(entry_bytes).enumerate() {
+            for signer in entry.split_body(bytes).1 {
+                signatures.push(BlockSignature { signer, transaction_id: &entry.id, entry_index });
+            }
+        }
+        let mut valid_counts = vec![0u8; block.entries.len()];
+        for entry_index in select_valid_signatures(signatures, thread_count) {
+            valid_counts[entry_index] += 1;
+        }
+        for (entry, valid_count) in block.entries.iter_mut().zip(valid_counts) {
+            entry.has_valid_signatures = usize::from(valid_count) == entry.count_signers();
         }
         Ok(block)
     }
@@ -180,12 +167,11 @@ impl BlockChecker {
         payload: &[u8],
         verdicts: &[bool],
     ) -> Result<CheckedBlock, BlockError> {
-        let (mut block, entry_bytes) = self.decode_block(header, payload)?;
+        let (mut block, _) = self.decode_block(header, payload)?;
         if verdicts.len() != block.entry_count {
             return Err(BlockError::VerdictCount { expected: block.entry_count, actual: verdicts.len() });
         }
-        for ((entry, bytes), verdict) in block.entries.iter_mut().zip(entry_bytes).zip(verdicts) {
-            entry.compute_id(&self.chain_id, bytes);
+        for (entry, verdict) in block.entries.iter_mut().zip(verdicts) {
             entry.has_valid_signatures = *verdict;
         }
         Ok(block)
@@ -207,35 +193,27 @@ impl BlockChecker {
         let entry_bytes = split_payload(payload)?;
         let mut entries = Vec::with_capacity(entry_bytes.len());
         let mut static_cost = 0;
-        for bytes in &entry_bytes {
-            if static_cost >= self.block_cost_limit {
-                break;
+        for chunk in entry_bytes.chunks(DECODE_ENTRY_COUNT) {
+            let start = entries.len();
+            for bytes in chunk {
+                if static_cost < self.block_cost_limit {
+                    let entry = Entry::decode(bytes);
+                    static_cost += entry.static_cost;
+                    entries.push(entry);
+                }
             }
-            let entry = Entry::decode(bytes);
-            static_cost += entry.static_cost;
-            entries.push(entry);
+            self.compute_ids(&mut entries[start..], chunk);
         }
         let block_id =
             blake3::Hasher::new_keyed(&self.chain_id).update(&[0xB1]).update(header_bytes).finalize().into();
         Ok((CheckedBlock { block_id, header, entry_count: entry_bytes.len(), entries }, entry_bytes))
     }
 
-    fn verify_entries(&self, entries: &mut [Entry], entry_bytes: &[&[u8]]) {
-        let mut items = Vec::with_capacity(entries.len());
-        for (entry, bytes) in entries.iter_mut().zip(entry_bytes) {
-            entry.compute_id(&self.chain_id, bytes);
-            for signer in entry.split_body(bytes).1 {
-                let (key, signature) =
-                    (bytemuck::from_bytes(&signer[..32]), bytemuck::from_bytes(&signer[32..]));
-                items.push(SignedDigest::new(key, signature, TRANSACTION_DOMAIN, &entry.id));
-            }
-        }
-        let verdicts = verify_signatures(&items);
-        let mut start = 0;
-        for entry in entries {
-            let end = start + entry.count_signers();
-            entry.has_valid_signatures = !verdicts[start..end].contains(&false);
-            start = end;
+    fn compute_ids(&self, entries: &mut [Entry], entry_bytes: &[&[u8]]) {
+        let get_body = |index: usize| entries[index].split_body(entry_bytes[index]).0;
+        let ids = hash_messages(Some(&self.chain_id), entries.len(), get_body);
+        for (entry, id) in entries.iter_mut().zip(ids).filter(|(entry, _)| entry.transaction.is_some()) {
+            entry.id = id;
         }
     }
 }
@@ -251,24 +229,4 @@ fn split_payload(payload: &[u8]) -> Result<Vec<&[u8]>, BlockError> {
         entries.push(entry.ok_or(BlockError::TruncatedEntry(entries.len()))?);
     }
     Ok(entries)
-}
-
-/// Splits the entries into runs of about `batch_signatures` signatures.
-fn split_batches<'a>(
-    mut entries: &'a mut [Entry],
-    mut entry_bytes: &'a [&'a [u8]],
-    batch_signatures: usize,
-) -> Vec<(&'a mut [Entry], &'a [&'a [u8]])> {
-    let mut batches = Vec::new();
-    while !entries.is_empty() {
-        let (mut length, mut signature_count) = (0, 0);
-        while length < entries.len() && signature_count < batch_signatures {
-            signature_count += entries[length].count_signers();
-            length += 1;
-        }
-        let (batch, remaining_entries) = entries.split_at_mut(length);
-        batches.push((batch, &entry_bytes[..length]));
-        (entries, entry_bytes) = (remaining_entries, &entry_bytes[length..]);
-    }
-    batches
 }

@@ -105,6 +105,9 @@ fn funds_leave_only_with_authorization() {
     });
     let apply_extra_entry = |_: &mut State, codes: &mut [Code]| codes[1] = Code::Applied;
     assert_eq!(find_violation(encode_transfer(7, 10, 1), 3, apply_extra_entry), Some(5));
+    // The owner is checked whether the account changed (4) or not (7, and 99, which is above every changed one).
+    assert_eq!(find_violation(encode_transfer(4, 10, 1), 3, apply_extra_entry), Some(5));
+    assert_eq!(find_violation(encode_transfer(99, 10, 1), 3, apply_extra_entry), Some(5));
     assert_eq!(find_violation(encode_capture_hold(7, 4, 3, 1), 3, apply_extra_entry), Some(5));
     assert_eq!(find_violation(encode_noop(), 99, apply_extra_entry), Some(5));
 }

@@ -9,10 +9,10 @@ use crate::support::*;
 #[test]
 fn invalid_signatures_reject_only_their_own_entries() {
     let mut chain = Chain::new();
-    let is_corrupted = |index: usize| index == 7 || index == 1499 || (900..1000).contains(&index);
+    let is_corrupted = |index: usize| index == 7 || index == 2499 || (900..1000).contains(&index);
     let mut draft = chain.draft_transaction(1, encode_noop());
     let mut entries = Vec::new();
-    for index in 0..1500 {
+    for index in 0..2500 {
         draft.signers.resize(1 + index % 3, (2, 2));
         let mut entry = chain.sign_draft(&draft);
         if is_corrupted(index) {
@@ -23,8 +23,16 @@ fn invalid_signatures_reject_only_their_own_entries() {
         }
         entries.push(entry);
     }
-    for (index, receipt) in chain.run_entries(&entries).iter().enumerate() {
-        assert_eq!(receipt.code, if is_corrupted(index) { 3 } else { 0 }, "entry {index}");
+    let parent = chain.auditor.get_head();
+    let (header, payload) = build_block(&parent, chain.slot, &entries);
+    for thread_count in [0, 1, 2, 5, 64] {
+        let block =
+            chain.auditor.get_checker().check_block_on_threads(&header, &payload, thread_count).unwrap();
+        for (index, receipt) in chain.run_block(&block).iter().enumerate() {
+            let expected = if is_corrupted(index) { 3 } else { 0 };
+            assert_eq!(receipt.code, expected, "entry {index}, thread_count {thread_count}");
+        }
+        chain.auditor.rollback_to(&parent.block_id).unwrap();
     }
 }
 
