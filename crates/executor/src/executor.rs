@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mesa_ledger::{Entry, ExecutionOutput, State, compute_receipts_hash};
+use mesa_ledger::{Entry, ExecutionOutput, State, compute_receipts_hash, prefetch_following_bytes};
 use mesa_types::{BlockId, BlockResult, ExecutedBlock, Slot};
 
 use crate::pool::{CostLimitReached, run_segment};
@@ -127,6 +127,7 @@ impl Executor {
         let cost_limit = self.state.get_global().block_cost_limit;
         for (index, entry) in entries.iter().enumerate() {
             if let Some(upcoming) = entries.get(index + PREFETCH_DISTANCE) {
+                prefetch_following_bytes(upcoming);
                 self.state.prefetch_entry(upcoming);
             }
             if output.cost < cost_limit {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mesa_crypto::{SignatureCheck, hash_keyed_inputs, verify_signatures};
-use mesa_ledger::{Entry, WriteSet};
+use mesa_ledger::{Entry, WriteSet, prefetch_following_bytes};
 use mesa_types::{Block, ChainId, SigningDomain, Transaction, TransactionId};
 use parking_lot::Mutex;
 
@@ -64,20 +64,20 @@ impl PreparedBlock {
         verify: &'scope (impl Fn(&[SignatureCheck]) -> Vec<bool> + Sync),
         finish: impl FnOnce(Self) + Send + 'scope,
     ) {
-        let (entry_count, mut encoded_entries) = (block.get_entry_count(), block.iter_entries());
+        let entry_count = block.get_entry_count();
         if entry_count < MIN_BATCH_ENTRIES / 8 {
-            let batch = Batch::new(chain_id, &Vec::from_iter(encoded_entries), verify);
+            let batch = Batch::new(chain_id, block, 0, entry_count, verify);
             return finish(Self::from_batches(block, vec![batch], strategy));
         }
         let batch_count = (entry_count / MIN_BATCH_ENTRIES)
             .clamp(1, entry_count.div_ceil(MAX_BATCH_ENTRIES).next_multiple_of(thread_count.max(1)));
+        let batch_size = entry_count.div_ceil(batch_count);
         let batches = Vec::from_iter(std::iter::repeat_with(Batch::default).take(batch_count));
         let shared = Arc::new(Mutex::new((batches, finish)));
         // Jobs queued from outside the pool run in FIFO order, and no worker waits for another.
         for (index, shared) in std::iter::repeat_n(shared, batch_count).enumerate() {
-            let encoded = Vec::from_iter(encoded_entries.by_ref().take(entry_count.div_ceil(batch_count)));
             scope.spawn(move |_| {
-                let batch = Batch::new(chain_id, &encoded, verify);
+                let batch = Batch::new(chain_id, block, index * batch_size, batch_size, verify);
                 shared.lock().0[index] = batch;
                 if let Some((batches, finish)) = Arc::into_inner(shared).map(Mutex::into_inner) {
                     finish(Self::from_batches(block, batches, strategy));
@@ -128,14 +128,17 @@ impl PreparedBlock {
 impl Batch {
     fn new(
         chain_id: &ChainId,
-        encoded_entries: &[&[u8]],
+        block: &Block,
+        first_index: usize,
+        max_entry_count: usize,
         verify: impl Fn(&[SignatureCheck]) -> Vec<bool>,
     ) -> Self {
-        let mut entries = Vec::with_capacity(encoded_entries.len());
-        let mut bodies = Vec::with_capacity(encoded_entries.len());
+        let mut entries = Vec::with_capacity(max_entry_count);
+        let mut bodies = Vec::with_capacity(max_entry_count);
         // The index and the authorizations of each well-formed entry.
-        let mut signed_entries = Vec::with_capacity(encoded_entries.len());
-        for encoded in encoded_entries {
+        let mut signed_entries = Vec::with_capacity(max_entry_count);
+        for encoded in block.iter_entries_from(first_index).take(max_entry_count) {
+            prefetch_following_bytes(encoded);
             entries.push(match Transaction::decode(encoded) {
                 Ok(transaction) => {
                     bodies.push(transaction.body_bytes);

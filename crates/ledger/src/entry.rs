@@ -4,6 +4,8 @@ use mesa_types::instruction::Access;
 use mesa_types::transaction::SIGNATURE_COST;
 use mesa_types::{Code, PublicKey, Resource, Transaction, TransactionBody, TransactionId};
 
+use crate::sort::sort_distinct;
+
 /// A well-formed transaction whose signatures are valid for the keys beside them.
 #[derive(Clone, Debug)]
 pub struct VerifiedTransaction {
@@ -122,10 +124,7 @@ impl WriteSet {
                 _ => {}
             });
         }
-        for indexes in [&mut wallets, &mut accounts, &mut assets] {
-            indexes.sort_unstable();
-            indexes.dedup();
-        }
+        [&mut wallets, &mut accounts, &mut assets].into_iter().for_each(sort_distinct);
         Self { wallets, accounts, assets }
     }
 }

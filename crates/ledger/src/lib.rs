@@ -14,6 +14,7 @@ mod holds;
 mod memory;
 mod merkle;
 mod programs;
+mod sort;
 mod state;
 mod table;
 mod undo;
@@ -23,5 +24,6 @@ pub use commitment::{compute_receipts_hash, compute_state_hash};
 pub use entry::{Entry, VerifiedTransaction, WriteSet};
 #[cfg(feature = "fault-injection")]
 pub use fault::LedgerFault;
+pub use memory::prefetch_following_bytes;
 pub use programs::ExecutionOutput;
 pub use state::{InvalidState, State};

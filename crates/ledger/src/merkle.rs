@@ -3,11 +3,12 @@
 use bytemuck::Pod;
 use mesa_types::Hash;
 use mesa_types::merkle::{DEPTH, MerklePath};
-use mesa_types::state::TableCommitment;
+use mesa_types::state::{TableCommitment, TableDelta};
 use rayon::prelude::*;
 
 use crate::hashing::{BATCH_SIZE, NODE_BYTES, hash_batch, hash_records};
 use crate::memory::SharedBuffer;
+use crate::undo::list_indexes;
 
 /// The number of changed leaves per pool task: about 500 us of work, ten times the cost of a wake-up.
 const TASK_LEAF_COUNT: usize = 2048;
@@ -147,6 +148,15 @@ impl HashedTree {
                 batch.iter().map(|&index| if index < length { read(index) } else { R::zeroed() }),
                 leaves,
             );
+        });
+    }
+
+    /// Rehashes the records of `delta`. Reading them from their table would cost a TLB miss each.
+    pub(crate) fn apply_delta<R: Pod + Sync>(&mut self, length: u32, delta: &TableDelta<R>) {
+        let changed = list_indexes(delta);
+        self.update_leaves(length, &changed, |batch, leaves| {
+            let start = changed.partition_point(|index| *index < batch[0]);
+            hash_records(delta.0[start..][..batch.len()].iter().map(|(_, record)| *record), leaves);
         });
     }
 

@@ -156,8 +156,7 @@ impl State {
 
         let commit_wallets = || {
             let delta = checkpoint.wallets.compute_delta(&self.wallets);
-            self.wallet_tree
-                .update_tree(self.wallets.len(), &list_indexes(&delta), |index| self.wallets.read(index));
+            self.wallet_tree.apply_delta(self.wallets.len(), &delta);
             delta
         };
         let commit_accounts = || {

@@ -3,6 +3,7 @@
 use bytemuck::Pod;
 use mesa_types::state::TableDelta;
 
+use crate::sort::sort_distinct;
 use crate::table::Table;
 
 const PREFETCH_DISTANCE: usize = 24;
@@ -31,8 +32,7 @@ impl<R: Pod + PartialEq + Sync> Checkpoint<R> {
     /// Adds the records at `indexes` that the checkpoint does not cover yet.
     pub(crate) fn extend(&mut self, table: &Table<R>, mut indexes: Vec<u32>) {
         indexes.retain(|index| *index < self.length && self.priors.get(*index).is_none());
-        indexes.sort_unstable();
-        indexes.dedup();
+        sort_distinct(&mut indexes);
         if !indexes.is_empty() {
             self.priors.0.extend(table.copy_records(indexes).0);
             self.priors.0.sort_by_key(|(index, _)| *index);
@@ -99,8 +99,7 @@ impl<R> Journal<R> {
     /// Returns the written indexes, sorted and without repeats.
     pub(crate) fn list_changed(&self) -> Vec<u32> {
         let mut indexes: Vec<u32> = self.priors.iter().map(|(index, _)| *index).collect();
-        indexes.sort_unstable();
-        indexes.dedup();
+        sort_distinct(&mut indexes);
         indexes
     }
 }

@@ -15,6 +15,8 @@ pub const BLOCK_VERSION: u8 = 1;
 pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 /// The maximum number of entries in a payload.
 pub const MAX_BLOCK_ENTRIES: usize = 32_768;
+/// The number of entries between two of a block's stored offsets.
+const OFFSET_STRIDE: usize = 32;
 const BLOCK_ID_PREFIX: u8 = 0xB1;
 
 /// The fields that `block_id` covers.
@@ -73,6 +75,8 @@ pub struct Block {
     header: BlockHeader,
     payload: Bytes,
     entry_count: usize,
+    /// The payload offset after each [`OFFSET_STRIDE`] entries.
+    offsets: Arc<[u32]>,
 }
 
 impl Block {
@@ -84,8 +88,13 @@ impl Block {
         if payload.len() > MAX_BLOCK_BYTES {
             return Err(BlockError::PayloadTooLong { actual: payload.len() });
         }
-        let mut entries = Entries::new(&payload);
-        let entry_count = entries.by_ref().count();
+        let (mut entries, mut entry_count, mut offsets) = (Entries::new(&payload), 0usize, Vec::new());
+        while entries.next().is_some() {
+            entry_count += 1;
+            if entry_count.is_multiple_of(OFFSET_STRIDE) {
+                offsets.push((payload.len() - entries.remainder.len()) as u32);
+            }
+        }
         if !entries.remainder.is_empty() {
             return Err(BlockError::TruncatedEntry { byte_count: entries.remainder.len() });
         }
@@ -96,7 +105,7 @@ impl Block {
         if actual != header.payload_hash {
             return Err(BlockError::PayloadHash { expected: header.payload_hash, actual });
         }
-        Ok(Self { id: header.compute_id(chain_id), header, payload, entry_count })
+        Ok(Self { id: header.compute_id(chain_id), header, payload, entry_count, offsets: offsets.into() })
     }
 
     /// Returns `block_id`.
@@ -122,6 +131,13 @@ impl Block {
     /// Iterates over the entries.
     pub fn iter_entries(&self) -> Entries<'_> {
         Entries::new(&self.payload)
+    }
+
+    /// Iterates over the entries from `index` on, without reading more than 31 earlier ones.
+    pub fn iter_entries_from(&self, index: usize) -> impl Iterator<Item = &[u8]> {
+        let stride_count = (index / OFFSET_STRIDE).min(self.offsets.len());
+        let offset = stride_count.checked_sub(1).map_or(0, |position| self.offsets[position] as usize);
+        Entries::new(&self.payload[offset..]).skip(index - stride_count * OFFSET_STRIDE)
     }
 }
 
@@ -225,4 +241,32 @@ pub struct ExecutedBlock {
     pub receipts: ReceiptList,
     /// The records that the block changed, with their new values.
     pub delta: Arc<StateDelta>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn iteration_from_any_index_yields_the_remaining_entries() {
+        for entry_count in [0, 1, OFFSET_STRIDE, 3 * OFFSET_STRIDE + 5] {
+            let entries = Vec::from_iter((0..entry_count).map(|index| vec![index as u8; index % 7]));
+            let mut builder = PayloadBuilder::default();
+            entries.iter().for_each(|entry| builder.push(entry));
+            let payload = builder.finish();
+            let header = BlockHeader {
+                version: BLOCK_VERSION,
+                slot: Slot(4),
+                height: 1,
+                parent_id: BlockId::ZERO,
+                confirmed_id: BlockId::ZERO,
+                timestamp_ms: 0,
+                payload_hash: Hash::digest(&[&payload]),
+            };
+            let block = Block::new(&ChainId::ZERO, header, payload).unwrap();
+            for index in 0..entry_count + 2 * OFFSET_STRIDE {
+                assert_eq!(Vec::from_iter(block.iter_entries_from(index)), entries[index.min(entry_count)..]);
+            }
+        }
+    }
 }

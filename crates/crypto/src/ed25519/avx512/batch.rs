@@ -1,7 +1,6 @@
 //! Decodes a batch once, and chooses between the combined equation and the individual equations.
 
-use std::collections::HashMap;
-
+use foldhash::{HashMap, HashMapExt};
 use rand::RngExt;
 
 use super::decompress::decompress_points;
@@ -56,6 +55,7 @@ impl Batch {
             |check: &SignatureCheck| bytemuck::must_cast::<_, [[u8; 32]; 2]>(check.signature.0);
         let mut encodings = Vec::with_capacity(2 * checks.len() + 1);
         encodings.extend(checks.iter().map(|check| split_signature(check)[0]));
+        // The hasher is seeded randomly, because transactions choose the keys.
         let mut key_indices_by_key = HashMap::with_capacity(checks.len());
         let mut key_indices = Vec::with_capacity(checks.len());
         for check in checks {

@@ -177,6 +177,10 @@ impl Sub for Unreduced {
 
     #[inline(always)]
     fn sub(self, other: Self) -> Self {
+        #[cfg(test)]
+        for (limb, bias) in other.0.iter().zip(SUBTRACTION_BIAS) {
+            assert!(limb.to_array().iter().all(|lane| *lane <= bias), "a subtrahend exceeds the bias {bias}");
+        }
         Self(build_limbs!(i => self.0[i] + Lanes::splat(SUBTRACTION_BIAS[i]) - other.0[i]))
     }
 }

@@ -28,6 +28,10 @@ pub(super) fn has_small_order_sum(full_terms: &[Term], short_terms: &[Term]) -> 
     // An offset is below 2^127 + 2^125, so a short coefficient does not carry into the high half.
     let terms: Vec<RecodedTerm> =
         full_terms.iter().chain(short_terms).map(|(point, scalar)| (*point, scalar.recode(offset))).collect();
+    debug_assert!(
+        terms[full_terms.len()..].iter().all(|(_, chunks)| chunks[8..] == [compute_offset(high_plan); 8]),
+        "a short coefficient has a digit in the high half"
+    );
 
     let mut buckets = Vec::new();
     let low_sums = sum_half(&terms, 0, low_plan, &mut buckets);

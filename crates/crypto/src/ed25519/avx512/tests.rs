@@ -31,6 +31,8 @@ macro_rules! define_test {
             if Avx512::detect().is_some() {
                 // SAFETY: `detect` found the features that `run_test` enables.
                 unsafe { run_test(&mut StdRng::seed_from_u64(0)) };
+            } else {
+                eprintln!("{} was skipped: the CPU has no AVX-512 IFMA", stringify!($name));
             }
         }
     };
