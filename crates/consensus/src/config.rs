@@ -14,6 +14,9 @@ use crate::stake::StakeTable;
 pub const TOWER_DEPTH: u64 = 32;
 /// The largest network in which every validator hears every other one directly.
 pub const MAX_FULL_MESH_VALIDATORS: usize = 64;
+/// Five times the CPU time of a message. From about 35 validators on, reads then add almost no frame to the ACKs and
+/// votes. A shorter interval congested 40 machines, and made writes and reads slower (`journal/finalized-reads.md`).
+const SHARED_READ_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(300);
 
 /// What all validators of a network derive from its genesis.
 #[derive(Clone, Debug)]
@@ -98,6 +101,8 @@ pub struct Config {
     pub snapshot_lag_blocks: u64,
     /// The minimum interval between frames that are sent only for read barriers.
     pub read_round_interval: Duration,
+    /// The same while many validators read, when each such frame goes to every peer and delays ACKs and votes.
+    pub shared_read_interval: Duration,
     /// Whether read-barrier requests and replies may share broadcasts. It needs a full mesh.
     pub coalesces_read_rounds: bool,
     /// Whether a confirmation finalizes its root before our executors have run the confirmed block itself.
@@ -118,6 +123,8 @@ impl Config {
             slot_doubling_bytes: None,
             snapshot_lag_blocks: 15_000,
             read_round_interval: protocol.slot_duration / 4,
+            shared_read_interval: (protocol.slot_duration / 4)
+                .max(SHARED_READ_INTERVAL_PER_VALIDATOR * protocol.stakes.get_validator_count() as u32),
             coalesces_read_rounds: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
             finalizes_early: true,
             read_timeout: protocol.window_timeout * 5,

@@ -79,6 +79,11 @@ pub enum Message {
 }
 
 impl Message {
+    /// Whether the message serves only read barriers.
+    pub fn is_read_message(&self) -> bool {
+        matches!(self, Self::RootRequest { .. } | Self::RootReply { .. } | Self::RootReplies(_))
+    }
+
     /// Encodes `messages` as one frame.
     pub fn encode_list(messages: &[Self]) -> Bytes {
         encode(&(FORMAT_VERSION, messages)).into()

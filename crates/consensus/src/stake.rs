@@ -8,12 +8,19 @@ pub(crate) struct StakeTable {
     stakes: Vec<u64>,
     total_stake: u64,
     quorum_stake: u64,
+    max_stake: u64,
 }
 
 impl StakeTable {
     pub fn new(genesis: &Genesis) -> Self {
         let stakes: Vec<u64> = genesis.validators.iter().map(|validator| validator.stake).collect();
-        Self { total_stake: stakes.iter().sum(), quorum_stake: genesis.compute_quorum_stake(), stakes }
+        let max_stake = stakes.iter().copied().fold(1, u64::max);
+        Self {
+            total_stake: stakes.iter().sum(),
+            max_stake,
+            quorum_stake: genesis.compute_quorum_stake(),
+            stakes,
+        }
     }
 
     pub fn get_validator_count(&self) -> usize {
@@ -43,6 +50,11 @@ impl StakeTable {
 
     pub fn is_quorum(&self, stake: u64) -> bool {
         stake >= self.quorum_stake
+    }
+
+    /// Returns a lower bound on the number of validators that `stake` lacks for a quorum.
+    pub fn count_missing_validators(&self, stake: u64) -> usize {
+        self.quorum_stake.saturating_sub(stake).div_ceil(self.max_stake) as usize
     }
 
     pub fn exceeds_one_third(&self, stake: u64) -> bool {

@@ -95,6 +95,8 @@ impl Simulation {
         }
         let mut config = Config::new(self.protocol.clone(), process.get_validator(), self.random.random());
         config.skips_silent_leaders &= self.scenario.skips_silent_leaders;
+        config.shared_read_interval =
+            self.scenario.shared_read_interval.unwrap_or(config.shared_read_interval);
         config.snapshot_lag_blocks = SNAPSHOT_LAG_BLOCKS;
         let overlay = self.start_overlay(index, &mut config);
         let process = &mut self.processes[index];

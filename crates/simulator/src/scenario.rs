@@ -35,6 +35,8 @@ pub struct Scenario {
     pub transaction_interval: Duration,
     /// The mean interval between finalized reads, each at a random validator.
     pub read_interval: Duration,
+    /// Replaces the default of `Config::shared_read_interval`.
+    pub shared_read_interval: Option<Duration>,
     /// The time that a leader takes to pack and encode a block.
     pub packing_duration: Duration,
     /// Whether validators delete the blocks below their snapshot.
@@ -128,6 +130,7 @@ impl Scenario {
             transaction_interval: from_millis(10),
             packing_duration: Duration::from_micros(300),
             read_interval: from_millis(50),
+            shared_read_interval: None,
             prunes_history: false,
             skips_silent_leaders: true,
             uses_overlay: false,

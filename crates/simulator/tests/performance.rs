@@ -43,18 +43,31 @@ fn steady_state_has_two_broadcasts_per_slot_and_no_gap() {
     assert!(get_percentile(&read_latencies, 99) < from_millis(15));
 }
 
-#[test]
-fn reads_on_every_validator_share_a_few_broadcasts_per_slot() {
+/// Returns the packets per validator and second, and the p99 of reads, while all of 40 validators read.
+fn measure_shared_reads(shared_read_interval: Option<Duration>) -> (u64, Duration) {
+    let read_interval = Duration::from_micros(20);
     let mut simulation =
-        start_network(Scenario { read_interval: Duration::from_micros(20), ..Scenario::new(1, 40) });
+        start_network(Scenario { read_interval, shared_read_interval, ..Scenario::new(1, 40) });
     let (first_count, first_read) =
         (simulation.get_report().packet_count, simulation.list_read_latencies().len());
     simulation.run_for(from_millis(1_000)).unwrap();
-    let packets_per_validator = (simulation.get_report().packet_count - first_count) / 40;
     let mut latencies = simulation.list_read_latencies()[first_read..].to_vec();
     latencies.sort_unstable();
-    assert!(packets_per_validator < 11_000, "{packets_per_validator} packets a second");
-    assert!(get_percentile(&latencies, 99) < from_millis(15));
+    ((simulation.get_report().packet_count - first_count) / 40, get_percentile(&latencies, 99))
+}
+
+#[test]
+fn reads_on_every_validator_share_a_few_broadcasts_per_slot_of_four_intervals() {
+    let (packet_count, p99) = measure_shared_reads(Some(from_millis(5)));
+    assert!(packet_count < 11_000, "{packet_count} packets a second");
+    assert!(p99 < from_millis(15));
+}
+
+#[test]
+fn reads_on_every_validator_add_at_most_one_broadcast_per_slot_by_default() {
+    let (packet_count, p99) = measure_shared_reads(None);
+    assert!(packet_count < 3 * 40 * 50, "{packet_count} packets a second");
+    assert!(p99 < from_millis(30), "{p99:?}");
 }
 
 #[test]

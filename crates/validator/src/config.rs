@@ -44,9 +44,10 @@ pub struct Tuning {
     pub mempool_capacity: usize,
     /// The minimum interval between two batches forwarded to one leader.
     pub forward_interval_ms: u64,
-    /// The minimum interval between two broadcasts that are sent only for finalized reads. Defaults to a quarter of a
-    /// slot, or two slots above 64 validators.
-    pub read_round_interval_us: Option<u64>,
+    /// The minimum interval between two broadcasts that serve only finalized reads, while many validators read. Defaults
+    /// to 300 us per validator, and at least a quarter of a slot. A lower value makes reads faster where messages are
+    /// cheap, and slows writes and reads where they are not (`journal/finalized-reads.md`).
+    pub shared_read_interval_us: Option<u64>,
     /// Whether a confirmation finalizes its root before this validator has executed the confirmed block itself.
     pub finalizes_early: bool,
     /// The static cost up to which this validator fills its blocks. A transfer costs about 255.
@@ -75,7 +76,7 @@ impl Default for Tuning {
             core_count: None,
             mempool_capacity: 131_072,
             forward_interval_ms: 3,
-            read_round_interval_us: None,
+            shared_read_interval_us: None,
             finalizes_early: true,
             block_cost_target: 3_500_000,
             slot_doubling_bytes: 0,

@@ -82,7 +82,7 @@ impl Driver {
             if !self.core.has_waiting_read() {
                 self.read_barriers.request_wake_up();
             }
-            self.inbox.receive_batch(&mut commands, deadline);
+            self.inbox.receive_batch(&mut commands, deadline, self.core.count_deferrable_read_frames());
             if let Some(request) = self.read_barriers.seal_batch() {
                 self.handle_input(request);
             }

@@ -101,7 +101,7 @@ mod tests {
 
     fn count_wake_ups(inbox: &Inbox) -> usize {
         let mut commands = VecDeque::new();
-        inbox.receive_batch(&mut commands, Instant::now());
+        inbox.receive_batch(&mut commands, Instant::now(), 0);
         commands.len()
     }
 

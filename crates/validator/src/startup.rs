@@ -75,8 +75,8 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         sync.clone(),
     )?;
     core_config.finalizes_early = config.tuning.finalizes_early;
-    if let Some(interval_us) = config.tuning.read_round_interval_us {
-        core_config.read_round_interval = Duration::from_micros(interval_us);
+    if let Some(interval_us) = config.tuning.shared_read_interval_us {
+        core_config.shared_read_interval = Duration::from_micros(interval_us);
     }
     let core = Core::new(core_config, authenticator, restore, Duration::ZERO)?;
     let node = Arc::new(ValidatorNode {

@@ -21,7 +21,8 @@ use crate::message::Message;
 use crate::stake::Tally;
 
 const MAX_OPEN_ROUNDS: usize = 16;
-/// This many requests per round interval are answered at once, so a few reading validators see no added delay.
+/// This many requests per round interval are answered at once, so a few reading validators see no added delay. With
+/// more, every reply is deferred for the next two shared intervals.
 const IMMEDIATE_REPLY_COUNT: u32 = 3;
 /// Roots this far above our finalized height cannot be reached before the round times out.
 const MAX_ROOT_LEAD: u64 = 1024;
@@ -39,17 +40,25 @@ struct Round {
     stake_by_root_height: BTreeMap<u64, u64>,
 }
 
+impl Round {
+    /// Returns the stake that replied with a root of at most `max_root_height`.
+    fn sum_stake(&self, max_root_height: u64) -> u64 {
+        self.stake_by_root_height.range(..=max_root_height).map(|(_, stake)| stake).sum()
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct ReadBarrier {
     /// The last request that no round covers yet, and when the first such request arrived.
     waiting: Option<(u64, Duration)>,
     rounds: VecDeque<Round>,
     next_nonce: u64,
-    next_round_at: Duration,
+    last_sent_at: Option<Duration>,
     /// The nonce of each peer's latest unanswered request, and our voted root when it arrived.
     deferred_replies: BTreeMap<ValidatorId, (u64, u64)>,
-    /// The immediate replies in the current interval, and when that ends.
-    immediate_replies: (u32, Duration),
+    /// The number of peers' requests in the current interval, and when that ends.
+    recent_requests: (u32, Duration),
+    defers_replies_until: Duration,
 }
 
 impl ReadBarrier {
@@ -58,9 +67,10 @@ impl ReadBarrier {
             waiting: None,
             rounds: VecDeque::new(),
             next_nonce: config.nonce_seed,
-            next_round_at: Duration::ZERO,
+            last_sent_at: None,
             deferred_replies: BTreeMap::new(),
-            immediate_replies: (0, Duration::ZERO),
+            recent_requests: (0, Duration::ZERO),
+            defers_replies_until: Duration::ZERO,
         }
     }
 }
@@ -70,6 +80,26 @@ impl Core {
     /// may hold them until its next input.
     pub fn has_waiting_read(&self) -> bool {
         self.reads.waiting.is_some()
+    }
+
+    /// Returns how many frames with only [read messages](Message::is_read_message) the driver may hold until its next
+    /// input or deadline. That many complete no round, and their replies would be deferred anyway.
+    pub fn count_deferrable_read_frames(&self) -> usize {
+        if !self.defers_replies() || !self.has_read_messages() {
+            return 0;
+        }
+        let finalized_height = self.tree.get_base().height;
+        let sum_stake = |round: &Round| {
+            round.sum_stake(if round.quorum_at.is_some() { finalized_height } else { u64::MAX })
+        };
+        let highest_stake = self.reads.rounds.iter().map(sum_stake).max();
+        highest_stake.map_or(usize::MAX, |stake| {
+            self.protocol.stakes.count_missing_validators(stake).saturating_sub(1)
+        })
+    }
+
+    fn defers_replies(&self) -> bool {
+        self.config.coalesces_read_rounds && self.now < self.reads.defers_replies_until
     }
 
     pub(super) fn enqueue_read_request(&mut self, request: u64) {
@@ -84,12 +114,15 @@ impl Core {
 
     pub(super) fn serve_root_request(&mut self, from: ValidatorId, nonce: u64) {
         let Some(root_height) = self.get_voted_root_height() else { return };
-        let (reply_count, interval_end) = &mut self.reads.immediate_replies;
+        let (request_count, interval_end) = &mut self.reads.recent_requests;
         if *interval_end <= self.now {
-            (*reply_count, *interval_end) = (0, self.now + self.config.read_round_interval);
+            (*request_count, *interval_end) = (0, self.now + self.config.read_round_interval);
         }
-        if *reply_count < IMMEDIATE_REPLY_COUNT || !self.config.coalesces_read_rounds {
-            *reply_count += 1;
+        *request_count = request_count.saturating_add(1);
+        if *request_count > IMMEDIATE_REPLY_COUNT {
+            self.reads.defers_replies_until = self.now + 2 * self.config.shared_read_interval;
+        }
+        if !self.defers_replies() {
             self.outbox.send_message(from, Message::RootReply { nonce, root_height });
         } else {
             self.needs_advance |= self.reads.deferred_replies.is_empty();
@@ -113,7 +146,7 @@ impl Core {
             if root_height <= finalized_height + MAX_ROOT_LEAD && round.replied.insert(stakes, from) {
                 *round.stake_by_root_height.entry(root_height.max(finalized_height)).or_default() +=
                     stakes.get_stake(from);
-                if round.quorum_at.is_none() && stakes.is_quorum(round.stake_by_root_height.values().sum()) {
+                if round.quorum_at.is_none() && stakes.is_quorum(round.replied.get_stake()) {
                     round.quorum_at = Some(self.now);
                 }
             }
@@ -124,11 +157,7 @@ impl Core {
     /// Completes the latest round that has its quorum, and with it all earlier ones.
     fn release_reads(&mut self) {
         let finalized_height = self.tree.get_base().height;
-        let has_quorum = |round: &Round| {
-            self.protocol.stakes.is_quorum(
-                round.stake_by_root_height.range(..=finalized_height).map(|(_, stake)| stake).sum(),
-            )
-        };
+        let has_quorum = |round: &Round| self.protocol.stakes.is_quorum(round.sum_stake(finalized_height));
         if let Some(index) = self.reads.rounds.iter().rposition(has_quorum) {
             self.needs_advance |= self.reads.rounds.len() == MAX_OPEN_ROUNDS;
             for round in self.reads.rounds.drain(..=index) {
@@ -148,11 +177,23 @@ impl Core {
         while let Some(round) = self.reads.rounds.pop_front_if(|round| round.deadline <= self.now) {
             self.outbox.push(Output::ReadFailed { request: round.last_request });
         }
-        if self.reads.next_round_at <= self.now {
+        if self.get_read_send_time() <= self.now {
             self.send_read_messages(false);
         }
         let expiry = self.reads.rounds.front().map(|round| round.deadline);
-        expiry.into_iter().chain(self.has_read_messages().then_some(self.reads.next_round_at)).min()
+        expiry.into_iter().chain(self.has_read_messages().then_some(self.get_read_send_time())).min()
+    }
+
+    /// Returns when read messages leave in a frame of their own, if no ACK or vote has carried them.
+    fn get_read_send_time(&self) -> Duration {
+        let Config { read_round_interval, shared_read_interval, .. } = *self.config;
+        let interval = match (self.defers_replies(), self.outbox.count_held()) {
+            (false, _) => read_round_interval,
+            (true, 0) => shared_read_interval,
+            // A held ACK or vote leaves when its fsync ends.
+            (true, _) => shared_read_interval + read_round_interval / 2,
+        };
+        self.reads.last_sent_at.map_or(Duration::ZERO, |sent_at| sent_at + interval)
     }
 
     fn can_start_read_round(&self) -> bool {
@@ -174,7 +215,7 @@ impl Core {
         if !self.has_read_messages() {
             return;
         }
-        self.reads.next_round_at = self.now + self.config.read_round_interval;
+        self.reads.last_sent_at = Some(self.now);
         self.needs_advance = true;
         let starts_round = self.can_start_read_round();
         if let Some((last_request, since)) = self.reads.waiting.take_if(|_| starts_round) {
