@@ -30,7 +30,7 @@ static HASH_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
 
 /// The last executed block. It is also the header of a snapshot (specification section 7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs)]
+#[allow(missing_docs, reason = "the specification or the error message describes each member")]
 pub struct Head {
     pub chain_id: Hash,
     pub slot: u64,
@@ -56,7 +56,7 @@ impl Head {
 
 /// The result of one block (specification section 5).
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[allow(missing_docs)]
+#[allow(missing_docs, reason = "the specification or the error message describes each member")]
 pub struct BlockResult {
     pub block_id: Hash,
     pub result_hash: Hash,
@@ -76,7 +76,7 @@ impl BlockResult {
 
 /// Why a block has no result. The auditor's state is unchanged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs)]
+#[allow(missing_docs, reason = "the specification or the error message describes each member")]
 pub enum ExecuteError {
     #[error("block has parent_id {}, expected {}", hex::encode(.actual), hex::encode(.expected))]
     WrongParent { expected: Hash, actual: Hash },

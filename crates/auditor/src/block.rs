@@ -16,7 +16,7 @@ const OPEN_ACCOUNT_COST: u64 = 2000;
 
 /// Why a block is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs)]
+#[allow(missing_docs, reason = "the specification or the error message describes each member")]
 pub enum BlockError {
     #[error("block header has {0} bytes, expected {HEADER_BYTES}")]
     HeaderLength(usize),
@@ -36,7 +36,7 @@ pub enum BlockError {
 
 /// A decoded block header (specification section 4).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs)]
+#[allow(missing_docs, reason = "the specification or the error message describes each member")]
 pub struct BlockHeader {
     pub slot: u64,
     pub height: u64,
@@ -102,7 +102,7 @@ impl Entry {
     }
 }
 
-/// A valid block, ready for [`Auditor::execute_block`](crate::Auditor::execute).
+/// A valid block, ready for [`Auditor::execute_block`](crate::Auditor::execute_block).
 pub struct CheckedBlock {
     /// `K(0xB1 || header)`.
     pub block_id: Hash,

@@ -39,19 +39,19 @@ pub struct TableTree {
 }
 
 impl TableTree {
-    fn build_commitment<T: Pod + Sync>(records: &[T]) -> Self {
+    fn from_records<T: Pod + Sync>(records: &[T]) -> Self {
         let length = records.len();
         if is_leaf::<T>() {
             return Self {
                 leaves: Column::default(),
-                tree: Tree::build_tree(bytemuck::cast_slice(records)),
+                tree: Tree::from_leaves(bytemuck::cast_slice(records)),
                 length,
             };
         }
         let leaves = build_column(length, |start, leaves| {
             hash_records(leaves, &records[start..], leaves.len(), |index| index)
         });
-        Self { tree: Tree::build_tree(&leaves), leaves, length }
+        Self { tree: Tree::from_leaves(&leaves), leaves, length }
     }
 
     pub fn update_records<T: Pod>(&mut self, records: &[T], changed_indexes: &[u32]) {
@@ -76,11 +76,8 @@ struct BookTrees {
 }
 
 impl BookTrees {
-    fn build_commitment(book: &Book) -> Self {
-        Self {
-            seats: TableTree::build_commitment(&book.seats),
-            orders: TableTree::build_commitment(&book.orders),
-        }
+    fn from_book(book: &Book) -> Self {
+        Self { seats: TableTree::from_records(&book.seats), orders: TableTree::from_records(&book.orders) }
     }
 
     fn compute_leaf(&self, market: &Market) -> Hash {
@@ -102,7 +99,7 @@ impl MinorTrees {
         self.assets.update_records(&state.assets, &changes.assets.indexes);
         self.holds.update_records(&state.holds, &changes.holds.indexes);
         self.books.truncate(state.books.len());
-        self.books.extend(state.books[self.books.len()..].iter().map(BookTrees::build_commitment));
+        self.books.extend(state.books[self.books.len()..].iter().map(BookTrees::from_book));
         self.market_leaves.resize(state.books.len(), ZERO);
         for book_changes in &changes.books {
             let market = book_changes.market as usize;
@@ -125,23 +122,23 @@ pub struct Commitment {
 }
 
 impl Commitment {
-    pub fn build_commitment(state: &State) -> Self {
-        let books: Vec<BookTrees> = state.books.iter().map(BookTrees::build_commitment).collect();
+    pub fn from_state(state: &State) -> Self {
+        let books: Vec<BookTrees> = state.books.iter().map(BookTrees::from_book).collect();
         let market_leaves: Vec<Hash> = books
             .iter()
             .zip(state.markets.iter())
             .map(|(trees, market)| trees.compute_leaf(market))
             .collect();
         let minor = MinorTrees {
-            assets: TableTree::build_commitment(&state.assets),
-            holds: TableTree::build_commitment(&state.holds),
-            markets: TableTree::build_commitment(&market_leaves),
+            assets: TableTree::from_records(&state.assets),
+            holds: TableTree::from_records(&state.holds),
+            markets: TableTree::from_records(&market_leaves),
             books,
             market_leaves,
         };
         Self {
-            wallets: TableTree::build_commitment(&state.wallets),
-            accounts: TableTree::build_commitment(&state.accounts),
+            wallets: TableTree::from_records(&state.wallets),
+            accounts: TableTree::from_records(&state.accounts),
             minor,
         }
     }

@@ -17,7 +17,7 @@ const BLS_POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 
 /// Why `genesis.json` is refused.
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs)]
+#[allow(missing_docs, reason = "the specification or the error message describes each member")]
 pub enum GenesisError {
     #[error("malformed genesis: {0}")]
     Json(#[from] serde_json::Error),
@@ -31,7 +31,7 @@ pub enum GenesisError {
 
 /// Why a confirmation is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs)]
+#[allow(missing_docs, reason = "the specification or the error message describes each member")]
 pub enum ConfirmationError {
     #[error("confirmation is malformed, or its signer bitmap or signature scheme does not match the genesis")]
     Malformed,
@@ -43,7 +43,7 @@ pub enum ConfirmationError {
 
 /// What a confirmation's signers voted for. It confirms `block_id` and finalizes `root_id`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs)]
+#[allow(missing_docs, reason = "the specification or the error message describes each member")]
 pub struct Vote {
     pub slot: u64,
     pub block_id: Hash,

@@ -1,4 +1,6 @@
 //! The 4-ary Merkle tree of depth 16, hashed many nodes at a time.
+//!
+//! `blake3::platform` is a hidden API with no stability guarantee, which is why the version of `blake3` is pinned.
 
 use blake3::IncrementCounter;
 use blake3::platform::Platform;
@@ -140,7 +142,7 @@ pub struct Tree {
 }
 
 impl Tree {
-    pub fn build_tree(leaves: &[Hash]) -> Self {
+    pub fn from_leaves(leaves: &[Hash]) -> Self {
         let mut levels: Vec<Column<Hash>> = Vec::with_capacity(DEPTH);
         for _ in 0..DEPTH {
             let children = levels.last().map_or(leaves, |level| level);
@@ -190,7 +192,7 @@ mod tests {
     #[test]
     fn incremental_root_matches_the_definition() {
         let mut leaves: Vec<Hash> = Vec::new();
-        let mut tree = Tree::build_tree(&leaves);
+        let mut tree = Tree::from_leaves(&leaves);
         for (round, length) in [1, 4, 5, 300, 17, 16, 1025, 1024, 3, 0, 70].into_iter().enumerate() {
             let (shorter, longer) = (length.min(leaves.len()), length.max(leaves.len()));
             let changed: Vec<u32> =
@@ -204,7 +206,7 @@ mod tests {
             tree.update_paths(&leaves, &changed);
             let expected = compute_reference_root(&leaves, DEPTH as u32);
             assert_eq!(tree.get_root(), expected, "length {length}");
-            assert_eq!(Tree::build_tree(&leaves).get_root(), expected);
+            assert_eq!(Tree::from_leaves(&leaves).get_root(), expected);
             assert_eq!(compute_root(&leaves, DEPTH), expected);
         }
     }

@@ -1,9 +1,15 @@
-//! One side of a book, as a binary min-heap that supports removal by table index.
+//! One side of a book, as a min-heap that supports removal by table index.
 //!
 //! Most orders are cancelled without ever being the best. A heap inserts and removes those in constant expected
 //! time, and any order in logarithmic time.
 
+use std::ops::Range;
+
+/// Children per node. With more children, more nodes are leaves, whose removal moves the fewest others.
+const ARITY: usize = 8;
+
 #[derive(Clone, Copy)]
+#[repr(C, packed(4))]
 struct Node {
     priority: u128,
     index: u32,
@@ -36,8 +42,13 @@ impl OrderHeap {
         if is_eligible(node.index) {
             return Some(node);
         }
-        let children = [1, 2].map(|offset| self.search_subtree(2 * position + offset, is_eligible));
-        children.into_iter().flatten().min_by_key(|node| node.priority)
+        let children =
+            self.get_children(position).filter_map(|child| self.search_subtree(child, is_eligible));
+        children.min_by_key(|node| node.priority)
+    }
+
+    fn get_children(&self, position: usize) -> Range<usize> {
+        ARITY * position + 1..self.nodes.len().min(ARITY * (position + 1) + 1)
     }
 
     /// Adds `index`, which the heap must not hold.
@@ -53,15 +64,13 @@ impl OrderHeap {
     /// Removes `index`, which the heap must hold.
     pub fn remove(&mut self, index: u32) {
         let mut position = self.positions[index as usize] as usize;
-        assert_eq!(self.nodes[position].index, index, "the order heap does not hold the removed index");
+        assert!(self.nodes[position].index == index, "the order heap does not hold the removed index");
         let last_node = self.nodes.pop().expect("the heap holds the removed index");
         if position == self.nodes.len() {
             return;
         }
         // Move the gap down to a leaf, and insert the last node there.
-        while 2 * position + 1 < self.nodes.len() {
-            let (left, right) = (2 * position + 1, (2 * position + 2).min(self.nodes.len() - 1));
-            let child = left + usize::from(self.nodes[right].priority < self.nodes[left].priority);
+        while let Some(child) = self.get_children(position).min_by_key(|child| self.nodes[*child].priority) {
             self.store_node(position, self.nodes[child]);
             position = child;
         }
@@ -70,9 +79,9 @@ impl OrderHeap {
 
     #[inline]
     fn sift_up(&mut self, mut position: usize, node: Node) {
-        while position > 0 && node.priority < self.nodes[(position - 1) / 2].priority {
-            self.store_node(position, self.nodes[(position - 1) / 2]);
-            position = (position - 1) / 2;
+        while position > 0 && { node.priority } < { self.nodes[(position - 1) / ARITY].priority } {
+            self.store_node(position, self.nodes[(position - 1) / ARITY]);
+            position = (position - 1) / ARITY;
         }
         self.store_node(position, node);
     }

@@ -7,16 +7,17 @@ use bytemuck::Pod;
 pub fn prefetch_item<T: Pod>(items: &[T], index: usize) {
     if let Some(item) = items.get(index) {
         let bytes = bytemuck::bytes_of(item);
-        prefetch_byte(&bytes[0]);
+        prefetch_value(&bytes[0]);
         // Large tables are page-aligned, so an item of up to 32 bytes lies within one line.
         if bytes.len() > 32 {
-            prefetch_byte(&bytes[bytes.len() - 1]);
+            prefetch_value(&bytes[bytes.len() - 1]);
         }
     }
 }
 
+/// Starts to load the cache line in which the value begins.
 #[inline]
-fn prefetch_byte(_byte: &u8) {
+pub fn prefetch_value<T>(_value: &T) {
     #[cfg(target_arch = "x86_64")]
-    safe_arch::prefetch_t0(_byte);
+    safe_arch::prefetch_t0(_value);
 }

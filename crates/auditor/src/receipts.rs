@@ -127,21 +127,36 @@ impl Receipts {
     }
 
     /// Emits an event whose first fields are `ids` and then `values`.
-    #[inline]
+    #[inline(always)]
     pub fn emit_event(&mut self, tag: EventTag, ids: &[u32], values: &[u64]) {
+        self.append_event(&[&[tag as u8], bytemuck::cast_slice(ids), bytemuck::cast_slice(values)]);
+    }
+
+    /// Inlined, so that the lengths of `fields` are constants and the capacity is checked once.
+    #[inline(always)]
+    fn append_event(&mut self, fields: &[&[u8]]) {
         self.event_count += 1;
-        self.bytes.push(tag as u8);
-        self.bytes.extend_from_slice(bytemuck::cast_slice(ids));
-        self.bytes.extend_from_slice(bytemuck::cast_slice(values));
+        let start = self.bytes.len();
+        self.bytes.resize(start + fields.iter().map(|field| field.len()).sum::<usize>(), 0);
+        let mut remaining = &mut self.bytes[start..];
+        for field in fields {
+            let (destination, rest) = remaining.split_at_mut(field.len());
+            destination.copy_from_slice(field);
+            remaining = rest;
+        }
     }
 
     /// Emits `order_placed`, `order_cancelled` or `fill`, whose last fields are `quantities`.
-    #[inline]
+    #[inline(always)]
     pub fn emit_order(&mut self, tag: EventTag, market: u32, order: &Order, quantities: &[u64]) {
-        self.emit_event(tag, &[market, order.wallet], &[order.client_order_id]);
-        self.bytes.push(order.side);
-        self.bytes.extend_from_slice(&order.price.to_le_bytes());
-        self.bytes.extend_from_slice(bytemuck::cast_slice(quantities));
+        self.append_event(&[
+            &[tag as u8],
+            bytemuck::cast_slice(&[market, order.wallet]),
+            &order.client_order_id.to_le_bytes(),
+            &[order.side],
+            &order.price.to_le_bytes(),
+            bytemuck::cast_slice(quantities),
+        ]);
     }
 
     pub fn emit_hold_closed(&mut self, hold: &Hold, reason: CloseReason) {

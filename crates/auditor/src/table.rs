@@ -90,14 +90,16 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
     #[inline]
     pub fn update_record<R>(&mut self, index: u32, change: impl FnOnce(&mut T) -> R) -> R {
         let record = &mut self.records[index as usize];
+        // Logging a local copy stalls on store forwarding. With capacity reserved, the compiler makes none.
+        if self.log[self.savepoint..].last().is_none_or(|last_write| last_write.0 != index) {
+            self.log.reserve(1);
+            self.log.push((index, *record));
+        }
         let old = *record;
         let output = change(record);
         if !I::has_same_keys(&old, record) {
             self.lookup.remove(index, &old);
             self.lookup.insert(index, record);
-        }
-        if self.log[self.savepoint..].last().is_none_or(|last_write| last_write.0 != index) {
-            self.log.push((index, old));
         }
         output
     }

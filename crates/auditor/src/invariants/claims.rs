@@ -16,7 +16,7 @@ pub enum Role {
     Cosigner,
     /// The sender of an instruction that needs the wallet's `key`.
     Owner,
-    /// The sender of an instruction that the wallet's `trade_key` may sign.
+    /// The sender of an instruction that the wallet's `trade_key` may sign, at the minimum fee.
     Trader,
     /// The sender of an applied `rotate_key` or `set_trade_key`.
     KeySetter,
@@ -83,7 +83,7 @@ impl<'a> Claims<'a> {
                 return Err(Violation { invariant: 5, detail });
             };
             let is_applied = *code == Code::Applied;
-            claims.add_signatures(entry_index, transaction, is_applied);
+            claims.add_signatures(entry_index, transaction, is_applied, state.global.min_fee);
             claims.allowances.push(Allowance {
                 account: transaction.fee_account,
                 signer: transaction.sender.wallet,
@@ -101,14 +101,24 @@ impl<'a> Claims<'a> {
         Ok(claims)
     }
 
-    fn add_signatures(&mut self, entry_index: u16, transaction: &Transaction, is_applied: bool) {
+    fn add_signatures(
+        &mut self,
+        entry_index: u16,
+        transaction: &Transaction,
+        is_applied: bool,
+        min_fee: u64,
+    ) {
         use Instruction::*;
         let sender_role = match transaction.instruction {
             Noop
             | PlaceOrder(NewOrder { funding_accounts: None, .. })
             | CancelOrder { .. }
             | ReplaceQuotes { .. }
-            | ScheduleCancel { .. } => Role::Trader,
+            | ScheduleCancel { .. }
+                if transaction.fee == min_fee =>
+            {
+                Role::Trader
+            }
             RotateKey { .. } | SetTradeKey { .. } if is_applied => Role::KeySetter,
             _ => Role::Owner,
         };

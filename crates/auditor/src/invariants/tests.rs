@@ -9,7 +9,10 @@ use crate::records::{Hold, Order};
 use crate::snapshot::load_state;
 use crate::state::State;
 use crate::test_support::instructions::*;
-use crate::test_support::{Chain, Draft};
+use crate::test_support::{Chain, Draft, derive_key};
+
+/// The seed of the trade key of wallet 3.
+const TRADE_KEY_SEED: u32 = 50;
 
 /// Wallet 2 has a seat, a buy at index 0, a sell at index 1 and a hold of 9 on account 7. In the block, wallet 1
 /// transfers 5 from account 4 to account 10, and wallet 3 sends `extra_instruction` signed with `key_seed`.
@@ -24,6 +27,7 @@ fn find_violation(
     {
         chain.apply_instruction(2, instruction);
     }
+    chain.apply_instruction(3, encode_set_trade_key(derive_key(TRADE_KEY_SEED)));
     let drafts = [
         chain.draft_transaction(1, encode_transfer(4, 10, 5)),
         Draft { signers: vec![(3, key_seed)], ..chain.draft_transaction(3, extra_instruction) },
@@ -110,6 +114,12 @@ fn funds_leave_only_with_authorization() {
     assert_eq!(find_violation(encode_transfer(99, 10, 1), 3, apply_extra_entry), Some(5));
     assert_eq!(find_violation(encode_capture_hold(7, 4, 3, 1), 3, apply_extra_entry), Some(5));
     assert_eq!(find_violation(encode_noop(), 99, apply_extra_entry), Some(5));
+}
+
+#[test]
+fn trade_key_pays_only_the_minimum_fee() {
+    assert_eq!(find_violation(encode_noop(), TRADE_KEY_SEED, |_, _| ()), None);
+    assert_eq!(find_violation(encode_noop(), TRADE_KEY_SEED, |state, _| state.global.min_fee = 0), Some(5));
 }
 
 #[test]

@@ -22,14 +22,14 @@ pub fn crosses_price(quote: &Quote, price: u64) -> bool {
 
 /// What the taker of one order traded.
 #[derive(Default)]
-pub struct Match {
+pub struct MatchResult {
     pub paid: u64,
     pub received: u64,
     /// The quantity that was neither filled nor discarded.
     pub remainder: u64,
 }
 
-pub struct Venue<'a> {
+pub struct MarketContext<'a> {
     pub market_id: u32,
     /// The record as of the start of the instruction; only `next_sequence` can be stale.
     pub market: Market,
@@ -38,7 +38,7 @@ pub struct Venue<'a> {
     pub receipts: &'a mut Receipts,
 }
 
-impl Venue<'_> {
+impl MarketContext<'_> {
     pub fn find_seat(&self, wallet: u32) -> Outcome<(u32, Seat)> {
         let index = *self.book.seats.get_lookup().by_wallet.get(&wallet).ok_or(Code::NoSeat)?;
         Ok((index, self.book.seats[index as usize]))
@@ -119,8 +119,8 @@ impl Venue<'_> {
     }
 
     /// Runs the matching loop and settles the makers. The caller settles the taker.
-    pub fn match_order(&mut self, sender: u32, taker: &NewOrder) -> Match {
-        let mut result = Match { remainder: taker.quote.quantity, ..Match::default() };
+    pub fn match_order(&mut self, sender: u32, taker: &NewOrder) -> MatchResult {
+        let mut result = MatchResult { remainder: taker.quote.quantity, ..MatchResult::default() };
         let mut step_count = 0;
         while result.remainder > 0 {
             let best_index =
@@ -142,7 +142,7 @@ impl Venue<'_> {
         result
     }
 
-    fn fill_order(&mut self, index: u32, order: Order, taker: &mut Match) {
+    fn fill_order(&mut self, index: u32, order: Order, taker: &mut MatchResult) {
         let quantity = order.quantity.min(taker.remainder);
         let remaining = order.quantity - quantity;
         let maker_payment = self.compute_payment(order.side, order.price, quantity);

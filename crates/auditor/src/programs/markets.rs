@@ -2,7 +2,7 @@
 
 use bytemuck::Zeroable;
 
-use super::book::{Venue, crosses_price, get_opposite};
+use super::book::{MarketContext, crosses_price, get_opposite};
 use super::{EVENT_COST, Interpreter, Outcome, require_condition};
 use crate::receipts::Code;
 use crate::records::{Account, BUY, SELL, Seat};
@@ -14,8 +14,8 @@ const MAX_SEAT_ORDERS: u32 = 20_000;
 const MAX_BLOCK_EVENTS: u32 = 50_000;
 
 impl Interpreter<'_> {
-    fn get_venue(&mut self, market_id: u32) -> Outcome<Venue<'_>> {
-        Ok(Venue {
+    fn get_market_context(&mut self, market_id: u32) -> Outcome<MarketContext<'_>> {
+        Ok(MarketContext {
             market_id,
             market: *self.state.markets.find_record(market_id).ok_or(Code::UnknownMarket)?,
             markets: &mut self.state.markets,
@@ -52,12 +52,12 @@ impl Interpreter<'_> {
     ) -> Outcome {
         let (account, side) = self.check_seat_transfer(sender, market_id, account_id, amount)?;
         require_condition(account.get_available() >= amount, Code::InsufficientFunds)?;
-        let venue = self.get_venue(market_id)?;
-        let seat_index = match venue.find_seat(sender) {
+        let context = self.get_market_context(market_id)?;
+        let seat_index = match context.find_seat(sender) {
             Ok((index, _)) => index,
-            Err(_) => venue.book.seats.append_record(Seat { wallet: sender, ..Seat::zeroed() }),
+            Err(_) => context.book.seats.append_record(Seat { wallet: sender, ..Seat::zeroed() }),
         };
-        venue.book.seats.update_record(seat_index, |seat| seat.get_funds_mut(side).free += amount);
+        context.book.seats.update_record(seat_index, |seat| seat.get_funds_mut(side).free += amount);
         self.debit_account(account_id, amount);
         Ok(())
     }
@@ -70,16 +70,16 @@ impl Interpreter<'_> {
         amount: u64,
     ) -> Outcome {
         let (_, side) = self.check_seat_transfer(sender, market_id, account_id, amount)?;
-        let venue = self.get_venue(market_id)?;
-        let (seat_index, mut seat) = venue.find_seat(sender)?;
+        let context = self.get_market_context(market_id)?;
+        let (seat_index, mut seat) = context.find_seat(sender)?;
         require_condition(seat.get_funds_mut(side).free >= amount, Code::InsufficientFunds)?;
-        venue.book.seats.update_record(seat_index, |seat| seat.get_funds_mut(side).free -= amount);
+        context.book.seats.update_record(seat_index, |seat| seat.get_funds_mut(side).free -= amount);
         self.credit_account(account_id, amount);
         Ok(())
     }
 
     pub(super) fn place_order(&mut self, sender: u32, order: &NewOrder) -> Outcome {
-        let requirement = self.get_venue(order.market)?.check_quote(&order.quote)?;
+        let requirement = self.get_market_context(order.market)?.check_quote(&order.quote)?;
         match order.funding_accounts {
             None => self.place_seat_order(sender, order, requirement),
             Some(accounts) => self.place_account_order(sender, order, requirement, accounts),
@@ -87,16 +87,16 @@ impl Interpreter<'_> {
     }
 
     fn place_seat_order(&mut self, sender: u32, order: &NewOrder, requirement: u64) -> Outcome {
-        let mut venue = self.get_venue(order.market)?;
+        let mut context = self.get_market_context(order.market)?;
         let quote = order.quote;
-        let (seat_index, mut seat) = venue.find_seat(sender)?;
+        let (seat_index, mut seat) = context.find_seat(sender)?;
         let can_rest = order.time_in_force != TimeInForce::ImmediateOrCancel;
         if can_rest {
             require_condition(
-                venue.find_order(sender, quote.client_order_id).is_none(),
+                context.find_order(sender, quote.client_order_id).is_none(),
                 Code::DuplicateOrderId,
             )?;
-            let order_count = venue.book.orders.get_lookup().count_orders();
+            let order_count = context.book.orders.get_lookup().count_orders();
             require_condition(
                 order_count < MAX_MARKET_ORDERS && seat.order_count < MAX_SEAT_ORDERS,
                 Code::LimitExceeded,
@@ -104,21 +104,21 @@ impl Interpreter<'_> {
         }
         require_condition(seat.get_funds_mut(quote.side).free >= requirement, Code::InsufficientFunds)?;
         if order.time_in_force == TimeInForce::PostOnly {
-            let best_price = venue.find_best_price(get_opposite(quote.side), None);
+            let best_price = context.find_best_price(get_opposite(quote.side), None);
             require_condition(
                 best_price.is_none_or(|price| !crosses_price(&quote, price)),
                 Code::WouldCross,
             )?;
         }
-        let result = venue.match_order(sender, order);
+        let result = context.match_order(sender, order);
         if result.paid > 0 {
-            venue.book.seats.update_record(seat_index, |seat| {
+            context.book.seats.update_record(seat_index, |seat| {
                 seat.get_funds_mut(quote.side).free -= result.paid;
                 seat.get_funds_mut(get_opposite(quote.side)).free += result.received;
             });
         }
         if can_rest && result.remainder > 0 {
-            venue.rest_quote(seat_index, Quote { quantity: result.remainder, ..quote });
+            context.rest_quote(seat_index, Quote { quantity: result.remainder, ..quote });
         }
         Ok(())
     }
@@ -133,15 +133,15 @@ impl Interpreter<'_> {
         require_condition(order.time_in_force == TimeInForce::ImmediateOrCancel, Code::InvalidParameter)?;
         let (base, quote) = (self.get_account(base_id)?, self.get_account(quote_id)?);
         require_condition(base.wallet == sender && quote.wallet == sender, Code::NotAuthorized)?;
-        let mut venue = self.get_venue(order.market)?;
+        let mut context = self.get_market_context(order.market)?;
         require_condition(
-            (base.asset, quote.asset) == (venue.market.base_asset, venue.market.quote_asset),
+            (base.asset, quote.asset) == (context.market.base_asset, context.market.quote_asset),
             Code::AssetMismatch,
         )?;
         let (source, source_id, destination_id) =
             if order.quote.side == BUY { (quote, quote_id, base_id) } else { (base, base_id, quote_id) };
         require_condition(source.get_available() >= requirement, Code::InsufficientFunds)?;
-        let result = venue.match_order(sender, order);
+        let result = context.match_order(sender, order);
         if result.paid > 0 {
             self.debit_account(source_id, result.paid);
             self.credit_account(destination_id, result.received);
@@ -150,46 +150,46 @@ impl Interpreter<'_> {
     }
 
     pub(super) fn cancel_order(&mut self, sender: u32, market_id: u32, client_order_id: u64) -> Outcome {
-        let mut venue = self.get_venue(market_id)?;
-        let index = venue.find_order(sender, client_order_id).ok_or(Code::UnknownOrder)?;
-        venue.cancel_order(index);
+        let mut context = self.get_market_context(market_id)?;
+        let index = context.find_order(sender, client_order_id).ok_or(Code::UnknownOrder)?;
+        context.cancel_order(index);
         Ok(())
     }
 
     pub(super) fn replace_quotes(&mut self, sender: u32, market_id: u32, quotes: &[Quote]) -> Outcome {
-        let mut venue = self.get_venue(market_id)?;
-        let (seat_index, seat) = venue.find_seat(sender)?;
-        if let Err((position, code)) = check_replacement(&venue, seat, quotes) {
+        let mut context = self.get_market_context(market_id)?;
+        let (seat_index, seat) = context.find_seat(sender)?;
+        if let Err((position, code)) = check_replacement(&context, seat, quotes) {
             self.failing_index = position as u16;
             if code == Code::WouldCross {
                 self.block_cost += EVENT_COST * u64::from(seat.order_count);
             }
             return Err(code);
         }
-        venue.cancel_all_orders(seat_index);
+        context.cancel_all_orders(seat_index);
         for quote in quotes {
-            venue.rest_quote(seat_index, *quote);
+            context.rest_quote(seat_index, *quote);
         }
         Ok(())
     }
 
     pub(super) fn schedule_cancel(&mut self, sender: u32, market_id: u32, cancel_at_slot: u64) -> Outcome {
-        let venue = self.get_venue(market_id)?;
-        let (seat_index, _) = venue.find_seat(sender)?;
-        venue.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = cancel_at_slot);
+        let context = self.get_market_context(market_id)?;
+        let (seat_index, _) = context.find_seat(sender)?;
+        context.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = cancel_at_slot);
         Ok(())
     }
 
     pub(super) fn run_scheduled_cancels(&mut self) {
         let (slot, mut market_id) = (self.slot, 0);
-        while let Ok(mut venue) = self.get_venue(market_id) {
+        while let Ok(mut context) = self.get_market_context(market_id) {
             while let Some(&(cancel_at_slot, seat_index)) =
-                venue.book.seats.get_lookup().by_cancel_slot.first()
+                context.book.seats.get_lookup().by_cancel_slot.first()
                 && cancel_at_slot <= slot
-                && venue.receipts.event_count < MAX_BLOCK_EVENTS
+                && context.receipts.event_count < MAX_BLOCK_EVENTS
             {
-                venue.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = 0);
-                venue.cancel_all_orders(seat_index);
+                context.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = 0);
+                context.cancel_all_orders(seat_index);
             }
             market_id += 1;
         }
@@ -197,12 +197,12 @@ impl Interpreter<'_> {
 }
 
 /// Runs both passes of `replace_quotes`. An error carries the position of the failing quote.
-fn check_replacement(venue: &Venue, mut seat: Seat, quotes: &[Quote]) -> Result<(), (usize, Code)> {
+fn check_replacement(context: &MarketContext, mut seat: Seat, quotes: &[Quote]) -> Result<(), (usize, Code)> {
     seat.base.free += seat.base.locked;
     seat.quote.free += seat.quote.locked;
-    let other_order_count = venue.book.orders.get_lookup().count_orders() - seat.order_count as usize;
+    let other_order_count = context.book.orders.get_lookup().count_orders() - seat.order_count as usize;
     let mut reserve_funds = |position: usize, quote: &Quote| {
-        let requirement = venue.check_quote(quote)?;
+        let requirement = context.check_quote(quote)?;
         let is_unique =
             quotes[..position].iter().all(|earlier| earlier.client_order_id != quote.client_order_id);
         require_condition(is_unique, Code::DuplicateOrderId)?;
@@ -215,7 +215,7 @@ fn check_replacement(venue: &Venue, mut seat: Seat, quotes: &[Quote]) -> Result<
         reserve_funds(position, quote).map_err(|code| (position, code))?;
     }
 
-    let mut best_prices = [BUY, SELL].map(|side| venue.find_best_price(side, Some(seat.wallet)));
+    let mut best_prices = [BUY, SELL].map(|side| context.find_best_price(side, Some(seat.wallet)));
     for (position, quote) in quotes.iter().enumerate() {
         if best_prices[usize::from(get_opposite(quote.side))].is_some_and(|price| crosses_price(quote, price))
         {

@@ -11,7 +11,7 @@ mod registry;
 use crate::ZERO;
 use crate::block::{CheckedBlock, Entry};
 use crate::fault::Fault;
-use crate::prefetch::prefetch_item;
+use crate::prefetch::{prefetch_item, prefetch_value};
 use crate::receipts::{Code, EventTag, Receipts};
 use crate::records::Account;
 use crate::state::State;
@@ -71,6 +71,10 @@ impl Interpreter<'_> {
         for (indexes, transaction) in indexes.iter_mut().zip(transactions) {
             let (from, to) = match transaction.instruction {
                 Instruction::Transfer(leg) => (leg.from, leg.to),
+                Instruction::ReplaceQuotes { ref quotes, .. } => {
+                    quotes.iter().step_by(2).for_each(prefetch_value);
+                    (0, 0)
+                }
                 _ => (0, 0),
             };
             *indexes = [transaction.sender.wallet, transaction.fee_account, from, to];

@@ -27,7 +27,7 @@ const CHUNK_LENGTH: usize = 1 << (2 * CHUNK_HEIGHT);
 
 /// Why a snapshot is refused.
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs)]
+#[allow(missing_docs, reason = "the specification or the error message describes each member")]
 pub enum SnapshotError {
     #[error("cannot read the snapshot: {0}")]
     Io(#[from] io::Error),
@@ -204,7 +204,7 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
     let state = State { global, wallets, accounts, assets, holds, markets, books };
     let (scan_result, commitment) = rayon::join(
         || scan.visit_accounts(&state.accounts).and_then(|()| scan.visit_holds(&state.holds)),
-        || Commitment::build_commitment(&state),
+        || Commitment::from_state(&state),
     );
     scan_result?;
     check_state_hash(&head, commitment.compute_state_hash(&global))?;
