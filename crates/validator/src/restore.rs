@@ -6,10 +6,11 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use mesa_consensus::{Input, Protocol, Restore, SafetyState};
 use mesa_storage::{
-    BlockLog, ChainStore, DataDirectory, DirectReader, LogReplay, Snapshot, SnapshotHeader, StorageEvent,
-    StoreConfig, StoreHooks, StoredSafetyState, StoredSnapshot,
+    BlockLog, ChainStore, DataDirectory, DirectReader, LogReplay, RecoveredLog, Snapshot, SnapshotHeader,
+    StorageEvent, StoreConfig, StoreHooks, StoredSafetyState, StoredSnapshot,
 };
 use mesa_types::{ChainId, Slot};
+use rayon::prelude::*;
 
 use crate::Config;
 use crate::execution::Execution;
@@ -23,6 +24,16 @@ const SCHEDULE_EPOCH_COUNT: u64 = 3;
 const SNAPSHOT_GROUP_SIZE: u64 = 4;
 /// A small network has smaller groups, so that under a third of it writes at any time.
 const MIN_SNAPSHOT_GROUP_COUNT: u64 = 4;
+/// Sizes the prefaulted heap. The state's size stands in for the expected load: 20M accounts give 1.6 GB.
+const HEAP_BYTES_PER_ACCOUNT: usize = 80;
+
+/// A snapshot that both executors have accepted.
+struct LoadedSnapshot {
+    snapshot: Snapshot,
+    execution: Execution,
+    /// An error here says nothing about the snapshot.
+    log: mesa_storage::Result<(BlockLog, RecoveredLog)>,
+}
 
 /// Everything that the disk held.
 pub(crate) struct RestoredState {
@@ -42,8 +53,9 @@ pub(crate) fn restore_state(
     inbox: &Inbox,
     supervisor: &Supervisor,
 ) -> anyhow::Result<RestoredState> {
-    let (snapshot, stored, execution) = load_newest_snapshot(config, identity, directory, inbox)?;
-    let (log, recovered) = BlockLog::open(directory, snapshot.header.height)?;
+    let (LoadedSnapshot { snapshot, execution, log }, stored) =
+        load_newest_snapshot(config, identity, directory, inbox)?;
+    let (log, recovered) = log?;
     if let StoredSafetyState::Lost { reason } = &recovered.safety_state {
         tracing::warn!(reason, "the signer state is lost; recovering from peers before signing");
     }
@@ -83,15 +95,11 @@ fn load_newest_snapshot(
     identity: &Identity,
     directory: &DataDirectory,
     inbox: &Inbox,
-) -> anyhow::Result<(Snapshot, Option<StoredSnapshot>, Execution)> {
+) -> anyhow::Result<(LoadedSnapshot, Option<StoredSnapshot>)> {
     for stored in directory.list_snapshots()? {
-        let load_snapshot = || {
-            let snapshot = Snapshot::read(&stored.path)?;
-            let execution = Execution::start(config, &snapshot, &stored.path, inbox.clone())?;
-            anyhow::Ok((snapshot, execution))
-        };
-        match load_snapshot() {
-            Ok((snapshot, execution)) => return Ok((snapshot, Some(stored), execution)),
+        let snapshot = Snapshot::read(&stored.path).map_err(anyhow::Error::from);
+        match snapshot.and_then(|snapshot| load_snapshot(config, directory, inbox, snapshot, &stored.path)) {
+            Ok(loaded) => return Ok((loaded, Some(stored))),
             // The file is valid, so an older one would not help.
             Err(error) if verify_snapshot_file(&stored.path).is_ok() => return Err(error),
             Err(error) => {
@@ -108,8 +116,36 @@ fn load_newest_snapshot(
         path.display(),
         config.genesis_file.display()
     );
-    let execution = Execution::start(config, &snapshot, path, inbox.clone())?;
-    Ok((snapshot, None, execution))
+    Ok((load_snapshot(config, directory, inbox, snapshot, path)?, None))
+}
+
+/// Starts the executors. Meanwhile it scans the log and prefaults the heap, which take about as long.
+fn load_snapshot(
+    config: &Config,
+    directory: &DataDirectory,
+    inbox: &Inbox,
+    snapshot: Snapshot,
+    path: &Path,
+) -> anyhow::Result<LoadedSnapshot> {
+    let (execution, log) = std::thread::scope(|scope| {
+        let log = scope.spawn(|| BlockLog::open(directory, snapshot.header.height));
+        let heap = scope.spawn(|| touch_heap(snapshot.tables.accounts.len() * HEAP_BYTES_PER_ACCOUNT));
+        let execution = Execution::start(config, &snapshot, path, inbox.clone());
+        // The memory is freed only now, so that the executors' tables do not take it.
+        drop(heap.join());
+        (execution, log.join().expect("the log scan does not panic"))
+    });
+    Ok(LoadedSnapshot { execution: execution?, snapshot, log })
+}
+
+/// Allocates and touches `byte_count` bytes. Once they are freed, a rising load finds mapped memory instead of
+/// page faults.
+fn touch_heap(byte_count: usize) -> Vec<Vec<u8>> {
+    // mimalloc fits only one 16 MiB allocation into each 32 MiB of its arena, which would leave half unmapped.
+    const CHUNK_BYTES: usize = 1 << 20;
+    std::hint::black_box(
+        (0..byte_count / CHUNK_BYTES).into_par_iter().map(|_| vec![1; CHUNK_BYTES]).collect(),
+    )
 }
 
 /// Returns `None` if the state is lost.

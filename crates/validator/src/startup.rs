@@ -11,7 +11,6 @@ use mesa_mempool::Mempool;
 use mesa_overlay::CachingAuthenticator;
 use mesa_rpc::{RpcConfig, RpcServer};
 use mesa_storage::{DataDirectory, ReadLevel};
-use rayon::prelude::*;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
@@ -32,9 +31,6 @@ use crate::routing::Router;
 use crate::state_sync::{self, StateSync, SyncHandle};
 use crate::threads::{Supervisor, start_worker_pool};
 use crate::{Config, block_server, committer, log_writer};
-
-/// Sizes the prefaulted heap. The state's size stands in for the expected load: 20M accounts give 1.6 GB.
-const HEAP_BYTES_PER_ACCOUNT: usize = 80;
 
 /// Runs a validator in this process. It returns only with a fatal error or [`crate::RestartRequired`].
 pub fn run_validator(config: &Config) -> anyhow::Result<()> {
@@ -57,7 +53,6 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
 
     let RestoredState { log, store, execution, restore, records } =
         restore_state(config, &identity, &protocol, &directory, &inbox, &supervisor)?;
-    prefault_heap(store.read_state(ReadLevel::Confirmed).get_account_count() * HEAP_BYTES_PER_ACCOUNT);
     let (mempool, mempool_events) = MempoolHandle::new(&identity, &config.tuning);
     let (sync, sync_queues) = SyncHandle::new(identity.committee.get_validator_count());
     let mut core_config = mesa_consensus::Config::new(protocol.clone(), validator, rand::random());
@@ -179,15 +174,6 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
 fn build_rpc_config(core_count: usize, slot_duration: Duration) -> RpcConfig {
     let read_timeout = mesa_api::limits::compute_read_timeout(slot_duration.as_millis() as u64);
     RpcConfig { submission_threads: core_count.div_ceil(4), read_timeout, ..RpcConfig::default() }
-}
-
-/// Touches and frees `byte_count` bytes, so that a rising load finds mapped memory instead of page faults.
-fn prefault_heap(byte_count: usize) {
-    // mimalloc fits only one 16 MiB allocation into each 32 MiB of its arena, which would leave half unmapped.
-    const CHUNK_BYTES: usize = 1 << 20;
-    let chunks: Vec<_> =
-        (0..byte_count / CHUNK_BYTES).into_par_iter().map(|_| vec![1u8; CHUNK_BYTES]).collect();
-    drop(std::hint::black_box(chunks));
 }
 
 /// Starts the RPC server and monitoring.

@@ -209,7 +209,7 @@ impl BlockLog {
         };
         log.watermark_file.set_length(Watermark::default().encode_framed().len() as u64)?;
         log.write_watermark()?;
-        let records = LogReplay { reader, locations: scan.locations.into_iter() };
+        let records = LogReplay { reader, locations: scan.locations.into_iter(), segment: None };
         Ok((log, RecoveredLog { safety_state, records }))
     }
 

@@ -1,6 +1,7 @@
 //! Concurrent reads of the proposals in the log.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,6 +16,8 @@ use crate::DataDirectory;
 use crate::background::remove_file_gradually;
 use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
+
+const REPLAY_READ_AHEAD_BYTES: usize = 2 << 20;
 
 /// The position of a record in the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,13 +39,32 @@ impl RecordLocation {
 pub struct LogReplay {
     pub(super) reader: LogReader,
     pub(super) locations: std::vec::IntoIter<RecordLocation>,
+    /// The segment of the last record.
+    pub(super) segment: Option<(SegmentName, DirectReader)>,
+}
+
+impl LogReplay {
+    fn read_record(&mut self, location: &RecordLocation) -> Result<LogRecord> {
+        let file = match &mut self.segment {
+            Some((name, file)) if *name == location.segment => file,
+            segment => {
+                let path = self.reader.get_segment_path(location);
+                let file = DirectReader::open_reusing(&path, segment.take().map(|(_, file)| file))?;
+                &mut segment.insert((location.segment, file)).1
+            }
+        };
+        let length = location.length as usize;
+        let bytes = file.read_ahead(location.offset, length, length + REPLAY_READ_AHEAD_BYTES)?;
+        self.reader.decode_at(location, Bytes::copy_from_slice(bytes))
+    }
 }
 
 impl Iterator for LogReplay {
     type Item = Result<LogRecord>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        Some(self.reader.read_record(&self.locations.next()?))
+        let location = self.locations.next()?;
+        Some(self.read_record(&location))
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {
@@ -95,20 +117,25 @@ impl LogReader {
         offset: u64,
         length: usize,
     ) -> Result<Vec<u8>> {
-        let mut reader = DirectReader::open(&location.segment.get_path(&self.directory.get_log_path()))?;
+        let mut reader = DirectReader::open(&self.get_segment_path(location))?;
         Ok(reader.read_range(offset, length)?.to_vec())
     }
 
     /// Reads the proposal at `location`.
     pub(crate) fn read_at(&self, location: &RecordLocation) -> Result<Bytes> {
-        match self.read_record(location)? {
+        let bytes = self.read_range(location, location.offset, location.length as usize)?;
+        match self.decode_at(location, bytes.into())? {
             LogRecord::Proposal { bytes, .. } => Ok(bytes),
             _ => Err(self.describe_damage(location)),
         }
     }
 
-    fn read_record(&self, location: &RecordLocation) -> Result<LogRecord> {
-        let bytes = Bytes::from(self.read_range(location, location.offset, location.length as usize)?);
+    fn get_segment_path(&self, location: &RecordLocation) -> PathBuf {
+        location.segment.get_path(&self.directory.get_log_path())
+    }
+
+    /// Decodes the `bytes` of the record at `location`.
+    fn decode_at(&self, location: &RecordLocation, bytes: Bytes) -> Result<LogRecord> {
         match decode_record(&bytes, |proposal| bytes.slice_ref(proposal)) {
             Some((DecodedRecord::Chain(record), _)) => Ok(*record),
             _ => Err(self.describe_damage(location)),
@@ -116,7 +143,7 @@ impl LogReader {
     }
 
     fn describe_damage(&self, location: &RecordLocation) -> StorageError {
-        let path = location.segment.get_path(&self.directory.get_log_path());
+        let path = self.get_segment_path(location);
         StorageError::from_corruption(&path, format!("the record at offset {} is invalid", location.offset))
     }
 
