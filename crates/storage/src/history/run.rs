@@ -19,24 +19,12 @@ use crate::files::NamedFile;
 
 /// A page is this many entries, padded with `PADDING`, and a checksum.
 const PAGE_ENTRIES: usize = 511;
-pub(super) const MERGE_RUN_COUNT: usize = 8;
 const MERGE_READ_BYTES: usize = 256 << 10;
 const PADDING: u64 = u64::MAX;
 type Page = [u64; PAGE_ENTRIES + 1];
 
 fn compute_page_checksum(page: &Page, page_index: u64) -> u64 {
     page_index << 32 | u64::from(compute_checksum(bytemuck::cast_slice(&page[..PAGE_ENTRIES])))
-}
-
-/// Returns the lowest of `heads` with its index. The order of the runs is random, so it uses no branch.
-#[inline(always)]
-fn find_lowest_head(heads: &[u64; MERGE_RUN_COUNT]) -> (usize, u64) {
-    let select_lower = |left: (usize, u64), right: (usize, u64)| {
-        std::hint::select_unpredictable(left.1 <= right.1, left, right)
-    };
-    let [first, second, third, fourth] =
-        [0, 2, 4, 6].map(|index| select_lower((index, heads[index]), (index + 1, heads[index + 1])));
-    select_lower(select_lower(first, second), select_lower(third, fourth))
 }
 
 /// What a volume's manifest records about a run.
@@ -91,7 +79,7 @@ impl Run {
         Self::open(directory, info)
     }
 
-    /// Writes one run with the entries of up to `MERGE_RUN_COUNT` `runs`, which cover consecutive heights.
+    /// Writes one run with the entries of `runs`, which cover consecutive heights.
     pub fn merge_runs(
         directory: &Path,
         runs: &[Arc<Run>],
@@ -100,26 +88,18 @@ impl Run {
     ) -> Result<Self> {
         let heights = runs[0].info.heights.start..runs[runs.len() - 1].info.heights.end;
         let mut cursors = runs.iter().map(|run| Cursor::open_sequential(run)).collect::<Result<Vec<_>>>()?;
-        let (mut positions, mut heads) = ([0; MERGE_RUN_COUNT], [PADDING; MERGE_RUN_COUNT]);
-        for (index, cursor) in cursors.iter_mut().enumerate() {
-            heads[index] = cursor.get_entry(0)?;
-        }
-        Self::write(
-            directory,
-            heights,
-            bytes_per_second,
-            stop,
-            #[inline(always)]
-            || {
-                let (index, entry) = find_lowest_head(&heads);
-                if entry == PADDING {
-                    return Ok(None);
-                }
-                positions[index] += 1;
-                heads[index] = cursors[index].get_entry(positions[index])?;
-                Ok(Some(entry))
-            },
-        )
+        let mut positions = vec![0; runs.len()];
+        let mut heads = cursors.iter_mut().map(|cursor| cursor.get_entry(0)).collect::<Result<Vec<_>>>()?;
+        Self::write(directory, heights, bytes_per_second, stop, || {
+            let (index, entry) =
+                heads.iter().copied().enumerate().min_by_key(|head| head.1).unwrap_or((0, PADDING));
+            if entry == PADDING {
+                return Ok(None);
+            }
+            positions[index] += 1;
+            heads[index] = cursors[index].get_entry(positions[index])?;
+            Ok(Some(entry))
+        })
     }
 
     pub fn find_ordinals(&self, scan: &IndexScan) -> Result<Vec<u32>> {
@@ -267,17 +247,16 @@ mod tests {
         for entry_count in [0, 1, 511, 512, 1022, 511 * 511, 511 * 511 + 1] {
             // Key 10 has half of the entries and spans many pages; odd keys are absent.
             let get_key = |ordinal: u32| if ordinal.is_multiple_of(2) { 10 } else { ordinal % 1009 * 2 };
-            let runs: [_; MERGE_RUN_COUNT] = std::array::from_fn(|index| {
-                let get_start = |index: usize| entry_count * (index * index) as u32 / 64;
-                let (heights, ordinals) =
-                    (index as u64..index as u64 + 1, get_start(index)..get_start(index + 1));
-                let mut entries: Vec<_> =
-                    ordinals.map(|ordinal| pack_entry(get_key(ordinal), ordinal)).collect();
-                entries.sort_unstable();
-                write_run(directory.path(), heights, &entries)
-            });
+            let runs = [(0..1, 0..entry_count / 3), (1..2, entry_count / 3..entry_count)].map(
+                |(heights, ordinals)| {
+                    let mut entries: Vec<_> =
+                        ordinals.map(|ordinal| pack_entry(get_key(ordinal), ordinal)).collect();
+                    entries.sort_unstable();
+                    write_run(directory.path(), heights, &entries)
+                },
+            );
             let run = Run::merge_runs(directory.path(), &runs, u64::MAX, &StopSignal::default()).unwrap();
-            assert_eq!(run.info, RunInfo { heights: 0..8, entry_count: entry_count.into() });
+            assert_eq!(run.info, RunInfo { heights: 0..2, entry_count: entry_count.into() });
             for key in [0, 1, 2, 10, 11, 2016, u32::MAX] {
                 for (start, end, is_descending) in
                     [(0, u32::MAX, false), (0, u32::MAX, true), (7, 900, false), (7, 900, true)]

@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use super::block_file::{BlockFiles, BlockParts, Row};
 use super::keys::{IndexScan, compute_index_entries};
 use super::memory::MemoryIndex;
-use super::run::{MERGE_RUN_COUNT, Run, RunInfo};
+use super::run::{Run, RunInfo};
 use super::sort::sort_entries;
 use crate::background::{StopSignal, remove_file_gradually, run_at_idle_priority};
 use crate::error::{IoContext, Result, StorageError};
@@ -23,6 +23,7 @@ use crate::files::{self, Metadata, TEMPORARY_SUFFIX};
 use crate::{DataDirectory, LogReader, ReceiptLocation, TransactionRecord};
 
 const MANIFEST_FILE: &str = "manifest";
+const MERGE_RUN_COUNT: usize = 8;
 const MERGE_BYTES_PER_SECOND: u64 = 64 << 20;
 const FLUSH_BYTES_PER_SECOND: u64 = 256 << 20;
 const DAMAGE_PROBE_BLOCKS: usize = 64;
