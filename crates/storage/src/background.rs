@@ -116,11 +116,20 @@ fn get_unreferenced_length(file: &File) -> Option<u64> {
     use std::os::fd::AsRawFd;
     use std::os::unix::fs::MetadataExt;
 
+    /// From `asm-generic/fcntl.h`; the `libc` crate omits it for glibc.
+    const F_SETSIG: libc::c_int = 10;
+
     let length = file.metadata().ok().filter(|metadata| metadata.nlink() == 0)?.len();
-    // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
-    let set_lease = |kind: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, kind) == 0 };
-    // The kernel grants a write lease only on a file's sole descriptor.
-    (length > REMOVAL_STEP_BYTES && set_lease(libc::F_WRLCK) && set_lease(libc::F_UNLCK)).then_some(length)
+    // SAFETY: the commands below take no pointers, and `file` keeps the descriptor open.
+    let run_command =
+        |command, argument: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, argument) == 0 };
+    // The kernel grants a write lease only on a file's sole descriptor. An open that races with the lease raises a
+    // signal, which must be one that is ignored by default.
+    let is_sole_descriptor = length > REMOVAL_STEP_BYTES
+        && run_command(F_SETSIG, libc::SIGURG)
+        && run_command(libc::F_SETLEASE, libc::F_WRLCK)
+        && run_command(libc::F_SETLEASE, libc::F_UNLCK);
+    is_sole_descriptor.then_some(length)
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -180,5 +189,17 @@ mod tests {
         remove_file_gradually(&path).unwrap();
         remove_file_gradually(&path).unwrap();
         assert!(files::list_names(directory.path()).unwrap().is_empty());
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn an_idle_priority_job_leaves_the_callers_policy_unchanged() {
+        let read_policy = || {
+            let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+            status.rsplit(") ").next().unwrap().split(' ').nth(38).unwrap().parse::<i32>().unwrap()
+        };
+        let policy = read_policy();
+        assert_eq!(run_at_idle_priority("job", read_policy).unwrap(), libc::SCHED_IDLE);
+        assert_eq!(read_policy(), policy);
     }
 }
