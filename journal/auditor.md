@@ -4,7 +4,8 @@ The auditor gates every vote, so it is on the latency path, but it is only usefu
 right. It was written from `docs/specification.md` without opening the `types`, `ledger`, `executor`, `guard` or `crypto`
 sources. The only shared file is the list of Ed25519 edge cases.
 
-All figures are from `RAYON_NUM_THREADS=8 cargo run --release -p mesa-auditor --example benchmark_auditor`: 3M wallets, 21M
+The figures before [Speed on the reference mix](#speed-on-the-reference-mix) describe version 0.1.0. They are from
+that version's `RAYON_NUM_THREADS=8 cargo run --release -p mesa-auditor --example benchmark_auditor`: 3M wallets, 21M
 accounts, uniformly random transfers (the worst case for Merkle paths), medians of 41 blocks. The machine was a 32-core
 AMD EPYC Zen 5 VM **shared with builds and other benchmarks** (load average 16 to 59), so repeats differ by up to 2x.
 
@@ -77,3 +78,87 @@ Requiring only that a debited account's owner signed something in the block woul
 check instead bounds each account's net loss by the amounts that its owner signed for, and replays key changes itself.
 Checking every write, instead of the block's net effect, would also catch a debit offset by a credit, but would have to trust
 the programs to say which transaction made each write.
+
+Review found that the check accepted a trade key at any fee, so a bug that dropped the admission rule would have let a trade key
+drain the fee account unnoticed. It now requires `min_fee`.
+
+## Speed on the reference mix
+
+At 150,000 tx/s the auditor was the validator's largest cost, and `execute_block` its serial bottleneck. The benchmark now draws
+the reference mix (Zipf payers and payees scattered over 3M wallets, 8% ten-quote replacements on 12 markets), uses mimalloc
+and reports CPU time: `benchmark_auditor execute` and `benchmark_auditor check`. The machine is the same shared VM, at a load average
+of 20 to 56. One binary took 1.1 to 1.9 us per transaction within a minute, so only rows measured together are comparable.
+
+Three alternating runs, medians of 101 blocks, `RAYON_NUM_THREADS=8`:
+
+| Call | Block | Before, ms | After, ms | Before, CPU us/tx | After, CPU us/tx |
+| --- | --- | --- | --- | --- | --- |
+| `execute_block` | 800 | 2.1, 2.0, 3.1 | 1.7, 1.7, 1.6 | 4.59, 4.74, 4.23 | 2.23, 2.22, 2.04 |
+| `execute_block` | 8,000 | 23.3, 12.8, 28.4 | 8.9, 8.8, 7.8 | 3.27, 2.79, 3.38 | 1.55, 1.59, 1.52 |
+| Decoding and ids | 8,000 | 2.5, 2.1, 2.9 | 1.5, 1.5, 1.6 | 0.31, 0.27, 0.36 | 0.20, 0.19, 0.21 |
+
+Temporary timers with every step on one thread, ns per transaction in blocks of 8,000:
+
+| Machine | Programs | Sort the log | Invariants | Receipts | Account tree | Wallet tree | Other trees | Sum |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Quietest run (before the last change to the log) | 374 | 69 | 161 | 98 | 225 | 107 | 30 | 1,064 |
+| Busy | 477 | 105 | 250 | 135 | 277 | 144 | 38 | 1,426 |
+
+The targets were 1 us of CPU and 2M tx/s. The programs alone reach 2.1M to 2.7M tx/s, but the whole call only about 1M on the busy machine.
+The cost is mostly cache and TLB misses: a block's entries, logs and receipts take about 5 MB, the L2 cache has 1 MB, and the L3 is shared.
+
+### Execution, option by option
+
+The first four rows are cumulative builds that ran at the same time, once; their figure is CPU ns per transaction of the whole call, and
+noise is about 400. The others are one step's timer, from builds that ran at the same time.
+
+| Option | Before | After | Kept |
+| --- | --- | --- | --- |
+| Merkle nodes hashed in place, with prefetches two batches ahead | 3,914 | 3,428 | Yes |
+| A heap per side, a small map per seat and a bit tree of vacancies, for three B-trees per market | 3,428 | 2,966 | Yes |
+| Radix sorts of the logs and of the invariants' lists | 2,966 | 3,076 (noise) | Yes; the sort's timer is 69 to 142, against 275 in the first table |
+| Receipts hashed in 16 lanes | 3,076 | 2,552 | Yes |
+| One prefetch per entry, 12 entries ahead (programs) | | 811 | No |
+| Prefetches of 32 entries in one loop, and no log entry for a repeated write (programs) | 811 | 641 | Yes |
+| Invariants on compact lists from one pass over the entries | 921 | 293 | Yes |
+| An 8-ary heap for the binary one (programs) | 382, 383 | 361 to 382 | Yes; `remove` fell from 2.9% to 1.6% of the samples |
+| That, events written with one capacity check, and prefetched quotes (programs) | 549 to 599 | 505 to 507 | Yes |
+| Logging before the change, without a local copy (programs) | 505 to 507 | 464 to 512 | Yes |
+
+Wrong guesses:
+
+- That a prefetch is free. Three quarters of the block loop's samples were on its prefetch instructions, presumably waiting for page table walks.
+  Issued back to back, they overlap.
+- That the invariants were slow because they ran on another core. They took 900 ns on the executing core too, because they followed sorted indexes
+  back into entries and records that had left the L2 cache.
+
+`blake3` has no call for many inputs whose length is not a multiple of 64, so `message_hash.rs` has its own compression function: scalar code that the compiler
+vectorizes under `pulp`'s run-time dispatch. A test compares it with the library at every length up to 1,099.
+
+Blocks below about 1,200 transactions now stay on the calling thread, and larger ones wake two threads instead of three. The invariants run on the caller,
+so the three shares are about equal. The threshold follows from 50 us per wake-up and was not tuned.
+
+Not built: overlapping one block's hashing with the next block's programs. Accounts are their own leaves, so it needs a copy of every changed leaf and its siblings.
+It adds CPU, and the caller would still spend 600 ns on the programs, the sort and the invariants.
+
+### Signatures, option by option
+
+The library merges equal keys within a batch, ignores pre-decoded keys in batches, and draws 32 random bytes per batch. 2026.10.0 is its newest release.
+All variants ran at once, pinned to one core so that they shared its noise. Each column is a core; the figures are CPU us per transaction of `check_block` on 8,000.
+
+| Option | Core 1 | Core 2 | Core 3 | Kept |
+| --- | --- | --- | --- | --- |
+| 0.1.0: batches of 2,000 in entry order | 5.22 | 3.81 | 5.19 | |
+| Batches of 4,000 in entry order, ids in 16 lanes | 4.98 | 3.61 | 4.86 | |
+| Sorted by key, batches of 500 | 5.63 | 4.34 | 5.59 | |
+| The same, 1,000 | 5.05 | 3.67 | 5.16 | |
+| The same, 2,000 | 4.93 | 3.79 | 4.88 | |
+| The same, 4,000 | 4.94 | 3.46 | 4.74 | Yes |
+| The same, 8,000 | 5.26 | 3.55 | 4.76 | No |
+| 4,000 and `codegen-units = 1` | 4.80 | 3.16 | 4.60 | Yes, for two packages |
+| 4,000 and `target-cpu=native` | 4.58 | 3.18 | 4.63 | No: the binary must run on any x86-64 |
+
+On four cores, 0.1.0 took 5.40, 5.85, 3.53 and 5.35, and the final build 4.68, 5.26, 3.08 and 4.66: 10 to 13% less. Nearly all of the rest is inside the library.
+
+A failed batch is now retried in groups of 512, then of 32, then singly. On four threads, one run each: with 0.1% invalid signatures a block of 8,000 takes 13.5 us per
+transaction (15.9 before) and 40 ms (37), and with all invalid 43 us (38) and 97 ms (81). The worst case pays for the extra level.
