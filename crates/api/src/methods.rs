@@ -87,6 +87,9 @@ define_methods! {
         /// Signed transactions.
         #[serde(deserialize_with = "Base64::deserialize_list")]
         pub transactions: Vec<Base64>,
+        /// Lets a validator that lags report these outcomes before its own state includes their block.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub early_outcomes: bool,
     } -> ();
 
     /// Starts `subscription` notifications. WebSocket only.

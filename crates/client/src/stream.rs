@@ -23,13 +23,17 @@ const MESSAGE_TARGET_BYTES: usize = MAX_REQUEST_BYTES - 2 * MAX_TRANSACTION_BYTE
 /// After an error, send the unreported transactions again on a new stream: that is safe.
 pub async fn open_stream(address: &str) -> Result<(StreamSender, StreamReceiver), ClientError> {
     let (writer, reader) = open_socket(address).await?;
-    Ok((StreamSender { address: address.to_owned(), writer }, StreamReceiver { reader }))
+    Ok((
+        StreamSender { address: address.to_owned(), writer, early_outcomes: false },
+        StreamReceiver { reader },
+    ))
 }
 
 /// The sending half of a submission stream.
 pub struct StreamSender {
     address: String,
     writer: SocketWriter,
+    early_outcomes: bool,
 }
 
 /// The receiving half of a submission stream. The server disconnects a client that does not read it.
@@ -49,6 +53,12 @@ pub enum StreamEvent {
 }
 
 impl StreamSender {
+    /// Lets a validator that lags report the outcomes of later transactions before its own state includes their block.
+    /// To read what such a transaction wrote, pass the outcome's slot as `min_context_slot`.
+    pub fn set_early_outcomes(&mut self, early_outcomes: bool) {
+        self.early_outcomes = early_outcomes;
+    }
+
     /// Sends `transactions`, numbered from `first_sequence`, in as many messages as the limits require.
     pub async fn send_transactions(
         &mut self,
@@ -61,7 +71,8 @@ impl StreamSender {
             let mut text =
                 String::with_capacity(128 + 256 * transactions.size_hint().0.min(MAX_BATCH_TRANSACTIONS));
             let method = StreamTransactions::NAME;
-            write!(text, r#"{{"jsonrpc":"2.0","method":"{method}","params":{{"firstSequence":{sequence},"transactions":["#)
+            let option = if self.early_outcomes { r#""earlyOutcomes":true,"# } else { "" };
+            write!(text, r#"{{"jsonrpc":"2.0","method":"{method}","params":{{{option}"firstSequence":{sequence},"transactions":["#)
                 .expect("writing to a String cannot fail");
             for transaction in transactions.by_ref().take(MAX_BATCH_TRANSACTIONS) {
                 text.push('"');

@@ -318,3 +318,29 @@ fn an_adaptive_slot_grows_with_the_parents_payload_up_to_a_limit() {
         assert_eq!(wait_for_template(&mut harness).0, expected_ms, "doubling_bytes {doubling_bytes}");
     }
 }
+
+#[test]
+fn a_confirmation_that_precedes_execution_is_reported_once() {
+    let mut harness = start();
+    let proposal = harness.sign_block(&harness.build_template(4, None), 10);
+    let (block_id, genesis_id) = (proposal.block.get_id(), harness.get_genesis_id());
+    let vote = Vote {
+        slot: Slot(4),
+        block_id,
+        result_hash: Hash::ZERO,
+        root_id: genesis_id,
+        root_result_hash: Hash::ZERO,
+    };
+    let (from, message) = (ValidatorId(1), build_confirmation(&harness, vote));
+    // The harness's own methods would execute the block at once.
+    for input in [Input::Proposal { from, proposal }, Input::Message { from, message }, Input::Tick] {
+        harness.core.handle_input(harness.now, input);
+    }
+    let outputs: Vec<_> = std::iter::from_fn(|| harness.core.poll_output()).collect();
+    let reported = outputs.iter().filter_map(|output| match output {
+        Output::ConfirmedAhead { block, confirmation } => Some((block.get_id(), confirmation.vote)),
+        Output::Confirmed(_) => panic!("an unexecuted block was reported as confirmed"),
+        _ => None,
+    });
+    assert_eq!(reported.collect::<Vec<_>>(), [(block_id, vote)]);
+}

@@ -1,7 +1,5 @@
 //! Derives a transaction's status from the chain and from the node's answer to its submission.
 
-use std::sync::Weak;
-
 use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::{MAX_PAGE_ITEMS, RESPONSE_EVENT_TARGET};
@@ -15,7 +13,7 @@ use mesa_types::{BlockHeader, Envelope, ReceiptView, Slot, Transaction, Transact
 
 use crate::admission::AdmissionResult;
 use crate::backend::{Backend, RpcResult, check_limit, convert_storage_error, to_context, to_level};
-use crate::tracker::OutcomeSink;
+use crate::tracker::OutcomeTarget;
 use crate::{Refusal, Unavailable};
 
 /// The block of a [`TransactionRecord`].
@@ -177,7 +175,7 @@ impl Backend {
         first_sequence: u64,
         transactions: &[Bytes],
         results: Vec<AdmissionResult>,
-        sink: Option<&Weak<dyn OutcomeSink>>,
+        sink: Option<&OutcomeTarget>,
     ) -> Vec<SettledSubmission> {
         let (mut settled, mut accepted) = (Vec::new(), Vec::with_capacity(results.len()));
         let budget = &mut EventBudget::new();

@@ -58,6 +58,17 @@ impl RpcServer {
         self.0.confirmed_tip.send_replace(self.0.store.get_position(ReadLevel::Confirmed));
     }
 
+    /// Whether [`Self::notify_early_receipts`] may have a client to report to.
+    pub fn has_early_watchers(&self) -> bool {
+        self.0.tracker.has_early_watchers()
+    }
+
+    /// Reports outcomes to the streams that asked for early ones. `block` is confirmed, but the store may lack it and
+    /// its ancestors. Its delta is not read.
+    pub fn notify_early_receipts(&self, block: Arc<ExecutedBlock>) {
+        self.0.tracker.handle_early_receipts(&block);
+    }
+
     /// Reports the store's finalized block. Call it after the store has finalized one.
     pub fn notify_finalized(&self) {
         let tip = self.0.store.get_position(ReadLevel::Finalized);

@@ -16,7 +16,7 @@ use crate::backend::{Backend, RpcResult};
 use crate::outbox::Outbox;
 use crate::outcomes::SettledSubmission;
 use crate::submission::unwrap_transactions;
-use crate::tracker::{Ending, FinalitySink, OutcomeSink};
+use crate::tracker::{Ending, FinalitySink, OutcomeSink, OutcomeTarget};
 
 /// Reports the streamed transactions of one connection.
 pub(crate) struct TransactionStream {
@@ -48,11 +48,11 @@ impl TransactionStream {
         let (first_sequence, transactions) =
             (params.first_sequence, unwrap_transactions(params.transactions)?);
         let sequences = (0..transactions.len() as u64).map(|offset| first_sequence.wrapping_add(offset));
-        let (stream, job_backend) = (self.clone(), backend.clone());
+        let (stream, job_backend, accepts_early) = (self.clone(), backend.clone(), params.early_outcomes);
         // Each watcher holds one weak reference, and the finality watch holds another.
         let is_queued = backend.tracker.has_capacity(Arc::weak_count(self) - 1)
             && backend.admission_queue.push_job(transactions, move |transactions, results| {
-                let sink = Arc::downgrade(&stream) as _;
+                let sink = OutcomeTarget { sink: Arc::downgrade(&stream) as _, accepts_early };
                 let settled =
                     job_backend.settle_submissions(first_sequence, transactions, results, Some(&sink));
                 if !settled.is_empty() {

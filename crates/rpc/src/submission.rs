@@ -1,6 +1,6 @@
 //! The methods `submit` and `submitAndWait`.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::admission::OVERLOADED;
 use crate::backend::{Backend, RpcResult, check_limit, to_context, to_level};
 use crate::outcomes::{EventBudget, RecordPosition, SettledSubmission};
-use crate::tracker::{Ending, OutcomeSink};
+use crate::tracker::{Ending, OutcomeSink, OutcomeTarget};
 
 pub(crate) fn unwrap_transactions(transactions: Vec<Base64>) -> RpcResult<Vec<Bytes>> {
     check_limit("the transaction count", transactions.len(), MAX_BATCH_TRANSACTIONS)?;
@@ -27,7 +27,7 @@ pub(crate) fn unwrap_transactions(transactions: Vec<Base64>) -> RpcResult<Vec<By
 async fn admit_transactions(
     backend: &Arc<Backend>,
     transactions: Vec<Bytes>,
-    sink: Option<Weak<dyn OutcomeSink>>,
+    sink: Option<OutcomeTarget>,
 ) -> RpcResult<Vec<SettledSubmission>> {
     let (sender, receiver) = oneshot::channel();
     if sink.is_none() || backend.tracker.has_capacity(0) {
@@ -101,7 +101,8 @@ pub(crate) async fn submit_and_wait(
     let (sender, mut endings) = mpsc::unbounded_channel();
     let waiter = Arc::new(Waiter(sender));
 
-    let settled = admit_transactions(backend, transactions, Some(Arc::downgrade(&waiter) as _)).await?;
+    let target = OutcomeTarget { sink: Arc::downgrade(&waiter) as _, accepts_early: false };
+    let settled = admit_transactions(backend, transactions, Some(target)).await?;
     let watched_count = keys.len() - settled.len();
     // What the confirmed chain says. A status is reported once it also holds at `commitment`.
     let mut statuses = vec![None; keys.len()];

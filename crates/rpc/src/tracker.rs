@@ -31,6 +31,13 @@ pub(crate) trait OutcomeSink: Send + Sync {
     fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: &[(u64, Ending<'_>)]);
 }
 
+/// Where the outcomes of a batch of transactions go.
+pub(crate) struct OutcomeTarget {
+    pub sink: Weak<dyn OutcomeSink>,
+    /// Whether an outcome may precede the store's copy of its block.
+    pub accepts_early: bool,
+}
+
 /// Receives the finalized height.
 pub(crate) trait FinalitySink: Send + Sync {
     fn handle_watermark(&self, watermark: Watermark);
@@ -41,6 +48,7 @@ struct Watcher {
     expiry_slot: Slot,
     sequence: u64,
     sink: Weak<dyn OutcomeSink>,
+    accepts_early: bool,
 }
 
 /// The endings of one block, grouped by the address of their sink.
@@ -54,17 +62,66 @@ impl<'a> Deliveries<'a> {
             self.0.entry(watcher.sink.as_ptr().addr()).or_insert_with(|| (watcher.sink.clone(), Vec::new()));
         delivery.1.push((watcher.sequence, ending));
     }
+
+    fn deliver_endings(self, block: &Arc<ExecutedBlock>) {
+        for (sink, endings) in self.0.into_values() {
+            if let Some(sink) = sink.upgrade() {
+                sink.handle_endings(block, &endings);
+            }
+        }
+    }
 }
 
 struct Table {
     watchers: FxHashMap<(WalletId, u64), SmallVec<[Watcher; 1]>>,
     watcher_count: usize,
+    /// Whether a watcher has accepted early outcomes since the table was last empty.
+    has_early_watchers: bool,
     /// No watcher expires before this slot.
     min_expiry_slot: Slot,
     sweep_time: Instant,
 }
 
 impl Table {
+    /// Removes the watchers that `is_selected` accepts and whose nonce `block` consumed.
+    fn match_block<'a>(
+        &mut self,
+        block: &'a ExecutedBlock,
+        is_selected: impl Fn(&Watcher) -> bool,
+    ) -> Deliveries<'a> {
+        let mut deliveries = Deliveries::default();
+        for (entry_index, entry) in (0..).zip(block.block.iter_entries()) {
+            if self.watcher_count == 0 {
+                break;
+            }
+            let Some(Envelope { wallet, nonce, .. }) = Envelope::peek(entry) else { continue };
+            let Some(watchers) = self.watchers.get_mut(&(wallet, nonce)) else { continue };
+            let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
+            if receipt.get_code().is_rejection() {
+                continue;
+            }
+            watchers.retain(|watcher| {
+                let is_ended = is_selected(watcher);
+                if is_ended {
+                    let is_executed = watcher.id == receipt.get_id();
+                    let ending = if is_executed {
+                        Ending::Executed { entry_index, entry }
+                    } else {
+                        Ending::Superseded
+                    };
+                    deliveries.push_ending(watcher, ending);
+                    self.watcher_count -= 1;
+                }
+                !is_ended
+            });
+            if watchers.is_empty() {
+                self.watchers.remove(&(wallet, nonce));
+            }
+        }
+        self.has_early_watchers &= self.watcher_count > 0;
+        deliveries
+    }
+
     /// Removes the watchers whose sink is gone, and those that expire by `slot`.
     fn sweep_watchers(&mut self, slot: Slot, deliveries: &mut Deliveries<'_>) {
         (self.watcher_count, self.min_expiry_slot, self.sweep_time) = (0, Slot(u64::MAX), Instant::now());
@@ -93,7 +150,13 @@ pub(crate) struct Tracker {
 impl Tracker {
     pub fn new(capacity: usize) -> Self {
         let (watchers, min_expiry_slot) = (FxHashMap::default(), Slot(u64::MAX));
-        let table = Table { watchers, watcher_count: 0, min_expiry_slot, sweep_time: Instant::now() };
+        let table = Table {
+            watchers,
+            watcher_count: 0,
+            has_early_watchers: false,
+            min_expiry_slot,
+            sweep_time: Instant::now(),
+        };
         Self { capacity, table: table.into(), finality_sinks: Mutex::default() }
     }
 
@@ -113,7 +176,7 @@ impl Tracker {
         &self,
         store: &ChainStore,
         mut transactions: Vec<(u64, TransactionKey)>,
-        sink: &Weak<dyn OutcomeSink>,
+        &OutcomeTarget { ref sink, accepts_early }: &OutcomeTarget,
     ) -> Vec<(u64, TransactionKey)> {
         let wallets: Vec<_> = transactions.iter().map(|(_, key)| key.wallet).collect();
         let mut table = self.table.lock();
@@ -124,7 +187,8 @@ impl Tracker {
         transactions.retain(|&(sequence, TransactionKey { id, wallet, nonce, expiry_slot })| {
             let has_ended = next_nonces.next().flatten() > Some(nonce) || expiry_slot <= confirmed_slot;
             if !has_ended {
-                let watcher = Watcher { id, expiry_slot, sequence, sink: sink.clone() };
+                let watcher = Watcher { id, expiry_slot, sequence, sink: sink.clone(), accepts_early };
+                table.has_early_watchers |= accepts_early;
                 table.watchers.entry((wallet, nonce)).or_default().push(watcher);
                 table.watcher_count += 1;
                 table.min_expiry_slot = table.min_expiry_slot.min(expiry_slot);
@@ -134,44 +198,25 @@ impl Tracker {
         transactions
     }
 
+    pub fn has_early_watchers(&self) -> bool {
+        self.table.lock().has_early_watchers
+    }
+
     pub fn handle_confirmed(&self, block: &Arc<ExecutedBlock>) {
-        let mut deliveries = Deliveries::default();
         let mut table = self.table.lock();
-        for (entry_index, entry) in (0..).zip(block.block.iter_entries()) {
-            if table.watcher_count == 0 {
-                break;
-            }
-            let Some(envelope) = Envelope::peek(entry) else { continue };
-            let key = (envelope.wallet, envelope.nonce);
-            if !table.watchers.contains_key(&key) {
-                continue;
-            }
-            let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
-            if !receipt.get_code().is_rejection() {
-                for watcher in &table.watchers.remove(&key).unwrap_or_default() {
-                    let is_executed = watcher.id == receipt.get_id();
-                    deliveries.push_ending(
-                        watcher,
-                        if is_executed {
-                            Ending::Executed { entry_index, entry }
-                        } else {
-                            Ending::Superseded
-                        },
-                    );
-                    table.watcher_count -= 1;
-                }
-            }
-        }
+        let mut deliveries = table.match_block(block, |_| true);
         let slot = block.block.get_header().slot;
         if table.min_expiry_slot <= slot {
             table.sweep_watchers(slot, &mut deliveries);
         }
         drop(table);
-        for (sink, endings) in deliveries.0.into_values() {
-            if let Some(sink) = sink.upgrade() {
-                sink.handle_endings(block, &endings);
-            }
-        }
+        deliveries.deliver_endings(block);
+    }
+
+    /// Matches a confirmed block that the store lacks. Nothing expires, because an earlier block may be missing.
+    pub fn handle_early_receipts(&self, block: &Arc<ExecutedBlock>) {
+        let deliveries = self.table.lock().match_block(block, |watcher| watcher.accepts_early);
+        deliveries.deliver_endings(block);
     }
 
     /// Sends `sink` each later watermark until it is dropped.

@@ -261,7 +261,10 @@ impl Simulation {
             }
             Output::ReadFailed { request } => self.checkers.reads.record_failure(index, request),
             Output::NeedSnapshot { peer } => self.synchronize_state(index, peer)?,
-            Output::ReadReady { .. } | Output::Halted(_) | Output::Resumed => {}
+            Output::ConfirmedAhead { .. }
+            | Output::ReadReady { .. }
+            | Output::Halted(_)
+            | Output::Resumed => {}
         }
         Ok(())
     }

@@ -20,6 +20,7 @@ use crate::log_writer::{LogBatch, LogWrite};
 use crate::mempool_service::MempoolHandle;
 use crate::metrics::{Metrics, Stage};
 use crate::read_barrier::ReadBarriers;
+use crate::receipt_exchange::{self, ReceiptHandle};
 use crate::routing::Router;
 use crate::state_sync::SyncHandle;
 
@@ -39,6 +40,7 @@ pub(crate) struct Driver {
     pub execution: Execution,
     pub mempool: MempoolHandle,
     pub sync: SyncHandle,
+    pub receipts: ReceiptHandle,
     pub health: Arc<Health>,
     pub read_barriers: Arc<ReadBarriers>,
     pub store: Arc<ChainStore>,
@@ -154,6 +156,9 @@ impl Driver {
             Output::Recheck(block_id) => {
                 tracing::warn!(%block_id, "re-running a block that another validator disputes");
                 self.execution.guard.recheck_block(block_id)?;
+            }
+            Output::ConfirmedAhead { block, confirmation } => {
+                self.receipts.post_event(receipt_exchange::Event::Confirmed(block, confirmation))
             }
             Output::Confirmed(settled) => self.commit_confirmed(settled)?,
             Output::Finalized(SettledBlock { block, confirmation, .. }) => {

@@ -31,6 +31,7 @@ mod monitoring;
 mod node;
 pub mod operator_recovery;
 mod read_barrier;
+mod receipt_exchange;
 mod restore;
 mod routing;
 mod startup;

@@ -27,9 +27,11 @@ pub(crate) enum Stage {
     ReadRoot,
     /// From the arrival of a batch of finalized reads until they may read the store.
     ReadBarrier,
+    /// From a request for a peer's receipts to their use for early outcomes.
+    ReceiptFetch,
 }
 
-const STAGE_NAMES: [&str; 12] = [
+const STAGE_NAMES: [&str; 13] = [
     "pack",
     "dissemination",
     "log_write",
@@ -42,6 +44,7 @@ const STAGE_NAMES: [&str; 12] = [
     "read_round",
     "read_root",
     "read_barrier",
+    "receipt_fetch",
 ];
 
 /// The metrics that the validator's threads update.

@@ -26,6 +26,7 @@ use crate::metrics::Metrics;
 use crate::monitoring::Monitor;
 use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode};
 use crate::read_barrier::ReadBarriers;
+use crate::receipt_exchange::{ReceiptExchange, ReceiptHandle};
 use crate::restore::{RestoredState, restore_state};
 use crate::routing::Router;
 use crate::state_sync::{self, StateSync, SyncHandle};
@@ -55,6 +56,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         restore_state(config, &identity, &protocol, &directory, &inbox, &supervisor)?;
     let (mempool, mempool_events) = MempoolHandle::new(&identity, &config.tuning);
     let (sync, sync_queues) = SyncHandle::new(identity.committee.get_validator_count());
+    let (receipts, receipt_events) = ReceiptHandle::new();
     let mut core_config = mesa_consensus::Config::new(protocol.clone(), validator, rand::random());
     core_config.snapshot_lag_blocks = state_sync::LAG_BLOCKS;
     core_config.slot_doubling_bytes = NonZeroU32::new(config.tuning.slot_doubling_bytes);
@@ -67,7 +69,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         authenticator.clone(),
         inbox.clone(),
         mempool.clone(),
-        sync.clone(),
+        (sync.clone(), receipts.clone()),
     )?;
     core_config.finalizes_early = config.tuning.finalizes_early;
     if let Some(interval_us) = config.tuning.shared_read_interval_us {
@@ -102,6 +104,15 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let (log_batches, log_queue) = crossbeam_channel::bounded(log_writer::QUEUE_CAPACITY);
     let (commits, commit_queue) = crossbeam_channel::bounded(committer::QUEUE_CAPACITY);
     let (block_requests, request_queue) = crossbeam_channel::bounded(block_server::QUEUE_CAPACITY);
+    let receipt_exchange = ReceiptExchange {
+        request_delay: Duration::from_millis(identity.genesis.slot_duration_ms) / 4,
+        network: router.network.clone(),
+        store: store.clone(),
+        execution: execution.clone(),
+        server: server.clone(),
+        metrics: metrics.clone(),
+        state: Default::default(),
+    };
     let committer = Committer {
         store: store.clone(),
         server,
@@ -131,6 +142,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         execution,
         mempool,
         sync,
+        receipts,
         health: node.health.clone(),
         read_barriers: node.read_barriers.clone(),
         store: store.clone(),
@@ -158,6 +170,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     supervisor
         .spawn_thread("block-server", || block_server::run_block_server(store, router, request_queue))?;
     supervisor.spawn_thread("committer", || committer.run(commit_queue))?;
+    supervisor.spawn_thread("receipts", || receipt_exchange.run(receipt_events))?;
     supervisor.spawn_thread("mempool", || mempool_service.run())?;
     supervisor.spawn_thread("consensus", || driver.run())?;
     serve_admin_requests(&config.get_admin_socket_path(), move |request| {

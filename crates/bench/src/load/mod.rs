@@ -41,6 +41,8 @@ pub struct LoadSettings {
     pub failover_timeout: Option<Duration>,
     /// The transactions that fall due within this interval share one message per validator.
     pub send_interval: Duration,
+    /// Whether the streams ask for early outcomes.
+    pub early_outcomes: bool,
     /// The number of sender threads. At most one per validator is used.
     pub sender_thread_count: usize,
     /// Finalized balance reads per second on each validator.

@@ -83,6 +83,7 @@ impl Sender {
 
     async fn run_connection(&self, endpoint: usize) -> anyhow::Result<Infallible> {
         let (mut writer, mut reader) = open_stream(&self.context.addresses[endpoint]).await?;
+        writer.set_early_outcomes(self.context.settings.early_outcomes);
         let sequences = RefCell::new(SequenceTable::default());
         let write_batches = async {
             loop {

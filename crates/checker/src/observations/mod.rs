@@ -133,7 +133,7 @@ impl Observations {
                 let request = if method == Subscribe::NAME {
                     SocketRequest::Subscribe(Subscribe::deserialize(params)?)
                 } else {
-                    let StreamTransactions { first_sequence, transactions } =
+                    let StreamTransactions { first_sequence, transactions, .. } =
                         Deserialize::deserialize(params)?;
                     SocketRequest::Stream {
                         first_sequence,

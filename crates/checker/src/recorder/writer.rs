@@ -158,7 +158,11 @@ impl<'a> Writer<'a> {
 
     /// Streams `transactions` once, and sometimes waits for `finalized`. Returns whether an outcome arrived.
     async fn stream_transactions(&mut self, transactions: Vec<Base64>) -> bool {
-        let method = StreamTransactions { first_sequence: self.rng.random_range(0..1_000), transactions };
+        let method = StreamTransactions {
+            first_sequence: self.rng.random_range(0..1_000),
+            transactions,
+            early_outcomes: self.rng.random(),
+        };
         let (validator, commitment) = (self.select_validator(), self.draw_commitment());
         let (mut unreported_count, mut outcome_height, mut finalized_height) =
             (method.transactions.len(), 0, 0);

@@ -75,6 +75,9 @@ pub struct Arguments {
     /// Transactions that fall due within this interval share one message per validator.
     #[arg(long, value_name = "US", default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(50..), help_heading = "Sending")]
     send_interval_us: u32,
+    /// Takes each outcome only once the validator that reports it has executed its block.
+    #[arg(long, help_heading = "Sending")]
+    no_early_outcomes: bool,
     /// [default: half the cores, at most 4]
     #[arg(long, value_name = "COUNT", help_heading = "Sending")]
     sender_threads: Option<usize>,
@@ -137,6 +140,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
                 .failover_ms
                 .map(|timeout_ms| Duration::from_millis(timeout_ms.into())),
             send_interval: Duration::from_micros(arguments.send_interval_us.into()),
+            early_outcomes: !arguments.no_early_outcomes,
             sender_thread_count: arguments
                 .sender_threads
                 .unwrap_or(half_core_count.min(MAX_DEFAULT_SENDER_THREADS)),

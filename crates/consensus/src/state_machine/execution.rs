@@ -21,6 +21,8 @@ pub(super) struct Execution {
     /// The last block that was reported as confirmed. The executors never roll it back.
     pub reported_height: u64,
     pub reported_slot: Slot,
+    /// The last block that was reported as confirmed ahead of its execution.
+    reported_ahead_slot: Slot,
     /// The executors' chain above that block, once they have run everything that they were given.
     path: VecDeque<BlockId>,
     outstanding: VecDeque<BlockId>,
@@ -35,6 +37,7 @@ impl Execution {
         Self {
             reported_height: base.height,
             reported_slot: base.slot,
+            reported_ahead_slot: base.slot,
             path,
             outstanding,
             is_abandoned: false,
@@ -99,6 +102,7 @@ impl Core {
 
     pub(super) fn advance_execution(&mut self) {
         self.report_confirmed();
+        self.report_confirmed_ahead();
         self.report_finalized();
         self.report_finalized_early();
         while self.execution.outstanding.len() < MAX_OUTSTANDING_EXECUTIONS
@@ -174,6 +178,23 @@ impl Core {
             }
             self.execution.finality = Some((root_height, confirmation));
             self.needs_advance = true;
+        }
+    }
+
+    fn report_confirmed_ahead(&mut self) {
+        if self.state.halt.is_some() || !self.recovery.is_replayed {
+            return;
+        }
+        let first_key = (Slot(self.execution.reported_ahead_slot.0 + 1), BlockId([0; 32]));
+        for ((slot, block_id), confirmation) in self.certificates.pending_confirmations.range(first_key..) {
+            let Some(node) = self.tree.get(*block_id).filter(|node| self.tree.is_on_trunk(node)) else {
+                break;
+            };
+            self.execution.reported_ahead_slot = *slot;
+            if node.result_hash.is_none() && node.height > self.execution.reported_height {
+                let confirmation = Box::new(confirmation.clone());
+                self.outbox.push(Output::ConfirmedAhead { block: node.clone_block(), confirmation });
+            }
         }
     }
 

@@ -221,6 +221,10 @@ impl TestChain {
         root.block_id
     }
 
+    pub fn notify_early_receipts(&self, block: &Arc<ExecutedBlock>) {
+        self.servers.lock().iter().for_each(|server| server.notify_early_receipts(block.clone()));
+    }
+
     pub fn notify_servers(&self, block: &Arc<ExecutedBlock>) {
         for server in self.servers.lock().iter() {
             server.notify_confirmed(block.clone());

@@ -104,6 +104,32 @@ async fn block_that_is_stored_but_not_yet_notified_is_reported_once() {
 }
 
 #[tokio::test]
+async fn early_receipts_end_only_the_transactions_that_asked_for_them_and_expire_nothing() {
+    let fixture = Fixture::start().await;
+    let (early, late) = (fixture.sign_transfer(1, 0, 5), fixture.sign_transfer(2, 0, 5));
+    let expiry_slot = Slot(fixture.chain.store.get_position(mesa_storage::ReadLevel::Confirmed).slot.0 + 1);
+    let expiring =
+        fixture.sign_envelope(Envelope { expiry_slot, ..build_envelope(3, 0) }, build_transfer(3, 5));
+    let (mut sender, mut receiver) = open_stream(&fixture.server.address).await.unwrap();
+    // The refusal of a batch's last transaction shows that the others are watched.
+    sender.send_transactions(0, [&late[..], b"malformed"]).await.unwrap();
+    assert!(matches!(receive_event(&mut receiver).await, StreamEvent::Refusals(_)));
+    sender.set_early_outcomes(true);
+    sender.send_transactions(2, [&early[..], &expiring, b"malformed"]).await.unwrap();
+    assert!(matches!(receive_event(&mut receiver).await, StreamEvent::Refusals(_)));
+
+    let block = fixture.chain.store_block(&[late, early]);
+    fixture.chain.notify_early_receipts(&block);
+    fixture.chain.notify_servers(&block);
+    for expected in [(vec![2], vec![1], vec![]), (vec![0], vec![0], vec![3])] {
+        let StreamEvent::Outcomes(outcomes) = receive_event(&mut receiver).await else {
+            panic!("expected outcomes")
+        };
+        assert_eq!((outcomes.sequences, outcomes.entry_indexes, outcomes.expired), expected);
+    }
+}
+
+#[tokio::test]
 async fn retry_returns_the_original_receipt_even_from_a_halted_validator() {
     let fixture = Fixture::start().await;
     let original = fixture

@@ -17,6 +17,7 @@ use crate::Config;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::mempool_service::MempoolHandle;
+use crate::receipt_exchange::{self, ReceiptHandle, is_receipt_frame};
 use crate::state_sync::SyncHandle;
 use mesh::Mesh;
 use overlay::OverlayHandle;
@@ -71,7 +72,7 @@ impl Router {
         authenticator: Arc<dyn Authenticator>,
         inbox: Inbox,
         mempool: MempoolHandle,
-        sync: SyncHandle,
+        (sync, receipts): (SyncHandle, ReceiptHandle),
     ) -> anyhow::Result<(Self, RunningTransport)> {
         let (chain_id, validator_count) = (identity.chain_id, identity.genesis.validators.len());
         let grid = (validator_count > MAX_FULL_MESH_VALIDATORS).then(|| Grid::new(validator_count));
@@ -94,6 +95,9 @@ impl Router {
         let router = Self { network, topology: topology.clone() };
         let running = transport.start(move |from, channel, frame| match (channel, &topology) {
             (Channel::Repair, _) => deliver_proposal(&inbox, &chain_id, from, frame),
+            (Channel::Sync, _) if is_receipt_frame(&frame) => {
+                receipts.post_event(receipt_exchange::Event::Frame(from, frame))
+            }
             (Channel::Sync, _) => sync.handle_frame(from, &frame),
             (_, Topology::Mesh(mesh)) => mesh.handle_frame(from, channel, frame),
             (_, Topology::Overlay(overlay)) => overlay.post_frame(from, frame),
