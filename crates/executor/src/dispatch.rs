@@ -42,12 +42,14 @@ impl<'a, C: PendingCount> Dispatcher<'a, C> {
         self.weights[task as usize].into()
     }
 
-    /// Passes the tasks that have no predecessor to `hand_off`, in chunks.
+    /// Passes the tasks that have no predecessor to `hand_off`, in chunks. A task counts with the longest chain
+    /// that starts at it, so that long independent chains go to different workers.
     pub(crate) fn start(&self, mut hand_off: impl FnMut(Vec<u32>)) {
         let (mut chunk, mut weight) = (Vec::new(), 0);
+        let path_weights = self.graph.compute_path_weights(self.weights);
         for (task, _) in (0..).zip(&self.graph.predecessor_counts).filter(|(_, count)| **count == 0) {
             chunk.push(task);
-            weight += self.get_weight(task);
+            weight += path_weights[task as usize];
             if weight >= self.chunk_weight {
                 hand_off(std::mem::take(&mut chunk));
                 weight = 0;

@@ -113,14 +113,37 @@ impl DependencyGraph {
         &self.successors[self.offsets[task as usize] as usize..self.offsets[task as usize + 1] as usize]
     }
 
-    /// Computes the largest sum of `weights` along any path.
-    pub(crate) fn compute_critical_path(&self, weights: &[u32]) -> u64 {
+    /// Computes the largest sum of `weights` over a set of tasks that edges connect, in either direction.
+    pub(crate) fn compute_largest_component(&self, weights: &[u32]) -> u64 {
+        fn find_root(parents: &mut [u32], mut task: u32) -> u32 {
+            while parents[task as usize] != task {
+                parents[task as usize] = parents[parents[task as usize] as usize];
+                task = parents[task as usize];
+            }
+            task
+        }
+        let mut parents = Vec::from_iter(0..weights.len() as u32);
+        for task in 0..weights.len() as u32 {
+            for successor in self.get_successors(task) {
+                let roots = [task, *successor].map(|task| find_root(&mut parents, task));
+                parents[roots[0].max(roots[1]) as usize] = roots[0].min(roots[1]);
+            }
+        }
+        let mut component_weights = vec![0; weights.len()];
+        for (task, weight) in (0..).zip(weights) {
+            component_weights[find_root(&mut parents, task) as usize] += u64::from(*weight);
+        }
+        component_weights.into_iter().max().unwrap_or(0)
+    }
+
+    /// Computes, for each task, the largest sum of `weights` along a path that starts at it.
+    pub(crate) fn compute_path_weights(&self, weights: &[u32]) -> Vec<u64> {
         let mut path_weights = vec![0; weights.len()];
         for task in (0..weights.len()).rev() {
             let successors = self.get_successors(task as u32).iter();
             let longest = successors.map(|successor| path_weights[*successor as usize]).max();
             path_weights[task] = u64::from(weights[task]) + longest.unwrap_or(0);
         }
-        path_weights.into_iter().max().unwrap_or(0)
+        path_weights
     }
 }

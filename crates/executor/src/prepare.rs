@@ -92,7 +92,7 @@ impl PreparedBlock {
             batches.into_iter().map(|batch| (batch.entries, batch.write_set)).unzip();
         let write_set = WriteSet::merge_sets(write_sets);
         let mut prepared = Self { block: block.clone(), batches, write_set, schedule: None };
-        if strategy.selects_scheduler(block.get_entry_count(), serial_ns, 0) {
+        if strategy.requires_planning(&prepared.batches[0], block.get_entry_count(), serial_ns) {
             prepared.build_schedule(strategy);
         }
         prepared

@@ -10,12 +10,14 @@ use crate::locks::{DependencyGraph, LockTable};
 
 /// The estimated work that one hand-off carries.
 const CHUNK_WEIGHT_NS: u64 = 30_000;
-/// Waking the workers and joining them.
-const PARALLEL_FIXED_COST_NS: u64 = 150_000;
+/// Waking the workers and joining them, with a margin: blocks of 300 orders in independent markets only tie.
+const PARALLEL_FIXED_COST_NS: u64 = 1_000_000;
 /// The lock queues and the merge of receipts.
 const PARALLEL_COST_PER_ENTRY_NS: u64 = 300;
 /// How much longer a transaction takes on a worker, whose cache does not hold the previous writes.
 const PARALLEL_SLOWDOWN: u64 = 2;
+/// The number of entries from which the conflicts of a whole block are estimated.
+const SAMPLE_ENTRY_COUNT: usize = 256;
 
 /// Returns the number of threads on which blocks should execute. More than four add wake-ups and no speed
 /// (`journal/scheduler.md`).
@@ -27,7 +29,7 @@ pub fn count_execution_threads() -> usize {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Strategy {
-    /// Parallel where the estimated time is lower, and serial otherwise.
+    /// Parallel where expensive transactions form independent groups, and serial otherwise.
     #[default]
     Auto,
     /// One thread, without the scheduler.
@@ -38,11 +40,34 @@ pub enum Strategy {
 }
 
 impl Strategy {
-    /// Whether `entry_count` entries, with an estimated serial duration of `serial_ns` and a longest dependency
-    /// chain of `critical_path_ns`, run through the scheduler.
-    pub(crate) fn selects_scheduler(self, entry_count: usize, serial_ns: u64, critical_path_ns: u64) -> bool {
+    /// Whether a block of `entry_count` entries, which starts with `first_entries` and has an estimated serial
+    /// duration of `serial_ns`, is worth lock queues. It inspects only a sample, so a block that then runs serially
+    /// pays almost nothing for the decision.
+    pub(crate) fn requires_planning(
+        self,
+        first_entries: &[Entry],
+        entry_count: usize,
+        serial_ns: u64,
+    ) -> bool {
+        let estimate_component_ns = || {
+            let sample = 0..first_entries.len().min(SAMPLE_ENTRY_COUNT);
+            let Segment { graph, weights, .. } =
+                Segment::new(first_entries, sample.clone(), Vec::from_iter(0..sample.end as u32), 1);
+            serial_ns * graph.compute_largest_component(&weights)
+                / estimate_total_duration_ns(&first_entries[sample])
+        };
+        self.selects_scheduler(entry_count, serial_ns, 0)
+            && (self == Self::Parallel
+                || self.selects_scheduler(entry_count, serial_ns, estimate_component_ns()))
+    }
+
+    /// Whether `entry_count` entries with an estimated serial duration of `serial_ns` run through the scheduler.
+    ///
+    /// `component_ns` is the share of the largest set of entries that conflicts connect. It counts as serial even if
+    /// its critical path is short, because its books then move between caches, which costs what the workers gain.
+    fn selects_scheduler(self, entry_count: usize, serial_ns: u64, component_ns: u64) -> bool {
         let overhead_ns = PARALLEL_FIXED_COST_NS + PARALLEL_COST_PER_ENTRY_NS * entry_count as u64;
-        let worker_ns = critical_path_ns + serial_ns / count_execution_threads() as u64;
+        let worker_ns = component_ns.max(serial_ns / count_execution_threads() as u64);
         match self {
             Self::Auto => overhead_ns + PARALLEL_SLOWDOWN * worker_ns < serial_ns,
             Self::Serial => false,
@@ -93,11 +118,10 @@ impl Schedule {
             let range = start..start + run.len();
             start = range.end + 1;
             let serial_ns = estimate_total_duration_ns(run);
-            let is_selected =
-                |critical_path_ns| strategy.selects_scheduler(run.len(), serial_ns, critical_path_ns);
+            let is_selected = |component_ns| strategy.selects_scheduler(run.len(), serial_ns, component_ns);
             let entry_indexes = range.start as u32..range.end as u32;
             (is_selected(0).then(|| Segment::new(entries, range, entry_indexes.collect(), thread_count)))
-                .filter(|segment| is_selected(segment.graph.compute_critical_path(&segment.weights)))
+                .filter(|segment| is_selected(segment.graph.compute_largest_component(&segment.weights)))
         });
         Some(Self(segments.collect())).filter(|schedule| !schedule.0.is_empty())
     }

@@ -77,6 +77,23 @@ fn the_graph_orders_every_conflict_and_has_no_other_edge() {
     }
 }
 
+#[test]
+fn a_task_that_writes_two_accounts_joins_their_components() {
+    let build_task = |ids: &[u32]| Vec::from_iter(ids.iter().map(|id| (*id, Access::Write)));
+    let mut tasks = Vec::from([0, 1, 2, 0, 1, 2].map(|id| build_task(&[id])));
+    assert_eq!(build_graph(&tasks).compute_largest_component(&[1, 2, 4, 1, 2, 4]), 8);
+    tasks.push(build_task(&[1, 2]));
+    assert_eq!(build_graph(&tasks).compute_largest_component(&[1, 2, 4, 1, 2, 4, 16]), 28);
+}
+
+#[test]
+fn long_independent_chains_start_in_separate_chunks() {
+    let tasks = Vec::from_iter((0..30).map(|index| vec![(index % 3, Access::Write)]));
+    let (graph, mut chunks) = (build_graph(&tasks), Vec::new());
+    Dispatcher::<std::sync::atomic::AtomicU32>::new(&graph, &[1; 30], 10).start(|chunk| chunks.push(chunk));
+    assert_eq!(chunks, [[0], [1], [2]]);
+}
+
 /// The state of one explored execution. Its mutexes are not modeled, so they add no interleavings.
 struct Model {
     tasks: &'static [Task],
