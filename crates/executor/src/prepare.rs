@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 
 use crate::schedule::{Schedule, Strategy, estimate_total_duration_ns};
 
-/// Each batch has a fixed cost of about 200 us. Repeated keys lower the cost per signature up to the maximum.
+/// Each batch has a fixed cost of about 200 us. Past the maximum, the cost per signature falls by 3% at most.
 const MIN_BATCH_ENTRIES: usize = 384;
-const MAX_BATCH_ENTRIES: usize = 4096;
+const MAX_BATCH_ENTRIES: usize = 2048;
 
 /// A block that is ready to execute on any state.
 pub struct PreparedBlock {

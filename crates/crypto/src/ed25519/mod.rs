@@ -36,7 +36,7 @@ pub fn verify_signature(check: &SignatureCheck) -> bool {
 
 /// Returns one verdict for each of `checks`, computed on the calling thread.
 ///
-/// The cost per signature falls with the batch size up to about 1,024.
+/// The cost per signature falls with the batch size up to about 2,048.
 pub fn verify_signatures(checks: &[SignatureCheck]) -> Vec<bool> {
     #[cfg(target_arch = "x86_64")]
     if checks.len() > 1

@@ -3,17 +3,20 @@
 use foldhash::{HashMap, HashMapExt};
 use rand::RngExt;
 
-use super::decompress::decompress_points;
+use super::decompress::DecodedPoints;
 use super::individual::verify_equations;
 use super::lanes::LANE_COUNT;
 use super::multiscalar::{Term, has_small_order_sum};
 use super::point::{AffineAddends, StoredAddend};
+use super::root_cache::ROOT_CACHE;
 use super::scalar::{Scalar, WideScalar};
 use super::sha512::compute_challenges;
 use crate::SignatureCheck;
 
 /// After a large batch fails, parts of this size are checked, so that a few invalid signatures cost little.
 const RETRY_BATCH_SIZE: usize = 128;
+/// A smaller batch skips the cache, so that clients and idle validators do not allocate it.
+const MIN_CACHED_BATCH_SIZE: usize = 256;
 
 /// The encoding of the base point B, whose y is 4 / 5.
 const BASE_POINT: [u8; 32] = {
@@ -65,7 +68,13 @@ impl Batch {
             }));
         }
         encodings.push(BASE_POINT);
-        let points = decompress_points(&encodings);
+        let mut points = DecodedPoints::with_capacity(encodings.len());
+        if checks.len() < MIN_CACHED_BATCH_SIZE {
+            points.append_points(&encodings);
+        } else {
+            points.append_points(&encodings[..checks.len()]);
+            points.append_keys(&encodings[checks.len()..], &ROOT_CACHE);
+        }
 
         let mut equations = Vec::with_capacity(checks.len());
         for (group_index, group) in checks.chunks(LANE_COUNT).enumerate() {

@@ -3,9 +3,11 @@
 use super::field::{CURVE_D, Reduced, SQUARE_ROOT_OF_MINUS_ONE, raise_to_root_exponent};
 use super::lanes::{LANE_COUNT, LaneMask, Lanes};
 use super::point::{AffineAddends, StoredAddend};
+use super::root_cache::{Limbs, RootCache};
 
 /// The number of vectors whose square roots are computed together.
 const CHAIN_COUNT: usize = 3;
+const PREFETCH_DISTANCE: usize = 16;
 
 /// Decoded points. `addends[i]` is arbitrary unless `is_on_curve[i]`.
 pub(super) struct DecodedPoints {
@@ -13,23 +15,86 @@ pub(super) struct DecodedPoints {
     pub(super) is_on_curve: Vec<bool>,
 }
 
-#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
-pub(super) fn decompress_points(encodings: &[[u8; 32]]) -> DecodedPoints {
-    let capacity = encodings.len();
-    let mut points =
-        DecodedPoints { addends: Vec::with_capacity(capacity), is_on_curve: Vec::with_capacity(capacity) };
-    for chunk in encodings.chunks(CHAIN_COUNT * LANE_COUNT) {
-        match chunk.len().div_ceil(LANE_COUNT) {
-            1 => decompress_chunk::<1>(chunk, &mut points),
-            2 => decompress_chunk::<2>(chunk, &mut points),
-            _ => decompress_chunk::<CHAIN_COUNT>(chunk, &mut points),
+impl DecodedPoints {
+    pub(super) fn with_capacity(capacity: usize) -> Self {
+        Self { addends: Vec::with_capacity(capacity), is_on_curve: Vec::with_capacity(capacity) }
+    }
+
+    /// Decodes and appends `encodings`.
+    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    pub(super) fn append_points(&mut self, encodings: &[[u8; 32]]) {
+        visit_powers(encodings, |count, equations, power| {
+            self.append_group(count, equations.solve_for_x(power))
+        });
+    }
+
+    /// Like [`Self::append_points`], with the same result whatever `cache` holds.
+    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    pub(super) fn append_keys(&mut self, keys: &[[u8; 32]], cache: &RootCache) {
+        let powers = collect_powers(keys, cache);
+        for (group, powers) in keys.chunks(LANE_COUNT).zip(powers.chunks(LANE_COUNT)) {
+            let mut limbs = [[0; LANE_COUNT]; 5];
+            for (lane, power) in powers.iter().enumerate() {
+                limbs.iter_mut().zip(power).for_each(|(lanes, limb)| lanes[lane] = *limb);
+            }
+            let solutions = CurveEquations::new(group).solve_for_x(&Reduced(limbs.map(Lanes::from_array)));
+            // A solution is right whatever power gave it. A failure may be due to the cache.
+            match solutions.1.trailing_ones() as usize >= group.len() {
+                true => self.append_group(group.len(), solutions),
+                false => self.append_points(group),
+            }
         }
     }
-    points
+
+    #[inline(always)]
+    fn append_group(&mut self, count: usize, (addends, is_on_curve): ([StoredAddend; LANE_COUNT], LaneMask)) {
+        self.addends.extend_from_slice(&addends[..count]);
+        self.is_on_curve.extend((0..count).map(|lane| is_on_curve >> lane & 1 == 1));
+    }
+}
+
+/// Returns the power of each key from `cache`, or computes it.
+#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+fn collect_powers(keys: &[[u8; 32]], cache: &RootCache) -> Vec<Limbs> {
+    let (mut powers, mut missing_indices) = (Vec::with_capacity(keys.len()), Vec::with_capacity(keys.len()));
+    for (index, key) in keys.iter().enumerate() {
+        if let Some(upcoming) = keys.get(index + PREFETCH_DISTANCE) {
+            cache.prefetch_entry(upcoming);
+        }
+        powers.push(cache.find_power(key).unwrap_or_else(|| {
+            missing_indices.push(index);
+            Limbs::default()
+        }));
+    }
+    let missing_keys = Vec::from_iter(missing_indices.iter().map(|index| keys[*index]));
+    let mut remaining_indices = missing_indices.into_iter();
+    visit_powers(&missing_keys, |count, _, power| {
+        let limbs = power.0.map(Lanes::to_array);
+        for (lane, index) in (0..count).zip(&mut remaining_indices) {
+            powers[index] = limbs.map(|lanes| lanes[lane]);
+            cache.offer_power(&keys[index], powers[index]);
+        }
+    });
+    powers
+}
+
+/// For each group of up to eight `encodings`, calls `visit` with its length, its equations and (u v)^((p - 5) / 8).
+#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+fn visit_powers(encodings: &[[u8; 32]], mut visit: impl FnMut(usize, &CurveEquations, &Reduced)) {
+    for chunk in encodings.chunks(CHAIN_COUNT * LANE_COUNT) {
+        match chunk.len().div_ceil(LANE_COUNT) {
+            1 => visit_chunk::<1>(chunk, &mut visit),
+            2 => visit_chunk::<2>(chunk, &mut visit),
+            _ => visit_chunk::<CHAIN_COUNT>(chunk, &mut visit),
+        }
+    }
 }
 
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
-fn decompress_chunk<const N: usize>(encodings: &[[u8; 32]], points: &mut DecodedPoints) {
+fn visit_chunk<const N: usize>(
+    encodings: &[[u8; 32]],
+    mut visit: impl FnMut(usize, &CurveEquations, &Reduced),
+) {
     let zero = Reduced::from_integer(0);
     let mut equations = [CurveEquations { y: zero, u: zero, v: zero, is_x_odd: 0 }; N];
     let mut products = [zero; N];
@@ -39,9 +104,7 @@ fn decompress_chunk<const N: usize>(encodings: &[[u8; 32]], points: &mut Decoded
     }
     let powers = raise_to_root_exponent(&products);
     for (index, group) in encodings.chunks(LANE_COUNT).enumerate() {
-        let (addends, is_on_curve) = equations[index].solve_for_x(&powers[index]);
-        points.addends.extend_from_slice(&addends[..group.len()]);
-        points.is_on_curve.extend((0..group.len()).map(|lane| is_on_curve >> lane & 1 == 1));
+        visit(group.len(), &equations[index], &powers[index]);
     }
 }
 

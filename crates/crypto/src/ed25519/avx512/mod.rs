@@ -8,6 +8,7 @@ mod individual;
 mod lanes;
 mod multiscalar;
 mod point;
+mod root_cache;
 mod scalar;
 mod sha512;
 #[cfg(test)]

@@ -11,10 +11,12 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
+use super::decompress::DecodedPoints;
 use super::field::{self, LIMB_MASK, Reduced, Unreduced};
 use super::lanes::{LANE_COUNT, Lanes};
+use super::root_cache::RootCache;
 use super::scalar::Scalar;
-use super::{Avx512, batch, decompress, multiscalar, sha512};
+use super::{Avx512, batch, multiscalar, sha512};
 use crate::{SignatureCheck, SigningKey};
 
 const REDUCED_LIMB_BOUND: u64 = (1 << 51) + (1 << 18);
@@ -153,6 +155,62 @@ define_test! {
     }
 }
 
+#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+fn decompress_points(encodings: &[[u8; 32]]) -> DecodedPoints {
+    let mut points = DecodedPoints::with_capacity(0);
+    points.append_points(encodings);
+    points
+}
+
+/// Asserts that `cache` changes neither which of `keys` decode nor the points that they decode to.
+#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+fn assert_cache_is_transparent(keys: &[[u8; 32]], cache: &RootCache) {
+    let mut actual = DecodedPoints::with_capacity(0);
+    actual.append_keys(keys, cache);
+    let negated_keys = Vec::from_iter(keys.iter().copied().map(|mut key| {
+        key[31] ^= 0x80;
+        key
+    }));
+    let negated = decompress_points(&negated_keys);
+    assert_eq!(actual.is_on_curve, negated.is_on_curve);
+    for index in (0..keys.len()).filter(|index| actual.is_on_curve[*index]) {
+        let terms = [&actual, &negated].map(|points| (&points.addends[index], Scalar([1, 0, 0, 0])));
+        assert!(multiscalar::has_small_order_sum(&terms, &[]), "key {index} decodes to another point");
+    }
+}
+
+define_test! {
+    fn cached_keys_decode_to_the_same_points_whatever_the_cache_holds(generator) {
+        let mut keys = Vec::from_iter(generate_checks(60, generator).iter().map(|check| check.public_key.0));
+        keys.extend(EIGHT_TORSION.map(|point| point.compress().0));
+        // These share the index and the tag of earlier keys: negations, other points and invalid encodings.
+        for (index, (position, bit)) in [(31, 0x80), (20, 1), (25, 2)].into_iter().cycle().take(45).enumerate() {
+            keys.push(keys[index]);
+            keys.last_mut().unwrap()[position] ^= bit;
+        }
+        for entry_count in [1, 16, 1 << 16] {
+            let cache = RootCache::new(entry_count);
+            for key in &keys[..20] {
+                let limb = *[0, 1, REDUCED_LIMB_BOUND - 1].choose(generator).unwrap();
+                cache.offer_power(key, [limb; 5]);
+            }
+            for count in [keys.len(), 61, keys.len(), 1] {
+                assert_cache_is_transparent(&keys[..count], &cache);
+            }
+        }
+    }
+}
+
+define_test! {
+    fn a_frequent_key_stays_cached_after_a_colliding_miss(generator) {
+        let keys = Vec::from_iter(generate_checks(40, generator).iter().map(|check| check.public_key.0));
+        let (frequent, rare) = (keys[0], *keys.iter().find(|key| **key != keys[0]).unwrap());
+        let cache = RootCache::new(1);
+        [frequent, frequent, rare].into_iter().for_each(|key| assert_cache_is_transparent(&[key], &cache));
+        assert!(cache.find_power(&frequent).is_some() && cache.find_power(&rare).is_none());
+    }
+}
+
 define_test! {
     fn decompression_accepts_the_same_encodings_as_the_reference(generator) {
         for count in 1..80 {
@@ -161,7 +219,7 @@ define_test! {
                 .iter()
                 .map(|encoding| curve25519_dalek::edwards::CompressedEdwardsY(*encoding).decompress().is_some())
                 .collect();
-            assert_eq!(decompress::decompress_points(&encodings).is_on_curve, expected);
+            assert_eq!(decompress_points(&encodings).is_on_curve, expected);
         }
     }
 }
@@ -186,7 +244,7 @@ define_test! {
                 coefficients.push(Scalar::from_canonical_bytes(bytes).unwrap());
             }
             encodings.push(EdwardsPoint::mul_base(&ReferenceScalar::ONE).compress().0);
-            let points = decompress::decompress_points(&encodings).addends;
+            let points = decompress_points(&encodings).addends;
             let terms: Vec<_> = points.iter().zip(coefficients).collect();
             for error in [0u8, 1] {
                 let correction = Scalar::from_canonical_bytes((ReferenceScalar::from(error) - sum).to_bytes()).unwrap();
