@@ -123,9 +123,9 @@ impl Guard {
         let pipeline = Pipeline::new(engine, requests);
         for _ in 0..VERIFIER_THREAD_COUNT {
             let (requests, verifier) = (request_receiver.clone(), verifier.clone());
-            guard.spawn_thread("guard-verify", move || {
-                requests.iter().for_each(|request| verifier.run_request(request));
-            })?;
+            let run_requests = move || requests.iter().for_each(|request| verifier.run_request(request));
+            // These threads check signatures too. Started by a worker, they inherit the pool's lower priority.
+            rayon::scope(|_| guard.spawn_thread("guard-verify", run_requests))?;
         }
         guard.spawn_thread("guard", move || pipeline.run_commands(&command_receiver, &is_stopping))?;
         Ok(guard)
