@@ -11,7 +11,8 @@ use crate::pool::{CostLimitReached, run_segment};
 use crate::prepare::PreparedBlock;
 use crate::schedule::Segment;
 
-const PREFETCH_DISTANCE: usize = 8;
+/// Prefetches that are issued together overlap their page table walks.
+const PREFETCH_GROUP_LENGTH: usize = 16;
 /// A smaller block is hashed on one thread, which still finishes before the auditor does.
 const PARALLEL_HASH_RECEIPT_COUNT: usize = 2048;
 
@@ -125,15 +126,15 @@ impl Executor {
 
     fn run_serially(&mut self, slot: Slot, entries: &[Entry], output: &mut ExecutionOutput) {
         let cost_limit = self.state.get_global().block_cost_limit;
-        for (index, entry) in entries.iter().enumerate() {
-            if let Some(upcoming) = entries.get(index + PREFETCH_DISTANCE) {
-                prefetch_following_bytes(upcoming);
-                self.state.prefetch_entry(upcoming);
-            }
-            if output.cost < cost_limit {
-                self.state.execute_exclusive(slot, entry, output);
-            } else {
-                output.push_cost_exceeded();
+        for group in entries.chunks(PREFETCH_GROUP_LENGTH) {
+            group.iter().for_each(|entry| self.state.prefetch_entry(entry));
+            for entry in group {
+                prefetch_following_bytes(entry);
+                if output.cost < cost_limit {
+                    self.state.execute_exclusive(slot, entry, output);
+                } else {
+                    output.push_cost_exceeded();
+                }
             }
         }
     }

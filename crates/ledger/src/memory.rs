@@ -74,11 +74,11 @@ impl SharedBuffer {
     }
 }
 
-/// Starts loading as many bytes as `value` has, 4 KiB after it. A sequential scan of memory that another core
+/// Starts loading as many bytes as `value` has, 8 KiB after it. A sequential scan of memory that another core
 /// wrote needs this, because the hardware prefetcher stops at each page boundary.
 #[inline]
 pub fn prefetch_following_bytes<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<i8>().wrapping_add(4096);
+    let start = std::ptr::from_ref(value).cast::<i8>().wrapping_add(8192);
     (0..size_of_val(value)).step_by(64).for_each(|offset| prefetch_line(start.wrapping_add(offset)));
 }
 
