@@ -46,7 +46,14 @@ impl Agreement {
     }
 
     pub fn check_finalized(&mut self, process: usize, settled: &SettledBlock) -> Result<(), Violation> {
-        self.finalized_height = self.finalized_height.max(settled.block.get_header().height);
-        self.check_confirmed(process, settled)
+        let (height, vote) = (settled.block.get_header().height, settled.confirmation.vote);
+        self.finalized_height = self.finalized_height.max(height);
+        self.check_confirmed(process, settled)?;
+        // Fresh reads rely on a quorum having voted for a root at or above every finalized block.
+        let is_root = |state: &LedgerState| {
+            (state.block_id, state.result_hash) == (vote.root_id, vote.root_result_hash)
+        };
+        let is_covered = self.states[height as usize..].iter().any(is_root);
+        is_covered.then_some(()).ok_or(Violation::UncoveredFinality { process, height })
     }
 }

@@ -25,6 +25,10 @@ pub enum Violation {
     Signing { process: usize, description: String },
     #[error("fresh reads: process {process} read at height {actual}, expected at least {expected}")]
     StaleRead { process: usize, expected: u64, actual: u64 },
+    #[error(
+        "fresh reads: process {process} finalized height {height} with a confirmation whose root does not cover it"
+    )]
+    UncoveredFinality { process: usize, height: u64 },
     #[error("no false halt: process {process} halted: {reason}")]
     FalseHalt { process: usize, reason: HaltReason },
     #[error("executor contract: {description}")]
