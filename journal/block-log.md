@@ -35,7 +35,7 @@ than half of it in `init_pages_in_batches`.
 The cost is that old data is read from the device: the median lookup by id went from 0.1 to 0.7 ms. The log's readers
 use `O_DIRECT` too, because a buffered read-ahead could race with the direct write of the tail. Receipts stay buffered
 and are evicted 16 MB behind the writer: they must be readable at once, and a direct write per block would add 50
-device writes a second to an idle validator.
+device writes a second to an idle validator. (They later moved to direct I/O too: [storage-cost.md](storage-cost.md).)
 
 ## Torn tail or damage
 
