@@ -68,7 +68,7 @@ because the log's fdatasync waits for the other file's pages. That matches the s
 **Restarts of 17, 32 and 43 s.** The logs of those three were not kept. In the slow starts of the other fault run, loading took 6 to 9 s, replaying the local log 3 to 7 s, and fetching the blocks missed meanwhile
 1 to 17 s, and 48 s on one machine. A first start on the same machines loaded in 3.6 s. Each second of loading adds to the catch-up, which ends only as fast as the machine outruns the network.
 
-The log scan and the heap prefault (1.8 to 3.8 s there) now overlap the executors' load, and replay reads 2 MiB at a time instead of opening the segment for each record. Here, on 8 cores, the time
+The log scan and the heap prefault (with the remaining setup, 1.8 to 3.8 s there) now overlap the executors' load, and replay reads 2 MiB at a time instead of opening the segment for each record. Here, on 8 cores, the time
 to start was 1.2, 1.1 and 1.8 s before, and 0.8, 0.7 and 2.8 s after; this machine mostly reuses mapped memory, so it cannot show the effect on those.
 
 ## Safety states in the log
