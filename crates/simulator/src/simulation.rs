@@ -56,6 +56,8 @@ pub struct Report {
     pub packet_count: u64,
     /// The number of restarts from a peer's snapshot.
     pub state_sync_count: u64,
+    /// The number of times that an honest validator reported a confirmation before it had executed the block.
+    pub early_report_count: u64,
     /// The number of erased disks.
     pub wipe_count: u64,
     /// The largest sampled buffers of an honest core.
@@ -190,7 +192,12 @@ impl Simulation {
 
     /// Returns the totals so far.
     pub fn get_report(&self) -> Report {
-        Report { duration: self.now, digest: self.hasher.finish(), ..self.report.clone() }
+        Report {
+            duration: self.now,
+            digest: self.hasher.finish(),
+            early_report_count: self.checkers.agreement.early_report_count,
+            ..self.report.clone()
+        }
     }
 
     /// Returns the status of a running process.

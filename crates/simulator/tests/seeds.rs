@@ -15,6 +15,7 @@ fn small_networks_keep_every_property() {
     let reports: Vec<_> = (0..400).into_par_iter().map(|seed| run_seed(seed, Size::Small)).collect();
     assert!(reports.iter().any(|report| report.wipe_count > 0), "no seed lost a disk");
     assert!(reports.iter().any(|report| report.state_sync_count > 0), "no seed loaded a snapshot");
+    assert!(reports.iter().any(|report| report.early_report_count > 0), "no seed confirmed a block ahead");
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! All honest validators confirm and finalize one chain, with the results of executing it serially. The record
 //! outlives crashes, so a confirmed block that a restart loses is a violation too.
 
+use std::collections::BTreeMap;
+
 use mesa_consensus::SettledBlock;
-use mesa_types::BlockHeader;
+use mesa_types::{Block, BlockHeader, BlockId, Hash};
 
 use super::Violation;
 use crate::guard::LedgerState;
@@ -11,12 +13,21 @@ pub(crate) struct Agreement {
     /// Indexed by height.
     states: Vec<LedgerState>,
     headers: Vec<BlockHeader>,
+    /// By height, the reports of blocks that were confirmed ahead, and that no honest validator has confirmed yet.
+    early_reports: BTreeMap<u64, Vec<(usize, BlockId, Hash)>>,
+    pub early_report_count: u64,
     pub finalized_height: u64,
 }
 
 impl Agreement {
     pub fn new(genesis_state: LedgerState) -> Self {
-        Self { states: vec![genesis_state], headers: Vec::new(), finalized_height: 0 }
+        Self {
+            states: vec![genesis_state],
+            headers: Vec::new(),
+            early_reports: BTreeMap::new(),
+            early_report_count: 0,
+            finalized_height: 0,
+        }
     }
 
     pub fn list_headers(&self) -> &[BlockHeader] {
@@ -38,11 +49,43 @@ impl Agreement {
             self.states.push(parent.apply_block(&settled.block));
             self.headers.push(*header);
         }
-        let LedgerState { block_id: expected, height, result_hash, .. } = self.states[header.height as usize];
-        if settled.block.get_id() != expected {
-            return Err(Violation::Agreement { process, height, expected, actual: settled.block.get_id() });
+        let reports = self.early_reports.remove(&header.height).unwrap_or_default();
+        for (process, block_id, result_hash) in
+            reports.into_iter().chain([(process, settled.block.get_id(), settled.result_hash)])
+        {
+            self.check_result(process, header.height, block_id, result_hash)?;
         }
-        (settled.result_hash == result_hash).then_some(()).ok_or(Violation::WrongResult { process, height })
+        Ok(())
+    }
+
+    /// Checks a block that `process` has not executed, from which it may report early outcomes.
+    pub fn check_confirmed_ahead(
+        &mut self,
+        process: usize,
+        block: &Block,
+        result_hash: Hash,
+    ) -> Result<(), Violation> {
+        let height = block.get_header().height;
+        self.early_report_count += 1;
+        if height < self.states.len() as u64 {
+            return self.check_result(process, height, block.get_id(), result_hash);
+        }
+        self.early_reports.entry(height).or_default().push((process, block.get_id(), result_hash));
+        Ok(())
+    }
+
+    fn check_result(
+        &self,
+        process: usize,
+        height: u64,
+        block_id: BlockId,
+        result_hash: Hash,
+    ) -> Result<(), Violation> {
+        let state = &self.states[height as usize];
+        if block_id != state.block_id {
+            return Err(Violation::Agreement { process, height, expected: state.block_id, actual: block_id });
+        }
+        (result_hash == state.result_hash).then_some(()).ok_or(Violation::WrongResult { process, height })
     }
 
     pub fn check_finalized(&mut self, process: usize, settled: &SettledBlock) -> Result<(), Violation> {

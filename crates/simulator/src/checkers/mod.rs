@@ -65,6 +65,9 @@ impl Checkers {
             }
             Output::Disseminate(proposal) => self.signing.check_proposal(process, proposal),
             Output::Confirmed(settled) => self.agreement.check_confirmed(process, settled),
+            Output::ConfirmedAhead { block, confirmation } => {
+                self.agreement.check_confirmed_ahead(process, block, confirmation.vote.result_hash)
+            }
             Output::Finalized(settled) => self.agreement.check_finalized(process, settled),
             // Only injected executor faults may halt an honest validator.
             Output::Halted(reason) if reason.get_replayable_block().is_none() => {
