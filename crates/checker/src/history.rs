@@ -15,8 +15,8 @@ use mesa_api::{GenesisInfo, MarketInfo, WalletInfo};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-/// The format version.
-pub const HISTORY_VERSION: u32 = 1;
+/// The format version. Version 2 adds the calls on a stream's connection, and streams with early outcomes.
+pub const HISTORY_VERSION: u32 = 2;
 
 /// The network, and the clients' part of the state before the workload.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,11 +46,11 @@ pub enum Defect {
     FeeTooLow,
 }
 
-/// How an HTTP call ended.
+/// How a call ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reply {
-    /// The body of an HTTP 200 response.
+    /// The body of an HTTP 200 response, or the response on a WebSocket.
     Body(Value),
     /// A connection error, a timeout or another HTTP status. The call may still take effect.
     TransportError(String),
@@ -72,8 +72,11 @@ pub enum Entry {
         method: String,
         params: Value,
         reply: Reply,
+        /// The WebSocket that carried the call, or `None` for HTTP.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        connection: Option<u64>,
     },
-    /// The only request of a WebSocket connection.
+    /// The first request of a WebSocket connection. Later ones are `Call` entries.
     SocketOpened {
         connection: u64,
         validator: usize,
@@ -146,6 +149,9 @@ pub fn read_history(
 fn parse_header(line: Option<std::io::Result<String>>) -> anyhow::Result<Header> {
     let header: Value = serde_json::from_str(&line.context("the file is empty, expected a header")??)?;
     let version = &header["promise_history_version"];
-    ensure!(*version == HISTORY_VERSION, "promise_history_version is {version}, expected {HISTORY_VERSION}");
+    ensure!(
+        (1..=HISTORY_VERSION).any(|supported| *version == supported),
+        "promise_history_version is {version}, expected 1 to {HISTORY_VERSION}"
+    );
     Ok(serde_json::from_value(header)?)
 }

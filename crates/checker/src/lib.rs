@@ -33,6 +33,6 @@ pub fn check_entries(
     header: history::Header,
     entries: impl IntoIterator<Item = anyhow::Result<history::Entry>>,
 ) -> anyhow::Result<Report> {
-    let observations = observations::Observations::collect_observations(header, entries)?;
+    let observations = observations::Observations::from_entries(header, entries)?;
     Ok(Report::new(&observations, checks::run_checks(&observations)))
 }

@@ -6,6 +6,7 @@ use std::fmt::{Debug, Display};
 use mesa_api::{Readiness, TransactionStatus};
 use serde::Serialize;
 
+use crate::checks::count_early_notifications;
 use crate::observations::{Answer, Observations, Source};
 
 const MAX_LISTED_VIOLATIONS: usize = 5;
@@ -68,6 +69,9 @@ pub struct Report {
     pub errors_by_name: BTreeMap<String, u64>,
     /// The `getStatus` responses of halted validators.
     pub halted_status_count: usize,
+    /// The `outcomes` notifications that a read on the same connection showed to be ahead of the validator's state.
+    /// It is a lower bound of the early outcomes, because the validator may catch up before the read.
+    pub early_notification_count: usize,
     /// The longest time between the first confirmations of two transactions.
     pub longest_confirmation_gap_ms: u64,
     /// The start of that gap, counted from the start of the recording.
@@ -103,6 +107,7 @@ impl Report {
             executed_by_code,
             errors_by_name: count_errors(observations),
             halted_status_count: halted_statuses.count(),
+            early_notification_count: count_early_notifications(observations),
             longest_confirmation_gap_ms: gap_us / 1_000,
             longest_confirmation_gap_start_ms: gap_start_us / 1_000,
             checks,
@@ -137,6 +142,7 @@ impl Display for Report {
         writeln!(formatter, "executed: {}", format_counts(&self.executed_by_code))?;
         writeln!(formatter, "errors: {}", format_counts(&self.errors_by_name))?;
         writeln!(formatter, "halted statuses: {}", self.halted_status_count)?;
+        writeln!(formatter, "outcomes ahead of the validator's state: {}", self.early_notification_count)?;
         let (gap_ms, start_ms) = (self.longest_confirmation_gap_ms, self.longest_confirmation_gap_start_ms);
         writeln!(formatter, "longest confirmation gap: {gap_ms} ms, starting at {start_ms} ms")?;
         for CheckReport { name, violations, .. } in &self.checks {

@@ -2,11 +2,15 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use mesa_api::{Commitment, Context};
 use mesa_types::Hash;
 
 use crate::observations::Observations;
 use crate::replay::Replay;
 use crate::report::CheckReport;
+
+/// The least distance from a root to the block whose confirmation finalizes it (rule L1 of `docs/consensus.md`).
+const FINALITY_DEPTH: u64 = 32;
 
 /// Every statement about a height names the same slot, block and result.
 pub fn check_block_agreement(observations: &Observations, _: &Replay<'_>, report: &mut CheckReport) {
@@ -43,5 +47,31 @@ pub fn check_block_chain(observations: &Observations, _: &Replay<'_>, report: &m
         let is_child =
             block.parent_id == parent.id && block.slot > parent.slot && block.result_hash == result_hash;
         report.require_condition(is_child, || format!("{source}: {block:?} does not extend {parent:?}"));
+    }
+}
+
+/// No block is reported as confirmed before it exists, or as finalized before `FINALITY_DEPTH` descendants exist.
+/// A transaction that is signed after such a report therefore executes above those blocks.
+pub fn check_commitment_depth(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
+    let compute_existing_height = |context: &Context| {
+        context.height + if context.commitment == Commitment::Finalized { FINALITY_DEPTH } else { 0 }
+    };
+    let mut contexts = observations.list_contexts();
+    contexts.sort_by_key(|(source, _)| source.line_number);
+    contexts.dedup_by(|(_, later), (_, earlier)| {
+        compute_existing_height(later) <= compute_existing_height(earlier)
+    });
+    for (_, record) in replay.list_ordered_records() {
+        let id = record.receipt.id;
+        let Some(signed) = observations.transactions.get(&id) else { continue };
+        let earlier_count = contexts.partition_point(|(source, _)| source.line_number < signed.line_number);
+        let Some((source, context)) = contexts[..earlier_count].last() else { continue };
+        let existing_height = compute_existing_height(context);
+        report.require_condition(record.height > existing_height, || {
+            format!(
+                "{source}: {context:?} implies that height {existing_height} exists, but {id} was signed at line {} and has height {}",
+                signed.line_number, record.height
+            )
+        });
     }
 }

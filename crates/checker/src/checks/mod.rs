@@ -18,6 +18,7 @@ const CHECKS: &[(&str, Check)] = &[
     ("confirmed_durability", transactions::check_confirmed_durability),
     ("block_agreement", chain::check_block_agreement),
     ("block_chain", chain::check_block_chain),
+    ("commitment_depth", chain::check_commitment_depth),
     ("serial_execution", transactions::check_serial_execution),
     ("nonce_order", transactions::check_nonce_order),
     ("final_statuses", transactions::check_final_statuses),
@@ -36,6 +37,12 @@ const CHECKS: &[(&str, Check)] = &[
     ("recovery", responses::check_recovery),
 ];
 
+/// The checks that need entries which a history of version 1 lacks.
+const VERSION_2_CHECKS: &[(&str, Check)] =
+    &[("early_outcomes", streams::check_early_outcomes), ("stream_order", streams::check_stream_order)];
+
+pub use streams::count_early_notifications;
+
 pub fn run_checks(observations: &Observations) -> Vec<CheckReport> {
     let replay = Replay::new(observations);
     let run_check = |&(name, check): &(&'static str, Check)| {
@@ -43,5 +50,6 @@ pub fn run_checks(observations: &Observations) -> Vec<CheckReport> {
         check(observations, &replay, &mut report);
         report
     };
-    CHECKS.iter().map(run_check).collect()
+    let added_checks = if observations.header.promise_history_version >= 2 { VERSION_2_CHECKS } else { &[] };
+    CHECKS.iter().chain(added_checks).map(run_check).collect()
 }

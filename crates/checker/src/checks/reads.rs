@@ -22,10 +22,11 @@ pub fn check_linearizable_reads(observations: &Observations, _: &Replay<'_>, rep
     for call in observations.calls.iter().filter(|call| call.options == Some(ReadOptions::FINALIZED)) {
         let earlier_count = contexts.partition_point(|(source, _)| source.time_us < call.invoked_us);
         let Some((source, context)) = contexts[..earlier_count].last() else { continue };
-        report.require_condition(call.context.height >= context.height, || {
+        let (_, height) = call.get_state_position();
+        report.require_condition(height >= context.height, || {
             format!(
-                "{}: a read sent at {} us has height {}, expected at least {} of {source}",
-                call.source, call.invoked_us, call.context.height, context.height
+                "{}: a read sent at {} us has height {height}, expected at least {} of {source}",
+                call.source, call.invoked_us, context.height
             )
         });
     }
@@ -33,7 +34,7 @@ pub fn check_linearizable_reads(observations: &Observations, _: &Replay<'_>, rep
 
 /// A read's context has the requested commitment and `minContextSlot`, and describes the value.
 pub fn check_read_context(observations: &Observations, _: &Replay<'_>, report: &mut CheckReport) {
-    for Call { source, options, context, answer, .. } in &observations.calls {
+    for call @ Call { source, options, context, answer, .. } in &observations.calls {
         let Some(options) = options else { continue };
         let is_value_consistent = match answer {
             Answer::GetSlot(_, slot) => **slot == context.slot,
@@ -42,8 +43,8 @@ pub fn check_read_context(observations: &Observations, _: &Replay<'_>, report: &
             }
             _ => true,
         };
-        let is_requested =
-            context.commitment >= options.commitment && Some(context.slot) >= options.min_context_slot;
+        let is_requested = context.commitment >= options.commitment
+            && Some(call.get_state_position().0) >= options.min_context_slot;
         report.require_condition(is_requested && is_value_consistent, || {
             format!("{source}: {context:?} does not match the value or {options:?}")
         });
@@ -58,7 +59,7 @@ fn iter_reads<'a>(
     observations.calls.iter().filter_map(|call| Some((call, replay.get_state(call.context.height)?)))
 }
 
-/// Balances, nonces, holds, orders and price levels equal the model's at the height of the context.
+/// Balances, supplies, nonces, holds, orders and price levels equal the model's at the height of the context.
 pub fn check_snapshot_reads(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
     for (&Call { source, ref answer, .. }, state) in iter_reads(observations, replay) {
         match answer {
@@ -100,6 +101,21 @@ pub fn check_snapshot_reads(observations: &Observations, replay: &Replay<'_>, re
                     ..*initial
                 });
                 report.require_equal(source, "wallet", &Some(&**wallet), &expected.as_ref());
+            }
+            Answer::GetAssets(_, assets) => {
+                let header = &observations.header;
+                // The workload neither mints nor burns.
+                for id in [header.market.base_asset, header.market.quote_asset] {
+                    let accounts = header.wallets.iter().filter_map(|wallet| wallet.find_account(id));
+                    let expected = accounts.map(|account| account.balance).sum();
+                    let actual = assets.iter().find(|asset| asset.id == id).map(|asset| asset.supply);
+                    report.require_equal(source, "supply", &actual, &Some(expected));
+                }
+            }
+            Answer::GetMarkets(_, markets) => {
+                let expected = &observations.header.market;
+                let actual = markets.iter().find(|market| market.id == expected.id);
+                report.require_equal(source, "market", &actual, &Some(expected));
             }
             Answer::GetBook(_, book) => {
                 report.require_equal(source, "book", &**book, &state.book.list_levels())
@@ -219,6 +235,11 @@ pub fn check_history_pages(observations: &Observations, replay: &Replay<'_>, rep
             expected.reverse();
         }
         if let Some(cursor) = &page.next_cursor {
+            if method.cursor.as_ref() == Some(cursor) {
+                report.require_condition(false, || {
+                    format!("{}: nextCursor equals cursor {cursor}, so the pages never end", call.source)
+                });
+            }
             expected.truncate(actual.len());
             cursors.extend(
                 actual.last().copied().or(previous_position).map(|position| (build_key(cursor), position)),

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use mesa_api::{ErrorCode, TransactionStatus};
+use mesa_api::{ErrorCode, RpcError, TransactionStatus};
 
 use crate::observations::{Answer, Call, FailedCall, Observations};
 use crate::replay::Replay;
@@ -26,6 +26,12 @@ pub fn check_valid_responses(observations: &Observations, _: &Replay<'_>, report
     }
 }
 
+/// Whether `error` says that a transaction is invalid in every state.
+pub fn is_defect_error(error: &RpcError) -> bool {
+    use ErrorCode::{FeeTooLow, InvalidSignature, Malformed, UnauthorizedKey};
+    matches!(error.get_name(), Malformed | InvalidSignature | FeeTooLow | UnauthorizedKey)
+}
+
 fn find_defect(observations: &Observations, call: &Call) -> Option<String> {
     let statuses = call.list_statuses();
     let (actual_count, expected_count) = match &call.answer {
@@ -36,6 +42,10 @@ fn find_defect(observations: &Observations, call: &Call) -> Option<String> {
             (results.len(), ids.len())
         }
         Answer::GetTransactionStatuses(method, statuses) => (statuses.len(), method.transactions.len()),
+        Answer::GetStatus(_, status) if status.finalized_height > status.confirmed_height => {
+            let (actual, expected) = (status.finalized_height, status.confirmed_height);
+            return Some(format!("finalizedHeight is {actual}, expected at most confirmedHeight {expected}"));
+        }
         _ => return None,
     };
     if actual_count != expected_count {
@@ -46,10 +56,7 @@ fn find_defect(observations: &Observations, call: &Call) -> Option<String> {
             Some(format!("receipt id is {}, expected {id}", record.receipt.id))
         }
         TransactionStatus::Refused { error } if observations.transactions.get(&id)?.defect.is_none() => {
-            use ErrorCode::{FeeTooLow, InvalidSignature, Malformed, UnauthorizedKey};
-            let blames_transaction =
-                matches!(error.get_name(), Malformed | InvalidSignature | FeeTooLow | UnauthorizedKey);
-            blames_transaction.then(|| format!("valid transaction {id} was refused with {error}"))
+            is_defect_error(error).then(|| format!("valid transaction {id} was refused with {error}"))
         }
         _ => None,
     })

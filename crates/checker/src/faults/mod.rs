@@ -34,10 +34,14 @@ pub enum FaultKind {
     CorruptDisk,
     /// Stalls every executor at the same slot.
     Stall,
+    /// Stalls the executors of under 1/3 of the validators, which then report early outcomes.
+    StallMinority,
     /// Activates a scheduler bug in every validator, and later re-enables parallel execution.
     SchedulerRace,
     /// Activates a program bug in every validator, which halts the network, and restarts all without it.
     ProgramBug,
+    /// Makes every validator's admission and primary executor accept a forged signature, and restarts all without that.
+    ForgedSignature,
     /// Makes under 1/3 of the validators propose conflicting blocks, and restarts them.
     Equivocate,
     /// Makes under 1/3 of the validators vote for wrong results, and restarts them.
@@ -117,12 +121,14 @@ impl<'a> FaultInjector<'a> {
                 }
             }
             FaultKind::Stall => self.inject_fault("stall:500", &targets)?,
+            FaultKind::StallMinority => self.inject_fault("stall:1000", &targets)?,
             FaultKind::SchedulerRace => {
                 self.inject_fault("scheduler-race", &targets)?;
                 self.cluster.wait_until_ready()?;
                 targets.iter().try_for_each(|&index| self.run_admin_command(index, &["enable-parallel"]))?;
             }
             FaultKind::ProgramBug => self.inject_until_restart("program-bug", &targets)?,
+            FaultKind::ForgedSignature => self.inject_until_restart("forged-signature", &targets)?,
             FaultKind::Equivocate => self.inject_until_restart("equivocate", &targets)?,
             FaultKind::WrongHash => self.inject_until_restart("wrong-hash", &targets)?,
             FaultKind::FalseVeto => self.inject_until_restart("false-veto", &targets)?,
@@ -135,9 +141,11 @@ impl<'a> FaultInjector<'a> {
         let max_faulty_count = (validator_count - 1) / 3;
         let target_count = match kind {
             FaultKind::Kill | FaultKind::Pause => self.rng.random_range(1..=validator_count),
-            FaultKind::KillAll | FaultKind::Stall | FaultKind::SchedulerRace | FaultKind::ProgramBug => {
-                validator_count
-            }
+            FaultKind::KillAll
+            | FaultKind::Stall
+            | FaultKind::SchedulerRace
+            | FaultKind::ProgramBug
+            | FaultKind::ForgedSignature => validator_count,
             _ => max_faulty_count,
         };
         // Validator 0 keeps its disk, so that one has the whole history even if no backfill completes.

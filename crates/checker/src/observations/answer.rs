@@ -3,9 +3,9 @@
 use anyhow::bail;
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{
-    FindTransactions, GetAccountProof, GetBalance, GetBalances, GetBlock, GetBook, GetHistory, GetHolds,
-    GetNonces, GetOrders, GetReceiptProof, GetSlot, GetStatus, GetTransaction, GetTransactionByNonce,
-    GetTransactionStatuses, GetWallet, Submit, SubmitAndWait,
+    FindTransactions, GetAccountProof, GetAssets, GetBalance, GetBalances, GetBlock, GetBook, GetHistory,
+    GetHolds, GetMarkets, GetNonces, GetOrders, GetReceiptProof, GetSlot, GetStatus, GetTransaction,
+    GetTransactionByNonce, GetTransactionStatuses, GetWallet, Submit, SubmitAndWait,
 };
 use mesa_api::{Method, SubmitResult};
 use mesa_types::{ChainId, Transaction, TransactionId};
@@ -38,12 +38,14 @@ macro_rules! define_answers {
 define_answers!(
     FindTransactions,
     GetAccountProof,
+    GetAssets,
     GetBalance,
     GetBalances,
     GetBlock,
     GetBook,
     GetHistory,
     GetHolds,
+    GetMarkets,
     GetNonces,
     GetOrders,
     GetReceiptProof,

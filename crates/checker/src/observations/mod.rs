@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Context as _;
 use mesa_api::encoding::Base64;
-use mesa_api::methods::{StreamTransactions, Subscribe};
+use mesa_api::methods::{StreamTransactions, Submit, SubmitAndWait, Subscribe};
 use mesa_api::{Context, Method, ReadOptions, RpcError, ServerMessage};
 use mesa_types::{Transaction, TransactionBody, TransactionId};
 use serde::Deserialize;
@@ -37,6 +37,10 @@ pub struct SignedTransaction {
     pub defect: Option<Defect>,
     /// A height that was confirmed before the transaction existed.
     pub prior_height: u64,
+    /// The line of the `Signed` entry. Every response on an earlier line arrived before the transaction was sent.
+    pub line_number: u64,
+    /// The start of each request that carried the transaction, whether or not it got a response.
+    pub submission_times_us: Vec<u64>,
 }
 
 /// A call with a result.
@@ -48,6 +52,8 @@ pub struct Call {
     pub context: Context,
     pub answer: Answer,
     pub is_audit: bool,
+    /// The WebSocket that carried the call, or `None` for HTTP.
+    pub connection: Option<u64>,
 }
 
 /// A call with a JSON-RPC error.
@@ -59,7 +65,7 @@ pub struct FailedCall {
 
 pub enum SocketRequest {
     Subscribe(Subscribe),
-    Stream { first_sequence: u64, ids: Vec<TransactionId> },
+    Stream { first_sequence: u64, ids: Vec<TransactionId>, early_outcomes: bool },
 }
 
 /// One WebSocket connection.
@@ -86,7 +92,7 @@ pub struct Observations {
 }
 
 impl Observations {
-    pub fn collect_observations(
+    pub fn from_entries(
         header: Header,
         entries: impl IntoIterator<Item = anyhow::Result<Entry>>,
     ) -> anyhow::Result<Self> {
@@ -110,6 +116,14 @@ impl Observations {
 
     fn add_entry(&mut self, entry: Entry, line_number: u64) -> anyhow::Result<()> {
         let chain_id = self.header.genesis.chain_id;
+        if let Entry::Call { invoked_us: time_us, method, params, .. }
+        | Entry::SocketOpened { time_us, method, params, .. } = &entry
+            && [Submit::NAME, SubmitAndWait::NAME, StreamTransactions::NAME].contains(&method.as_str())
+        {
+            for id in answer::compute_ids(&chain_id, &Vec::deserialize(&params["transactions"])?)? {
+                self.transactions.entry(id).and_modify(|signed| signed.submission_times_us.push(*time_us));
+            }
+        }
         match entry {
             Entry::Signed { transaction: bytes, defect } => {
                 let transaction = Transaction::decode(&bytes.0)?;
@@ -120,12 +134,22 @@ impl Observations {
                     bytes,
                     defect,
                     prior_height,
+                    line_number,
+                    submission_times_us: Vec::new(),
                 });
             }
             Entry::Call { reply: Reply::TransportError(_), .. } => self.transport_error_count += 1,
-            Entry::Call { validator, invoked_us, completed_us, method, params, reply: Reply::Body(body) } => {
+            Entry::Call {
+                validator,
+                invoked_us,
+                completed_us,
+                method,
+                params,
+                reply: Reply::Body(body),
+                connection,
+            } => {
                 let source = Source { line_number, validator, time_us: completed_us };
-                if let Err(error) = self.add_call(source, invoked_us, &method, params, &body) {
+                if let Err(error) = self.add_call(source, invoked_us, connection, &method, params, &body) {
                     self.malformed_responses.push((source, format!("{method}: {error}")));
                 }
             }
@@ -133,11 +157,12 @@ impl Observations {
                 let request = if method == Subscribe::NAME {
                     SocketRequest::Subscribe(Subscribe::deserialize(params)?)
                 } else {
-                    let StreamTransactions { first_sequence, transactions, .. } =
+                    let StreamTransactions { first_sequence, transactions, early_outcomes } =
                         Deserialize::deserialize(params)?;
                     SocketRequest::Stream {
                         first_sequence,
                         ids: answer::compute_ids(&chain_id, &transactions)?,
+                        early_outcomes,
                     }
                 };
                 self.sockets
@@ -169,6 +194,7 @@ impl Observations {
         &mut self,
         source: Source,
         invoked_us: u64,
+        connection: Option<u64>,
         method: &str,
         mut params: Value,
         body: &Value,
@@ -188,7 +214,7 @@ impl Observations {
             answer::decode_answer(&self.header.genesis.chain_id, method, &params, &body["result"]["value"])?;
         self.highest_height = self.highest_height.max(context.height);
         let is_audit = self.audit_start_us.is_some();
-        self.calls.push(Call { source, invoked_us, options, context, answer, is_audit });
+        self.calls.push(Call { source, invoked_us, options, context, answer, is_audit, connection });
         Ok(())
     }
 }

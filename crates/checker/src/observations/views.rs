@@ -1,9 +1,11 @@
 //! Lists facts of one kind, whichever method or notification carried them.
 
+use std::collections::HashMap;
+
 use mesa_api::{
     BlockSummary, Commitment, Context, ServerMessage, TransactionRecord, TransactionStatus, Update,
 };
-use mesa_types::TransactionId;
+use mesa_types::{Slot, TransactionId};
 
 use super::{Answer, Call, Observations, Source};
 
@@ -18,6 +20,17 @@ impl Call {
                 method.transactions.iter().map(|key| key.id).zip(statuses.iter()).collect()
             }
             _ => Vec::new(),
+        }
+    }
+
+    /// Returns the slot and height of the state in the answer. An account proof may be older than its context.
+    pub fn get_state_position(&self) -> (Slot, u64) {
+        match &self.answer {
+            Answer::GetAccountProof(_, proof) => (
+                self.context.slot.min(proof.block.header.slot),
+                self.context.height.min(proof.block.header.height),
+            ),
+            _ => (self.context.slot, self.context.height),
         }
     }
 
@@ -107,8 +120,21 @@ impl Observations {
         for (source, record) in self.list_records() {
             add_context(source, record.slot, record.height, record.commitment);
         }
+        let mut blocks_by_id = HashMap::new();
         for (source, block) in self.list_blocks() {
             add_context(source, block.slot, block.height, Commitment::Confirmed);
+            blocks_by_id.insert(block.id, block);
+        }
+        // The confirmation in a proof finalizes its root, even if no validator has reported that yet.
+        for call in &self.calls {
+            let proof = match &call.answer {
+                Answer::GetAccountProof(_, proof) => &proof.block,
+                Answer::GetReceiptProof(_, proof) => &proof.block,
+                _ => continue,
+            };
+            if let Some(root) = blocks_by_id.get(&proof.confirmation.vote.root_id) {
+                add_context(call.source, root.slot, root.height, Commitment::Finalized);
+            }
         }
         contexts
     }

@@ -9,6 +9,7 @@ use mesa_api::methods::{
     GetTransactionStatuses, Subscribe,
 };
 use mesa_api::{Commitment, ReadOptions, Readiness, Topic};
+use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::Session;
@@ -18,6 +19,8 @@ use super::subscriber::follow_topic;
 use crate::history::Entry;
 
 const CONCURRENT_AUDIT_COUNT: usize = 256;
+/// Above 1, so that a read which waits for an unresponsive validator does not delay the others.
+const CONCURRENT_STATUS_READ_COUNT: usize = 4;
 const STATUSES_PER_CALL: usize = 500;
 
 /// Returns once the statuses are read and at most `max_unreachable_count` validators have not answered.
@@ -40,9 +43,13 @@ async fn audit_transactions(session: &Session, rng: &mut StdRng) {
     let method =
         GetHistory { account, min_height, max_height, oldest_first: true, cursor: None, limit: None };
     transport.read_with_retries(rng, &method).await;
-    for keys in session.list_transaction_keys().chunks(STATUSES_PER_CALL) {
-        transport.read_with_retries(rng, &GetTransactionStatuses { transactions: keys.to_vec() }).await;
-    }
+    let keys = session.list_transaction_keys();
+    let reads = keys.chunks(STATUSES_PER_CALL).map(|keys| {
+        let (mut rng, method) =
+            (StdRng::from_rng(rng), GetTransactionStatuses { transactions: keys.to_vec() });
+        async move { transport.read_with_retries(&mut rng, &method).await }
+    });
+    iter(reads).buffer_unordered(CONCURRENT_STATUS_READ_COUNT).count().await;
 }
 
 async fn audit_validators(session: &Session, max_unreachable_count: usize) {

@@ -5,6 +5,7 @@ mod instructions;
 mod reader;
 mod sender;
 mod setup;
+mod socket;
 mod subscriber;
 mod transport;
 mod writer;
@@ -166,7 +167,8 @@ async fn run_session(options: RecorderOptions, run_workload: impl FnOnce()) -> a
     transport.record_entry(Entry::WorkloadEnded { time_us: transport.get_time_us() }).await;
     if timeout(recovery_timeout, clients.join_all()).await.is_ok() {
         let audit = audit::run_audit(&session, &mut rng, options.max_unreachable_count);
-        let _recorded_timeout = timeout(recovery_timeout, audit).await;
+        // After a timeout the history lacks the audit's last calls, which the `recovery` check reports.
+        let _ = timeout(recovery_timeout, audit).await;
     }
     drop(entry_sender);
     file_task.await?.with_context(|| format!("cannot write {}", history_path.display()))

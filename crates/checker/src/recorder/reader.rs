@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_api::methods::{
-    FindTransactions, GetAccountProof, GetBalance, GetBalances, GetBlock, GetBook, GetHistory, GetHolds,
-    GetNonces, GetOrders, GetReceiptProof, GetSlot, GetStatus, GetTransaction, GetTransactionByNonce,
-    GetTransactionStatuses, GetWallet,
+    FindTransactions, GetAccountProof, GetAssets, GetBalance, GetBalances, GetBlock, GetBook, GetHistory,
+    GetHolds, GetMarkets, GetNonces, GetOrders, GetReceiptProof, GetSlot, GetStatus, GetTransaction,
+    GetTransactionByNonce, GetTransactionStatuses, GetWallet,
 };
 use mesa_api::{Commitment, ReadMethod, ReadOptions, Response, TransactionKey};
 use mesa_types::Transaction;
@@ -52,7 +52,9 @@ impl Reader {
         match self.rng.random_range(0..100) {
             0..15 => self.read_finalized_sequence().await?,
             15..18 => _ = self.read_value(&GetBalance { account }).await?,
-            18..30 => _ = self.read_value(&GetBalances { accounts: session.list_accounts() }).await?,
+            18..19 => _ = self.read_value(&GetAssets {}).await?,
+            19..20 => _ = self.read_value(&GetMarkets {}).await?,
+            20..30 => _ = self.read_value(&GetBalances { accounts: session.list_accounts() }).await?,
             30..38 => _ = self.read_value(&GetNonces { wallets: session.list_wallets() }).await?,
             38..44 => _ = self.read_value(&GetWallet { wallet: wallet.id }).await?,
             44..50 => _ = self.read_value(&GetBook { market, depth: None }).await?,

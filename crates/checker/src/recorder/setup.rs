@@ -160,6 +160,7 @@ pub async fn run_setup(
             Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
         }
     };
+    transport.set_read_timeout(&genesis.genesis);
     let mut funder = create_funder(transport, rng, &genesis, operator_key).await?;
     let (issuer, fee_account) = (funder.envelope.wallet, funder.envelope.fee_account);
     let keys: Vec<_> = (0..wallet_count).map(|_| SigningKey::generate()).collect();

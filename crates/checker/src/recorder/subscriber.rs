@@ -50,17 +50,19 @@ pub async fn follow_topic(
         let validator = session.transport.select_validator(rng);
         let lifetime = Duration::from_millis(rng.random_range(200..4_000));
         let mut after_height = method.after_height;
-        let handle_message = |message: &serde_json::Value| match ServerMessage::deserialize(message) {
-            Ok(ServerMessage::Subscription(notification)) => {
-                (after_height, last_slot) = (Some(notification.context.height), notification.context.slot);
-                if is_finalized_chain {
-                    session.followed_height.store(notification.context.height, Ordering::Relaxed);
+        let handle_message =
+            |message: &serde_json::Value, _: &mut Vec<_>| match ServerMessage::deserialize(message) {
+                Ok(ServerMessage::Subscription(notification)) => {
+                    (after_height, last_slot) =
+                        (Some(notification.context.height), notification.context.slot);
+                    if is_finalized_chain {
+                        session.followed_height.store(notification.context.height, Ordering::Relaxed);
+                    }
+                    should_continue(last_slot)
                 }
-                should_continue(last_slot)
-            }
-            Ok(_) => false,
-            Err(_) => message.get("result").is_some(),
-        };
+                Ok(_) => false,
+                Err(_) => message.get("result").is_some(),
+            };
         session.transport.run_socket(validator, &method, lifetime, handle_message).await;
         let requests_snapshot = matches!(method.topic, Topic::Book { .. }) && rng.random_ratio(1, 4);
         method.after_height = after_height.filter(|_| !requests_snapshot);

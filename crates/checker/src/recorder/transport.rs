@@ -1,4 +1,4 @@
-//! HTTP and WebSocket calls. Each uses a new connection, is sent once, and is recorded whatever its result.
+//! HTTP calls. Each uses a new connection, is sent once, and is recorded whatever its result.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -6,25 +6,25 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use futures_util::{SinkExt, StreamExt};
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::TokioIo;
+use mesa_api::limits::{MIN_READ_TIMEOUT, compute_read_timeout};
 use mesa_api::{Method, ReadMethod, ReadOptions, Response};
-use mesa_types::Slot;
+use mesa_types::{Genesis, Slot};
 use rand::Rng;
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
-use tokio_tungstenite::WebSocketStream;
-use tokio_tungstenite::tungstenite::Message;
 
 use super::sender::RETRY_INTERVAL;
 use crate::history::{Entry, Reply};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Longer than the server's own waits, so that a read which spans a pause or a partition is answered.
-const READ_TIMEOUT: Duration = Duration::from_secs(15);
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Added to the server's own waits, so that a read which spans a pause or a partition is answered.
+const READ_TIMEOUT_MARGIN: Duration = Duration::from_secs(10);
+/// The number of window timeouts after which the round of a finalized read fails.
+const READ_ROUND_WINDOW_COUNT: u32 = 5;
 
 /// The validators' addresses, the clock and the destination of entries.
 pub struct Transport {
@@ -32,6 +32,8 @@ pub struct Transport {
     start_time: Instant,
     /// Unset during the setup, which is not recorded.
     entries: OnceLock<mpsc::WeakSender<Entry>>,
+    /// The longest time that a validator may delay a read. Unset until the genesis is known.
+    server_wait: OnceLock<Duration>,
     highest_slot: AtomicU64,
     highest_height: AtomicU64,
     connection_count: AtomicU64,
@@ -43,6 +45,7 @@ impl Transport {
             addresses,
             start_time: Instant::now(),
             entries: OnceLock::new(),
+            server_wait: OnceLock::new(),
             highest_slot: AtomicU64::new(0),
             highest_height: AtomicU64::new(0),
             connection_count: AtomicU64::new(0),
@@ -52,6 +55,20 @@ impl Transport {
     /// Sends later entries to `sender` for as long as the caller keeps it.
     pub fn start_recording(&self, sender: &mpsc::Sender<Entry>) {
         self.entries.get_or_init(|| sender.downgrade());
+    }
+
+    /// Derives the timeout of reads from the chain's slot duration and window timeout.
+    pub fn set_read_timeout(&self, genesis: &Genesis) {
+        let round_timeout = Duration::from_millis(genesis.window_timeout_ms) * READ_ROUND_WINDOW_COUNT;
+        self.server_wait.get_or_init(|| compute_read_timeout(genesis.slot_duration_ms) + round_timeout);
+    }
+
+    fn get_read_timeout(&self) -> Duration {
+        *self.server_wait.get().unwrap_or(&MIN_READ_TIMEOUT) + READ_TIMEOUT_MARGIN
+    }
+
+    pub fn allocate_connection_id(&self) -> u64 {
+        self.connection_count.fetch_add(1, Ordering::Relaxed)
     }
 
     pub async fn record_entry(&self, entry: Entry) {
@@ -86,11 +103,7 @@ impl Transport {
         method: &M,
         options: ReadOptions,
     ) -> anyhow::Result<Response<M::Output>> {
-        let (mut params, options) = (json!(method), json!(options));
-        for (name, value) in options.as_object().into_iter().flatten() {
-            params[name] = value.clone();
-        }
-        self.send_request::<M>(validator, params, READ_TIMEOUT).await
+        self.send_request::<M>(validator, build_read_params(method, options), self.get_read_timeout()).await
     }
 
     /// Repeats a finalized read on random validators until one answers. Every attempt is a recorded call.
@@ -119,7 +132,7 @@ impl Transport {
         call_timeout: Duration,
     ) -> anyhow::Result<Response<M::Output>> {
         let address = &self.addresses[validator];
-        let request = encode_request(M::NAME, &params);
+        let request = encode_request(1, M::NAME, &params);
         let invoked_us = self.get_time_us();
         let result = timeout(call_timeout, post_request(address, request)).await;
         let completed_us = self.get_time_us();
@@ -130,55 +143,39 @@ impl Transport {
         };
         let response = parse_reply::<M>(&reply).with_context(|| format!("{} on {address}", M::NAME));
         let method = M::NAME.to_owned();
-        self.record_entry(Entry::Call { validator, invoked_us, completed_us, method, params, reply }).await;
+        let connection = None;
+        self.record_entry(Entry::Call {
+            validator,
+            invoked_us,
+            completed_us,
+            method,
+            params,
+            reply,
+            connection,
+        })
+        .await;
         if let Ok(Response { context, .. }) = &response {
             self.highest_slot.fetch_max(context.slot.0, Ordering::Relaxed);
             self.highest_height.fetch_max(context.height, Ordering::Relaxed);
         }
         response
     }
-
-    /// Sends `method` on a new WebSocket, and passes each message to `handle_message` until that returns
-    /// false, the connection fails or `lifetime` has passed.
-    pub async fn run_socket<M: Method>(
-        &self,
-        validator: usize,
-        method: &M,
-        lifetime: Duration,
-        mut handle_message: impl FnMut(&Value) -> bool,
-    ) {
-        let connection = self.connection_count.fetch_add(1, Ordering::Relaxed);
-        let (time_us, params) = (self.get_time_us(), json!(method));
-        let request = encode_request(M::NAME, &params);
-        let method = M::NAME.to_owned();
-        self.record_entry(Entry::SocketOpened { connection, validator, time_us, method, params }).await;
-        let deadline = tokio::time::Instant::now() + lifetime;
-        let exchange = async {
-            let opening = open_socket(&self.addresses[validator], request);
-            let mut socket = timeout(CONNECT_TIMEOUT, opening).await.context("handshake timeout")??;
-            loop {
-                let frame =
-                    tokio::time::timeout_at(deadline, socket.next()).await.context("lifetime ended")?;
-                let Message::Text(text) = frame.context("closed by the server")?? else { continue };
-                let (time_us, message) = (self.get_time_us(), parse_body(text.as_bytes()));
-                let should_continue = handle_message(&message);
-                self.record_entry(Entry::SocketMessage { connection, time_us, message }).await;
-                if !should_continue {
-                    return anyhow::Ok(());
-                }
-            }
-        };
-        let cause = exchange.await.map_or_else(|error| format!("{error:#}"), |()| "completed".into());
-        self.record_entry(Entry::SocketClosed { connection, time_us: self.get_time_us(), cause }).await;
-    }
 }
 
-fn encode_request(method: &str, params: &Value) -> String {
-    json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params }).to_string()
+pub fn build_read_params(method: &impl ReadMethod, options: ReadOptions) -> Value {
+    let (mut params, options) = (json!(method), json!(options));
+    for (name, value) in options.as_object().into_iter().flatten() {
+        params[name] = value.clone();
+    }
+    params
+}
+
+pub fn encode_request(id: u64, method: &str, params: &Value) -> String {
+    json!({ "jsonrpc": "2.0", "id": id, "method": method, "params": params }).to_string()
 }
 
 /// Keeps a body that is not JSON as a string, which the schema check then reports.
-fn parse_body(bytes: &[u8]) -> Value {
+pub fn parse_body(bytes: &[u8]) -> Value {
     serde_json::from_slice(bytes).unwrap_or_else(|_| String::from_utf8_lossy(bytes).into())
 }
 
@@ -192,7 +189,7 @@ fn parse_reply<M: Method>(reply: &Reply) -> anyhow::Result<Response<M::Output>> 
     }
 }
 
-async fn connect_stream(address: &str) -> anyhow::Result<TcpStream> {
+pub async fn connect_stream(address: &str) -> anyhow::Result<TcpStream> {
     let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.context("connect timeout")??;
     stream.set_nodelay(true)?;
     Ok(stream)
@@ -214,9 +211,17 @@ async fn post_request(address: &str, body: String) -> anyhow::Result<Value> {
     tokio::join!(exchange, connection).0
 }
 
-async fn open_socket(address: &str, request: String) -> anyhow::Result<WebSocketStream<TcpStream>> {
-    let stream = connect_stream(address).await?;
-    let (mut socket, _) = tokio_tungstenite::client_async(format!("ws://{address}/"), stream).await?;
-    socket.send(Message::text(request)).await?;
-    Ok(socket)
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::read_history;
+
+    #[test]
+    fn the_read_timeout_exceeds_the_servers_waits_on_a_chain_with_long_slots() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/history-v1.jsonl.gz");
+        let genesis = read_history(path.as_ref()).unwrap().0.genesis.genesis;
+        let transport = Transport::new(Vec::new());
+        transport.set_read_timeout(&Genesis { slot_duration_ms: 500, window_timeout_ms: 4_000, ..genesis });
+        assert_eq!(transport.get_read_timeout(), Duration::from_secs(48 + 20 + 10));
+    }
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use mesa_api::encoding::Base64;
-use mesa_api::methods::{StreamTransactions, Submit};
-use mesa_api::{Commitment, ServerMessage, TransactionStatus};
+use mesa_api::methods::{GetNonces, StreamTransactions, Submit};
+use mesa_api::{Commitment, ReadOptions, ServerMessage, TransactionStatus};
 use mesa_types::{Envelope, Instruction, ShortList, Slot, TransactionBody};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -15,6 +15,7 @@ use super::instructions::InstructionGenerator;
 use super::sender::{
     RETRY_INTERVAL, SignedTransaction, list_encodings, submit_and_wait, wait_for_final_status,
 };
+use super::socket::SocketRead;
 use crate::history::Defect;
 
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -39,12 +40,13 @@ impl<'a> Writer<'a> {
     pub async fn run_rounds(&mut self) {
         while self.session.is_running() {
             let transactions = match self.rng.random_range(0..100) {
-                0..30 => self.sign_batch(1, DEFAULT_EXPIRY_SLOT_COUNT).await,
-                30..45 => self.submit_duplicates().await,
-                45..60 => self.submit_conflicts().await,
-                60..70 => self.submit_in_reverse_order().await,
-                70..80 => self.submit_with_short_expiry().await,
-                80..90 => self.stream_batch().await,
+                0..15 => self.sign_batch(1, DEFAULT_EXPIRY_SLOT_COUNT).await,
+                15..30 => self.submit_duplicates().await,
+                30..45 => self.submit_conflicts().await,
+                45..55 => self.submit_in_reverse_order().await,
+                55..65 => self.submit_with_short_expiry().await,
+                65..80 => self.stream_batch().await,
+                80..90 => self.stream_with_competitors().await,
                 90..95 => self.submit_defective().await,
                 _ => self.retry_old_transaction().await,
             };
@@ -60,8 +62,10 @@ impl<'a> Writer<'a> {
         self.submit_defective().await;
         let transactions = self.submit_conflicts().await;
         self.resolve_transactions(transactions.clone(), Commitment::Confirmed).await;
-        while !self.stream_transactions(list_encodings(&transactions)).await {
-            tokio::time::sleep(RETRY_INTERVAL).await;
+        for early_outcomes in [false, true] {
+            while !self.run_stream(list_encodings(&transactions), early_outcomes).await {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
         }
         self.resolve_transactions(transactions, Commitment::Finalized).await;
     }
@@ -152,29 +156,58 @@ impl<'a> Writer<'a> {
         let old_transactions = self.session.sample_transactions(&mut self.rng, 1);
         let expiry_slot_count = if self.rng.random_ratio(1, 5) { 3 } else { DEFAULT_EXPIRY_SLOT_COUNT };
         let transactions = self.sign_batch(3, expiry_slot_count).await;
-        self.stream_transactions(list_encodings(old_transactions.iter().chain(&transactions))).await;
+        let early_outcomes = self.rng.random();
+        self.run_stream(list_encodings(old_transactions.iter().chain(&transactions)), early_outcomes).await;
         transactions
     }
 
-    /// Streams `transactions` once, and sometimes waits for `finalized`. Returns whether an outcome arrived.
-    async fn stream_transactions(&mut self, transactions: Vec<Base64>) -> bool {
+    /// Streams the first and the last of four nonces. Another validator gets a competitor for the first and, once that
+    /// has ended, the two between. The stream thus reports several blocks, and transactions that are superseded.
+    async fn stream_with_competitors(&mut self) -> Vec<SignedTransaction> {
+        let mut transactions = self.sign_batch(4, DEFAULT_EXPIRY_SLOT_COUNT).await;
+        let envelope = self.build_envelope(transactions[0].key.nonce, DEFAULT_EXPIRY_SLOT_COUNT);
+        let body = self.generator.draw_unique_transfer(envelope);
+        let competitor = self.session.sign_transaction(&body, None).await;
+        let (transport, validator) = (&self.session.transport, self.select_validator());
+        let submissions = async {
+            for batch in [list_encodings([&competitor]), list_encodings(&transactions[1..3])] {
+                submit_and_wait(transport, validator, batch, Commitment::Confirmed).await;
+            }
+        };
+        let (encodings, early_outcomes) =
+            (list_encodings([&transactions[0], &transactions[3]]), self.rng.random());
+        tokio::join!(self.run_stream(encodings, early_outcomes), submissions);
+        transactions.insert(1, competitor);
+        transactions
+    }
+
+    /// Streams `transactions` once, and sometimes waits for `finalized`. After each notification, it reads the
+    /// validator's own state on the same connection. Returns whether an outcome arrived.
+    async fn run_stream(&mut self, transactions: Vec<Base64>, early_outcomes: bool) -> bool {
         let method = StreamTransactions {
             first_sequence: self.rng.random_range(0..1_000),
             transactions,
-            early_outcomes: self.rng.random(),
+            early_outcomes,
         };
         let (validator, commitment) = (self.select_validator(), self.draw_commitment());
         let (mut unreported_count, mut outcome_height, mut finalized_height) =
             (method.transactions.len(), 0, 0);
-        let handle_message = |message: &serde_json::Value| {
+        let wallets = vec![self.session.setup.wallets[self.wallet_index].id];
+        let build_read = |min_context_slot| {
+            let options = ReadOptions { commitment: Commitment::Confirmed, min_context_slot };
+            SocketRead::new(&GetNonces { wallets: wallets.clone() }, options)
+        };
+        let handle_message = |message: &serde_json::Value, reads: &mut Vec<SocketRead>| {
             let reported_count = match ServerMessage::deserialize(message) {
                 Ok(ServerMessage::Outcomes(outcomes)) => {
                     outcome_height = outcome_height.max(outcomes.height);
+                    reads.extend([None, Some(outcomes.slot)].map(build_read));
                     outcomes.sequences.len() + outcomes.superseded.len() + outcomes.expired.len()
                 }
                 Ok(ServerMessage::Refusals(refusals)) => refusals.sequences.len(),
                 Ok(ServerMessage::Finalized(watermark)) => {
                     finalized_height = watermark.height;
+                    reads.push(build_read(None));
                     0
                 }
                 _ => 0,

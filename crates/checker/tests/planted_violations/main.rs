@@ -1,109 +1,18 @@
 //! Plants one violation at a time in the recorded history of a real cluster, and expects its check to fail.
 
+mod editing;
+
 use std::path::Path;
 
-use mesa_checker::history::{Entry, Header, HistoryWriter, Reply, read_history};
-use mesa_checker::{Report, check_entries, check_history};
+use mesa_checker::check_history;
+use mesa_checker::history::{Entry, Header, HistoryWriter, Reply};
 use mesa_types::Transaction;
 use serde_json::{Value, json};
 
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/history-v1.jsonl.gz");
-
-struct History {
-    header: Header,
-    entries: Vec<Entry>,
-}
-
-impl History {
-    fn load() -> Self {
-        let (header, entries) = read_history(Path::new(FIXTURE_PATH)).unwrap();
-        Self { header, entries: entries.collect::<Result<_, _>>().unwrap() }
-    }
-
-    fn check_history(self) -> Report {
-        check_entries(self.header, self.entries.into_iter().map(Ok)).unwrap()
-    }
-
-    /// Iterates over the parameters and results of the successful calls of `name`, the newest first.
-    fn iter_results(&mut self, name: &str) -> impl Iterator<Item = (&mut Value, &mut Value)> {
-        self.entries.iter_mut().rev().filter_map(move |entry| match entry {
-            Entry::Call { method, params, reply: Reply::Body(body), .. } if method == name => {
-                Some((params, body.get_mut("result")?))
-            }
-            _ => None,
-        })
-    }
-
-    /// Returns the newest value of the method `name` that satisfies `condition`.
-    fn find_value(&mut self, name: &str, condition: impl Fn(&Value) -> bool) -> &mut Value {
-        self.iter_results(name)
-            .map(|(_, result)| &mut result["value"])
-            .find(|value| condition(value))
-            .unwrap()
-    }
-
-    /// Returns the newest result of `submitAndWait` with this `status`.
-    fn find_submission(&mut self, status: &str) -> &mut Value {
-        &mut self.find_value("submitAndWait", |results| results[0]["status"] == status)[0]
-    }
-
-    /// Returns the index of the first WebSocket message whose `params` satisfy `condition`.
-    fn find_message_index(&self, condition: impl Fn(&Value) -> bool) -> usize {
-        let is_match = |entry: &Entry| matches!(entry, Entry::SocketMessage { message, .. } if condition(&message["params"]));
-        self.entries.iter().position(is_match).unwrap()
-    }
-
-    fn find_message(&mut self, condition: impl Fn(&Value) -> bool) -> &mut Value {
-        let index = self.find_message_index(condition);
-        let Entry::SocketMessage { message, .. } = &mut self.entries[index] else { unreachable!() };
-        &mut message["params"]
-    }
-
-    fn find_update(&mut self, update_type: &str) -> &mut Value {
-        &mut self.find_message(|params| params["update"]["type"] == update_type)["update"]
-    }
-
-    /// Returns the statuses of the final audit's last call.
-    fn get_audit_statuses(&mut self) -> &mut Vec<Value> {
-        self.find_value("getTransactionStatuses", |_| true).as_array_mut().unwrap()
-    }
-
-    fn find_audit_record(&mut self, condition: impl Fn(&Value) -> bool) -> &mut Value {
-        let mut statuses = self.get_audit_statuses().iter_mut();
-        statuses.find(|status| status["status"] == "executed" && condition(status)).unwrap()
-    }
-
-    fn find_audit_index(&self) -> usize {
-        self.entries.iter().position(|entry| matches!(entry, Entry::AuditStarted { .. })).unwrap()
-    }
-}
-
-/// Adds `addend` to a number or to a decimal string.
-fn add_to_number(value: &mut Value, addend: i64) {
-    *value = match value.as_str() {
-        Some(text) => json!((text.parse::<i64>().unwrap() + addend).to_string()),
-        None => json!(value.as_i64().unwrap() + addend),
-    };
-}
-
-/// Changes one character of a hexadecimal or base64 string.
-fn corrupt_text(value: &mut Value) {
-    let mut text = value.as_str().unwrap().to_owned();
-    text.replace_range(20..21, if &text[20..21] == "0" { "1" } else { "0" });
-    *value = text.into();
-}
-
-fn build_refusal(name: &str, code: i32) -> Value {
-    json!({ "code": code, "message": "", "data": { "name": name } })
-}
-
-fn is_nonempty(list: &Value) -> bool {
-    list.as_array().is_some_and(|items| !items.is_empty())
-}
-
-fn list_failed_checks(report: &Report) -> Vec<&'static str> {
-    report.checks.iter().filter(|check| check.violation_count > 0).map(|check| check.name).collect()
-}
+use self::editing::{
+    FIXTURE_PATH, History, VERSION_1_FIXTURE_PATH, add_to_number, build_refusal, corrupt_text, has_codes,
+    is_nonempty, list_failed_checks, move_first_sequence,
+};
 
 macro_rules! define_violation_tests {
     ($($check:ident: { $($test:ident => $plant:expr,)+ })+) => {
@@ -147,6 +56,17 @@ define_violation_tests! {
                 corrupt_text(&mut result["value"]["parentId"]);
             }
         },
+    }
+    commitment_depth: {
+        finalized_before_its_descendants_exist => |history| {
+            let is_confirmed = |params: &Value| params["update"]["type"] == "block" && params["context"]["commitment"] == "confirmed";
+            for entry in &mut history.entries {
+                if let Entry::SocketMessage { message, .. } = entry && is_confirmed(&message["params"]) {
+                    message["params"]["context"]["commitment"] = json!("finalized");
+                }
+            }
+        },
+        confirmed_before_it_exists => |history| add_to_number(&mut history.find_outcomes(true, "codes")["height"], 100),
     }
     serial_execution: {
         wrong_balance_in_receipt => |history| {
@@ -206,9 +126,14 @@ define_violation_tests! {
             (*invoked_us, *completed_us) = (*invoked_us + 1_000_000_000, *completed_us + 1_000_000_000);
             history.entries.push(early_read);
         },
+        stale_proof_in_a_recent_context => |history| _ = history.plant_stale_proof(),
     }
     read_context: {
         slot_below_minimum => |history| history.iter_results("getBalances").next().unwrap().0["minContextSlot"] = json!(1u64 << 40),
+        proof_below_minimum => |history| {
+            let (params, result) = history.plant_stale_proof();
+            params["minContextSlot"] = result["context"]["slot"].clone();
+        },
         lower_commitment => |history| history.iter_results("getBalances").next().unwrap().1["context"]["commitment"] = json!("confirmed"),
     }
     snapshot_reads: {
@@ -219,11 +144,20 @@ define_violation_tests! {
         },
         wrong_balance => |history| add_to_number(&mut history.find_value("getBalance", |_| true)["held"], 1),
         missing_trade_key => |history| history.find_value("getWallet", |wallet| wallet["tradeKey"].is_string())["tradeKey"] = Value::Null,
+        wrong_supply => |history| {
+            let assets = history.find_value("getAssets", |_| true).as_array_mut().unwrap();
+            add_to_number(&mut assets.last_mut().unwrap()["supply"], 1);
+        },
+        missing_market => |history| drop(history.find_value("getMarkets", |_| true).as_array_mut().unwrap().pop()),
         wrong_nonce => |history| add_to_number(&mut history.find_value("getNonces", |_| true)[0], 1),
         wrong_wallet => |history| add_to_number(&mut history.find_value("getWallet", |_| true)["nonce"], 1),
         missing_price_level => |history| history.find_value("getBook", |book| is_nonempty(&book["bids"]))["bids"] = json!([]),
         wrong_seat => |history| add_to_number(&mut history.find_value("getOrders", Value::is_object)["baseFree"], 1),
-        missing_hold => |history| history.find_value("getHolds", |page| is_nonempty(&page["items"]))["items"] = json!([]),
+        missing_hold => |history| {
+            // Only this recording has a read of a live hold.
+            *history = History::load_file(VERSION_1_FIXTURE_PATH);
+            history.find_value("getHolds", |page| is_nonempty(&page["items"]))["items"] = json!([]);
+        },
     }
     transaction_lookups: {
         missing_transaction => |history| *history.find_value("getTransaction", Value::is_object) = Value::Null,
@@ -236,6 +170,10 @@ define_violation_tests! {
     }
     history_pages: {
         missing_record => |history| drop(history.find_value("getHistory", |_| true)["items"].as_array_mut().unwrap().remove(1)),
+        cursor_that_does_not_advance => |history| {
+            let (params, result) = history.iter_results("getHistory").find(|(params, _)| params["cursor"].is_string()).unwrap();
+            result["value"] = json!({ "items": [], "nextCursor": params["cursor"] });
+        },
     }
     proofs: {
         wrong_account_record => |history| corrupt_text(&mut history.find_value("getAccountProof", |_| true)["record"]),
@@ -255,13 +193,23 @@ define_violation_tests! {
         wrong_book_delta => |history| add_to_number(&mut history.find_update("book_delta")["changes"][0]["added"], 1),
     }
     stream_outcomes: {
-        wrong_code => |history| add_to_number(&mut history.find_message(|params| is_nonempty(&params["codes"]))["codes"][0], 1),
-        repeated_outcome => |history| {
-            let index = history.find_message_index(|params| is_nonempty(&params["codes"]));
-            history.entries.insert(index, history.entries[index].clone());
+        wrong_code => |history| add_to_number(&mut history.find_outcomes(false, "codes")["codes"][0], 1),
+        repeated_outcome => |history| history.repeat_outcomes(false),
+        executed_transaction_reported_as_expired => |history| move_first_sequence(history.find_outcomes(false, "codes"), "expired"),
+        superseded_transaction_reported_as_expired => |history| {
+            let params = history.find_outcomes(false, "superseded").as_object_mut().unwrap();
+            let sequences = params.remove("superseded").unwrap();
+            params.insert("expired".into(), sequences);
+        },
+        valid_signature_refused => |history| {
+            let index = history.find_stream(false, 1, has_codes).1[0];
+            let params = json!({ "sequences": history.get_params(index)["sequences"], "error": build_refusal("invalid_signature", 1001) });
+            let Entry::SocketMessage { message, .. } = &mut history.entries[index] else { unreachable!() };
+            (message["method"], message["params"]) = (json!("refusals"), params);
         },
     }
     valid_responses: {
+        finalized_above_confirmed => |history| add_to_number(&mut history.find_value("getStatus", |_| true)["finalizedHeight"], 1_000),
         amount_as_number => |history| history.find_value("getBalances", |_| true)[0]["balance"] = json!(1),
         valid_signature_refused => |history| {
             let result = history.find_submission("executed");
@@ -275,6 +223,40 @@ define_violation_tests! {
             history.entries.extend(audit.into_iter().filter(is_kept));
         },
     }
+    early_outcomes: {
+        wrong_code => |history| add_to_number(&mut history.find_outcomes(true, "codes")["codes"][0], 1),
+        wrong_entry_index => |history| add_to_number(&mut history.find_outcomes(true, "codes")["entryIndexes"][0], 1),
+        repeated_after_own_execution => |history| history.repeat_outcomes(true),
+        executed_transaction_reported_as_superseded => |history| move_first_sequence(history.find_outcomes(true, "codes"), "superseded"),
+        superseded_before_its_nonce_is_consumed => |history| {
+            let height = history.header.initial_height;
+            history.find_outcomes(true, "superseded")["height"] = json!(height);
+        },
+    }
+    stream_order: {
+        unrequested_early_outcome => |history| history.rewind_stream_reads(false, false),
+        early_finalized_notification => |history| history.rewind_stream_reads(true, true),
+        blocks_out_of_order => |history| history.reverse_outcomes(false),
+        two_notifications_for_a_block => |history| history.split_outcomes(false, &[&[0], &[1, 2]]),
+        three_early_notifications_for_a_block => |history| history.split_outcomes(true, &[&[0], &[1], &[2]]),
+    }
+}
+
+#[test]
+fn early_outcomes_may_be_reordered_split_and_ahead_of_the_state() {
+    let recorded_count = History::load().check_history().early_notification_count;
+    let mut history = History::load();
+    history.split_outcomes(true, &[&[0], &[1, 2]]);
+    history.reverse_outcomes(true);
+    history.rewind_stream_reads(true, false);
+    let report = history.check_history();
+    assert!(report.passed && report.early_notification_count > recorded_count, "{report}");
+}
+
+#[test]
+fn a_history_of_version_1_passes_without_the_later_checks() {
+    let report = check_history(Path::new(VERSION_1_FIXTURE_PATH)).unwrap();
+    assert!(report.passed && report.checks.iter().all(|check| check.name != "early_outcomes"), "{report}");
 }
 
 #[test]
@@ -299,8 +281,8 @@ fn a_check_without_observations_fails_the_report() {
 #[test]
 fn an_unknown_version_is_refused() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let header = Header { promise_history_version: 2, ..History::load().header };
+    let header = Header { promise_history_version: 3, ..History::load().header };
     HistoryWriter::new(file.reopen().unwrap(), &header).unwrap().finish_history().unwrap();
     let error = format!("{:#}", check_history(file.path()).unwrap_err());
-    assert!(error.ends_with("line 1: promise_history_version is 2, expected 1"), "{error}");
+    assert!(error.ends_with("line 1: promise_history_version is 3, expected 1 to 2"), "{error}");
 }
