@@ -77,16 +77,41 @@ Each change was timed alone at 1,024, alternating with its baseline in 9 runs of
 | 2 or 4 interleaved square roots instead of 3 | 1.74 | 1.67, 1.72 | Within the noise; 3 stays. |
 | No 8-bit windows, so that buckets nearly fit L1 | 1.62 | 1.82 | 8-bit windows stay. |
 
-- **Key cache** (`experiments/ed25519-key-cache`), on 204,800 Zipf signatures. Medians of three runs at 1,024: 2.24, 2.16 and
+- **Key cache** (a first version: 16,384 points per thread, always replaced), on 204,800 Zipf signatures. Medians of three runs at 1,024: 2.24, 2.16 and
   2.27 without it; 2.21, 2.18 and 1.64 with it. At 256: 3.00, 2.69, 2.62 against 2.96, 2.78, 2.54. Five of six pairs are
-  within 4%. A hit can save only one square root, and the hottest keys are already merged within a batch. Not used.
+  within 4%. A hit can save only one square root, and the hottest keys are already merged within a batch. A later design is below.
 - **One signature in eight lanes** took 60 us against zebra's 53, so single signatures go to zebra.
 - **Wrong guess.** Counting operations predicted 1.2 us at 1,024 and 3 us per lane. The clock is nearer 3 GHz than 4, and
   transpositions and carries overlap with multiplications less than assumed.
 
 The AVX-512 code is new and has had no external review. Its safeguards are the second verifier and the tests.
 
+## Repeated keys
+
+Signatures were still the largest cost on 40 machines, and a key costs twice as much as an R: a square root and four additions. These figures use the
+reference mix's own signatures, in one process that alternates the variants on groups of 8,000. They are medians of the ratio of CPU times, which resolves
+differences that the table above could not. The VM was shared; the baseline took 1.26 us at 2,000 and 1.38 at 1,000.
+
+| Batch | No cache | Cache | Sorted by key | Both |
+| --- | --- | --- | --- | --- |
+| 400, relative to 1,000 | 1.162 | 1.084 | | |
+| 1,000 | 1 | 0.933 | 0.921 | 0.889 |
+| 2,000 | 1 | 0.936 | | 0.912 |
+| 4,000, relative to 2,000 | 0.969 | 0.926 | | |
+| 8,000, relative to 2,000 | 0.914 | 0.901 | | |
+
+- **The cache is used.** It is shared, has 262,144 entries of one cache line, and keeps a frequent key through three misses. It stores the result of the
+  exponentiation, not the point, so the curve equation that decoding checks anyway validates each hit. That makes locks unnecessary, and a collision harmless.
+  Uniform traffic was not measured; it pays a cache miss per key.
+- **Sorting a block's signatures by key is not used.** With the cache it gains 2 to 5%, without counting the sort, and it needs a barrier between decoding and verification.
+- **Batches stop at 2,048**, because larger ones gain 1 to 4% and lengthen the stage.
+- **Sorted buckets** (`experiments/ed25519-sorted-buckets.patch`) keep one accumulator per lane in registers and gather the points instead of the buckets. That removes two
+  thirds of the transpositions and half of the bucket sums. It was slower on each of three cores, which both builds shared: 1.35, 1.61 and 1.95 us against 1.21, 1.36 and 1.72 at 2,000.
+  The addition loop still has about 1,100 instructions, and the counting sort costs 9%.
+
 ## Tests
+
+The tests of the AVX-512 code print a notice and pass on a CPU without IFMA.
 
 `crates/crypto/tests/data/ed25519-edge-cases.txt` has 613 signatures whose verdicts follow from their construction: all
 14 x 14 small-order encodings, mixed-order points, non-canonical y, s + kL, off-curve points, bit flips and cancelling

@@ -147,7 +147,7 @@ pub(crate) fn estimate_total_duration_ns(entries: &[Entry]) -> u64 {
     entries.iter().map(|entry| u64::from(estimate_duration_ns(entry))).sum()
 }
 
-/// Estimates the serial execution time of `entry`. The figures come from the executor benchmark.
+/// Estimates the serial execution time of `entry`. It is never 0. The figures come from the executor benchmark.
 fn estimate_duration_ns(entry: &Entry) -> u32 {
     let Some(transaction) = entry.as_transaction() else { return 20 };
     match &transaction.body.instruction {
@@ -155,5 +155,43 @@ fn estimate_duration_ns(entry: &Entry) -> u32 {
         Instruction::PlaceOrder { .. } | Instruction::CancelOrder { .. } => 600,
         Instruction::ReplaceQuotes { quotes, .. } => 300 + 450 * quotes.len() as u32,
         _ => 150,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_types::transaction::Authorization;
+    use mesa_types::{
+        AccountId, Envelope, MarketId, Quote, ShortList, Side, Slot, Transaction, TransactionBody,
+        TransactionId, WalletId,
+    };
+
+    use super::*;
+
+    /// Returns whether `Auto` plans and whether it schedules, on four threads, replacements in 12 markets by
+    /// `maker_count` makers in turn.
+    fn decide_schedule(entry_count: u32, maker_count: u32) -> (bool, bool) {
+        let entries = Vec::from_iter((0..entry_count).map(|index| {
+            let (wallet, fee_account) = (WalletId(index % maker_count), AccountId(index % maker_count));
+            let envelope = Envelope { wallet, nonce: 0, expiry_slot: Slot(0), fee: 0, fee_account };
+            let quote = Quote { client_order_id: 0, side: Side::Buy, price: 1, quantity: 1 };
+            let quotes = ShortList::try_from_iter([quote; 6]).unwrap();
+            let instruction = Instruction::ReplaceQuotes { market: MarketId(index % 12), quotes };
+            let mut bytes = TransactionBody::new(envelope, ShortList::default(), instruction).encode();
+            bytes.resize(bytes.len() + size_of::<Authorization>(), 0);
+            Entry::new(TransactionId::ZERO, Transaction::decode(&bytes).unwrap())
+        }));
+        rayon::ThreadPoolBuilder::new().num_threads(4).build().unwrap().install(|| {
+            let serial_ns = estimate_total_duration_ns(&entries);
+            let is_planned = Strategy::Auto.requires_planning(&entries, entries.len(), serial_ns);
+            (is_planned, Schedule::new(&entries, Strategy::Auto).is_some())
+        })
+    }
+
+    #[test]
+    fn auto_schedules_only_large_blocks_in_markets_that_share_no_maker() {
+        assert_eq!(decide_schedule(8_000, 36), (true, true));
+        assert_eq!(decide_schedule(8_000, 37), (false, false));
+        assert_eq!(decide_schedule(300, 36), (false, false));
     }
 }
