@@ -100,6 +100,7 @@ does not wait for the running blocks.
 | Check | Result |
 | --- | --- |
 | Soak at f8ceb24: random histories with forks and restarts | 1,001,181,074 entries, 435M of them applied, no difference. Signatures were simulated except in one history of 1,024. Threading and thresholds changed afterwards; the programs did not |
+| The same soak at 87f4035, after the speed work on both executors | 20,975,515 entries, 9.0M of them applied, no difference |
 | libFuzzer, 35 minutes per target, with debug assertions and no sanitizer | 8.8M inputs to `entries` and 530,000 to `histories`: no difference, no panic |
 | 4 validators at 80,000 tx/s, a race on all of them every 10M transactions, two runs of 630 s | 100,828,172 submitted and finalized, 10 vetoes, no violation. The longest gap between confirmations was 593 and 419 ms, so one run missed the 500 ms aim. The 32 cores (no AVX-512) were over 80% busy, with a median latency of 493 and 320 ms, and the gap is the run's longest, whatever its cause. At 5,000 tx/s it was 36 ms |
 | 40 validators on one machine, 100 ms slots, 300 tx/s, one run per fault | Each of the eight persistent faults halted all 40 with no violation. A race and a transient stale read resumed within 109 and 127 ms. 13 false vetoes or wrong hashes stopped nothing, and one faulty validator halted alone. Without the gate, the checker reported a wrong finalized result |
