@@ -97,6 +97,8 @@ pub struct Config {
     pub skips_silent_leaders: bool,
     /// Lengthens the slot after a block in proportion to its payload, to double at this many bytes. `None` fixes it.
     pub slot_doubling_bytes: Option<NonZeroU32>,
+    /// The payload length from which a block's ACKs and votes go through collectors. It needs a full mesh.
+    pub collected_block_bytes: Option<usize>,
     /// The lag, in blocks, above which the core asks for a snapshot.
     pub snapshot_lag_blocks: u64,
     /// The minimum interval between frames that are sent only for read barriers.
@@ -120,6 +122,7 @@ impl Config {
             repair_peers: protocol.stakes.iter_validators().filter(|peer| *peer != validator).collect(),
             skips_silent_leaders: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
             restart_peers: None,
+            collected_block_bytes: None,
             slot_doubling_bytes: None,
             snapshot_lag_blocks: 15_000,
             read_round_interval: protocol.slot_duration / 4,

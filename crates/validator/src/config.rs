@@ -54,6 +54,8 @@ pub struct Tuning {
     pub block_cost_target: u64,
     /// Lengthens the slot after a block in proportion to its payload, to double at this many bytes. 0 fixes it.
     pub slot_doubling_bytes: u32,
+    /// The payload length from which a block's ACKs and votes go through collectors, in a mesh of 16 or more.
+    pub collected_block_bytes: usize,
     /// A snapshot is written after this many transactions.
     pub snapshot_interval_transactions: u64,
     /// A snapshot is written after this many blocks, however few transactions they hold.
@@ -79,6 +81,7 @@ impl Default for Tuning {
             shared_read_interval_us: None,
             finalizes_early: true,
             block_cost_target: 3_500_000,
+            collected_block_bytes: 256 << 10,
             slot_doubling_bytes: 0,
             snapshot_interval_transactions: 1_000_000,
             snapshot_interval_blocks: 30_000,

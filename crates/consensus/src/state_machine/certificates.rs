@@ -63,14 +63,18 @@ impl Core {
     pub(super) fn handle_ack(&mut self, from: ValidatorId, signed: Signed<Ack>) {
         let ack = signed.statement;
         if let Some(quorum) = self.acks.collect_quorum(from, signed) {
-            self.record_certificate(Arc::new(BlockCertificate::Acks(ack, quorum)));
+            let certificate = Arc::new(BlockCertificate::Acks(ack, quorum));
+            self.publish_collected(&certificate);
+            self.record_certificate(certificate);
         }
     }
 
     pub(super) fn handle_vote(&mut self, from: ValidatorId, signed: Signed<Vote>) {
         let vote = signed.statement;
         if let Some(signature) = self.votes.collect_quorum(from, signed) {
-            self.record_confirmation(Confirmation { vote, signature });
+            let confirmation = Confirmation { vote, signature };
+            self.publish_collected(&Arc::new(BlockCertificate::Votes(confirmation.clone())));
+            self.record_confirmation(confirmation);
         }
         let local_hash = self.tree.get(vote.block_id).and_then(|node| node.result_hash);
         if local_hash.is_some_and(|local_hash| local_hash != vote.result_hash) {

@@ -53,6 +53,7 @@ impl Core {
             self.disputes.awaits_replay = false;
             self.outbox.request_persist();
             self.outbox.push(Output::Halted(reason));
+            self.broadcast_collected_votes();
             self.needs_advance = true;
         }
     }

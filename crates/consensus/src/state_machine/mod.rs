@@ -3,6 +3,7 @@
 mod blocks;
 mod catch_up;
 mod certificates;
+mod collectors;
 mod execution;
 #[cfg(feature = "fault-injection")]
 mod fingerprint;

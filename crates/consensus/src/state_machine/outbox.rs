@@ -115,14 +115,12 @@ impl Core {
     fn release_output(&mut self, item: Held) {
         match item {
             Held::Message(message) => {
-                self.outbox.broadcast_message(Some(message.clone()));
-                self.piggyback_read_messages();
+                self.send_signed(&message);
                 self.handle_message(self.config.validator, message);
             }
             Held::Vote(message, root_height) => {
                 // A round that starts in the vote's own frame need not wait for the vote's root.
-                self.outbox.broadcast_message(Some(message.clone()));
-                self.piggyback_read_messages();
+                self.send_signed(&message);
                 self.voting.voted_root_height = self.voting.voted_root_height.max(Some(root_height));
                 self.handle_message(self.config.validator, message);
             }

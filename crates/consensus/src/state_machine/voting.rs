@@ -10,7 +10,7 @@ use super::outbox::Held;
 use crate::faults::SafetyRule;
 use crate::message::Message;
 use crate::safety_state::SafetyState;
-use crate::statement::Ack;
+use crate::statement::{Ack, Signed};
 use crate::tree::Node;
 use crate::window::{get_first_slot, get_next_slot, get_window, is_first_slot};
 
@@ -22,6 +22,8 @@ pub(super) struct Voting {
     pub last_voted_slot: Option<Slot>,
     /// At least the height of the root of every vote that we sent. `None` from a disk loss until the next vote.
     pub voted_root_height: Option<u64>,
+    /// The votes that went only to collectors, until their blocks are confirmed with our result.
+    pub collected_votes: Vec<Signed<Vote>>,
     /// When to resend the ACK of R4.
     pub restart_ack_due_at: Duration,
 }
@@ -34,6 +36,7 @@ impl Voting {
             votable: BTreeMap::new(),
             last_voted_slot: None,
             voted_root_height,
+            collected_votes: Vec::new(),
             restart_ack_due_at: Duration::ZERO,
         }
     }
