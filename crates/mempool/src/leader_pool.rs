@@ -46,6 +46,12 @@ struct OriginQueue {
 }
 
 impl OriginQueue {
+    /// Lists the senders of the entries in the next turn.
+    fn list_next_senders(&self) -> impl Iterator<Item = WalletId> {
+        let entries = self.batches.iter().flat_map(|(_, frames)| Entries::new(frames));
+        entries.take(TRANSACTIONS_PER_TURN).filter_map(Envelope::peek).map(|envelope| envelope.wallet)
+    }
+
     /// Passes the entries that were forwarded for `window` or an earlier one to `consume`, with their batch,
     /// and removes them. Returns `true` if `consume` declined one, which stays queued.
     fn consume_while(&mut self, window: u64, mut consume: impl FnMut(&Bytes, &[u8]) -> bool) -> bool {
@@ -184,6 +190,7 @@ impl LeaderPool {
         while !packer.is_full()
             && let Some((origin, queue)) = turns.pop_front()
         {
+            queue.list_next_senders().for_each(|wallet| wallets.preload_wallet(wallet));
             let mut turn = 0..TRANSACTIONS_PER_TURN;
             let has_more = queue.consume_while(slot.0 / Slot::PER_WINDOW, |frames, entry| {
                 let has_room = turn.next().is_some() && !packer.is_full();

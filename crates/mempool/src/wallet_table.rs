@@ -33,6 +33,11 @@ impl WalletTable {
         self.rows[wallet.to_index()] = Row { nonce: record.nonce, key_fingerprints };
     }
 
+    /// Reads the row of `wallet` into the cache. Consecutive calls overlap their misses, which packing itself cannot.
+    pub(crate) fn preload_wallet(&self, wallet: WalletId) {
+        std::hint::black_box(self.get_nonce(wallet));
+    }
+
     pub(crate) fn get_nonce(&self, wallet: WalletId) -> Option<u64> {
         self.rows.get(wallet.to_index()).map(|row| row.nonce)
     }
