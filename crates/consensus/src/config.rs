@@ -1,6 +1,7 @@
 //! The core's parameters, and what it restores from disk.
 
 use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,9 @@ pub const MAX_FULL_MESH_VALIDATORS: usize = 64;
 /// Five times the CPU time of a message. From about 35 validators on, reads then add almost no frame to the ACKs and
 /// votes. A shorter interval congested 40 machines, and made writes and reads slower (`journal/finalized-reads.md`).
 const SHARED_READ_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(300);
+
+/// In a smaller network, collectors save too few messages to be worth their hop.
+const COLLECTING_VALIDATOR_COUNTS: RangeInclusive<usize> = 16..=MAX_FULL_MESH_VALIDATORS;
 
 /// What all validators of a network derive from its genesis.
 #[derive(Clone, Debug)]
@@ -97,8 +101,8 @@ pub struct Config {
     pub skips_silent_leaders: bool,
     /// Lengthens the slot after a block in proportion to its payload, to double at this many bytes. `None` fixes it.
     pub slot_doubling_bytes: Option<NonZeroU32>,
-    /// The payload length from which a block's ACKs and votes go through collectors. It needs a full mesh.
-    pub collected_block_bytes: Option<usize>,
+    /// Whether most ACKs and votes go through collectors instead of to everyone. It needs a full mesh.
+    pub uses_collectors: bool,
     /// The lag, in blocks, above which the core asks for a snapshot.
     pub snapshot_lag_blocks: u64,
     /// The minimum interval between frames that are sent only for read barriers.
@@ -122,7 +126,7 @@ impl Config {
             repair_peers: protocol.stakes.iter_validators().filter(|peer| *peer != validator).collect(),
             skips_silent_leaders: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
             restart_peers: None,
-            collected_block_bytes: None,
+            uses_collectors: COLLECTING_VALIDATOR_COUNTS.contains(&protocol.stakes.get_validator_count()),
             slot_doubling_bytes: None,
             snapshot_lag_blocks: 15_000,
             read_round_interval: protocol.slot_duration / 4,

@@ -29,7 +29,7 @@ pub fn configure_core(config: &mut mesa_consensus::Config, grid: &Grid, slot_dur
     config.repair_peers = grid.list_neighbors(config.validator);
     config.restart_peers = Some(config.repair_peers.clone());
     config.skips_silent_leaders = false;
-    config.collected_block_bytes = None;
+    config.uses_collectors = false;
     config.coalesces_read_rounds = false;
     config.read_round_interval = 2 * slot_duration;
 }

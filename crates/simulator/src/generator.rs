@@ -39,7 +39,7 @@ pub fn generate_scenario(seed: u64, size: Size) -> Scenario {
     scenario.read_interval = from_millis(choose_item(random, &[50, 50, 50, 1]));
     scenario.prunes_history = random.random_bool(0.3);
     scenario.skips_silent_leaders = random.random_bool(0.8);
-    scenario.collected_block_bytes = [None, Some(0), None, Some(1)][seed as usize % 4];
+    scenario.uses_collectors = Some(seed % 2 == 1);
     if random.random_bool(0.7) {
         add_byzantine_validators(&mut scenario, random);
     }

@@ -97,7 +97,7 @@ impl Simulation {
         config.skips_silent_leaders &= self.scenario.skips_silent_leaders;
         config.shared_read_interval =
             self.scenario.shared_read_interval.unwrap_or(config.shared_read_interval);
-        config.collected_block_bytes = self.scenario.collected_block_bytes;
+        config.uses_collectors = self.scenario.uses_collectors.unwrap_or(config.uses_collectors);
         config.snapshot_lag_blocks = SNAPSHOT_LAG_BLOCKS;
         let overlay = self.start_overlay(index, &mut config);
         let process = &mut self.processes[index];

@@ -43,8 +43,8 @@ pub struct Scenario {
     pub prunes_history: bool,
     /// Whether validators abandon the windows of silent leaders early.
     pub skips_silent_leaders: bool,
-    /// The payload length from which ACKs and votes go through collectors.
-    pub collected_block_bytes: Option<usize>,
+    /// Whether most ACKs and votes go through collectors. `None` leaves it to the number of validators.
+    pub uses_collectors: Option<bool>,
     /// Whether messages travel through the grid overlay instead of a full mesh.
     pub uses_overlay: bool,
     /// The Byzantine validators. One may have several behaviors.
@@ -135,7 +135,7 @@ impl Scenario {
             shared_read_interval: None,
             prunes_history: false,
             skips_silent_leaders: true,
-            collected_block_bytes: None,
+            uses_collectors: None,
             uses_overlay: false,
             byzantine: Vec::new(),
             removed_rules: Vec::new(),

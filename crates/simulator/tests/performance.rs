@@ -193,3 +193,21 @@ fn voting_resumes_after_identical_consensus_stalls() {
 fn voting_resumes_after_identical_process_stalls() {
     run_identical_stalls(StallScope::Process, |_, _, _| ());
 }
+
+#[test]
+fn collectors_save_packets_and_their_failure_costs_at_most_a_window() {
+    let count_packets = |uses_collectors| {
+        start_network(Scenario { uses_collectors: Some(uses_collectors), ..Scenario::new(1, 40) })
+            .get_report()
+            .packet_count
+    };
+    assert!(count_packets(true) * 4 < count_packets(false) * 3);
+
+    // These are all the collectors of four slots in every 40.
+    let mut simulation = start_network(Scenario::new(2, 40));
+    let collectors = (0..4).flat_map(|slot| [slot, slot + 13, slot + 26]);
+    simulation.inject_fault(Fault::Kill(collectors.collect())).unwrap();
+    simulation.run_for(from_millis(4_000)).unwrap();
+    let latencies = simulation.list_latencies(WARM_UP + from_millis(1_000));
+    assert!(get_percentile(&latencies, 100) < from_millis(150), "{:?}", latencies.last());
+}

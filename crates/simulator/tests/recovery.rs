@@ -159,3 +159,17 @@ fn thirteen_false_dissenters_are_ignored_after_a_rerun() {
 fn vetoes_with_the_correct_auditor_result_are_never_ignored_and_cannot_stop_finalization() {
     assert!(count_rechecks((0..).step_by(2), BehaviorKind::FalseVetoes) > 75);
 }
+
+#[test]
+fn dissent_that_only_collectors_received_reaches_every_validator() {
+    // Each offset puts the wrong result in another slot of the window.
+    for offset_ms in [0, 20, 40, 60] {
+        let mut simulation = start_network(Scenario::new(7, 16));
+        simulation.run_for(from_millis(offset_ms)).unwrap();
+        run_steps(&mut simulation, [(Fault::CorruptResult(1), 400)]);
+        for index in 2..16 {
+            let recheck_count = simulation.get_status(index).unwrap().counters.recheck_count;
+            assert!(recheck_count >= 1, "validator {index} re-ran nothing at offset {offset_ms} ms");
+        }
+    }
+}

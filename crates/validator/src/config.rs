@@ -52,10 +52,12 @@ pub struct Tuning {
     pub finalizes_early: bool,
     /// The static cost up to which this validator fills its blocks. A transfer costs about 255.
     pub block_cost_target: u64,
-    /// Lengthens the slot after a block in proportion to its payload, to double at this many bytes. 0 fixes it.
+    /// Lengthens the slot after a block in proportion to its payload, to double at this many bytes. It saves about 4%
+    /// of CPU near saturation but adds latency, so the default 0 fixes the slot. Try 4,000,000 if validators fall behind
+    /// (`journal/speed.md`).
     pub slot_doubling_bytes: u32,
-    /// The payload length from which a block's ACKs and votes go through collectors, in a mesh of 16 or more.
-    pub collected_block_bytes: usize,
+    /// Whether most ACKs and votes go through collectors instead of to everyone, in a mesh of 16 or more.
+    pub uses_collectors: bool,
     /// A snapshot is written after this many transactions.
     pub snapshot_interval_transactions: u64,
     /// A snapshot is written after this many blocks, however few transactions they hold.
@@ -81,7 +83,7 @@ impl Default for Tuning {
             shared_read_interval_us: None,
             finalizes_early: true,
             block_cost_target: 3_500_000,
-            collected_block_bytes: 256 << 10,
+            uses_collectors: true,
             slot_doubling_bytes: 0,
             snapshot_interval_transactions: 1_000_000,
             snapshot_interval_blocks: 30_000,

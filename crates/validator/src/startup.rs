@@ -33,9 +33,6 @@ use crate::state_sync::{self, StateSync, SyncHandle};
 use crate::threads::{Supervisor, start_worker_pool};
 use crate::{Config, block_server, committer, log_writer};
 
-/// In a smaller network, collectors save too few messages to be worth their hop.
-const MIN_COLLECTING_VALIDATORS: usize = 16;
-
 /// Runs a validator in this process. It returns only with a fatal error or [`crate::RestartRequired`].
 pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let core_count = config.tuning.get_core_count();
@@ -74,8 +71,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         mempool.clone(),
         (sync.clone(), receipts.clone()),
     )?;
-    core_config.collected_block_bytes = (identity.genesis.validators.len() >= MIN_COLLECTING_VALIDATORS)
-        .then_some(config.tuning.collected_block_bytes);
+    core_config.uses_collectors &= config.tuning.uses_collectors;
     core_config.finalizes_early = config.tuning.finalizes_early;
     if let Some(interval_us) = config.tuning.shared_read_interval_us {
         core_config.shared_read_interval = Duration::from_micros(interval_us);

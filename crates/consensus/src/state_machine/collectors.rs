@@ -1,11 +1,11 @@
-//! Routes the ACKs and votes of large blocks through a few collectors, who broadcast the certificate.
+//! Routes ACKs and votes through a few collectors, who broadcast the certificate.
 //!
 //! This saves the all-to-all messages and costs one hop. A window's last slot is always broadcast, and its certificates
 //! cover its ancestors, so faulty collectors delay a block by at most the rest of its window.
 
 use std::sync::Arc;
 
-use mesa_types::{BlockId, Slot, ValidatorId};
+use mesa_types::{Slot, ValidatorId};
 
 use super::Core;
 use crate::message::Message;
@@ -18,12 +18,9 @@ const COLLECTOR_COUNT: usize = 3;
 const MAX_RETAINED_VOTES: usize = 64;
 
 impl Core {
-    /// Lists the collectors of a block, or none if its signatures are broadcast. An unknown block counts as large.
-    fn list_collectors(&self, slot: Slot, block_id: BlockId) -> impl Iterator<Item = ValidatorId> + use<> {
-        let proposal = self.tree.get(block_id).and_then(|node| node.proposal.as_ref());
-        let byte_count = proposal.map_or(usize::MAX, |proposal| proposal.block.get_payload().len());
-        let is_collected = !is_last_slot(slot)
-            && self.config.collected_block_bytes.is_some_and(|minimum| byte_count >= minimum);
+    /// Lists the collectors of `slot`, or none if its signatures are broadcast.
+    fn list_collectors(&self, slot: Slot) -> impl Iterator<Item = ValidatorId> + use<> {
+        let is_collected = self.config.uses_collectors && !is_last_slot(slot);
         let validator_count = self.protocol.stakes.get_validator_count();
         (0..if is_collected { COLLECTOR_COUNT.min(validator_count) } else { 0 }).map(move |index| {
             let offset = slot.to_index() % validator_count + index * validator_count / COLLECTOR_COUNT;
@@ -33,13 +30,11 @@ impl Core {
 
     /// Sends our own signed `message` to its collectors if it has any, and otherwise to everyone.
     pub(super) fn send_signed(&mut self, message: &Message) {
-        let block = match message {
-            Message::Ack(signed) => Some((signed.statement.slot, signed.statement.block_id)),
-            Message::Vote(signed) => Some((signed.statement.slot, signed.statement.block_id)),
-            _ => None,
+        let collectors: Vec<_> = match message {
+            Message::Ack(signed) => self.list_collectors(signed.statement.slot).collect(),
+            Message::Vote(signed) => self.list_collectors(signed.statement.slot).collect(),
+            _ => Vec::new(),
         };
-        let collectors: Vec<_> =
-            block.into_iter().flat_map(|(slot, block_id)| self.list_collectors(slot, block_id)).collect();
         // A halted validator's vote may be dissent, which everyone must see (H2).
         if collectors.is_empty() || self.state.halt.is_some() {
             self.outbox.broadcast_message(Some(message.clone()));
@@ -59,8 +54,7 @@ impl Core {
 
     /// Broadcasts a certificate that we formed from single signatures, if we are one of its collectors.
     pub(super) fn publish_collected(&mut self, certificate: &Arc<BlockCertificate>) {
-        let (slot, block_id) = (certificate.get_slot(), certificate.get_block_id());
-        if self.list_collectors(slot, block_id).any(|collector| collector == self.config.validator) {
+        if self.list_collectors(certificate.get_slot()).any(|collector| collector == self.config.validator) {
             self.outbox.broadcast_message(Some(Message::Certificate(certificate.clone())));
         }
     }
