@@ -31,7 +31,9 @@ fn promises_hold_under_kills_pauses_and_a_lost_disk() {
 #[cfg(feature = "fault-injection")]
 #[test]
 fn promises_hold_under_shared_bugs_and_byzantine_validators() {
-    assert_promises_hold("stall-minority,scheduler-race,program-bug,equivocate,wrong-hash,false-veto");
+    assert_promises_hold(
+        "stall-minority,scheduler-race,program-bug,forged-signature,equivocate,wrong-hash,false-veto",
+    );
 }
 
 /// The control: without the auditor's gate, a shared bug is finalized, and the checker must say so.

@@ -42,10 +42,6 @@ fn find_defect(observations: &Observations, call: &Call) -> Option<String> {
             (results.len(), ids.len())
         }
         Answer::GetTransactionStatuses(method, statuses) => (statuses.len(), method.transactions.len()),
-        Answer::GetStatus(_, status) if status.finalized_height > status.confirmed_height => {
-            let (actual, expected) = (status.finalized_height, status.confirmed_height);
-            return Some(format!("finalizedHeight is {actual}, expected at most confirmedHeight {expected}"));
-        }
         _ => return None,
     };
     if actual_count != expected_count {

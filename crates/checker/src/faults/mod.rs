@@ -40,7 +40,7 @@ pub enum FaultKind {
     SchedulerRace,
     /// Activates a program bug in every validator, which halts the network, and restarts all without it.
     ProgramBug,
-    /// Makes every validator's admission and primary executor accept a forged signature, and restarts all without that.
+    /// Makes every primary executor accept a forged signature, waits for the halt, and restarts all without the bug.
     ForgedSignature,
     /// Makes under 1/3 of the validators propose conflicting blocks, and restarts them.
     Equivocate,
@@ -128,7 +128,11 @@ impl<'a> FaultInjector<'a> {
                 targets.iter().try_for_each(|&index| self.run_admin_command(index, &["enable-parallel"]))?;
             }
             FaultKind::ProgramBug => self.inject_until_restart("program-bug", &targets)?,
-            FaultKind::ForgedSignature => self.inject_until_restart("forged-signature", &targets)?,
+            FaultKind::ForgedSignature => {
+                self.inject_fault("forged-signature", &targets)?;
+                self.cluster.wait_until_status(0, |status| status.node.halt_reason.is_some())?;
+                self.cluster.kill_together(targets.into_iter())?;
+            }
             FaultKind::Equivocate => self.inject_until_restart("equivocate", &targets)?,
             FaultKind::WrongHash => self.inject_until_restart("wrong-hash", &targets)?,
             FaultKind::FalseVeto => self.inject_until_restart("false-veto", &targets)?,

@@ -32,6 +32,9 @@ use crate::history::{Defect, Entry, HISTORY_VERSION, Header, HistoryWriter};
 
 const ENTRY_QUEUE_CAPACITY: usize = 4_096;
 const MAX_WALLET_COUNT: usize = 128;
+/// The newest wallet has no client, so its nonce must stay 0. The `forged-signature` fault forges a `noop` of the
+/// ledger's last wallet, which a client's transaction with the same nonce would supersede.
+const IDLE_WALLET_COUNT: usize = 1;
 const RECENT_TRANSACTION_COUNT: usize = 200;
 
 /// The parameters of a recording.
@@ -125,7 +128,8 @@ async fn run_session(options: RecorderOptions, run_workload: impl FnOnce()) -> a
     let start_unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let (transport, mut rng) = (Transport::new(addresses.clone()), StdRng::seed_from_u64(seed));
     let mut setup_rng = StdRng::from_rng(&mut rng);
-    let setup = setup::run_setup(&transport, &mut setup_rng, wallet_count, options.operator_key);
+    let setup =
+        setup::run_setup(&transport, &mut setup_rng, wallet_count + IDLE_WALLET_COUNT, options.operator_key);
     let setup = (timeout(recovery_timeout, setup).await)
         .with_context(|| format!("the network did not finalize the setup within {recovery_timeout:?}"))
         .flatten()
@@ -176,7 +180,7 @@ async fn run_session(options: RecorderOptions, run_workload: impl FnOnce()) -> a
 
 fn spawn_clients(session: &Arc<Session>, rng: &mut StdRng, read_interval: Duration) -> JoinSet<()> {
     let mut clients = JoinSet::new();
-    for wallet_index in 0..session.setup.wallets.len() {
+    for wallet_index in 0..session.setup.wallets.len() - IDLE_WALLET_COUNT {
         let (session, rng) = (session.clone(), StdRng::from_rng(rng));
         clients.spawn(async move { writer::Writer::new(&session, wallet_index, rng).run_rounds().await });
     }

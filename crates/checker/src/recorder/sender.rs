@@ -48,13 +48,28 @@ impl Signer {
                 .expect("every signer has a key, and there are at least two wallets");
             let key = if defect == Some(Defect::TradeKey) { &self.trade_key } else { key };
             let mut authorization = key.authorize_transaction(id);
-            authorization.signature.0[40] ^= u8::from(defect == Some(Defect::CorruptSignature));
+            if defect == Some(Defect::CorruptSignature) {
+                corrupt_signature(&mut authorization.signature.0, id.0[0]);
+            }
             authorization
         });
         let (envelope, bytes) = (body.envelope, Base64(bytes.into()));
         transport.record_entry(Entry::Signed { transaction: bytes.clone(), defect }).await;
         let (wallet, nonce, expiry_slot) = (envelope.wallet, envelope.nonce, envelope.expiry_slot);
         SignedTransaction { key: TransactionKey { id, wallet, nonce, expiry_slot }, bytes }
+    }
+}
+
+/// Makes `signature`, which is `R || S`, invalid in the way that `selector` picks.
+fn corrupt_signature(signature: &mut [u8; 64], selector: u8) {
+    match selector % 6 {
+        0 => signature[8] ^= 1,
+        1 => signature[40] ^= 1,
+        // S is not below the group order.
+        2 => signature[63] |= 0xf0,
+        3 => signature[32..].fill(0),
+        4 => signature.fill(0),
+        _ => signature.fill(0xff),
     }
 }
 

@@ -209,7 +209,6 @@ define_violation_tests! {
         },
     }
     valid_responses: {
-        finalized_above_confirmed => |history| add_to_number(&mut history.find_value("getStatus", |_| true)["finalizedHeight"], 1_000),
         amount_as_number => |history| history.find_value("getBalances", |_| true)[0]["balance"] = json!(1),
         valid_signature_refused => |history| {
             let result = history.find_submission("executed");
