@@ -200,6 +200,7 @@ impl Simulation {
         let Some(running) = &mut process.running else { return Ok(()) };
         match output {
             Output::Send { to, message } => {
+                process.is_recovering &= !matches!(message, Message::Vote(_));
                 self.transmit_packet(index, Some(to), Packet::Messages(Rc::new(vec![message])))
             }
             Output::Broadcast(messages) => {

@@ -63,6 +63,8 @@ impl Checkers {
             Output::Broadcast(messages) => {
                 messages.iter().try_for_each(|message| self.signing.check_message(process, disk, message))
             }
+            // Most ACKs and votes go only to their collectors.
+            Output::Send { message, .. } => self.signing.check_message(process, disk, message),
             Output::Disseminate(proposal) => self.signing.check_proposal(process, proposal),
             Output::Confirmed(settled) => self.agreement.check_confirmed(process, settled),
             Output::ConfirmedAhead { block, confirmation } => {
