@@ -57,8 +57,18 @@ At 50,000 tx/s. "Steady" is the typical per-second p99 after the first three sec
 | 15 ms | 36 | 58 | 700 | 42 us | not run |
 
 The default is 16 ms: it is the reference load that matters most, and 20 ms misses the 750 ms finality target. Long slots are steadier near saturation, because batches
-are larger and messages fewer, but at 30 ms p99 was above 150 ms there too and finality reached 1.5 s. An adaptive slot would therefore not have raised the rate that
-stays within the promise, and **we did not build one**; this table is the only evidence.
+are larger and messages fewer, but at 30 ms p99 was above 150 ms there too and finality reached 1.5 s. We first concluded from this table that an adaptive slot would not help, and then built one to check: `slot_doubling_bytes`
+lengthens the slot after a block in proportion to its payload. Single runs of 12 to 14 s on the same machines, p50 / p99 and finality p99:
+
+| Load | Fixed 16 ms | Adaptive | Fixed 12 ms |
+| --- | --- | --- | --- |
+| 250,000 tx/s, doubling at 2 MB (29 ms on average), an earlier build | 104 / 398, 1,055 | 116 / 232, 1,294 | |
+| 270,000 tx/s, doubling at 4 MB | 89 / 179, 830 | 86 / 225, 1,014 | 87 / 588, 1,051 |
+| 270,000 tx/s with collectors | 74 / 152, 746 | | 79 / 167, 771 |
+| 50,000 tx/s with collectors | 34 / 49, 586 | | 33 / 49, 446 |
+
+It saves about 4% of the CPU, which keeps a machine that was falling behind from doing so. But dissemination and execution take longer for a larger block, so it never brought p99 under 150 ms
+at a rate where the fixed slot missed. It is off by default. 12 ms slots only shorten finality.
 
 ## Dissemination
 
@@ -71,11 +81,44 @@ stays within the promise, and **we did not build one**; this table is the only e
 Direct broadcast needs 2.4 Gbit/s from the leader at the reference load, which the tunnel cannot carry, although it saves 8 us of CPU per transaction. 1.5x gained nothing
 measurable and decodes with fewer losses, so 2x stays. Both remain as `[tuning.dissemination]` settings. Dissemination times include clock offsets of up to 20 ms.
 
-## Not tried
+## From 150,000 tx/s to the current rate
 
-- Letting a lagging validator refuse writes, so that its clients move to a faster one. It would attack the measured limit directly, at the price of counting as refusals.
-- Overlapping the auditor's hashing of one block with its programs of the next.
-- Checking the signatures of admitted transactions only once on the primary side (1/40 of the work).
+Each row adds to the one above, and is one run of 12 to 14 s. The machines changed between some rows, and their neighbors' load changed within minutes: one build gave p99 of 796, 314 and 1,458 ms
+at 220,000 tx/s in three runs that differed only in scheduler settings. Each change's own figure is in its entry.
+
+| Step | Rate | p50 / p99 | CPU per transaction, us |
+| --- | --- | --- | --- |
+| 0.1.0, on a new network | 250k | 297 / 4,768 | 18.3 |
+| The same, after an earlier run had grown the heap | 250k | 116 / 856 | 18.4 |
+| The whole heap prefaulted; cheaper [history](storage-cost.md) and [auditor](auditor.md); [executors pipelined](guard.md) | 250k | 104 / 398 | 16.8 |
+| The auditor's signatures batched by key, its invariants on compact lists; prefetching | 250k | 77 / 148 | 14.9 |
+| The primary's [key cache](signature-verification.md) | 270k | 89 / 179 | 14.6 |
+| [Collectors](collectors.md) | 270k | 74 / 152 | 14.5 |
+
+- **The prefault had mapped only half of its heap.** Page faults were 5.5% of the machine in the first seconds at 250,000 tx/s. Slow blocks made larger blocks, which needed more memory. mimalloc adds a header
+  to a 16 MiB allocation, so only one fits in each 32 MiB of its arena, and the other half stayed unmapped. With 1 MiB chunks, and 1.6 GB instead of 0.64, memory is flat from the first second.
+  **Wrong guess:** we first blamed its use of several arenas. One 12 GiB arena changed nothing.
+- **Packing** took one cache miss per transaction, in sequence. Reading a turn's 64 wallets first takes 5,000 transactions of distinct wallets from 3.6-4.7 ms to 1.9-2.0 (three runs each, cold caches).
+- **Scheduler settings gained nothing.** With 200 us time slices for the network, consensus and RPC threads and 10 ms for the signature workers, p99 at 280,000 tx/s was 147, 223 and 180 ms, against 169, 164
+  and 172 without, alternating. `SCHED_IDLE` for the workers was worse in its one run.
+- **TCP windows are not a limit.** `ss` showed them limiting a peer connection for at most 0.1% of the time.
+- [Early outcomes](early-outcomes.md) remove one slow machine from p99, and do not raise the rate.
+
+## What bounds the rate now
+
+At 270,000 tx/s a median machine has 5.1 of its 8 cores busy, and the slowest over 6:
+
+| Work | Cores | Why it stays |
+| --- | --- | --- |
+| Both signature checks, with decoding | 2.0 | Over half is inside the auditor's library. Replacing it with more of our own code would remove the independence that it is there for |
+| The network stack | 1.6 | It depends on frames, not on the load, and 1.2 of it is outside the validator |
+| Both executions, invariants and hashing | 0.85 | Mostly cache misses in 20M accounts |
+| Admission, mempool, coding, log and history | 0.65 | |
+
+The cores are not full, but latency is: a block needs about 55 ms of CPU, and all of it arrives at once. At each change of leader, the next block also waits for the last one's dissemination,
+so it is up to three times as large, and those blocks are the p99. Above 300,000 tx/s this feeds back until every block is full. 400,000 tx/s would need 6.8 cores on the median machine and over 8 on the slowest.
+
+Not tried: longer windows, or letting the next leader build on a list of nonces before it has the block. Both change consensus rules.
 
 ## What the fault runs on these machines got wrong first
 
