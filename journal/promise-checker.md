@@ -36,8 +36,35 @@ Times are therefore upper bounds.
 
 As a control on live validators, we removed the auditor's gate and repeated one shared bug in every transaction for 6 s. `serial_execution`
 reported 197 violations for `wrong-receipt`, 138 for `program-bug` and 161 for `scheduler-race`. With the gate, nine of the guard's
-other faults each ended in a halt or in serial mode, and the history passed. `forged-signature` did not trigger on the checker's forgeries.
+other faults each ended in a halt or in serial mode, and the history passed. `forged-signature` did not trigger then; the last section says why.
 
 A gap of 25 s with 4 validators looked like a liveness bug and was not: after a total outage, all four replayed 3,200 slots from genesis on a starved CPU.
 
 No run lost or changed a confirmed transaction, showed two chains, or returned a stale finalized read.
+
+## The recheck after the speed work
+
+The list of promises was rebuilt from the documentation and then compared with the old one, again without reading the system's code.
+
+| Gap | Chosen | Rejected, and why |
+| --- | --- | --- |
+| A client cannot see that an outcome was early. | After each notification, read on the same WebSocket. A lower height shows that it was early, which is a violation unless the stream asked for it. | An HTTP read from the same validator: it may have restarted in between, and a confirmed read may then go back. |
+| A stream's transactions almost always shared one block, so order was untested. | Stream the first and the last of four nonces, and send the others elsewhere. Only transactions that no other request has carried count, because a retry names its original block. | |
+| A root that is reported too early would still be the right block. | `commitment_depth`: a transaction that is signed after height h was reported as finalized must execute above h + 32. It needs no clock. | Block timestamps: they come from the leaders' clocks. `finalizedHeight` at most `confirmedHeight` in `getStatus`: built and removed, because nothing promises that both are read at one instant. |
+| A stale account proof passed in a recent context (found in a review). | Freshness and `minContextSlot` use the proof's own header. The root in a proof's confirmation also counts as finalized for later reads. | |
+| The read timeout was 15 s, below the server's wait on chains with long slots. | The server's waits, derived from the genesis, plus 10 s. | |
+
+A wrong guess: we thought that `forged-signature` ignored our forgeries because of their form, and added five more forms. All were still refused. The fault does
+not touch admission, although `docs/guard.md` said so. It forges a `noop` of the ledger's last wallet, which was one of our busy wallets, so a real transaction
+usually took the nonce first. It halted the network in 2 of 9 injections. With an idle last wallet it did so in 8 of 8.
+
+Rehearsals: `mesa check-promises --local N`, development profile with `fault-injection`, on a shared 32-core machine with a load average of 15 to 40. None found a violation.
+
+| Validators, seconds, `--load-rate` | Faults | Observations of `early_outcomes` | Demonstrably early notifications | Snapshot downloads |
+| --- | --- | --- | --- | --- |
+| 7, 150, 2,000 | `kill`, `kill-all`, `pause`, `wipe`, `stall-minority`, `scheduler-race` | 5,721 | 9 | 0 |
+| 16 (with collectors), 100, 3,000 | The same without `kill-all` | 3,563 | 17 | 10 |
+| 4, 85, 15,000 | `wipe` | 3,231 | 14 | 3 |
+
+Few outcomes are demonstrably early, probably because each wallet has one round in progress, and soon waits for the stalled validator over HTTP.
+In the first run the wiped validators replayed from genesis, so a wipe alone does not test state sync. Checking that run's 35 MB history took 5 s and 288 MB.
