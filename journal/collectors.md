@@ -46,4 +46,5 @@ than a hop does. The threshold was removed. Over three sites the hop is free onl
 
 - Finalized reads ride on broadcasts, of which there are now fewer. Their p50 rose from 20 to 25, and their p99 fell from 52 to 40.
 - A vote for another result reaches only three validators. Its signer halts when it sees the confirmation, and then broadcasts the vote. Without that step the simulator's
-  test `dissent_that_only_collectors_received_reaches_every_validator` fails.
+  test `dissent_that_only_collectors_received_reaches_every_validator` fails. A review found that this was not enough: the dissenter's vote on the window's last slot
+  could arrive first, and peers would re-run only that block. A broadcast vote now carries the earlier unconfirmed ones in its frame.

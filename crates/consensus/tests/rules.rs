@@ -344,3 +344,21 @@ fn a_confirmation_that_precedes_execution_is_reported_once() {
     });
     assert_eq!(reported.collect::<Vec<_>>(), [(block_id, vote)]);
 }
+
+#[test]
+fn a_broadcast_vote_follows_the_unconfirmed_votes_that_only_collectors_received() {
+    let mut harness = Harness::start(SignatureScheme::Ed25519, 16);
+    let (mut parent, mut broadcast_slots) = (None, Vec::new());
+    for slot in 4..8 {
+        let proposal = harness.sign_block(&harness.build_template(slot, parent.as_ref()), 0);
+        harness.receive_proposal(&proposal);
+        let outputs = harness.receive_message(1, Message::Certificate(harness.build_certificate(&proposal)));
+        let votes = list_broadcasts(&outputs).into_iter().filter_map(|message| match message {
+            Message::Vote(signed) => Some(signed.statement.slot.0),
+            _ => None,
+        });
+        broadcast_slots.push(votes.collect::<Vec<_>>());
+        parent = Some(proposal);
+    }
+    assert_eq!(broadcast_slots, [vec![], vec![], vec![], vec![4, 5, 6, 7]]);
+}

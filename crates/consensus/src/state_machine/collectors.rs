@@ -37,6 +37,9 @@ impl Core {
         };
         // A halted validator's vote may be dissent, which everyone must see (H2).
         if collectors.is_empty() || self.state.halt.is_some() {
+            if matches!(message, Message::Vote(_)) {
+                self.broadcast_collected_votes();
+            }
             self.outbox.broadcast_message(Some(message.clone()));
             return self.piggyback_read_messages();
         }
@@ -59,7 +62,8 @@ impl Core {
         }
     }
 
-    /// Shows everyone the unconfirmed votes that only collectors saw. Call it on a halt, since they may dissent (H2).
+    /// Shows everyone the unconfirmed votes that only collectors saw. They may dissent, so call it on a halt and before
+    /// a broadcast vote: peers re-run only the first block on which they see a validator dissent (H2).
     pub(super) fn broadcast_collected_votes(&mut self) {
         for vote in std::mem::take(&mut self.voting.collected_votes) {
             if vote.statement.slot > self.execution.reported_slot {
