@@ -116,7 +116,7 @@ At 270,000 tx/s a median machine has 5.1 of its 8 cores busy, and the slowest ov
 | Admission, mempool, coding, log and history | 0.65 | |
 
 The cores are not full, but latency is: a block needs about 55 ms of CPU, and all of it arrives at once. At each change of leader, the next block also waits for the last one's dissemination,
-so it is up to three times as large, and those blocks are the p99. Above 300,000 tx/s this feeds back until every block is full. 400,000 tx/s would need 6.8 cores on the median machine and over 8 on the slowest.
+so it is up to three times as large, and those blocks are the p99. Before the collectors, this fed back at 300,000 tx/s until every block was full. 400,000 tx/s would need 6.8 cores on the median machine and over 8 on the slowest.
 
 Not tried: longer windows, or letting the next leader build on a list of nonces before it has the block. Both change consensus rules.
 
@@ -128,3 +128,21 @@ Not tried: longer windows, or letting the next leader build on a list of nonces 
   Neither the single power loss nor the second scheduler race of the first run took effect under load, because both fell inside that outage.
 - At 3,000 validators the promise checker's final audit failed once: a finalized account proof waits for finality, which takes 10 s there, and the server gave up after a fixed 5 s.
   The timeout now follows the slot length. The repeat that passed had no faults in it.
+
+## The final runs
+
+- Seven runs gave no result and were repeated. In one, signing for `one-sender` ended after the common start time. One began before the validators were up. In five, one machine had
+  disappeared, and the load generator's attempts to reach it delayed its start. No run with a result was dropped.
+- A first run of 640 s of random faults, before the last change to the [collectors](collectors.md), also passed: 32.0M transactions, 22 checks, and 242 restarts that were ready within 2.5 to 12.9 s.
+- 250,000 tx/s missed 150 ms by 5 in its one run of 60 s, although a typical second had a p99 of 118: four seconds were at 170 to 326.
+- A network of 20 validators of release 0.1.0 and 20 that had been restarted on this build, with their data, ran 50,000 tx/s for 12 s with a p99 of 56 ms and no violation.
+
+## The 3 s stall at the start of the fault runs
+
+All three fault runs in which we looked for it stopped confirming for 3 s, one second in and before any fault. **Wrong guess:** we blamed the loop device under the log, and even reproduced a similar stall by flushing a
+file to it ([storage-cost.md](storage-cost.md)). What those runs had in common was the promise checker, which opens wallets and accounts at its start.
+
+One local validator with 20M accounts at 2,000 tx/s reproduces it without a loop device: the longest confirmation is 3,211 ms, memory grows by 867 MiB, and half of the profile is page faults in `storage-state`.
+The tables in `storage/src/state/table.rs` are vectors at exactly the snapshot's length, so the first appended record copies one.
+
+It is not fixed. Reserving in `Table::new` would move the copy into every start. The snapshot reader should allocate spare capacity, or better, the table should be a list of fixed segments, which also removes the later doublings.

@@ -62,7 +62,7 @@ Every snapshot from the third on removes one, so large files are now freed in st
 cluster's 16 cores for 5 s cut 50,000 tx/s to between 4,000 and 29,000, because the workers run at nice 10. Another run without snapshots, on a loop device, stalled by itself for about 10 s,
 and the generator lagged by 1 s as in the first report. It did not recur in two runs that recorded system counters. Twenty snapshots in 180 s at a load average of 36 to 58 caused no stall.
 
-**3 s on loop devices.** The log preallocates nothing, and `mesa genesis` syncs its snapshot. Copying and syncing that snapshot on the same loop device during the load stopped all confirmations for 3.7 s,
+**3 s on loop devices.** This was a wrong guess; [speed.md](speed.md#the-3-s-stall-at-the-start-of-the-fault-runs) has the cause. The log preallocates nothing, and `mesa genesis` syncs its snapshot. Copying and syncing that snapshot on the same loop device during the load stopped all confirmations for 3.7 s,
 because the log's fdatasync waits for the other file's pages. That matches the symptom, but we have no record of such a writer in the original run. The log needs a disk without bulk buffered writers.
 
 **Restarts of 17, 32 and 43 s.** The logs of those three were not kept. In the slow starts of the other fault run, loading took 6 to 9 s, replaying the local log 3 to 7 s, and fetching the blocks missed meanwhile
