@@ -20,12 +20,12 @@ fn small_networks_keep_every_property() {
 
 #[test]
 fn forty_validators_keep_every_property() {
-    (0..6).into_par_iter().for_each(|seed| _ = run_seed(seed, Size::Exactly(40)));
+    (0..6).into_par_iter().for_each(|seed| assert!(run_seed(seed, Size::Exactly(40)).event_count > 0));
 }
 
 #[test]
 fn overlay_networks_keep_every_property() {
-    (0..8).into_par_iter().for_each(|seed| _ = run_seed(seed, Size::Overlay(16)));
+    (0..8).into_par_iter().for_each(|seed| assert!(run_seed(seed, Size::Overlay(16)).event_count > 0));
 }
 
 #[test]
