@@ -74,6 +74,18 @@ rounds that would remove that wait congest the network. A p99 of 15 needs cheape
 
 We attribute the remaining cost to writes to the clients' traffic, 1,000 frames a second into each validator, and to 0.2 cores of CPU; halving the frames recovered 6 of the 15 ms in one run.
 
+## With collectors
+
+[Collectors](collectors.md) came later and left fewer broadcasts to ride on, so reads now add about one per slot: 105 messages per block instead of 67. Single runs of 10 s on the same 40 machines:
+
+| `shared_read_interval_us` | Read p50 / p99 | Write p50 / p99 |
+| --- | --- | --- |
+| 12,000 (the default) | 25 / 40 | 38 / 57 |
+| 7,000 | 22 / 45 | 43 / 68 |
+| 4,000 | 18 / 43 | 46 / 70 |
+
+A shorter interval lowers only the reads' median and slows writes, so the default stays.
+
 ## Smaller changes
 
 - **Finalizing a root before the confirmed block is executed** (`finalizes_early`). A read waits for the roots that peers voted for. A validator finalized such a root only after executing the

@@ -15,8 +15,8 @@ use crate::stake::StakeTable;
 pub const TOWER_DEPTH: u64 = 32;
 /// The largest network in which every validator hears every other one directly.
 pub const MAX_FULL_MESH_VALIDATORS: usize = 64;
-/// Five times the CPU time of a message. From about 35 validators on, reads then add almost no frame to the ACKs and
-/// votes. A shorter interval congested 40 machines, and made writes and reads slower (`journal/finalized-reads.md`).
+/// About the CPU time of a message. With 40 validators, reads then add about one broadcast per slot.
+/// A shorter interval congested 40 machines and made writes slower (`journal/finalized-reads.md`).
 const SHARED_READ_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(300);
 
 /// In a smaller network, collectors save too few messages to be worth their hop.
