@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use mesa_types::block::BLOCK_VERSION;
+use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::{Block, BlockError, BlockHeader, BlockId, ChainId, Confirmation, Hash, Slot, ValidatorId};
 
 use crate::message::{Message, Proposal};
@@ -136,7 +136,7 @@ impl BlockTemplate {
         timestamp_ms: u64,
     ) -> Result<Block, BlockError> {
         let header = BlockHeader {
-            version: BLOCK_VERSION,
+            rules_version: FIRST_RULES_VERSION,
             slot: self.slot,
             height: self.height,
             parent_id: self.parent_id,

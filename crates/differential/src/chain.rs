@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use bytemuck::Pod;
 use mesa_crypto::SigningKey;
-use mesa_types::block::BLOCK_VERSION;
+use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::state::{Account, Asset, Global, Market, MarketTables, StateTables, Wallet};
 use mesa_types::transaction::Authorization;
 use mesa_types::{
@@ -195,7 +195,7 @@ impl Chain {
         entries.iter().for_each(|entry| payload.push(entry));
         let payload = payload.finish();
         let header = BlockHeader {
-            version: BLOCK_VERSION,
+            rules_version: FIRST_RULES_VERSION,
             slot: Slot(self.slot.0 + 1),
             height: self.height + 1,
             parent_id: self.result.block_id,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use mesa_mempool::{
     LeaderPool, Outbox, OutboxError, PackingLimits, PendingTransaction, WalletTable, select_target_windows,
 };
-use mesa_types::block::{BLOCK_VERSION, Entries};
+use mesa_types::block::{Entries, FIRST_RULES_VERSION};
 use mesa_types::state::{TableDelta, Wallet};
 use mesa_types::transaction::Authorization;
 use mesa_types::*;
@@ -36,7 +36,7 @@ fn build_payload(keys: &[(u32, u64)]) -> Bytes {
 
 fn build_block(slot: u64, payload: Bytes) -> Block {
     let header = BlockHeader {
-        version: BLOCK_VERSION,
+        rules_version: FIRST_RULES_VERSION,
         slot: Slot(slot),
         height: slot,
         parent_id: BlockId::ZERO,

@@ -90,7 +90,7 @@ fn build_block(parent: &BlockResult, confirmed_id: BlockId, height: u64, entry_c
     let (payload, parent_id) = (payload.finish(), parent.block_id);
     let payload_hash = Hash::digest(&[&payload]);
     let header = BlockHeader {
-        version: 1,
+        rules_version: 1,
         slot: Slot(3 + height),
         height,
         parent_id,

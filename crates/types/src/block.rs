@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::append_encoded;
 use crate::{BlockId, ChainId, Hash, ReceiptList, Slot, StateDelta};
 
-/// The block format version.
-pub const BLOCK_VERSION: u8 = 1;
+/// The rules version of the genesis block, and the lowest one that a header can have.
+pub const FIRST_RULES_VERSION: u8 = 1;
+/// The highest rules version that this build acks and executes. A header with a higher one still decodes.
+pub const MAX_SUPPORTED_RULES_VERSION: u8 = 1;
 /// The maximum payload length. A genesis may set a lower one.
 pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 /// The maximum number of entries in a payload.
@@ -22,8 +24,8 @@ const BLOCK_ID_PREFIX: u8 = 0xB1;
 /// The fields that `block_id` covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct BlockHeader {
-    /// Always [`BLOCK_VERSION`].
-    pub version: u8,
+    /// The version of the rules under which the block is ordered and executed. It is never below the parent's.
+    pub rules_version: u8,
     /// The slot of the block.
     pub slot: Slot,
     /// The parent's height plus one.
@@ -56,8 +58,8 @@ impl BlockHeader {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages describe the variants")]
 pub enum BlockError {
-    #[error("block version is {actual}, expected {BLOCK_VERSION}")]
-    Version { actual: u8 },
+    #[error("rules version is {actual}, expected at least {FIRST_RULES_VERSION}")]
+    RulesVersion { actual: u8 },
     #[error("payload has {actual} bytes, expected at most {MAX_BLOCK_BYTES}")]
     PayloadTooLong { actual: usize },
     #[error("payload has {actual} entries, expected at most {MAX_BLOCK_ENTRIES}")]
@@ -82,8 +84,8 @@ pub struct Block {
 impl Block {
     /// Validates `payload` against `header`.
     pub fn new(chain_id: &ChainId, header: BlockHeader, payload: Bytes) -> Result<Self, BlockError> {
-        if header.version != BLOCK_VERSION {
-            return Err(BlockError::Version { actual: header.version });
+        if header.rules_version < FIRST_RULES_VERSION {
+            return Err(BlockError::RulesVersion { actual: header.rules_version });
         }
         if payload.len() > MAX_BLOCK_BYTES {
             return Err(BlockError::PayloadTooLong { actual: payload.len() });
@@ -255,7 +257,7 @@ mod tests {
             entries.iter().for_each(|entry| builder.push(entry));
             let payload = builder.finish();
             let header = BlockHeader {
-                version: BLOCK_VERSION,
+                rules_version: FIRST_RULES_VERSION,
                 slot: Slot(4),
                 height: 1,
                 parent_id: BlockId::ZERO,

@@ -167,7 +167,7 @@ impl TestChain {
         entries.iter().for_each(|entry| builder.push(entry));
         let payload = builder.finish();
         let header = BlockHeader {
-            version: 1,
+            rules_version: 1,
             slot: Slot(parent.slot.0 + 2),
             height: parent.height + 1,
             parent_id: parent.block_id,

@@ -209,7 +209,7 @@ mod tests {
         }
         let payload = payload.finish();
         let header = BlockHeader {
-            version: 1,
+            rules_version: 1,
             slot: Slot(4),
             height: 1,
             parent_id: BlockId([0; 32]),

@@ -75,7 +75,7 @@ impl ChainModel {
             }
             let (parent, payload) = (model.get_result(height - 1), payload.finish());
             let header = BlockHeader {
-                version: 1,
+                rules_version: 1,
                 slot: Slot(3 + 2 * height),
                 height,
                 parent_id: parent.block_id,

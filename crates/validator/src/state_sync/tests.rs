@@ -43,7 +43,7 @@ impl Chain {
         let (chain_id, mut result) = (genesis.compute_chain_id(), genesis.compute_result());
         let build_block = |height| {
             let header = BlockHeader {
-                version: 1,
+                rules_version: 1,
                 slot: Slot(3 + height),
                 height,
                 parent_id: result.block_id,

@@ -3,7 +3,7 @@
 use mesa_client::api::encoding::Base64;
 use mesa_storage::{Snapshot, SnapshotHeader};
 use mesa_testnet::{InitialState, StateLayout};
-use mesa_types::block::BLOCK_VERSION;
+use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::{BlockHeader, BlockId, BlockResult, ChainId, Code, PayloadBuilder, WalletId};
 
 use super::*;
@@ -65,7 +65,7 @@ impl Evidence {
         indexes.iter().for_each(|index| payload.push(self.schedule.get_bytes(*index)));
         let (payload, head) = (payload.finish(), self.producer.get_head());
         let header = BlockHeader {
-            version: BLOCK_VERSION,
+            rules_version: FIRST_RULES_VERSION,
             slot: Slot(head.slot + 1),
             height: head.height + 1,
             parent_id: BlockId(head.block_id),
