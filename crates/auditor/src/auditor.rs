@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -14,7 +14,7 @@ use crate::fault::Fault;
 use crate::invariants::{self, Violation};
 use crate::receipts::Receipts;
 use crate::snapshot::{self, SnapshotError};
-use crate::state::{RecordChange, State, StateChanges, Table};
+use crate::state::{State, StateChanges, TableChanges};
 use crate::{Hash, ZERO, hash_parts, programs};
 
 /// Smaller blocks are hashed on the calling thread, because waking `HASH_POOL` adds over 10% to their CPU time.
@@ -65,9 +65,17 @@ pub struct BlockResult {
     /// The concatenated receipts, the block receipt last.
     pub receipt_bytes: Vec<u8>,
     receipt_offsets: Vec<usize>,
+    /// Shared with the undo log.
+    changes: Arc<StateChanges>,
 }
 
 impl BlockResult {
+    /// Yields each table that the block wrote, without allocating: wallets, accounts, assets, holds, markets, and
+    /// then the seats and the orders of each market.
+    pub fn iter_changes(&self) -> impl Iterator<Item = TableChanges<'_>> {
+        self.changes.iter_tables()
+    }
+
     /// Yields the bytes of each receipt, the block receipt last.
     pub fn iter_receipts(&self) -> impl Iterator<Item = &[u8]> {
         self.receipt_offsets.windows(2).map(|range| &self.receipt_bytes[range[0]..range[1]])
@@ -91,13 +99,13 @@ pub struct UnknownBlock(pub Hash);
 
 struct Undo {
     parent: Head,
-    changes: StateChanges,
+    changes: Arc<StateChanges>,
 }
 
 /// A copy of the ledger that executes blocks serially.
 pub struct Auditor {
     head: Head,
-    state: State,
+    pub(crate) state: State,
     commitment: Commitment,
     /// One entry per block that is not finalized, oldest first.
     undo_log: VecDeque<Undo>,
@@ -141,7 +149,7 @@ impl Auditor {
             });
         }
         let receipts = programs::run_block(&mut self.state, block, self.fault);
-        let changes = self.state.take_changes();
+        let changes = Arc::new(self.state.take_changes());
         let receipts_hash = self.check_and_hash(block, &changes, &receipts).map_err(|violation| {
             self.revert_changes(&changes);
             ExecuteError::Violation(violation)
@@ -155,7 +163,7 @@ impl Auditor {
             state_hash: self.commitment.compute_state_hash(&self.state.global),
             receipts_hash,
         };
-        self.undo_log.push_back(Undo { parent, changes });
+        self.undo_log.push_back(Undo { parent, changes: changes.clone() });
         Ok(BlockResult {
             block_id: block.block_id,
             result_hash: self.head.compute_result_hash(),
@@ -163,6 +171,7 @@ impl Auditor {
             receipts_hash,
             receipt_bytes: receipts.bytes,
             receipt_offsets: receipts.offsets,
+            changes,
         })
     }
 
@@ -228,31 +237,16 @@ impl Auditor {
         Ok(())
     }
 
-    /// Returns a record's bytes (specification section 2), or `None` if it does not exist.
-    pub fn get_record(&self, table: Table, index: u32) -> Option<&[u8]> {
-        let (bytes, record_size) = self.state.get_table_bytes(table);
-        bytes.chunks_exact(record_size).nth(index as usize)
+    /// Yields the changes of each block after `block_id`, oldest first.
+    pub(crate) fn iter_changes_after(
+        &self,
+        block_id: &Hash,
+    ) -> Result<impl Iterator<Item = &StateChanges> + use<'_>, UnknownBlock> {
+        Ok(self.undo_log.range(self.find_undo_position(block_id)?..).map(|undo| &*undo.changes))
     }
 
-    /// Returns the number of records in `table`, vacant ones included.
-    pub fn get_table_length(&self, table: Table) -> u32 {
-        let (bytes, record_size) = self.state.get_table_bytes(table);
-        (bytes.len() / record_size) as u32
-    }
-
-    /// Returns the balance of `account`, or `None` if it does not exist.
-    pub fn get_balance(&self, account: u32) -> Option<u64> {
-        self.state.accounts.find_record(account).map(|account| account.balance)
-    }
-
-    /// Returns the next nonce of `wallet`, or `None` if it does not exist.
-    pub fn get_nonce(&self, wallet: u32) -> Option<u64> {
-        self.state.wallets.find_record(wallet).map(|wallet| wallet.nonce)
-    }
-
-    /// Lists the records that the head block wrote, with their prior values. It is empty once that block is finalized.
-    pub fn list_last_changes(&self) -> Vec<RecordChange> {
-        self.undo_log.back().map_or_else(Vec::new, |undo| self.state.list_changes(&undo.changes))
+    pub(crate) fn get_last_changes(&self) -> Option<&StateChanges> {
+        self.undo_log.back().map(|undo| &*undo.changes)
     }
 
     /// Enables one bug in the following blocks, or none.

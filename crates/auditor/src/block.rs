@@ -3,7 +3,7 @@
 use crate::cursor::Cursor;
 use crate::message_hash::hash_messages;
 use crate::signatures::{BlockSignature, select_valid_signatures};
-use crate::transaction::{Instruction, SIGNER_BYTES, Transaction};
+use crate::transaction::{Instruction, SIGNER_BYTES, Transaction, TransactionView};
 use crate::{Hash, ZERO};
 
 const HEADER_BYTES: usize = 121;
@@ -38,6 +38,8 @@ pub enum BlockError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the specification or the error message describes each member")]
 pub struct BlockHeader {
+    /// The rules version.
+    pub version: u8,
     pub slot: u64,
     pub height: u64,
     pub parent_id: Hash,
@@ -47,9 +49,11 @@ pub struct BlockHeader {
 }
 
 impl BlockHeader {
-    fn decode(bytes: &[u8]) -> Result<Self, BlockError> {
+    /// Decodes a header of a supported version.
+    pub fn decode(bytes: &[u8]) -> Result<Self, BlockError> {
         let read_fields = |cursor: &mut Cursor| {
             let header = Self {
+                version: cursor.read_u8()?,
                 slot: cursor.read_u64()?,
                 height: cursor.read_u64()?,
                 parent_id: cursor.read_array()?,
@@ -60,7 +64,7 @@ impl BlockHeader {
             cursor.0.is_empty().then_some(header)
         };
         match bytes {
-            [1, fields @ ..] => read_fields(&mut Cursor(fields)).ok_or(BlockError::HeaderLength(bytes.len())),
+            [1, ..] => read_fields(&mut Cursor(bytes)).ok_or(BlockError::HeaderLength(bytes.len())),
             [version, ..] => Err(BlockError::Version(*version)),
             [] => Err(BlockError::HeaderLength(0)),
         }
@@ -78,7 +82,7 @@ pub(crate) struct Entry {
 
 impl Entry {
     fn decode(bytes: &[u8]) -> Self {
-        let transaction = Transaction::decode(bytes);
+        let transaction = TransactionView::decode(bytes).map(|view| view.transaction);
         let extra_cost = transaction.as_ref().map_or(SIGNATURE_COST, |transaction| {
             let opens_account = matches!(transaction.instruction, Instruction::OpenAccount { .. });
             transaction.count_signers() as u64 * SIGNATURE_COST + u64::from(opens_account) * OPEN_ACCOUNT_COST
@@ -115,6 +119,13 @@ pub struct CheckedBlock {
 }
 
 impl CheckedBlock {
+    /// Yields the entry index, the id and the contents of each well-formed entry, up to the point where static costs
+    /// alone exceed the block's cost limit.
+    pub fn iter_transactions(&self) -> impl Iterator<Item = (usize, &Hash, &Transaction)> {
+        let entries = self.entries.iter().enumerate();
+        entries.filter_map(|(index, entry)| Some((index, &entry.id, entry.transaction.as_ref()?)))
+    }
+
     /// Whether every signature of every well-formed entry is valid.
     pub fn has_only_valid_signatures(&self) -> bool {
         self.entries.iter().all(|entry| entry.transaction.is_none() || entry.has_valid_signatures)

@@ -14,6 +14,8 @@ use crate::vacancy_set::VacancySet;
 pub struct HoldIndex {
     /// Keyed by (`from`, `to`, `hold_id`).
     pub by_id: BTreeMap<(u32, u32, u64), u32>,
+    /// (`to`, table index).
+    pub by_payee: BTreeSet<(u32, u32)>,
     /// (`expiry_slot`, table index).
     pub by_expiry: BTreeSet<(u64, u32)>,
     pub vacant: VacancySet,
@@ -25,6 +27,7 @@ impl Index<Hold> for HoldIndex {
             self.vacant.insert(index);
         } else {
             self.by_id.insert((hold.from, hold.to, hold.hold_id), index);
+            self.by_payee.insert((hold.to, index));
             self.by_expiry.insert((hold.expiry_slot, index));
         }
     }
@@ -34,6 +37,7 @@ impl Index<Hold> for HoldIndex {
             self.vacant.remove(index);
         } else {
             self.by_id.remove(&(hold.from, hold.to, hold.hold_id));
+            self.by_payee.remove(&(hold.to, index));
             self.by_expiry.remove(&(hold.expiry_slot, index));
         }
     }

@@ -15,6 +15,7 @@ mod block;
 mod column;
 mod commitment;
 mod cursor;
+mod events;
 mod fault;
 mod genesis;
 mod indexes;
@@ -24,14 +25,15 @@ mod message_hash;
 mod order_heap;
 mod prefetch;
 mod programs;
+mod queries;
 mod radix_sort;
 mod receipts;
-mod records;
+pub mod records;
 mod signatures;
 mod snapshot;
 mod state;
 mod table;
-mod transaction;
+pub mod transaction;
 mod vacancy_set;
 
 #[cfg(test)]
@@ -42,13 +44,16 @@ mod test_support;
 
 pub use auditor::{Auditor, BlockResult, ExecuteError, Head, UnknownBlock};
 pub use block::{BlockChecker, BlockError, BlockHeader, CheckedBlock};
+pub use events::{Event, Events, OrderEvent, Posting, Receipt};
 #[cfg(feature = "fault-injection")]
 pub use fault::Fault;
 pub use genesis::{ConfirmationError, Genesis, GenesisError, Vote};
 pub use invariants::Violation;
+pub use queries::BookLevel;
+pub use receipts::{compute_receipts_hash, get_code_name};
 pub use signatures::{SignedDigest, get_backend_name, verify_signatures};
 pub use snapshot::{SnapshotError, verify_snapshot};
-pub use state::{RecordChange, Table};
+pub use state::{RecordChange, Table, TableChanges};
 
 /// A BLAKE3 digest.
 pub type Hash = [u8; 32];

@@ -9,40 +9,56 @@ const RECEIPT_HEADER_BYTES: usize = 40;
 /// The initial capacity per receipt. A transfer takes 103 bytes, and a replacement of ten quotes 741.
 const TYPICAL_RECEIPT_BYTES: usize = 176;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Code {
-    Applied = 0,
-    BlockCostExceeded = 1,
-    Malformed = 2,
-    InvalidSignature = 3,
-    Expired = 4,
-    FeeTooLow = 5,
-    UnknownSigner = 6,
-    UnauthorizedKey = 7,
-    WrongNonce = 8,
-    InvalidFeeAccount = 100,
-    InsufficientFeeFunds = 101,
-    UndeclaredResource = 102,
-    InvalidAmount = 103,
-    UnknownWallet = 104,
-    UnknownAccount = 105,
-    UnknownAsset = 106,
-    UnknownMarket = 107,
-    AssetMismatch = 108,
-    NotAuthorized = 109,
-    InsufficientFunds = 110,
-    Overflow = 111,
-    LimitExceeded = 112,
-    InvalidKey = 113,
-    InvalidParameter = 114,
-    InvalidPrice = 115,
-    NoSeat = 116,
-    DuplicateOrderId = 117,
-    WouldCross = 118,
-    UnknownOrder = 119,
-    AccountExists = 120,
-    UnknownHold = 121,
-    HoldExpired = 122,
+macro_rules! define_codes {
+    ($($variant:ident = $number:literal $name:literal,)+) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Code {
+            $($variant = $number,)+
+        }
+
+        /// Returns the specification's name of a receipt's `code`, and `applied` for 0.
+        pub fn get_code_name(code: u16) -> Option<&'static str> {
+            match code {
+                $($number => Some($name),)+
+                _ => None,
+            }
+        }
+    };
+}
+
+define_codes! {
+    Applied = 0 "applied",
+    BlockCostExceeded = 1 "block_cost_exceeded",
+    Malformed = 2 "malformed",
+    InvalidSignature = 3 "invalid_signature",
+    Expired = 4 "expired",
+    FeeTooLow = 5 "fee_too_low",
+    UnknownSigner = 6 "unknown_signer",
+    UnauthorizedKey = 7 "unauthorized_key",
+    WrongNonce = 8 "wrong_nonce",
+    InvalidFeeAccount = 100 "invalid_fee_account",
+    InsufficientFeeFunds = 101 "insufficient_fee_funds",
+    UndeclaredResource = 102 "undeclared_resource",
+    InvalidAmount = 103 "invalid_amount",
+    UnknownWallet = 104 "unknown_wallet",
+    UnknownAccount = 105 "unknown_account",
+    UnknownAsset = 106 "unknown_asset",
+    UnknownMarket = 107 "unknown_market",
+    AssetMismatch = 108 "asset_mismatch",
+    NotAuthorized = 109 "not_authorized",
+    InsufficientFunds = 110 "insufficient_funds",
+    Overflow = 111 "overflow",
+    LimitExceeded = 112 "limit_exceeded",
+    InvalidKey = 113 "invalid_key",
+    InvalidParameter = 114 "invalid_parameter",
+    InvalidPrice = 115 "invalid_price",
+    NoSeat = 116 "no_seat",
+    DuplicateOrderId = 117 "duplicate_order_id",
+    WouldCross = 118 "would_cross",
+    UnknownOrder = 119 "unknown_order",
+    AccountExists = 120 "account_exists",
+    UnknownHold = 121 "unknown_hold",
+    HoldExpired = 122 "hold_expired",
 }
 
 impl Code {
@@ -168,4 +184,9 @@ impl Receipts {
         let get_receipt = |index: usize| &self.bytes[self.offsets[index]..self.offsets[index + 1]];
         compute_root(&hash_messages(None, self.codes.len(), get_receipt), DEPTH)
     }
+}
+
+/// Returns the `receipts_hash` of a block's `receipts`, the block receipt last.
+pub fn compute_receipts_hash(receipts: &[&[u8]]) -> Hash {
+    compute_root(&hash_messages(None, receipts.len(), |index| receipts[index]), DEPTH)
 }

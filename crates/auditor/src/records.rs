@@ -1,4 +1,5 @@
 //! The state's records, laid out as in section 2 of the specification.
+#![allow(missing_docs, reason = "the specification describes each member")]
 
 use bytemuck::{Pod, Zeroable};
 
@@ -11,7 +12,7 @@ pub const MAX_TABLE_LENGTH: usize = 1 << 31;
 pub const MAX_ASSETS: usize = 1024;
 pub const MAX_MARKETS: usize = 1024;
 
-#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Global {
     pub operator: u32,
@@ -20,7 +21,7 @@ pub struct Global {
     pub block_cost_limit: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Wallet {
     pub key: [u8; 32],
@@ -30,7 +31,7 @@ pub struct Wallet {
     pub pad: [u8; 4],
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Account {
     pub wallet: u32,
@@ -47,7 +48,7 @@ impl Account {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Asset {
     pub issuer: u32,
@@ -57,7 +58,7 @@ pub struct Asset {
     pub symbol: [u8; 16],
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Hold {
     pub from: u32,
@@ -67,7 +68,7 @@ pub struct Hold {
     pub expiry_slot: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Market {
     pub base_asset: u32,
@@ -77,14 +78,14 @@ pub struct Market {
     pub next_sequence: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Funds {
     pub free: u64,
     pub locked: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Seat {
     pub wallet: u32,
@@ -101,7 +102,7 @@ impl Seat {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Order {
     pub price: u64,

@@ -8,7 +8,7 @@ use crate::records::{Account, Asset, Global, Hold, Market, Order, Seat, Wallet};
 use crate::table::{Changes, LoggedTable};
 
 /// Names one of the state's tables.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Table {
     /// 80-byte wallet records.
     Wallets,
@@ -39,6 +39,57 @@ pub struct RecordChange {
     pub after: Vec<u8>,
 }
 
+/// The records of one table that a block wrote. A written record may have kept its value.
+#[derive(Clone, Copy, Debug)]
+pub struct TableChanges<'a> {
+    /// The records' table.
+    pub table: Table,
+    /// The bytes per record in `before` and `after`.
+    pub record_size: usize,
+    /// The table's length before the block.
+    pub old_length: u32,
+    /// The records' indexes, ascending and distinct.
+    pub indexes: &'a [u32],
+    /// The prior records in the order of `indexes`; zeros for those that the block appended.
+    pub before: &'a [u8],
+    /// The records after the block, in the order of `indexes`.
+    pub after: &'a [u8],
+}
+
+impl<'a> TableChanges<'a> {
+    fn new<T: Pod>(table: Table, changes: &'a Changes<T>) -> Self {
+        Self {
+            table,
+            record_size: size_of::<T>(),
+            old_length: changes.old_length,
+            indexes: &changes.indexes,
+            before: bytemuck::cast_slice(&changes.before),
+            after: bytemuck::cast_slice(&changes.after),
+        }
+    }
+
+    /// Yields the index, the prior bytes and the new bytes of each record.
+    pub fn iter_records(self) -> impl Iterator<Item = (u32, &'a [u8], &'a [u8])> {
+        let values =
+            self.before.chunks_exact(self.record_size).zip(self.after.chunks_exact(self.record_size));
+        self.indexes.iter().zip(values).map(|(&index, (before, after))| (index, before, after))
+    }
+
+    /// Yields the index and the new bytes of each record that the block appended or gave another value.
+    pub fn iter_changed_records(self) -> impl Iterator<Item = (u32, &'a [u8])> {
+        let records = self
+            .iter_records()
+            .filter(move |(index, before, after)| *index >= self.old_length || before != after);
+        records.map(|(index, _, after)| (index, after))
+    }
+
+    /// Returns the prior and the new bytes of the record at `index`, if the block wrote it.
+    pub fn find_record(self, index: u32) -> Option<(&'a [u8], &'a [u8])> {
+        let offset = self.indexes.binary_search(&index).ok()? * self.record_size;
+        Some((&self.before[offset..][..self.record_size], &self.after[offset..][..self.record_size]))
+    }
+}
+
 /// The seats and orders of one market.
 pub struct Book {
     pub seats: LoggedTable<Seat, SeatIndex>,
@@ -62,12 +113,14 @@ pub struct State {
     pub books: Vec<Book>,
 }
 
+#[derive(Debug, PartialEq, Eq)]
 pub struct BookChanges {
     pub market: u32,
     pub seats: Changes<Seat>,
     pub orders: Changes<Order>,
 }
 
+#[derive(Debug, PartialEq, Eq)]
 pub struct StateChanges {
     pub wallets: Changes<Wallet>,
     pub accounts: Changes<Account>,
@@ -132,33 +185,33 @@ impl State {
             Table::Orders(market) => view_records(find_book(market).map_or(&[][..], |book| &book.orders)),
         }
     }
+}
 
-    /// Pairs the prior values in `changes`, which are the last block's, with the current ones.
-    pub fn list_changes(&self, changes: &StateChanges) -> Vec<RecordChange> {
-        fn add_table<T: Pod>(
-            list: &mut Vec<RecordChange>,
-            table: Table,
-            changes: &Changes<T>,
-            records: &[T],
-        ) {
-            list.extend(changes.iter_pairs(records).map(|(index, before, after)| RecordChange {
-                table,
-                index,
-                before: (index < changes.old_length).then(|| bytemuck::bytes_of(before).to_vec()),
-                after: bytemuck::bytes_of(after).to_vec(),
-            }));
-        }
-        let mut list = Vec::new();
-        add_table(&mut list, Table::Wallets, &changes.wallets, &self.wallets);
-        add_table(&mut list, Table::Accounts, &changes.accounts, &self.accounts);
-        add_table(&mut list, Table::Assets, &changes.assets, &self.assets);
-        add_table(&mut list, Table::Holds, &changes.holds, &self.holds);
-        add_table(&mut list, Table::Markets, &changes.markets, &self.markets);
-        for BookChanges { market, seats, orders } in &changes.books {
-            let book = &self.books[*market as usize];
-            add_table(&mut list, Table::Seats(*market), seats, &book.seats);
-            add_table(&mut list, Table::Orders(*market), orders, &book.orders);
-        }
-        list
+impl StateChanges {
+    /// Yields the tables that have a written record.
+    pub fn iter_tables(&self) -> impl Iterator<Item = TableChanges<'_>> {
+        let tables = [Table::Wallets, Table::Accounts, Table::Assets, Table::Holds, Table::Markets];
+        let book_tables =
+            self.books.iter().flat_map(|book| [Table::Seats(book.market), Table::Orders(book.market)]);
+        let changes = tables.into_iter().chain(book_tables).filter_map(|table| self.find_table(table));
+        changes.filter(|changes| !changes.indexes.is_empty())
+    }
+
+    pub fn find_table(&self, table: Table) -> Option<TableChanges<'_>> {
+        let find_book = |market: u32| {
+            self.books
+                .binary_search_by_key(&market, |book| book.market)
+                .ok()
+                .map(|position| &self.books[position])
+        };
+        Some(match table {
+            Table::Wallets => TableChanges::new(table, &self.wallets),
+            Table::Accounts => TableChanges::new(table, &self.accounts),
+            Table::Assets => TableChanges::new(table, &self.assets),
+            Table::Holds => TableChanges::new(table, &self.holds),
+            Table::Markets => TableChanges::new(table, &self.markets),
+            Table::Seats(market) => TableChanges::new(table, &find_book(market)?.seats),
+            Table::Orders(market) => TableChanges::new(table, &find_book(market)?.orders),
+        })
     }
 }

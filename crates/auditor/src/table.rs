@@ -25,35 +25,22 @@ impl<T> Index<T> for () {
 }
 
 /// The records of one table that a block wrote.
+#[derive(Debug, PartialEq, Eq)]
 pub struct Changes<T> {
     pub old_length: u32,
     /// Ascending and distinct.
     pub indexes: Vec<u32>,
     /// The prior value for each of `indexes`; zeroed if the block appended the record.
     pub before: Vec<T>,
+    /// The value after the block for each of `indexes`.
+    pub after: Vec<T>,
 }
 
 impl<T: Pod> Changes<T> {
-    /// Copies the changed records out of `records`, so that several passes over them miss the cache only once.
-    pub fn gather_records(&self, records: &[T]) -> Vec<T> {
-        self.indexes.iter().map(|index| records[*index as usize]).collect()
-    }
-
-    /// Like `iter_pairs`, for the result of `gather_records`.
-    pub fn iter_gathered<'a>(&'a self, after: &'a [T]) -> impl Iterator<Item = (u32, &'a T, &'a T)> {
-        self.indexes
-            .iter()
-            .zip(&self.before)
-            .zip(after)
-            .map(|((&index, before), after)| (index, before, after))
-    }
-
-    /// Yields the index, the prior value and the value in `records` of each changed record.
-    pub fn iter_pairs<'a>(&'a self, records: &'a [T]) -> impl Iterator<Item = (u32, &'a T, &'a T)> {
-        self.indexes
-            .iter()
-            .zip(&self.before)
-            .map(|(&index, before)| (index, before, &records[index as usize]))
+    /// Yields the index, the prior value and the new value of each changed record.
+    pub fn iter_pairs(&self) -> impl Iterator<Item = (u32, &T, &T)> {
+        let values = self.before.iter().zip(&self.after);
+        self.indexes.iter().zip(values).map(|(&index, (before, after))| (index, before, after))
     }
 }
 
@@ -145,10 +132,11 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
         writes.dedup_by_key(|write| write.0);
         let indexes = writes.iter().map(|write| write.0).collect();
         let before = writes.iter().map(|write| self.log[write.1 as usize].1).collect();
+        let after = writes.iter().map(|write| self.records[write.0 as usize]).collect();
         self.log.clear();
         self.savepoint = 0;
         let old_length = std::mem::replace(&mut self.old_length, self.records.len() as u32);
-        Changes { old_length, indexes, before }
+        Changes { old_length, indexes, before, after }
     }
 
     /// Undoes the latest block that has not been undone.

@@ -1,4 +1,5 @@
 //! Decoding of transactions, and the check of their declared resources (specification section 3).
+#![allow(missing_docs, reason = "the specification describes each member")]
 
 use crate::cursor::Cursor;
 
@@ -12,14 +13,14 @@ const MARKET: u8 = 3;
 const HOLDS: u8 = 4;
 const REGISTRY: u8 = 5;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Leg {
     pub from: u32,
     pub to: u32,
     pub amount: u64,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Quote {
     pub client_order_id: u64,
     pub side: u8,
@@ -27,14 +28,14 @@ pub struct Quote {
     pub quantity: u64,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TimeInForce {
     GoodTillCancelled,
     ImmediateOrCancel,
     PostOnly,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NewOrder {
     pub market: u32,
     pub quote: Quote,
@@ -44,13 +45,14 @@ pub struct NewOrder {
     pub funding_accounts: Option<[u32; 2]>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HoldKey {
     pub from: u32,
     pub to: u32,
     pub hold_id: u64,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Instruction {
     Noop,
     Transfer(Leg),
@@ -74,12 +76,13 @@ pub enum Instruction {
     SetTradeKey { key: [u8; 32] },
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Signer {
     pub wallet: u32,
     pub key: [u8; 32],
 }
 
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transaction {
     pub sender: Signer,
     pub cosigners: Vec<Signer>,
@@ -92,9 +95,23 @@ pub struct Transaction {
     pub instruction: Instruction,
 }
 
-impl Transaction {
+/// A transaction with the fields that execution does not keep.
+#[derive(Clone, Debug)]
+pub struct TransactionView<'a> {
+    pub transaction: Transaction,
+    /// The bytes whose keyed hash is the transaction id.
+    pub body: &'a [u8],
+    pub writes: &'a [Resource],
+    pub reads: &'a [Resource],
+    pub instruction_tag: u8,
+    /// Empty if the instruction has no such field.
+    pub reference: &'a [u8],
+}
+
+impl<'a> TransactionView<'a> {
     /// Returns `None` if `entry` is malformed.
-    pub fn decode(entry: &[u8]) -> Option<Self> {
+    #[inline]
+    pub fn decode(entry: &'a [u8]) -> Option<Self> {
         let cursor = &mut Cursor(entry);
         if cursor.read_u8()? != 1 {
             return None;
@@ -105,7 +122,15 @@ impl Transaction {
         let mut cosigners =
             cursor.read_list(31, |cursor| Some(Signer { wallet: cursor.read_u32()?, key: [0; 32] }))?;
         let (writes, reads) = (read_resources(cursor)?, read_resources(cursor)?);
+        let instruction_tag = *cursor.0.first()?;
         let instruction = read_instruction(cursor)?;
+        let has_reference = matches!(
+            instruction,
+            Instruction::Transfer(_) | Instruction::Settle(_) | Instruction::PlaceHold { .. }
+        );
+        let reference_length = if has_reference { cursor.read_bounded(35)? } else { 0 };
+        let reference = cursor.read_bytes(reference_length.into())?;
+        let body = &entry[..entry.len() - cursor.0.len()];
         let mut sender = Signer { wallet, key: [0; 32] };
         for signer in std::iter::once(&mut sender).chain(&mut cosigners) {
             signer.key = cursor.read_array()?;
@@ -116,9 +141,13 @@ impl Transaction {
         }
         let is_declared =
             Declarations { wallet, fee_account, writes, reads }.covers_instruction(&instruction);
-        Some(Self { sender, cosigners, nonce, expiry_slot, fee, fee_account, is_declared, instruction })
+        let transaction =
+            Transaction { sender, cosigners, nonce, expiry_slot, fee, fee_account, is_declared, instruction };
+        Some(Self { transaction, body, writes, reads, instruction_tag, reference })
     }
+}
 
+impl Transaction {
     pub fn count_signers(&self) -> usize {
         1 + self.cosigners.len()
     }
@@ -128,7 +157,8 @@ impl Transaction {
     }
 }
 
-type Resource = [u8; 5];
+/// `kind:u8 || id:u32`.
+pub type Resource = [u8; 5];
 
 fn read_resources<'a>(cursor: &mut Cursor<'a>) -> Option<&'a [Resource]> {
     let count = usize::from(cursor.read_u8()?);
@@ -209,10 +239,6 @@ fn read_instruction(cursor: &mut Cursor) -> Option<Instruction> {
         19 => SetTradeKey { key: cursor.read_array()? },
         _ => return None,
     };
-    if matches!(instruction, Transfer(_) | Settle(_) | PlaceHold { .. }) {
-        let reference_length = cursor.read_bounded(35)?;
-        cursor.read_bytes(reference_length.into())?;
-    }
     Some(instruction)
 }
 

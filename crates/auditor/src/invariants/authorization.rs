@@ -24,11 +24,10 @@ fn evaluate_allowance(allowance: &Allowance, owner: Option<u32>) -> Result<(u64,
     ))
 }
 
-/// `accounts` holds the current values of the changed accounts, and `allowances` ascend by account.
+/// `allowances` ascend by account.
 pub fn check_accounts(
     state: &State,
     changes: &Changes<Account>,
-    accounts: &[Account],
     allowances: &[Allowance],
 ) -> Result<(), Violation> {
     let check_unchanged_account = |allowance: &Allowance| {
@@ -37,7 +36,7 @@ pub fn check_accounts(
     };
     let mut allowances = allowances.iter().peekable();
     let compute_available = |account: &Account| subtract_amount(account.balance, account.held);
-    for (id, before, after) in changes.iter_gathered(accounts) {
+    for (id, before, after) in changes.iter_pairs() {
         let keeps_owner = id >= changes.old_length || before.wallet == after.wallet;
         ensure_invariant!(
             5,
@@ -74,13 +73,13 @@ pub fn check_accounts(
 
 /// Unless a seat's owner signed an instruction that spends from it, its free funds do not fall and its orders only
 /// shrink. With invariant 3, whatever it loses then leaves through an order that was already resting.
-pub fn check_seats(state: &State, changes: &StateChanges, spenders: &[(u32, u32)]) -> Result<(), Violation> {
+pub fn check_seats(changes: &StateChanges, spenders: &[(u32, u32)]) -> Result<(), Violation> {
     for book_changes in &changes.books {
-        let (market, book) = (book_changes.market, &state.books[book_changes.market as usize]);
+        let market = book_changes.market;
         let spenders = &spenders[spenders.partition_point(|spender| spender.0 < market)..];
         let spenders = &spenders[..spenders.partition_point(|spender| spender.0 == market)];
         let has_signed = |wallet| spenders.binary_search_by_key(&wallet, |spender| spender.1).is_ok();
-        for (index, before, after) in book_changes.seats.iter_pairs(&book.seats) {
+        for (index, before, after) in book_changes.seats.iter_pairs() {
             let keeps_owner = index >= book_changes.seats.old_length || before.wallet == after.wallet;
             let keeps_free_funds =
                 after.base.free >= before.base.free && after.quote.free >= before.quote.free;
@@ -90,7 +89,7 @@ pub fn check_seats(state: &State, changes: &StateChanges, spenders: &[(u32, u32)
                 "seat {index} of market {market} changed from {before:?} to {after:?} without its owner's signature"
             );
         }
-        for (index, before, after) in book_changes.orders.iter_pairs(&book.orders) {
+        for (index, before, after) in book_changes.orders.iter_pairs() {
             let only_shrank =
                 after.quantity <= before.quantity && Order { quantity: after.quantity, ..*before } == *after;
             ensure_invariant!(

@@ -3,14 +3,13 @@
 use rustc_hash::FxHashMap;
 
 use super::{Violation, ensure_invariant, subtract_amount};
-use crate::records::{Account, BUY, Funds, MAX_ASSETS, SELL, is_vacant};
+use crate::records::{BUY, Funds, MAX_ASSETS, SELL, is_vacant};
 use crate::state::{BookChanges, State, StateChanges};
 use crate::transaction::{Instruction, Transaction};
 
 pub fn check_supplies(
     state: &State,
     changes: &StateChanges,
-    accounts: &[Account],
     issuances: &[(u16, &Transaction)],
 ) -> Result<(), Violation> {
     #[derive(Clone, Copy, Default)]
@@ -20,7 +19,7 @@ pub fn check_supplies(
         issued: i128,
     }
     let mut deltas = vec![Deltas::default(); state.assets.len().min(MAX_ASSETS)];
-    for (id, before, after) in changes.accounts.iter_gathered(accounts) {
+    for (id, before, after) in changes.accounts.iter_pairs() {
         let keeps_asset = id >= changes.accounts.old_length || before.asset == after.asset;
         let is_valid = keeps_asset && (after.asset as usize) < deltas.len();
         ensure_invariant!(
@@ -32,7 +31,7 @@ pub fn check_supplies(
         );
         deltas[after.asset as usize].funds += subtract_amount(after.balance, before.balance);
     }
-    for (id, before, after) in changes.markets.iter_pairs(&state.markets) {
+    for (id, before, after) in changes.markets.iter_pairs() {
         let [old_terms, new_terms] =
             [before, after].map(|market| (market.base_asset, market.quote_asset, market.lot_size));
         let is_valid = id >= changes.markets.old_length || old_terms == new_terms;
@@ -47,14 +46,12 @@ pub fn check_supplies(
     };
     for book_changes in &changes.books {
         let market = &state.markets[book_changes.market as usize];
-        for (_, before, after) in
-            book_changes.seats.iter_pairs(&state.books[book_changes.market as usize].seats)
-        {
+        for (_, before, after) in book_changes.seats.iter_pairs() {
             deltas[market.base_asset as usize].funds += subtract_funds(after.base, before.base);
             deltas[market.quote_asset as usize].funds += subtract_funds(after.quote, before.quote);
         }
     }
-    for (id, before, after) in changes.assets.iter_pairs(&state.assets) {
+    for (id, before, after) in changes.assets.iter_pairs() {
         let keeps_issuer = id >= changes.assets.old_length || before.issuer == after.issuer;
         ensure_invariant!(
             1,
@@ -90,10 +87,10 @@ pub fn check_supplies(
     Ok(())
 }
 
-pub fn check_holds(state: &State, changes: &StateChanges, accounts: &[Account]) -> Result<(), Violation> {
+pub fn check_holds(changes: &StateChanges) -> Result<(), Violation> {
     // For each account, the change of `held` less the change of its holds.
     let mut differences: FxHashMap<u32, i128> = FxHashMap::default();
-    for (id, before, after) in changes.accounts.iter_gathered(accounts) {
+    for (id, before, after) in changes.accounts.iter_pairs() {
         ensure_invariant!(
             2,
             after.held <= after.balance,
@@ -105,7 +102,7 @@ pub fn check_holds(state: &State, changes: &StateChanges, accounts: &[Account]) 
             differences.insert(id, subtract_amount(after.held, before.held));
         }
     }
-    for (_, before, after) in changes.holds.iter_pairs(&state.holds) {
+    for (_, before, after) in changes.holds.iter_pairs() {
         *differences.entry(before.from).or_default() += i128::from(before.amount);
         *differences.entry(after.from).or_default() -= i128::from(after.amount);
     }
@@ -124,7 +121,7 @@ pub fn check_book(state: &State, changes: &BookChanges) -> Result<(), Violation>
     let (book, lot_size) = (&state.books[market as usize], state.markets[market as usize].lot_size);
     // For each seat, the change of (order count, locked base, locked quote) less that of its orders.
     let mut differences: FxHashMap<u32, [i128; 3]> = FxHashMap::default();
-    for (index, before, after) in changes.seats.iter_pairs(&book.seats) {
+    for (index, before, after) in changes.seats.iter_pairs() {
         let count_delta = subtract_amount(after.order_count.into(), before.order_count.into());
         let base_delta = subtract_amount(after.base.locked, before.base.locked);
         differences.insert(
@@ -132,7 +129,7 @@ pub fn check_book(state: &State, changes: &BookChanges) -> Result<(), Violation>
             [count_delta, base_delta, subtract_amount(after.quote.locked, before.quote.locked)],
         );
     }
-    for (index, before, after) in changes.orders.iter_pairs(&book.orders) {
+    for (index, before, after) in changes.orders.iter_pairs() {
         for (order, sign) in [(before, 1), (after, -1)].into_iter().filter(|(order, _)| !is_vacant(*order)) {
             let (column, unit_amount) = if order.side == BUY { (2, order.price) } else { (1, lot_size) };
             let locked_amount = order.quantity.checked_mul(unit_amount).unwrap_or(0);

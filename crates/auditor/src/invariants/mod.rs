@@ -42,15 +42,14 @@ pub fn check_block(
     codes: &[Code],
 ) -> Result<(), Violation> {
     let claims = Claims::collect_claims(state, block, codes)?;
-    let accounts = changes.accounts.gather_records(&state.accounts);
-    conservation::check_supplies(state, changes, &accounts, &claims.issuances)?;
-    conservation::check_holds(state, changes, &accounts)?;
+    conservation::check_supplies(state, changes, &claims.issuances)?;
+    conservation::check_holds(changes)?;
     for book_changes in &changes.books {
         conservation::check_book(state, book_changes)?;
     }
     signers::check_wallets(state, &changes.wallets, block, &claims)?;
-    authorization::check_accounts(state, &changes.accounts, &accounts, &claims.allowances)?;
-    authorization::check_seats(state, changes, &claims.seat_spenders)
+    authorization::check_accounts(state, &changes.accounts, &claims.allowances)?;
+    authorization::check_seats(changes, &claims.seat_spenders)
 }
 
 fn subtract_amount(after: u64, before: u64) -> i128 {

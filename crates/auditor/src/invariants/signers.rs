@@ -26,14 +26,13 @@ pub fn check_wallets(
         opening_keys.len()
     );
 
-    let wallets = changes.gather_records(&state.wallets);
     // The wallet and the position in `claims.signatures` of every signature.
     let mut signers: Vec<(u32, u32)> =
         claims.signatures.iter().map(|signature| signature.wallet).zip(0..).collect();
     sort_by_index(&mut signers, |signer| signer.0);
 
     let mut signers = signers.into_iter().peekable();
-    let mut changed = changes.iter_gathered(&wallets).peekable();
+    let mut changed = changes.iter_pairs().peekable();
     loop {
         let id = match (signers.peek(), changed.peek()) {
             (Some(signer), Some(pair)) => signer.0.min(pair.0),

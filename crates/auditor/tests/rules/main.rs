@@ -8,5 +8,6 @@ mod confirmations;
 mod history;
 mod markets;
 mod payments;
+mod queries;
 mod signatures;
 mod snapshots;

@@ -1,0 +1,146 @@
+//! Decoding of receipts and their events (specification section 5).
+#![allow(missing_docs, reason = "the specification describes each member")]
+
+use crate::Hash;
+use crate::cursor::Cursor;
+use crate::records::Hold;
+
+/// The fields of `fee`, `debit` and `credit`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Posting {
+    pub account: u32,
+    pub amount: u64,
+    /// The balance after the posting.
+    pub balance: u64,
+}
+
+/// The fields of `order_placed` and `order_cancelled`, and the first fields of `fill`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OrderEvent {
+    pub market: u32,
+    pub wallet: u32,
+    pub client_order_id: u64,
+    pub side: u8,
+    pub price: u64,
+    /// The filled quantity in a `fill`, and otherwise the remaining quantity.
+    pub quantity: u64,
+}
+
+/// One event of a receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    Fee(Posting),
+    Debit(Posting),
+    Credit(Posting),
+    WalletOpened { wallet: u32 },
+    AccountOpened { account: u32, wallet: u32, asset: u32 },
+    AssetCreated { asset: u32 },
+    MarketCreated { market: u32 },
+    OrderPlaced(OrderEvent),
+    OrderCancelled(OrderEvent),
+    Fill { order: OrderEvent, remaining: u64 },
+    HoldPlaced(Hold),
+    HoldClosed { from: u32, to: u32, hold_id: u64, amount: u64, reason: u8 },
+}
+
+#[inline(always)]
+fn read_posting(cursor: &mut Cursor) -> Option<Posting> {
+    let cursor = &mut Cursor(cursor.read_bytes(20)?);
+    Some(Posting { account: cursor.read_u32()?, amount: cursor.read_u64()?, balance: cursor.read_u64()? })
+}
+
+#[inline(always)]
+fn read_order(cursor: &mut Cursor) -> Option<OrderEvent> {
+    let cursor = &mut Cursor(cursor.read_bytes(33)?);
+    Some(OrderEvent {
+        market: cursor.read_u32()?,
+        wallet: cursor.read_u32()?,
+        client_order_id: cursor.read_u64()?,
+        side: cursor.read_bounded(1)?,
+        price: cursor.read_u64()?,
+        quantity: cursor.read_u64()?,
+    })
+}
+
+#[inline(always)]
+fn read_event(cursor: &mut Cursor) -> Option<Event> {
+    Some(match cursor.read_u8()? {
+        0 => Event::Fee(read_posting(cursor)?),
+        1 => Event::Debit(read_posting(cursor)?),
+        2 => Event::Credit(read_posting(cursor)?),
+        3 => Event::WalletOpened { wallet: cursor.read_u32()? },
+        4 => Event::AccountOpened {
+            account: cursor.read_u32()?,
+            wallet: cursor.read_u32()?,
+            asset: cursor.read_u32()?,
+        },
+        5 => Event::AssetCreated { asset: cursor.read_u32()? },
+        6 => Event::MarketCreated { market: cursor.read_u32()? },
+        7 => Event::OrderPlaced(read_order(cursor)?),
+        8 => Event::OrderCancelled(read_order(cursor)?),
+        9 => Event::Fill { order: read_order(cursor)?, remaining: cursor.read_u64()? },
+        10 => Event::HoldPlaced(bytemuck::cast(cursor.read_array::<32>()?)),
+        11 => Event::HoldClosed {
+            from: cursor.read_u32()?,
+            to: cursor.read_u32()?,
+            hold_id: cursor.read_u64()?,
+            amount: cursor.read_u64()?,
+            reason: cursor.read_bounded(2)?,
+        },
+        _ => return None,
+    })
+}
+
+/// Decodes events until the bytes end or are malformed.
+#[derive(Clone, Copy, Debug)]
+pub struct Events<'a>(&'a [u8]);
+
+impl Events<'_> {
+    /// Whether every byte has been decoded.
+    pub fn is_exhausted(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl Iterator for Events<'_> {
+    type Item = Event;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Event> {
+        let mut cursor = Cursor(self.0);
+        let event = read_event(&mut cursor)?;
+        self.0 = cursor.0;
+        Some(event)
+    }
+}
+
+/// A view of one receipt's bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Receipt<'a> {
+    pub id: &'a Hash,
+    pub code: u16,
+    pub index: u16,
+    pub event_count: u32,
+    events: Events<'a>,
+}
+
+impl<'a> Receipt<'a> {
+    /// Returns `None` if `bytes` is shorter than the fields before the events.
+    #[inline]
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        let (id, fields) = bytes.split_first_chunk()?;
+        let mut cursor = Cursor(fields);
+        let (code, index, event_count) = (cursor.read_u16()?, cursor.read_u16()?, cursor.read_u32()?);
+        Some(Self { id, code, index, event_count, events: Events(cursor.0) })
+    }
+
+    /// Whether the entry had no effect, not even on its sender's nonce.
+    pub fn is_rejected(&self) -> bool {
+        (1..100).contains(&self.code)
+    }
+
+    /// Yields the events in order.
+    pub fn iter_events(&self) -> Events<'a> {
+        self.events
+    }
+}
