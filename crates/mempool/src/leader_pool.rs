@@ -1,9 +1,11 @@
 //! Collects forwarded transactions for our leader windows and packs them into blocks.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
 
 use bytes::{Buf, Bytes};
 use foldhash::HashMap;
+use foldhash::quality::FixedState;
 use mesa_types::block::{Entries, MAX_BLOCK_ENTRIES};
 use mesa_types::transaction::MAX_TRANSACTION_BYTES;
 use mesa_types::{
@@ -16,8 +18,9 @@ use crate::{NoncePrediction, WalletTable};
 const MAX_QUEUED_BYTES: usize = 96 << 20;
 /// The maximum number of transactions that wait for an earlier nonce.
 const MAX_WAITING_COUNT: usize = 16_384;
-/// The number of one origin's transactions that are packed before the next origin's turn.
+/// An origin's turn ends after this many entries, or when its packed ones reach this cost.
 const TRANSACTIONS_PER_TURN: usize = 64;
+const COST_PER_TURN: u64 = 20_000;
 /// How long an origin's batches are dropped after it forwarded a forged transaction.
 const BAN_SLOTS: u64 = 100_000;
 /// Packing pauses while the unconfirmed chain holds this many full blocks, which bounds latency under overload.
@@ -185,15 +188,17 @@ impl LeaderPool {
             static_cost: 0,
         };
         let mut turns: VecDeque<_> = self.origins.iter_mut().collect();
-        let first_turn = slot.to_index() % turns.len().max(1);
+        // A hash, because the slot's remainder would favor the same origin in every window of this leader.
+        let first_turn = FixedState::default().hash_one(slot) as usize % turns.len().max(1);
         turns.rotate_left(first_turn);
         while !packer.is_full()
             && let Some((origin, queue)) = turns.pop_front()
         {
             queue.list_next_senders().for_each(|wallet| wallets.preload_wallet(wallet));
-            let mut turn = 0..TRANSACTIONS_PER_TURN;
+            let (mut turn, turn_end_cost) = (0..TRANSACTIONS_PER_TURN, packer.static_cost + COST_PER_TURN);
             let has_more = queue.consume_while(slot.0 / Slot::PER_WINDOW, |frames, entry| {
-                let has_room = turn.next().is_some() && !packer.is_full();
+                let has_room =
+                    turn.next().is_some() && packer.static_cost < turn_end_cost && !packer.is_full();
                 if has_room {
                     packer.offer_entry(*origin, frames, entry);
                 }

@@ -16,7 +16,7 @@ mod wallet_table;
 pub use leader_pool::{LeaderPool, PackingLimits};
 pub use mempool::Mempool;
 pub use outbox::{
-    ForwardBatch, Outbox, OutboxError, PendingStatus, PendingTransaction, select_target_windows,
+    ForwardBatch, Outbox, OutboxError, PendingStatus, PendingTransaction, SenderState, select_target_windows,
 };
 pub use prediction::{NoncePrediction, UnconfirmedChain};
 pub use wallet_table::WalletTable;

@@ -54,7 +54,12 @@ impl Mempool {
         let targets = select_target_windows(view.next_slot, &windows);
         let is_target = view.leaders[..targets.len()].iter().any(|(_, leader)| *leader == self.validator);
         let unconfirmed_blocks = self.chain.list_ancestors(view.tip_id);
-        self.outbox.lock().set_targets(targets, &unconfirmed_blocks);
+        let mut outbox = self.outbox.lock();
+        if view.next_slot != self.view.next_slot {
+            outbox.start_slot();
+        }
+        outbox.set_targets(targets, &unconfirmed_blocks);
+        drop(outbox);
         self.pool.retain_from(view.next_slot.0 / Slot::PER_WINDOW);
         self.view = view;
         self.forward_transactions(send_frame);

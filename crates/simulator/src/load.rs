@@ -28,9 +28,10 @@ impl Simulation {
         let (process, transactions) = self.clients.submit_transaction(wallet, self.now, fallback, is_running);
         let running = self.get_running(process);
         let state = *running.guard.get_confirmed();
+        let sender = mesa_mempool::SenderState { nonce: state.nonces[wallet], fee_funds: u64::MAX };
         let results = transactions
             .into_iter()
-            .map(|pending| running.mempool.get_outbox().lock().insert(pending, state.nonces[wallet]));
+            .map(|pending| running.mempool.get_outbox().lock().insert(pending, sender));
         let refused_count =
             results.filter(|result| *result == Err(mesa_mempool::OutboxError::Overloaded)).count();
         self.report.refused_count += refused_count as u64;

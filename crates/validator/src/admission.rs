@@ -2,13 +2,69 @@
 
 use bytes::Bytes;
 use mesa_crypto::{SignatureCheck, verify_signatures};
-use mesa_mempool::PendingTransaction;
-use mesa_rpc::Refusal;
+use mesa_mempool::{Outbox, OutboxError, PendingTransaction, SenderState};
+use mesa_rpc::{Admission, Refusal, Unavailable};
 use mesa_storage::{ChainStore, ReadLevel, StateView};
-use mesa_types::{AssetId, ChainId, SigningDomain, Slot, Transaction};
+use mesa_types::{AssetId, ChainId, Envelope, SigningDomain, Slot, Transaction};
+use parking_lot::{Mutex, MutexGuard};
 
-/// Returns one verdict per entry. The outbox checks nonces that are not yet consumed.
-pub(crate) fn validate_transactions<'a>(
+/// About one leader window, after which a full mempool has room again.
+pub(crate) const OVERLOADED: Unavailable = Unavailable::Overloaded { retry_after_ms: 100 };
+/// The number of insertions after which the outbox is released, so that a large batch does not delay forwarding.
+const INSERTIONS_PER_LOCK: usize = 128;
+
+/// Validates `transactions` and inserts the valid ones into `outbox`. Returns one result per transaction.
+pub(crate) fn admit_transactions(
+    chain_id: &ChainId,
+    store: &ChainStore,
+    outbox: &Mutex<Outbox>,
+    transactions: &[Bytes],
+) -> Vec<Result<Admission, Refusal>> {
+    let mut verdicts =
+        validate_transactions(chain_id, store, transactions.iter().map(AsRef::as_ref)).into_iter();
+    let mut results = Vec::with_capacity(transactions.len());
+    while verdicts.len() > 0 {
+        // Nonces are read under the outbox lock, so a block confirmed meanwhile cannot leave a stale entry.
+        let mut outbox = outbox.lock();
+        let state = store.read_state(ReadLevel::Confirmed);
+        let chunk = verdicts.by_ref().take(INSERTIONS_PER_LOCK);
+        results.extend(chunk.map(|verdict| insert_transaction(&mut outbox, &state, verdict?)));
+        MutexGuard::unlock_fair(outbox);
+    }
+    results
+}
+
+fn insert_transaction(
+    outbox: &mut Outbox,
+    state: &StateView<'_>,
+    transaction: PendingTransaction,
+) -> Result<Admission, Refusal> {
+    let admission = Admission { id: transaction.id, envelope: transaction.envelope };
+    let Envelope { wallet, nonce, fee_account, .. } = transaction.envelope;
+    let next_nonce = state.get_wallet(wallet).ok_or(Refusal::UnknownSigner { wallet })?.nonce;
+    let fee_account = state.get_account(fee_account);
+    let fee_account = fee_account.filter(|account| account.wallet == wallet && account.asset == AssetId::FEE);
+    let Some(fee_funds) = fee_account.map(|account| account.get_available()) else {
+        return Err(Refusal::FeeUnaffordable { fee: admission.envelope.fee, available: 0 });
+    };
+    outbox.insert(transaction, SenderState { nonce: next_nonce, fee_funds }).map_err(
+        |error| match error {
+            OutboxError::NonceConsumed { expected, .. } => {
+                Refusal::NonceConsumed { nonce, next_nonce: expected }
+            }
+            OutboxError::NonceTooFarAhead { limit, .. } => {
+                Refusal::NonceTooFarAhead { nonce, max_nonce: limit }
+            }
+            OutboxError::NonceInUse { pending_id } => Refusal::NonceConflict { nonce, pending_id },
+            OutboxError::FeeUnaffordable { fee, available } => Refusal::FeeUnaffordable { fee, available },
+            OutboxError::Overloaded => Refusal::Unavailable(OVERLOADED),
+        },
+    )?;
+    Ok(admission)
+}
+
+/// Returns one verdict per entry. The outbox checks nonces that are not yet consumed, and fees.
+fn validate_transactions<'a>(
     chain_id: &ChainId,
     store: &ChainStore,
     entries: impl Iterator<Item = &'a [u8]>,
@@ -76,12 +132,5 @@ fn check_against_state(transaction: &Transaction<'_>, state: &StateView<'_>) -> 
     if envelope.fee < min_fee {
         return Err(Refusal::FeeTooLow { fee: envelope.fee, min_fee });
     }
-    let fee_account = state.get_account(envelope.fee_account);
-    match fee_account.filter(|account| account.wallet == envelope.wallet && account.asset == AssetId::FEE) {
-        Some(account) if account.get_available() >= envelope.fee => Ok(()),
-        account => {
-            let available = account.map_or(0, |account| account.get_available());
-            Err(Refusal::FeeUnaffordable { fee: envelope.fee, available })
-        }
-    }
+    Ok(())
 }

@@ -75,7 +75,9 @@ fn admit_forged_transaction(node: &ValidatorNode, slot: Slot) -> anyhow::Result<
             std::thread::sleep(Duration::from_millis(10));
         }
         let transaction = mesa_mempool::PendingTransaction { id, envelope, bytes: bytes.into() };
-        if let Err(error) = mempool.outbox.lock().insert(transaction, nonce) {
+        if let Err(error) =
+            mempool.outbox.lock().insert(transaction, mesa_mempool::SenderState { nonce, fee_funds: fee })
+        {
             tracing::warn!(?error, "the forged transaction was not admitted");
         }
         mempool.notify_submitted();

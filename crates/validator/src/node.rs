@@ -5,22 +5,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use mesa_api::{NodeStatus, Readiness};
-use mesa_mempool::OutboxError;
 use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, Unavailable};
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, ChainId, Slot, TransactionId, ValidatorId};
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::admission::validate_transactions;
+use crate::admission::{OVERLOADED, admit_transactions};
 use crate::execution::Execution;
 use crate::health::Health;
 use crate::mempool_service::MempoolHandle;
 use crate::read_barrier::ReadBarriers;
 use crate::routing::Router;
 
-/// About one leader window, after which a full mempool has room again.
-const OVERLOADED: Unavailable = Unavailable::Overloaded { retry_after_ms: 100 };
 /// Proofs share the guard's queue with blocks, so only this many may wait in it.
 pub(crate) const MAX_QUEUED_PROOFS: usize = 256;
 
@@ -49,27 +46,7 @@ impl Node for ValidatorNode {
         if let Err(cause) = self.health.check_writable(self.get_confirmed_slot()) {
             return vec![Err(Refusal::Unavailable(cause)); transactions.len()];
         }
-        let verdicts =
-            validate_transactions(&self.chain_id, &self.store, transactions.iter().map(AsRef::as_ref));
-        // Nonces are read under the outbox lock, so a block confirmed meanwhile cannot leave a stale entry.
-        let mut outbox = self.mempool.outbox.lock();
-        let state = self.store.read_state(ReadLevel::Confirmed);
-        let mut admit = |transaction: mesa_mempool::PendingTransaction| {
-            let admission = Admission { id: transaction.id, envelope: transaction.envelope };
-            let (wallet, nonce) = (admission.envelope.wallet, admission.envelope.nonce);
-            let next_nonce = state.get_wallet(wallet).ok_or(Refusal::UnknownSigner { wallet })?.nonce;
-            outbox.insert(transaction, next_nonce).map_err(|error| match error {
-                OutboxError::NonceConsumed { .. } => Refusal::NonceConsumed { nonce, next_nonce },
-                OutboxError::NonceTooFarAhead { limit, .. } => {
-                    Refusal::NonceTooFarAhead { nonce, max_nonce: limit }
-                }
-                OutboxError::NonceInUse { pending_id } => Refusal::NonceConflict { nonce, pending_id },
-                OutboxError::Overloaded => Refusal::Unavailable(OVERLOADED),
-            })?;
-            Ok(admission)
-        };
-        let results = verdicts.into_iter().map(|verdict| verdict.and_then(&mut admit)).collect();
-        drop((state, outbox));
+        let results = admit_transactions(&self.chain_id, &self.store, &self.mempool.outbox, transactions);
         self.mempool.notify_submitted();
         results
     }

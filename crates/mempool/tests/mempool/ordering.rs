@@ -1,84 +1,13 @@
-//! Moves transactions from an outbox through a leader pool into blocks.
+//! Nonce order across origins, leaders and forks.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_mempool::{
-    LeaderPool, Outbox, OutboxError, PackingLimits, PendingTransaction, WalletTable, select_target_windows,
-};
-use mesa_types::block::{Entries, FIRST_RULES_VERSION};
+use mesa_mempool::{LeaderPool, Outbox, OutboxError, PackingLimits, select_target_windows};
 use mesa_types::state::{TableDelta, Wallet};
-use mesa_types::transaction::Authorization;
 use mesa_types::*;
 
-const LIMITS: PackingLimits = PackingLimits { byte_count: 1 << 20, static_cost: 1_000_000 };
-const ORIGIN: ValidatorId = ValidatorId(1);
-
-fn build_expiring_transaction(wallet: u32, nonce: u64, expiry_slot: u64) -> PendingTransaction {
-    let expiry_slot = Slot(expiry_slot);
-    let envelope =
-        Envelope { wallet: WalletId(wallet), nonce, expiry_slot, fee: 0, fee_account: AccountId(wallet) };
-    let body = TransactionBody::new(envelope, ShortList::default(), Instruction::Noop);
-    let authorization = Authorization { public_key: PublicKey::ZERO, signature: Signature::ZERO };
-    let (id, bytes) = body.encode_signed(&ChainId::ZERO, |_, _| authorization);
-    PendingTransaction { id, envelope, bytes: bytes.into() }
-}
-
-fn build_transaction(wallet: u32, nonce: u64) -> PendingTransaction {
-    build_expiring_transaction(wallet, nonce, u64::MAX)
-}
-
-fn build_payload(keys: &[(u32, u64)]) -> Bytes {
-    let mut payload = PayloadBuilder::default();
-    keys.iter().for_each(|(wallet, nonce)| payload.push(&build_transaction(*wallet, *nonce).bytes));
-    payload.finish()
-}
-
-fn build_block(slot: u64, payload: Bytes) -> Block {
-    let header = BlockHeader {
-        rules_version: FIRST_RULES_VERSION,
-        slot: Slot(slot),
-        height: slot,
-        parent_id: BlockId::ZERO,
-        confirmed_id: BlockId::ZERO,
-        timestamp_ms: 0,
-        payload_hash: Hash::digest(&[&payload]),
-    };
-    Block::new(&ChainId::ZERO, header, payload).unwrap()
-}
-
-fn build_executed(block: Block, code: Code, nonces: &[(u32, u64)]) -> ExecutedBlock {
-    let mut receipts = ReceiptList::default();
-    block.iter_entries().for_each(|_| receipts.push(TransactionId::ZERO, code, 0, &[]));
-    let wallets =
-        nonces.iter().map(|(wallet, nonce)| (*wallet, Wallet { nonce: *nonce, ..Wallet::default() }));
-    let delta = Arc::new(StateDelta { wallets: TableDelta(wallets.collect()), ..StateDelta::default() });
-    let result = BlockResult {
-        parent_result_hash: Hash::ZERO,
-        block_id: block.get_id(),
-        state_hash: Hash::ZERO,
-        receipts_hash: Hash::ZERO,
-    };
-    ExecutedBlock { block, result, receipts, delta }
-}
-
-/// Wallets 0 to 8, with nonce 0 and the key that `build_transaction` uses.
-fn build_wallets() -> WalletTable {
-    let mut wallets = WalletTable::default();
-    (0..9).for_each(|index| wallets.set_wallet(WalletId(index), &Wallet::default()));
-    wallets
-}
-
-fn list_keys(payload: &[u8]) -> Vec<(u32, u64)> {
-    Entries::new(payload)
-        .filter_map(Envelope::peek)
-        .map(|envelope| (envelope.wallet.0, envelope.nonce))
-        .collect()
-}
-
-fn drain_forwards(outbox: &mut Outbox) -> Vec<(u32, u64)> {
-    std::iter::from_fn(|| outbox.poll_forward()).flat_map(|batch| list_keys(&batch.payload)).collect()
-}
+use crate::support::*;
 
 #[test]
 fn next_leader_is_targeted_from_the_second_block() {
@@ -91,7 +20,7 @@ fn next_leader_is_targeted_from_the_second_block() {
 fn each_window_gets_what_the_chain_lacks() {
     let mut outbox = Outbox::new(100, 1 << 20);
     outbox.set_targets(&[1], &[]);
-    (0..3).for_each(|nonce| outbox.insert(build_transaction(7, nonce), 0).unwrap());
+    (0..3).for_each(|nonce| outbox.insert(build_transaction(7, nonce), build_sender(0)).unwrap());
     assert_eq!(drain_forwards(&mut outbox), [(7, 0), (7, 1), (7, 2)]);
     assert_eq!(drain_forwards(&mut outbox), []);
 
@@ -110,21 +39,21 @@ fn each_window_gets_what_the_chain_lacks() {
 fn insertion_reports_nonce_errors_and_gaps() {
     let mut outbox = Outbox::new(100, 1 << 20);
     let gapped = build_transaction(7, 9);
-    outbox.insert(gapped.clone(), 5).unwrap();
-    outbox.insert(gapped.clone(), 5).unwrap();
-    outbox.insert(build_transaction(7, 5), 5).unwrap();
+    outbox.insert(gapped.clone(), build_sender(5)).unwrap();
+    outbox.insert(gapped.clone(), build_sender(5)).unwrap();
+    outbox.insert(build_transaction(7, 5), build_sender(5)).unwrap();
     assert_eq!(outbox.get_occupancy(), 2);
     assert_eq!(outbox.find_pending(&gapped.id).unwrap().missing_nonce, Some(6));
     assert_eq!(
-        outbox.insert(build_transaction(7, 4), 5),
+        outbox.insert(build_transaction(7, 4), build_sender(5)),
         Err(OutboxError::NonceConsumed { expected: 5, actual: 4 })
     );
     assert_eq!(
-        outbox.insert(build_transaction(7, 106), 5),
+        outbox.insert(build_transaction(7, 106), build_sender(5)),
         Err(OutboxError::NonceTooFarAhead { limit: 105, actual: 106 })
     );
     assert_eq!(
-        outbox.insert(build_expiring_transaction(7, 9, 50), 5),
+        outbox.insert(build_expiring_transaction(7, 9, 50), build_sender(5)),
         Err(OutboxError::NonceInUse { pending_id: gapped.id })
     );
 }
@@ -132,19 +61,21 @@ fn insertion_reports_nonce_errors_and_gaps() {
 #[test]
 fn one_sender_leaves_room_for_others() {
     let mut outbox = Outbox::new(100, 1 << 20);
-    let accepted_count =
-        (0..100).take_while(|nonce| outbox.insert(build_transaction(1, *nonce), 0).is_ok()).count();
+    let accepted_count = (0..100)
+        .take_while(|nonce| outbox.insert(build_transaction(1, *nonce), build_sender(0)).is_ok())
+        .count();
     assert_eq!(accepted_count, 50);
-    let other_count =
-        (2..200).filter(|wallet| outbox.insert(build_transaction(*wallet, 0), 0).is_ok()).count();
+    let other_count = (2..200)
+        .filter(|wallet| outbox.insert(build_transaction(*wallet, 0), build_sender(0)).is_ok())
+        .count();
     assert_eq!(other_count, 50);
 }
 
 #[test]
 fn expired_transactions_are_dropped() {
     let mut outbox = Outbox::new(100, 1 << 20);
-    outbox.insert(build_expiring_transaction(1, 0, 8), 0).unwrap();
-    outbox.insert(build_expiring_transaction(2, 0, 9), 0).unwrap();
+    outbox.insert(build_expiring_transaction(1, 0, 8), build_sender(0)).unwrap();
+    outbox.insert(build_expiring_transaction(2, 0, 9), build_sender(0)).unwrap();
     outbox.handle_confirmed(&build_executed(build_block(8, Bytes::new()), Code::Applied, &[]));
     outbox.set_targets(&[2], &[]);
     assert_eq!(drain_forwards(&mut outbox), [(2, 0)]);
@@ -202,7 +133,7 @@ fn revoked_key_is_neither_packed_nor_kept() {
     assert_eq!(list_keys(&pool.pack_block(Slot(4), &[], LIMITS, &wallets)), [(8, 0)]);
 
     let mut outbox = Outbox::new(100, 1 << 20);
-    (1..3).for_each(|nonce| outbox.insert(build_transaction(7, nonce), 0).unwrap());
+    (1..3).for_each(|nonce| outbox.insert(build_transaction(7, nonce), build_sender(0)).unwrap());
     let mut executed = build_executed(build_block(4, Bytes::new()), Code::Applied, &[]);
     let rotated = Wallet { trade_key: PublicKey([2; 32]), ..rotated };
     executed.delta =

@@ -1,0 +1,5 @@
+//! Moves transactions from an outbox through a leader pool into blocks.
+
+mod fairness;
+mod ordering;
+mod support;
