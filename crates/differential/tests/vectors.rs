@@ -36,5 +36,5 @@ fn both_executors_reproduce_the_specification_vectors() {
     assert_eq!(pair.chain.encode_snapshot(), decode_hex(&vectors["final_snapshot"]));
     let missing: Vec<Code> =
         (0..256).filter_map(Code::from_number).filter(|code| !codes.contains(code)).collect();
-    assert_eq!(missing, [Code::LimitExceeded]);
+    assert_eq!(missing, [Code::LimitExceeded, Code::SeatSuspended]);
 }

@@ -1,7 +1,7 @@
 //! Block entries after the checks that need no state.
 
+use mesa_types::cost::SIGNATURE_COST;
 use mesa_types::instruction::Access;
-use mesa_types::transaction::SIGNATURE_COST;
 use mesa_types::{Code, PublicKey, Resource, Transaction, TransactionBody, TransactionId};
 
 use crate::sort::sort_distinct;

@@ -270,7 +270,23 @@ impl Instruction {
             Self::Transfer { reference, .. }
             | Self::Settle { reference, .. }
             | Self::PlaceHold { reference, .. } => reference,
-            _ => &[],
+            Self::Noop
+            | Self::Mint { .. }
+            | Self::Burn { .. }
+            | Self::OpenWallet { .. }
+            | Self::OpenAccount { .. }
+            | Self::CreateAsset { .. }
+            | Self::CreateMarket { .. }
+            | Self::Deposit { .. }
+            | Self::Withdraw { .. }
+            | Self::PlaceOrder { .. }
+            | Self::CancelOrder { .. }
+            | Self::ReplaceQuotes { .. }
+            | Self::ScheduleCancel { .. }
+            | Self::CaptureHold { .. }
+            | Self::VoidHold { .. }
+            | Self::RotateKey { .. }
+            | Self::SetTradeKey { .. } => &[],
         }
     }
 }

@@ -3,10 +3,13 @@
 
 pub mod block;
 pub mod confirmation;
+pub mod cost;
 mod encoding;
+mod fees;
 pub mod genesis;
 pub mod ids;
 pub mod instruction;
+pub mod limits;
 pub mod merkle;
 pub mod receipt;
 pub mod signing;

@@ -59,6 +59,7 @@ pub enum Code {
     AccountExists = 120,
     UnknownHold = 121,
     HoldExpired = 122,
+    SeatSuspended = 123,
 }
 
 impl Code {
@@ -89,6 +90,13 @@ pub struct OrderChange {
     pub side: Side,
     pub price: u64,
     pub quantity: u64,
+}
+
+impl OrderChange {
+    /// Whether this `order_cancelled` event reports a quote that never rested.
+    pub fn is_skipped_quote(&self) -> bool {
+        self.quantity == 0
+    }
 }
 
 #[derive(
@@ -191,7 +199,8 @@ impl<'a> ReceiptView<'a> {
         Code::from_number(u16::from_le_bytes([self.0[32], self.0[33]])).expect("the code was validated")
     }
 
-    /// Returns the index of the failing leg or quote.
+    /// Returns the index of the failing leg or quote. In an applied `replace_quotes`, it is the code of the first
+    /// skipped quote, or 0.
     pub fn get_index(&self) -> u16 {
         u16::from_le_bytes([self.0[34], self.0[35]])
     }

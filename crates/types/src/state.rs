@@ -92,6 +92,13 @@ pub struct Seat {
     pub cancel_at_slot: Slot,
 }
 
+impl Seat {
+    /// Whether the scheduled cancel is due in `slot`. From rules version 2, the seat is then suspended.
+    pub fn is_cancel_due(&self, slot: Slot) -> bool {
+        (1..=slot.0).contains(&self.cancel_at_slot.0)
+    }
+}
+
 /// A resting order. It is vacant if `quantity` is 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]

@@ -16,11 +16,6 @@ pub const TRANSACTION_VERSION: u8 = 1;
 pub const MAX_SIGNERS: usize = 32;
 /// An upper bound on the length of a well-formed transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 8192;
-/// The cost of one signature.
-pub const SIGNATURE_COST: u64 = 100;
-/// The cost of one receipt event.
-pub const EVENT_COST: u64 = 25;
-const OPEN_ACCOUNT_COST: u64 = 2_000;
 
 /// The fixed-offset start of a transaction, which is all that ordering needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -205,14 +200,5 @@ impl<'a> Transaction<'a> {
     /// Computes the transaction id.
     pub fn compute_id(&self, chain_id: &ChainId) -> TransactionId {
         TransactionId(chain_id.hash_keyed(self.body_bytes))
-    }
-
-    /// Computes the part of the cost that does not depend on execution.
-    pub fn compute_static_cost(&self) -> u64 {
-        let length = self.body_bytes.len() + size_of_val(self.authorizations);
-        let is_open_account = matches!(self.body.instruction, Instruction::OpenAccount { .. });
-        length as u64
-            + SIGNATURE_COST * self.authorizations.len() as u64
-            + if is_open_account { OPEN_ACCOUNT_COST } else { 0 }
     }
 }

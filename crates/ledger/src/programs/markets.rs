@@ -1,7 +1,7 @@
 //! The checks and funding of market instructions.
 
+use mesa_types::cost::EVENT_COST;
 use mesa_types::state::{Account, Market};
-use mesa_types::transaction::EVENT_COST;
 use mesa_types::{AccountId, Code, Funding, MarketId, Quote, SelfTrade, Side, Slot, TimeInForce};
 use parking_lot::MutexGuard;
 

@@ -7,9 +7,9 @@ mod matching;
 mod payments;
 mod registry;
 
+use mesa_types::cost::EVENT_COST;
 use mesa_types::receipt::BalanceChange;
 use mesa_types::state::{Account, Wallet};
-use mesa_types::transaction::EVENT_COST;
 use mesa_types::{
     AccountId, AssetId, BlockId, Code, Event, Instruction, ReceiptList, Resource, Slot, TransactionId,
     WalletId,

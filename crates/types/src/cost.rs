@@ -1,0 +1,52 @@
+//! What a transaction counts towards `block_cost_limit` (specification, "Cost").
+
+use crate::{Instruction, Transaction};
+
+/// The cost of one signature.
+pub const SIGNATURE_COST: u64 = 100;
+/// The cost of one receipt event.
+pub const EVENT_COST: u64 = 25;
+const OPEN_ACCOUNT_COST: u64 = 2_000;
+
+impl Transaction<'_> {
+    /// Computes the part of the cost that does not depend on execution.
+    pub fn compute_static_cost(&self) -> u64 {
+        let length = self.body_bytes.len() + size_of_val(self.authorizations);
+        let is_open_account = matches!(self.body.instruction, Instruction::OpenAccount { .. });
+        length as u64
+            + SIGNATURE_COST * self.authorizations.len() as u64
+            + if is_open_account { OPEN_ACCOUNT_COST } else { 0 }
+    }
+
+    /// Computes the cost bound by which a leader packs blocks. From rules version 2, a block costs at most the sum
+    /// of its bounds plus [`EVENT_COST`] per order of an earlier block that it removes.
+    pub fn compute_cost_bound(&self) -> u64 {
+        const FEE_EVENT_COUNT: u64 = 1;
+        self.compute_static_cost() + EVENT_COST * (FEE_EVENT_COUNT + count_max_events(&self.body.instruction))
+    }
+}
+
+/// The event that removes an order is counted for the instruction that places the order.
+fn count_max_events(instruction: &Instruction) -> u64 {
+    match instruction {
+        Instruction::Noop
+        | Instruction::CancelOrder { .. }
+        | Instruction::ScheduleCancel { .. }
+        | Instruction::RotateKey { .. }
+        | Instruction::SetTradeKey { .. } => 0,
+        Instruction::Mint { .. }
+        | Instruction::Burn { .. }
+        | Instruction::OpenAccount { .. }
+        | Instruction::CreateAsset { .. }
+        | Instruction::CreateMarket { .. }
+        | Instruction::Deposit { .. }
+        | Instruction::Withdraw { .. }
+        | Instruction::PlaceHold { .. }
+        | Instruction::VoidHold { .. } => 1,
+        Instruction::Transfer { .. } | Instruction::OpenWallet { .. } => 2,
+        // At most a partial fill, a debit and a credit; an order that rests has had no partial fill.
+        Instruction::PlaceOrder { .. } | Instruction::CaptureHold { .. } => 3,
+        Instruction::Settle { legs, .. } => 2 * legs.len() as u64,
+        Instruction::ReplaceQuotes { quotes, .. } => 2 * quotes.len() as u64,
+    }
+}

@@ -1,0 +1,161 @@
+//! The required fee, and the transactions that run without paying it (specification, "Fees").
+
+use crate::block::FIRST_RULES_VERSION;
+use crate::state::{Market, Seat};
+use crate::transaction::Authorization;
+use crate::{AccountId, AssetId, Instruction, MarketId, TransactionBody};
+
+const BYTES_PER_FEE_UNIT: usize = 1024;
+const COSIGNERS_PER_FEE_UNIT: usize = 4;
+/// A wallet and its first account take as much permanent state as four accounts.
+const OPEN_WALLET_EXTRA_FEE_UNITS: usize = 3;
+
+impl TransactionBody {
+    /// Computes the lowest fee that a block of `rules_version` accepts. It does not depend on `envelope.fee`, and
+    /// the fee of the latest version is accepted by every version.
+    #[inline]
+    pub fn compute_required_fee(&self, rules_version: u8, min_fee: u64) -> u64 {
+        min_fee.saturating_mul(self.count_fee_units(rules_version))
+    }
+
+    /// Returns the multiple of `min_fee` that a block of `rules_version` requires.
+    pub fn count_fee_units(&self, rules_version: u8) -> u64 {
+        if rules_version == FIRST_RULES_VERSION {
+            return 1;
+        }
+        let body_length = 1 + borsh::object_length(self).expect("a body's length fits in usize");
+        let length = body_length + (1 + self.cosigners.len()) * size_of::<Authorization>();
+        let is_open_wallet = matches!(self.instruction, Instruction::OpenWallet { .. });
+        let state_units = if is_open_wallet { OPEN_WALLET_EXTRA_FEE_UNITS } else { 0 };
+        (1 + length / BYTES_PER_FEE_UNIT + self.cosigners.len() / COSIGNERS_PER_FEE_UNIT + state_units) as u64
+    }
+
+    /// Returns the market that the transaction leaves if it is an exit, which runs even if its fee cannot be paid.
+    pub fn get_exit_market(&self, rules_version: u8, min_fee: u64) -> Option<MarketId> {
+        let market = match &self.instruction {
+            Instruction::Withdraw { market, .. } | Instruction::CancelOrder { market, .. } => market,
+            Instruction::ReplaceQuotes { market, quotes } if quotes.is_empty() => market,
+            _ => return None,
+        };
+        (rules_version > FIRST_RULES_VERSION && self.envelope.fee == min_fee).then_some(*market)
+    }
+
+    /// Whether a validator admits this exit although its fee cannot be paid. Each admitted one uses up something
+    /// that an earlier fee paid for, provided that a wallet has only one pending at a time.
+    ///
+    /// `seat` is the sender's in `market`. `has_order` tells whether it has a resting order with a
+    /// `client_order_id`, and `get_own_asset` returns the asset of an account that belongs to the sender.
+    pub fn is_admissible_unpaid_exit(
+        &self,
+        market: &Market,
+        seat: &Seat,
+        has_order: impl FnOnce(u64) -> bool,
+        get_own_asset: impl FnOnce(AccountId) -> Option<AssetId>,
+    ) -> bool {
+        let mut is_declared = true;
+        self.instruction.visit_required_resources(|resource, access| {
+            is_declared &= self.declares_access(resource, access)
+        });
+        is_declared
+            && match self.instruction {
+                Instruction::CancelOrder { client_order_id, .. } => has_order(client_order_id),
+                Instruction::ReplaceQuotes { ref quotes, .. } => quotes.is_empty() && seat.order_count > 0,
+                Instruction::Withdraw { account, amount, .. } => {
+                    let free = match get_own_asset(account) {
+                        Some(asset) if asset == market.base_asset => seat.base_free,
+                        Some(asset) if asset == market.quote_asset => seat.quote_free,
+                        _ => 0,
+                    };
+                    let funds_next_fee = account == self.envelope.fee_account && amount >= self.envelope.fee;
+                    (1..=free).contains(&amount) && (amount == free || funds_next_fee)
+                }
+                _ => false,
+            }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::block::LATEST_RULES_VERSION;
+    use crate::{Envelope, Leg, PublicKey, Quote, Reference, Resource, ShortList, Side, Slot, WalletId};
+
+    const FEE_ACCOUNT: AccountId = AccountId(0);
+    const MARKET: MarketId = MarketId(0);
+
+    fn build_body(cosigner_count: u32, instruction: Instruction) -> TransactionBody {
+        let envelope = Envelope {
+            wallet: WalletId(0),
+            nonce: 0,
+            expiry_slot: Slot(0),
+            fee: 5,
+            fee_account: FEE_ACCOUNT,
+        };
+        let cosigners = ShortList::try_from_iter((0..cosigner_count).map(WalletId)).unwrap();
+        TransactionBody::new(envelope, cosigners, instruction)
+    }
+
+    fn build_replace(quote_count: usize) -> Instruction {
+        let quote = Quote { client_order_id: 0, side: Side::Buy, price: 1, quantity: 1 };
+        let quotes = ShortList::try_from_iter(vec![quote; quote_count]).unwrap();
+        Instruction::ReplaceQuotes { market: MARKET, quotes }
+    }
+
+    #[test]
+    fn the_required_fee_grows_with_length_signers_and_permanent_state() {
+        let legs = (1..=64).map(|index| Leg { from: AccountId(index), to: AccountId(64 + index), amount: 1 });
+        let settle = Instruction::Settle {
+            legs: ShortList::try_from_iter(legs).unwrap(),
+            reference: Reference::default(),
+        };
+        // A noop has 133 bytes, and each declared resource adds 5.
+        let build_padded_noop = |resource_count| TransactionBody {
+            reads: ShortList::try_from_iter(vec![Resource::HOLDS; resource_count]).unwrap(),
+            ..build_body(0, Instruction::Noop)
+        };
+        for (body, expected_fee) in [
+            (build_body(0, build_replace(32)), 7),
+            (build_body(3, Instruction::Noop), 7),
+            (build_body(4, Instruction::Noop), 14),
+            (build_padded_noop(178), 7),
+            (build_padded_noop(179), 14),
+            (build_body(0, Instruction::OpenWallet { key: PublicKey::ZERO }), 28),
+            (build_body(31, settle), 84),
+        ] {
+            assert_eq!(body.compute_required_fee(LATEST_RULES_VERSION, 7), expected_fee, "{body:?}");
+            assert_eq!(body.compute_required_fee(FIRST_RULES_VERSION, 7), 7);
+            assert_eq!(body.compute_required_fee(LATEST_RULES_VERSION, 0), 0);
+            assert_eq!(body.compute_required_fee(LATEST_RULES_VERSION, u64::MAX), u64::MAX);
+        }
+    }
+
+    #[test]
+    fn an_unpaid_exit_is_admissible_only_if_it_uses_up_an_order_or_funds() {
+        let market = Market { base_asset: AssetId(1), quote_asset: AssetId(0), ..Market::default() };
+        let seat = Seat { order_count: 1, base_free: 100, quote_free: 100, ..Seat::default() };
+        let withdraw =
+            |account, amount| Instruction::Withdraw { market: MARKET, account: AccountId(account), amount };
+        let cancel = |client_order_id| Instruction::CancelOrder { market: MARKET, client_order_id };
+        let is_admissible = |body: &TransactionBody, seat: &Seat| {
+            assert_eq!(body.get_exit_market(LATEST_RULES_VERSION, 5), Some(MARKET));
+            body.is_admissible_unpaid_exit(&market, seat, |id| id == 9, |account| Some(AssetId(account.0)))
+        };
+        for (instruction, expected) in [
+            (cancel(9), true),
+            (cancel(8), false),
+            (build_replace(0), true),
+            (withdraw(0, 5), true),
+            (withdraw(0, 4), false),
+            (withdraw(0, 101), false),
+            (withdraw(1, 100), true),
+            (withdraw(1, 99), false),
+            (withdraw(2, 100), false),
+        ] {
+            let body = build_body(0, instruction);
+            assert_eq!(is_admissible(&body, &seat), expected, "{body:?}");
+            assert!(!is_admissible(&TransactionBody { writes: ShortList::default(), ..body }, &seat));
+        }
+        assert!(!is_admissible(&build_body(0, build_replace(0)), &Seat::default()));
+        assert!(!is_admissible(&build_body(0, withdraw(1, 0)), &Seat::default()));
+    }
+}

@@ -1,0 +1,16 @@
+//! The limits on holds and orders (specification, section 4).
+
+/// The maximum number of live holds.
+pub const MAX_LIVE_HOLDS: usize = 1 << 22;
+/// The maximum distance from a block's slot to the `expiry_slot` of a hold that it places: 49 days at 16 ms.
+pub const MAX_HOLD_LIFETIME_SLOTS: u64 = 1 << 28;
+/// The number of resting orders at which a market is full.
+pub const MAX_MARKET_ORDERS: usize = 250_000;
+/// The maximum number of resting orders of one seat.
+pub const MAX_SEAT_ORDERS: u32 = 20_000;
+
+/// Returns the maximum number of live holds on one account while the ledger has `live_hold_count`. The second half
+/// of the table is reserved for accounts with few holds.
+pub fn get_account_hold_limit(live_hold_count: usize) -> u32 {
+    if live_hold_count < MAX_LIVE_HOLDS / 2 { 16_384 } else { 16 }
+}
