@@ -128,7 +128,7 @@ impl Config {
             restart_peers: None,
             uses_collectors: COLLECTING_VALIDATOR_COUNTS.contains(&protocol.stakes.get_validator_count()),
             slot_doubling_bytes: None,
-            snapshot_lag_blocks: 15_000,
+            snapshot_lag_blocks: 500,
             read_round_interval: protocol.slot_duration / 4,
             shared_read_interval: (protocol.slot_duration / 4)
                 .max(SHARED_READ_INTERVAL_PER_VALIDATOR * protocol.stakes.get_validator_count() as u32),

@@ -12,6 +12,7 @@ mod faults;
 mod interface;
 mod lockout;
 mod message;
+mod restart_point;
 mod safety_state;
 mod schedule;
 mod stake;
@@ -19,6 +20,7 @@ mod state_machine;
 mod statement;
 mod sum_verifier;
 mod tree;
+mod verification;
 pub mod window;
 
 pub use authenticator::{Authenticator, CommitteeAuthenticator};
@@ -34,7 +36,8 @@ pub use message::{
     DecodeError, FORMAT_VERSION, Message, Proofs, Proposal, RangeReply, RangeRequest, RestartReply,
     SignedHistory,
 };
-pub use safety_state::{HaltReason, RestartPoint, SafetyState};
+pub use restart_point::{RestartError, RestartPlan, RestartPoint};
+pub use safety_state::{HaltReason, SafetyState};
 pub use state_machine::Core;
 pub use statement::{
     Ack, BlockCertificate, PartialSignature, Signed, Statement, Timeout, TimeoutCertificate, Veto,

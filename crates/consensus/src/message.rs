@@ -17,8 +17,8 @@ pub const FORMAT_VERSION: u8 = 1;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages describe the variants")]
 pub enum DecodeError {
-    #[error("consensus format version is {actual}, expected {FORMAT_VERSION}")]
-    Version { actual: u8 },
+    #[error("consensus format version is {actual}, expected {expected}")]
+    Version { expected: u8, actual: u8 },
     #[error("malformed consensus encoding: {0}")]
     Malformed(#[from] std::io::Error),
     #[error(transparent)]
@@ -26,10 +26,10 @@ pub enum DecodeError {
 }
 
 /// Consumes the version byte at the start of `bytes`.
-pub(crate) fn strip_version(mut bytes: &[u8]) -> Result<&[u8], DecodeError> {
+pub(crate) fn strip_version(mut bytes: &[u8], expected: u8) -> Result<&[u8], DecodeError> {
     match u8::deserialize(&mut bytes)? {
-        FORMAT_VERSION => Ok(bytes),
-        actual => Err(DecodeError::Version { actual }),
+        actual if actual == expected => Ok(bytes),
+        actual => Err(DecodeError::Version { expected, actual }),
     }
 }
 
@@ -91,7 +91,7 @@ impl Message {
 
     /// Decodes a frame of [`Message::encode_list`].
     pub fn decode_list(bytes: &[u8]) -> Result<Vec<Self>, DecodeError> {
-        Ok(borsh::from_slice(strip_version(bytes)?)?)
+        Ok(borsh::from_slice(strip_version(bytes, FORMAT_VERSION)?)?)
     }
 }
 
@@ -180,7 +180,7 @@ impl Proposal {
     /// Decodes `bytes` and checks the payload against the header. The block shares `bytes`.
     /// It hashes the payload, so call it off the consensus thread.
     pub fn decode(chain_id: &ChainId, bytes: Bytes) -> Result<Self, DecodeError> {
-        let mut remainder = strip_version(&bytes)?;
+        let mut remainder = strip_version(&bytes, FORMAT_VERSION)?;
         let (header, leader, signature, proofs) = BorshDeserialize::deserialize(&mut remainder)?;
         let payload = bytes.slice(bytes.len() - remainder.len()..);
         Ok(Self { block: Block::new(chain_id, header, payload)?, leader, signature, proofs })

@@ -1,4 +1,4 @@
-//! The state that must be on disk before a signed message is sent (R1), and the operator's restart point (R4).
+//! The state that must be on disk before a signed message is sent (R1).
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use mesa_types::{BlockId, ChainId, Hash, Slot};
 use crate::lockout::Tower;
 use crate::message::{DecodeError, FORMAT_VERSION, strip_version};
 use crate::statement::{Ack, BlockCertificate, TimeoutCertificate, encode};
-use crate::window::{Window, get_last_slot, get_window};
+use crate::window::{Window, get_last_slot};
 
 /// Why a validator stopped signing (H1).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -51,8 +51,7 @@ pub struct SafetyState {
     pub(crate) tower: Tower,
     /// No ACK, VOTE or proposal is signed at or below this window (R3, R4).
     pub(crate) fence: Window,
-    /// The block that a restart point asks us to certify (R4).
-    pub(crate) restart_block: Option<Ack>,
+    pub(crate) restart_blocks: RestartBlocks,
     pub(crate) is_recovering: bool,
     pub(crate) halt: Option<HaltReason>,
     /// The last confirmed and finalized heights that were reported before the halt. A restart replays up to them.
@@ -72,7 +71,7 @@ impl SafetyState {
             reserved_slot: Slot::GENESIS,
             tower: Tower::default(),
             fence: 0,
-            restart_block: None,
+            restart_blocks: RestartBlocks::default(),
             is_recovering: false,
             halt: None,
             halt_confirmed_height: 0,
@@ -87,12 +86,22 @@ impl SafetyState {
 
     /// Decodes the output of [`SafetyState::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        Ok(borsh::from_slice(strip_version(bytes)?)?)
+        Ok(borsh::from_slice(strip_version(bytes, FORMAT_VERSION)?)?)
     }
 
     /// Returns the recorded halt.
     pub fn get_halt(&self) -> Option<&HaltReason> {
         self.halt.as_ref()
+    }
+
+    /// Returns the slot of the highest block certificate.
+    pub fn get_certified_slot(&self) -> Slot {
+        self.highest_certificate.get_slot()
+    }
+
+    /// Returns the height of the tower's root, or 0 before the first vote. Every later ACK is above it.
+    pub fn get_root_height(&self) -> u64 {
+        self.tower.get_root_height().unwrap_or(0)
     }
 
     /// Ends a halt on an operator's decision (H1).
@@ -121,68 +130,25 @@ impl SafetyState {
             self.last_acked = Ack { slot, block_id: BlockId::ZERO };
         }
     }
+}
 
-    /// Extracts what this validator contributes to an R4 restart.
-    pub fn to_restart_point(&self) -> RestartPoint {
-        RestartPoint {
-            certificate: self.highest_certificate.clone(),
-            timeout_certificate: self.highest_timeout_certificate.clone(),
-            acked: Some(self.last_acked).filter(|ack| ack.block_id != BlockId::ZERO),
-            fence: (self.get_window() + 1).max(self.fence).max(get_window(self.reserved_slot)),
-        }
-    }
+/// The encoding counts [`RestartBlocks`] in one byte.
+pub(crate) const MAX_RESTART_BLOCKS: usize = u8::MAX as usize;
 
-    /// Builds the state with which a stopped validator rejoins after 1/3 or more of stake lost its disk (R4).
-    /// `existing` is its own state, if that survived. `point` must merge the points of all survivors.
-    pub fn from_restart_point(chain_id: &ChainId, existing: Option<Self>, point: RestartPoint) -> Self {
-        let mut state = existing.unwrap_or_else(|| Self::for_genesis(chain_id));
-        let point = point.merge_points(RestartPoint { fence: 0, acked: None, ..state.to_restart_point() });
-        state.highest_certificate = point.certificate;
-        state.highest_timeout_certificate = point.timeout_certificate;
-        state.restart_block = point.acked;
-        state.is_recovering = false;
-        state.raise_fence(point.fence);
-        state
+/// The blocks of which a restart plan asks us to certify the highest valid one, lowest first (R4).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct RestartBlocks(pub Vec<Ack>);
+
+impl BorshSerialize for RestartBlocks {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        u8::try_from(self.0.len()).map_err(std::io::Error::other)?.serialize(writer)?;
+        self.0.iter().try_for_each(|ack| ack.serialize(writer))
     }
 }
 
-/// The highest surviving certificates, from which operators restart the ledger (R4).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RestartPoint {
-    /// The block that the restarted chain extends.
-    pub certificate: Arc<BlockCertificate>,
-    /// The highest timeout certificate.
-    pub timeout_certificate: Option<Arc<TimeoutCertificate>>,
-    /// The highest block that a survivor acked. If it is above `certificate`, the restarted validators certify it.
-    pub acked: Option<Ack>,
-    /// The highest window in which a lost validator may have signed.
-    pub fence: Window,
-}
-
-impl RestartPoint {
-    /// Combines the points of two survivors.
-    pub fn merge_points(self, other: Self) -> Self {
-        let get_timeout_window =
-            |proof: &Option<Arc<TimeoutCertificate>>| proof.as_ref().map(|proof| proof.window);
-        Self {
-            certificate: std::cmp::max_by_key(self.certificate, other.certificate, |proof| proof.get_slot()),
-            timeout_certificate: std::cmp::max_by_key(
-                self.timeout_certificate,
-                other.timeout_certificate,
-                get_timeout_window,
-            ),
-            acked: self.acked.max(other.acked),
-            fence: self.fence.max(other.fence),
-        }
-    }
-
-    /// Encodes the point for transfer between operators.
-    pub fn encode(&self) -> Vec<u8> {
-        encode(&(FORMAT_VERSION, self))
-    }
-
-    /// Decodes the output of [`RestartPoint::encode`].
-    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        Ok(borsh::from_slice(strip_version(bytes)?)?)
+impl BorshDeserialize for RestartBlocks {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let count = u8::deserialize_reader(reader)?;
+        (0..count).map(|_| Ack::deserialize_reader(reader)).collect::<Result<_, _>>().map(Self)
     }
 }

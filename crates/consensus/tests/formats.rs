@@ -25,7 +25,7 @@ fn check_format<T: PartialEq + std::fmt::Debug>(
     assert_eq!(actual, std::fs::read_to_string(path).unwrap(), "{name}");
     assert_eq!(&decode(bytes).unwrap(), value);
     assert!((0..bytes.len()).all(|length| decode(&bytes[..length]).is_err()), "{name}");
-    let newer = [&[FORMAT_VERSION + 1], &bytes[1..]].concat();
+    let newer = [&[bytes[0] + 1], &bytes[1..]].concat();
     assert!(matches!(decode(&newer), Err(DecodeError::Version { .. })), "{name}");
 }
 
@@ -94,8 +94,9 @@ fn encodings_match_their_fixtures() {
         .find_map(|output| if let Output::Persist { state, .. } = output { Some(&**state) } else { None })
         .unwrap();
     check_format("safety_state", state, &state.encode(), SafetyState::decode);
-    let point = state.to_restart_point();
-    check_format("restart_point", &point, &point.encode(), RestartPoint::decode);
+    let point = RestartPoint { acked_chain: vec![proposal], ..RestartPoint::new(state, &[]).unwrap() };
+    let decode_point = |bytes: &[u8]| RestartPoint::decode(&harness.protocol.get_chain_id(), bytes);
+    check_format("restart_point", &point, &point.encode(), decode_point);
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! Applies faults to a running simulation.
 
-use mesa_consensus::{RestartPoint, SafetyState};
+use mesa_consensus::{RestartPlan, RestartPoint};
 use rand::Rng;
 
 use crate::checkers::Violation;
-use crate::disk::Disk;
+use crate::disk::{Disk, Record};
 use crate::process::Process;
 use crate::scenario::{Fault, StallScope};
 use crate::simulation::Simulation;
@@ -111,15 +111,24 @@ impl Simulation {
     /// R4, as `docs/consensus.md` describes it.
     fn apply_restart_point(&mut self) {
         (0..self.processes.len()).for_each(|index| self.kill_process(index));
-        let survivors = self.processes.iter().filter_map(|process| process.disk.safety_state.as_ref());
-        let point = survivors
-            .map(SafetyState::to_restart_point)
-            .reduce(RestartPoint::merge_points)
-            .expect("one disk survives");
+        let export_point = |Process { disk, .. }: &Process| {
+            let stored = disk.records.iter().filter_map(|record| match record {
+                Record::Proposal(proposal) => Some(proposal.clone()),
+                _ => None,
+            });
+            let point = RestartPoint::new(disk.safety_state.as_ref()?, &stored.collect::<Vec<_>>());
+            Some(point.expect("acked blocks are in the log"))
+        };
+        let points: Vec<_> = self.processes.iter().filter_map(export_point).collect();
+        let plan = RestartPlan::new(&self.protocol, &self.processes[0].authenticator, &points)
+            .expect("the survivors' points are valid");
         for Process { disk, .. } in &mut self.processes {
-            let existing = disk.safety_state.take();
+            for proposal in plan.get_proposals() {
+                disk.append_record(Record::Proposal(proposal.clone()));
+            }
+            disk.sync_up_to(disk.get_length());
             disk.safety_state =
-                Some(SafetyState::from_restart_point(&self.protocol.get_chain_id(), existing, point.clone()));
+                Some(plan.build_state(&self.protocol.get_chain_id(), disk.safety_state.take()));
         }
     }
 }

@@ -19,7 +19,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Step {
-    /// On each stopped validator whose disk survived: write its highest certificates to a file.
+    /// On each stopped validator whose disk survived: write its highest certificates and last acked blocks to a file.
     Export {
         /// The validator's TOML configuration.
         #[arg(long)]

@@ -67,13 +67,15 @@ impl Core {
     }
 
     pub(super) fn handle_stored_proposal(&mut self, proposal: Proposal) {
+        if !self.examine_proposal(&proposal) {
+            return;
+        }
         // A halted validator reads its whole log without executing it, so it must not keep all of it.
-        if self.examine_proposal(&proposal)
-            && !self.is_backlogged()
-            && let Some(node) = self.tree.insert(proposal, Duration::ZERO)
-        {
+        let is_backlogged = self.is_backlogged();
+        match (!is_backlogged).then(|| self.tree.insert(proposal.clone(), Duration::ZERO)).flatten() {
             // The log does not say which blocks we promised to serve.
-            node.is_acked = true;
+            Some(node) => node.is_acked = true,
+            None => self.retain_restart_proposal(proposal),
         }
     }
 
@@ -125,7 +127,7 @@ impl Core {
             (window.saturating_sub(RETAINED_WINDOWS)..=window + 1).contains(&get_window(header.slot));
         let required_tips = [
             Some(self.state.highest_certificate.get_block_id()),
-            self.get_restart_block().map(|ack| ack.block_id),
+            self.get_restart_block().map(|ack| self.restart.find_missing_ancestor(ack.block_id)),
         ];
         let mut required =
             required_tips.into_iter().flatten().flat_map(|tip_id| self.orphans.iter_chain(tip_id));

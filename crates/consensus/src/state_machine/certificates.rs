@@ -114,17 +114,9 @@ impl Core {
     }
 
     fn verify_quorum<S: Statement>(&mut self, statement: &S, quorum: &QuorumSignature) -> bool {
-        let stakes = &self.protocol.stakes;
-        let is_valid = stakes.is_quorum(stakes.sum_stake(quorum.signers.iter()))
-            && self.verify_aggregate(statement, quorum);
+        let is_valid = self.get_verifier().verify_quorum(statement, quorum);
         self.counters.invalid_signature_count += u64::from(!is_valid);
         is_valid
-    }
-
-    /// Whether every signer of `aggregate` signed `statement`.
-    pub(super) fn verify_aggregate<S: Statement>(&self, statement: &S, aggregate: &QuorumSignature) -> bool {
-        let digest = statement.compute_digest(&self.protocol.chain_id);
-        self.authenticator.verify_aggregate(S::DOMAIN, &digest, aggregate)
     }
 
     fn record_certificate(&mut self, certificate: Arc<BlockCertificate>) {

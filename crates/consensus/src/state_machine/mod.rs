@@ -33,6 +33,7 @@ use crate::message::Message;
 use crate::safety_state::SafetyState;
 use crate::statement::{Ack, PartialSignature, Signed, Statement, Timeout, Veto};
 use crate::tree::BlockTree;
+use crate::verification::Verifier;
 
 /// One validator's consensus state.
 ///
@@ -68,6 +69,7 @@ pub struct Core {
     reads: read_barrier::ReadBarrier,
     recovery: recovery::Recovery,
     repair: repair::Repair,
+    restart: restart_block::RestartCandidates,
     timer: timeouts::WindowTimer,
     voting: voting::Voting,
 }
@@ -108,6 +110,7 @@ impl Core {
             reads: read_barrier::ReadBarrier::new(&config),
             recovery: recovery::Recovery::new(&config, &state, now),
             repair: repair::Repair::new(restore.first_stored_height),
+            restart: Default::default(),
             timer: Default::default(),
             voting: voting::Voting::new(&state),
             config: Arc::new(config),
@@ -241,6 +244,7 @@ impl Core {
     /// Applies every rule that the current state enables. Each step returns the time at which it is next due.
     fn advance_rules(&mut self) {
         self.link_orphans();
+        self.link_restart_proposals();
         self.extend_trunk();
         let recovery_deadline = self.advance_recovery();
         self.advance_execution();
@@ -257,6 +261,10 @@ impl Core {
         ];
         self.deadline = deadlines.into_iter().flatten().min();
         self.publish_view();
+    }
+
+    fn get_verifier(&self) -> Verifier<'_> {
+        Verifier { protocol: &self.protocol, authenticator: self.authenticator.as_ref() }
     }
 
     fn is_peer(&self, validator: ValidatorId) -> bool {

@@ -82,6 +82,11 @@ impl Outbox {
         })
     }
 
+    /// Drops everything that was signed and not sent.
+    pub fn discard_held(&mut self) {
+        self.held.clear();
+    }
+
     pub fn count_held(&self) -> usize {
         self.held.len()
     }

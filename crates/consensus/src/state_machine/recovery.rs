@@ -80,18 +80,20 @@ impl Core {
     }
 
     pub(super) fn handle_restart_reply(&mut self, from: ValidatorId, reply: &RestartReply) {
-        let is_expected = self.recovery.is_collecting() && reply.nonce == self.config.nonce_seed;
-        if !is_expected || !self.recovery.replied.insert(&self.protocol.stakes, from) {
+        if reply.nonce != self.config.nonce_seed || !self.recovery.replied.insert(&self.protocol.stakes, from)
+        {
             return;
         }
         self.needs_advance = true;
         self.absorb_certificate(&reply.certificate);
         reply.timeout_certificate.iter().for_each(|proof| self.absorb_timeout_certificate(proof));
-        if self.recovery.phase == RecoveryPhase::Starting && self.is_ahead_of_disk(&reply.history) {
+        // A reply that arrives after we have started to sign proves a stale disk all the same.
+        if !self.state.is_recovering && self.is_ahead_of_disk(&reply.history) {
             self.recovery.phase = RecoveryPhase::CollectingReplies;
             self.state.is_recovering = true;
             self.state.tower = Tower::default();
             self.voting.voted_root_height = None;
+            self.outbox.discard_held();
             self.outbox.request_persist();
         }
     }
@@ -100,6 +102,7 @@ impl Core {
     fn is_ahead_of_disk(&self, history: &SignedHistory) -> bool {
         let state = &self.state;
         let vote_limit = self.recovery.stored_certificate_slot.max(get_last_slot(state.fence));
+        let vote_limit = vote_limit.max(self.voting.last_voted_slot.unwrap_or_default());
         self.is_own_and_above(&history.ack, state.last_acked.slot.0)
             || self.is_own_and_above(&history.vote, vote_limit.0)
             || self.is_own_and_above(&history.timeout, state.last_timeout_window.max(state.fence))
@@ -117,7 +120,7 @@ impl Core {
                 && self
                     .authenticator
                     .combine_parts(&[signature])
-                    .is_some_and(|share| self.verify_aggregate(statement, &share))
+                    .is_some_and(|share| self.get_verifier().verify_aggregate(statement, &share))
         })
     }
 

@@ -106,7 +106,9 @@ impl Core {
             .rev()
             .map(|orphan| (orphan.block.get_id(), orphan.block.get_header().slot, false));
         let orphans = orphans.filter(|(_, slot, _)| (window..=window + 1).contains(&get_window(*slot)));
-        let restart_block = self.get_restart_block().map(|ack| (ack.block_id, ack.slot, false));
+        let restart_block = self
+            .get_restart_block()
+            .map(|ack| (self.restart.find_missing_ancestor(ack.block_id), ack.slot, false));
         std::iter::once(certified).chain(restart_block).chain(orphans).find_map(
             |(block_id, slot, is_certified)| {
                 let lowest = self.orphans.iter_chain(block_id).last().map(|orphan| orphan.block.get_header());

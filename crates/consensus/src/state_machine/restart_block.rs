@@ -1,41 +1,89 @@
-//! Certifies the block of an operator's restart point (R4).
+//! Certifies the block of an operator's restart plan (R4).
 //!
 //! When 2/3 of stake loses its disks, every certificate of a confirmed block may be gone while a survivor still holds
-//! the block. All validators therefore ack the survivors' highest acked block before they sign any TIMEOUT, so
-//! that the restarted chain extends it.
+//! the block. All validators therefore ack the plan's highest valid candidate before they sign any TIMEOUT, so that
+//! the restarted chain extends it. The plan has verified signatures and A3; B1 to B4 need the tree.
 
 use std::time::Duration;
 
+use mesa_types::BlockId;
+
 use super::Core;
 use super::outbox::Held;
-use crate::message::Message;
+use crate::message::{Message, Proposal};
 use crate::statement::Ack;
-use crate::window::get_window;
+
+#[derive(Clone, Default)]
+pub(super) struct RestartCandidates {
+    /// The log's proposals above the highest certificate that are not in the tree, oldest first.
+    unlinked: Vec<Proposal>,
+    resend_at: Duration,
+}
+
+impl RestartCandidates {
+    /// Returns the parent of the lowest unlinked ancestor of `block_id`, or `block_id` if that is not unlinked.
+    pub fn find_missing_ancestor(&self, block_id: BlockId) -> BlockId {
+        match self.unlinked.iter().find(|proposal| proposal.block.get_id() == block_id) {
+            Some(proposal) => self.find_missing_ancestor(proposal.block.get_header().parent_id),
+            None => block_id,
+        }
+    }
+}
 
 impl Core {
-    /// Returns the restart point's block, until a certificate reaches its slot.
+    /// Returns the highest candidate that is not known to be invalid, until a certificate reaches its slot.
     pub(super) fn get_restart_block(&self) -> Option<Ack> {
-        self.state.restart_block.filter(|ack| ack.slot > self.state.highest_certificate.get_slot())
+        let highest = self.state.restart_blocks.0.last().copied();
+        highest.filter(|ack| ack.slot > self.state.highest_certificate.get_slot())
     }
 
-    /// Signs and resends the ACK, once repair has fetched the block and the highest certified one.
+    /// Keeps a proposal from the log that cannot join the tree yet, if it may belong to a candidate.
+    pub(super) fn retain_restart_proposal(&mut self, proposal: Proposal) {
+        let slots = self.state.highest_certificate.get_slot().0 + 1..;
+        if self.get_restart_block().is_some() && slots.contains(&proposal.block.get_header().slot.0) {
+            self.restart.unlinked.push(proposal);
+        }
+    }
+
+    /// Links the retained proposals whose parents have arrived, and drops the candidates that prove to be invalid.
+    pub(super) fn link_restart_proposals(&mut self) {
+        if !self.recovery.is_replayed {
+            return;
+        }
+        let mut invalid_ids = Vec::new();
+        while let Some(index) = self.restart.unlinked.iter().position(|proposal| {
+            let parent_id = proposal.block.get_header().parent_id;
+            self.tree.get(parent_id).is_some() || invalid_ids.contains(&parent_id)
+        }) {
+            let proposal = self.restart.unlinked.remove(index);
+            let block_id = proposal.block.get_id();
+            if let Some(node) = self.tree.insert(proposal, self.now) {
+                node.is_acked = true;
+            }
+            // Another export may hold the same block with the signature of the right leader.
+            let has_copy = self.restart.unlinked.iter().any(|other| other.block.get_id() == block_id);
+            invalid_ids.extend((self.tree.get(block_id).is_none() && !has_copy).then_some(block_id));
+        }
+        self.state.restart_blocks.0.retain(|ack| !invalid_ids.contains(&ack.block_id));
+        if self.get_restart_block().is_none() {
+            self.restart.unlinked.clear();
+        }
+    }
+
+    /// Signs and resends the ACK, once the block's ancestors and the highest certified block are in the tree.
     pub(super) fn ack_restart_block(&mut self, ack: Ack) -> Option<Duration> {
         let node = self.tree.get(ack.block_id)?;
-        let certified = self.tree.get(self.state.highest_certificate.get_block_id())?;
-        // A3 makes a block of a later window extend every confirmed block. In the same window, only an equivocating
-        // leader makes the two conflict, and then the certified one may be confirmed.
-        let is_consistent =
-            get_window(node.slot) > get_window(certified.slot) || self.tree.descends_from(node, certified);
-        if !is_consistent || !self.is_lockout_respected(node) {
-            self.state.restart_block = None;
+        self.tree.get(self.state.highest_certificate.get_block_id())?;
+        if !self.is_lockout_respected(node) {
+            self.state.restart_blocks.0.pop();
             self.needs_advance = true;
             return None;
         }
-        if self.voting.restart_ack_due_at <= self.now {
-            self.voting.restart_ack_due_at = self.now + self.protocol.window_timeout;
+        if self.restart.resend_at <= self.now {
+            self.restart.resend_at = self.now + self.protocol.window_timeout;
             let sequence = self.outbox.request_persist();
             self.send_after(sequence, Held::Message(Message::Ack(self.sign_statement(ack))));
         }
-        Some(self.voting.restart_ack_due_at)
+        Some(self.restart.resend_at)
     }
 }

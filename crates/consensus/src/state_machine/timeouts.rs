@@ -209,16 +209,8 @@ impl Core {
             return;
         }
         self.absorb_certificate(&Arc::new(proof.certificate.clone()));
-        let stakes = &self.protocol.stakes;
-        let mut signers = Tally::new(stakes);
-        signers.insert_all(stakes, proof.groups.iter().flat_map(|(_, aggregate)| aggregate.signers.iter()));
-        let is_valid = stakes.is_quorum(signers.get_stake())
-            && proof.groups.len() <= stakes.get_validator_count()
-            && high_slot <= self.state.highest_certificate.get_slot()
-            && proof
-                .groups
-                .iter()
-                .all(|(slot, group)| self.verify_aggregate(&Timeout { window, high_slot: *slot }, group));
+        let is_valid = high_slot <= self.state.highest_certificate.get_slot()
+            && self.get_verifier().verify_timeout_groups(proof);
         if !is_valid {
             self.counters.invalid_signature_count += 1;
             return;

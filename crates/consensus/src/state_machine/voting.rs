@@ -1,7 +1,6 @@
 //! When to sign an ACK (A1 to A3) or a VOTE (V1, V2).
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use mesa_types::{BlockId, Slot, Vote};
 
@@ -24,8 +23,6 @@ pub(super) struct Voting {
     pub voted_root_height: Option<u64>,
     /// The votes that went only to collectors, until their blocks are confirmed with our result.
     pub collected_votes: Vec<Signed<Vote>>,
-    /// When to resend the ACK of R4.
-    pub restart_ack_due_at: Duration,
 }
 
 impl Voting {
@@ -37,7 +34,6 @@ impl Voting {
             last_voted_slot: None,
             voted_root_height,
             collected_votes: Vec::new(),
-            restart_ack_due_at: Duration::ZERO,
         }
     }
 }

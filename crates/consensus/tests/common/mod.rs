@@ -78,13 +78,12 @@ impl Harness {
     }
 
     pub fn reply_to_restart(&mut self, peer: u16) {
+        self.reply_with_history(peer, SignedHistory::default());
+    }
+
+    pub fn reply_with_history(&mut self, peer: u16, history: SignedHistory) {
         let certificate = Arc::new(BlockCertificate::Genesis(self.get_genesis_id()));
-        let reply = RestartReply {
-            nonce: NONCE,
-            certificate,
-            timeout_certificate: None,
-            history: Default::default(),
-        };
+        let reply = RestartReply { nonce: NONCE, certificate, timeout_certificate: None, history };
         self.receive_message(peer, Message::RestartReply(Arc::new(reply)));
     }
 

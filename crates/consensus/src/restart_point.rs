@@ -1,0 +1,224 @@
+//! What operators exchange to restart the ledger after 1/3 of stake has lost its disk (R4).
+//!
+//! A survivor may be Byzantine, so a [`RestartPlan`] holds only what signatures prove.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use mesa_types::{BlockId, ChainId, Slot};
+
+use crate::authenticator::Authenticator;
+use crate::config::Protocol;
+use crate::message::{DecodeError, Proposal, strip_version};
+use crate::safety_state::{MAX_RESTART_BLOCKS, RestartBlocks, SafetyState};
+use crate::statement::{Ack, BlockCertificate, TimeoutCertificate, encode};
+use crate::verification::Verifier;
+use crate::window::{get_next_slot, get_window, is_first_slot};
+
+/// The first byte of an encoded [`RestartPoint`]. Version 1 named the acked block without proving it.
+const RESTART_POINT_VERSION: u8 = 2;
+
+/// What one survivor contributes. Nothing in it is trusted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RestartPoint {
+    /// The survivor's highest block certificate.
+    pub certificate: Arc<BlockCertificate>,
+    /// Its highest timeout certificate.
+    pub timeout_certificate: Option<Arc<TimeoutCertificate>>,
+    /// Its last acked block and that block's ancestors in the same window, oldest first. It is empty unless the
+    /// block is above `certificate`.
+    pub acked_chain: Vec<Proposal>,
+}
+
+/// Why restart points give no [`RestartPlan`].
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages describe the variants")]
+pub enum RestartError {
+    #[error("the log lacks block {block_id}, which this validator acked")]
+    MissingBlock { block_id: BlockId },
+    #[error("the block certificate for slot {slot} is invalid")]
+    InvalidCertificate { slot: Slot },
+    #[error("the timeout certificate for window {window} is invalid")]
+    InvalidTimeoutCertificate { window: u64 },
+    #[error("the acked block at slot {slot} has an invalid signature or breaks rule B1")]
+    InvalidBlock { slot: Slot },
+    #[error("the restart points name {actual} acked blocks, expected at most {MAX_RESTART_BLOCKS}")]
+    TooManyBlocks { actual: usize },
+}
+
+impl RestartPoint {
+    /// Extracts the point of `state`. `stored` holds the log's proposals above [`SafetyState::get_root_height`].
+    pub fn new(state: &SafetyState, stored: &[Proposal]) -> Result<Self, RestartError> {
+        // An earlier restart has replaced `last_acked`, and its candidate blocks may still lack a certificate.
+        let last_acked = Some(state.last_acked).filter(|ack| ack.block_id != BlockId::ZERO);
+        let acked = last_acked.or(state.restart_blocks.0.last().copied());
+        let acked = acked.filter(|ack| ack.slot > state.highest_certificate.get_slot());
+        let (mut acked_chain, mut next_id) = (Vec::new(), acked.map(|ack| ack.block_id));
+        while let Some(block_id) = next_id {
+            let proposal = stored.iter().find(|proposal| proposal.block.get_id() == block_id);
+            let proposal = proposal.ok_or(RestartError::MissingBlock { block_id })?;
+            let header = proposal.block.get_header();
+            let needs_parent =
+                !is_first_slot(header.slot) && header.parent_id != state.highest_certificate.get_block_id();
+            next_id = needs_parent.then_some(header.parent_id);
+            acked_chain.insert(0, proposal.clone());
+        }
+        Ok(Self {
+            certificate: state.highest_certificate.clone(),
+            timeout_certificate: state.highest_timeout_certificate.clone(),
+            acked_chain,
+        })
+    }
+
+    /// Encodes the point for transfer between operators.
+    pub fn encode(&self) -> Vec<u8> {
+        let chain: Vec<Vec<u8>> = self.acked_chain.iter().map(|proposal| proposal.encode().into()).collect();
+        encode(&(RESTART_POINT_VERSION, &self.certificate, &self.timeout_certificate, chain))
+    }
+
+    /// Decodes the output of [`RestartPoint::encode`].
+    pub fn decode(chain_id: &ChainId, bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (certificate, timeout_certificate, chain): (_, _, Vec<Vec<u8>>) =
+            BorshDeserialize::try_from_slice(strip_version(bytes, RESTART_POINT_VERSION)?)?;
+        let acked_chain = chain.into_iter().map(|bytes| Proposal::decode(chain_id, bytes.into()));
+        Ok(Self { certificate, timeout_certificate, acked_chain: acked_chain.collect::<Result<_, _>>()? })
+    }
+
+    fn verify_signatures(&self, verifier: Verifier) -> Result<(), RestartError> {
+        let attached = self.timeout_certificate.iter().map(|proof| &proof.certificate);
+        if let Some(invalid) =
+            attached.chain([&*self.certificate]).find(|certificate| !verifier.verify_certificate(certificate))
+        {
+            return Err(RestartError::InvalidCertificate { slot: invalid.get_slot() });
+        }
+        if let Some(proof) = self.timeout_certificate.as_ref().filter(|proof| {
+            proof.get_high_slot() > proof.certificate.get_slot() || !verifier.verify_timeout_groups(proof)
+        }) {
+            return Err(RestartError::InvalidTimeoutCertificate { window: proof.window });
+        }
+        let mut parent: Option<&Proposal> = None;
+        for proposal in &self.acked_chain {
+            let header = proposal.block.get_header();
+            let follows_parent = parent.is_none_or(|parent| {
+                header.parent_id == parent.block.get_id()
+                    && header.slot == get_next_slot(parent.block.get_header().slot)
+                    && !is_first_slot(header.slot)
+            });
+            if !follows_parent || header.height > header.slot.0 || !verifier.verify_proposal(proposal) {
+                return Err(RestartError::InvalidBlock { slot: header.slot });
+            }
+            parent = Some(proposal);
+        }
+        Ok(())
+    }
+}
+
+/// The verified sum of the survivors' points. Every validator derives the same one from the same points.
+#[derive(Clone, Debug)]
+pub struct RestartPlan {
+    certificate: Arc<BlockCertificate>,
+    timeout_certificate: Option<Arc<TimeoutCertificate>>,
+    /// The acked blocks that may be confirmed although no certificate of them survives, lowest first.
+    candidates: Vec<Ack>,
+    proposals: Vec<Proposal>,
+}
+
+impl RestartPlan {
+    /// Verifies and merges the points of all survivors. An error comes with the index of the point that caused it.
+    pub fn new(
+        protocol: &Protocol,
+        authenticator: &dyn Authenticator,
+        points: &[RestartPoint],
+    ) -> Result<Self, (usize, RestartError)> {
+        let verifier = Verifier { protocol, authenticator };
+        for (index, point) in points.iter().enumerate() {
+            point.verify_signatures(verifier).map_err(|error| (index, error))?;
+        }
+        let timeout_certificates = || points.iter().filter_map(|point| point.timeout_certificate.as_ref());
+        let certificates = points.iter().map(|point| &*point.certificate);
+        let certificates = certificates.chain(timeout_certificates().map(|proof| &proof.certificate));
+        let genesis = BlockCertificate::Genesis(BlockId(protocol.chain_id.0));
+        let certificate = certificates.max_by_key(|certificate| certificate.get_slot()).unwrap_or(&genesis);
+        let (mut candidates, mut proposals) = (BTreeSet::new(), Vec::new());
+        for (index, point) in points.iter().enumerate() {
+            let is_uncertified =
+                |proposal: &&Proposal| proposal.block.get_header().slot > certificate.get_slot();
+            let uncertified: Vec<_> = point.acked_chain.iter().filter(is_uncertified).collect();
+            let (Some(first), Some(last)) = (uncertified.first(), uncertified.last()) else { continue };
+            if !extends_confirmed_blocks(verifier, first, certificate, point) {
+                continue;
+            }
+            candidates.insert(Ack { slot: last.block.get_header().slot, block_id: last.block.get_id() });
+            if candidates.len() > MAX_RESTART_BLOCKS {
+                return Err((index, RestartError::TooManyBlocks { actual: candidates.len() }));
+            }
+            for proposal in uncertified {
+                if !proposals.contains(proposal) {
+                    proposals.push(proposal.clone());
+                }
+            }
+        }
+        Ok(Self {
+            certificate: Arc::new(certificate.clone()),
+            timeout_certificate: timeout_certificates().max_by_key(|proof| proof.window).cloned(),
+            candidates: candidates.into_iter().collect(),
+            proposals,
+        })
+    }
+
+    /// Returns the slot of the highest surviving block certificate.
+    pub fn get_certified_slot(&self) -> Slot {
+        self.certificate.get_slot()
+    }
+
+    /// Returns the proposals to append to every validator's log before its new state, so that no survivor can
+    /// withhold one.
+    pub fn get_proposals(&self) -> &[Proposal] {
+        &self.proposals
+    }
+
+    /// Builds the state with which a stopped validator rejoins. `existing` is its own state, if that survived.
+    pub fn build_state(&self, chain_id: &ChainId, existing: Option<SafetyState>) -> SafetyState {
+        let mut state = existing.unwrap_or_else(|| SafetyState::for_genesis(chain_id));
+        if self.certificate.get_slot() > state.highest_certificate.get_slot() {
+            state.highest_certificate = self.certificate.clone();
+        }
+        let timeout_certificates =
+            [state.highest_timeout_certificate.take(), self.timeout_certificate.clone()];
+        state.highest_timeout_certificate =
+            timeout_certificates.into_iter().flatten().max_by_key(|proof| proof.window);
+        state.restart_blocks = RestartBlocks(self.candidates.clone());
+        state.is_recovering = false;
+        // A validator signs at most one window above its entry proof. A candidate's own proof may be the highest.
+        let candidate_window = self.candidates.last().map_or(0, |ack| get_window(ack.slot));
+        state.raise_fence(state.get_window().max(candidate_window) + 1);
+        state
+    }
+}
+
+/// Whether the lowest uncertified block of `point` provably extends every confirmed block below it: its parent is
+/// the `highest` certified block of its window, or it satisfies A3.
+fn extends_confirmed_blocks(
+    verifier: Verifier,
+    proposal: &Proposal,
+    highest: &BlockCertificate,
+    point: &RestartPoint,
+) -> bool {
+    let (header, proofs) = (proposal.block.get_header(), &proposal.proofs);
+    if header.parent_id == highest.get_block_id() && header.slot == get_next_slot(highest.get_slot()) {
+        return true;
+    }
+    let mut certificates = [highest, &point.certificate].into_iter().chain(proofs.certificate.as_deref());
+    let Some(parent) = certificates.find(|certificate| {
+        certificate.get_block_id() == header.parent_id && verifier.verify_certificate(certificate)
+    }) else {
+        return false;
+    };
+    is_first_slot(header.slot)
+        && point.timeout_certificate.iter().chain(&proofs.timeout_certificate).any(|proof| {
+            proof.window.checked_add(1) == Some(get_window(header.slot))
+                && proof.get_high_slot() <= parent.get_slot()
+                && verifier.verify_timeout_groups(proof)
+        })
+}

@@ -1,0 +1,66 @@
+//! Verifies the signatures and the stake of certificates.
+
+use mesa_types::{QuorumSignature, Slot};
+
+use crate::authenticator::Authenticator;
+use crate::config::Protocol;
+use crate::message::Proposal;
+use crate::stake::Tally;
+use crate::statement::{BlockCertificate, Statement, Timeout, TimeoutCertificate};
+
+/// Stateless checks against the genesis stake table.
+#[derive(Clone, Copy)]
+pub(crate) struct Verifier<'a> {
+    pub protocol: &'a Protocol,
+    pub authenticator: &'a dyn Authenticator,
+}
+
+impl Verifier<'_> {
+    /// Whether every signer of `aggregate` signed `statement`.
+    pub fn verify_aggregate<S: Statement>(&self, statement: &S, aggregate: &QuorumSignature) -> bool {
+        let digest = statement.compute_digest(&self.protocol.chain_id);
+        self.authenticator.verify_aggregate(S::DOMAIN, &digest, aggregate)
+    }
+
+    /// Whether the signers of `aggregate` are a quorum, and each signed `statement`.
+    pub fn verify_quorum<S: Statement>(&self, statement: &S, aggregate: &QuorumSignature) -> bool {
+        let stakes = &self.protocol.stakes;
+        stakes.is_quorum(stakes.sum_stake(aggregate.signers.iter()))
+            && self.verify_aggregate(statement, aggregate)
+    }
+
+    pub fn verify_certificate(&self, certificate: &BlockCertificate) -> bool {
+        match certificate {
+            BlockCertificate::Genesis(block_id) => block_id.0 == self.protocol.chain_id.0,
+            BlockCertificate::Acks(ack, quorum) => self.verify_quorum(ack, quorum),
+            BlockCertificate::Votes(confirmation) => {
+                self.verify_quorum(&confirmation.vote, &confirmation.signature)
+            }
+        }
+    }
+
+    /// Whether a quorum signed the TIMEOUTs of `proof`. It does not verify `proof.certificate`.
+    ///
+    /// Each group needs its own `high_slot` and a new signer, so one validator cannot supply many valid groups.
+    pub fn verify_timeout_groups(&self, proof: &TimeoutCertificate) -> bool {
+        let stakes = &self.protocol.stakes;
+        let (mut signers, mut high_slots) = (Tally::new(stakes), Vec::<Slot>::new());
+        for (high_slot, group) in &proof.groups {
+            let previous_stake = signers.get_stake();
+            signers.insert_all(stakes, group.signers.iter());
+            if signers.get_stake() == previous_stake || high_slots.contains(high_slot) {
+                return false;
+            }
+            high_slots.push(*high_slot);
+        }
+        stakes.is_quorum(signers.get_stake())
+            && proof.groups.iter().all(|(high_slot, group)| {
+                self.verify_aggregate(&Timeout { window: proof.window, high_slot: *high_slot }, group)
+            })
+    }
+
+    /// Whether `proposal.leader` signed the block. B1 decides whether that validator leads the window.
+    pub fn verify_proposal(&self, proposal: &Proposal) -> bool {
+        self.authenticator.verify_proposal(proposal.leader, proposal.block.get_id(), &proposal.signature)
+    }
+}
