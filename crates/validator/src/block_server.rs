@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
+use mesa_replica::Outbound;
 use mesa_storage::ChainStore;
 use mesa_types::ValidatorId;
 
@@ -20,7 +21,7 @@ pub(crate) fn run_block_server(
     for (peer, heights) in requests {
         for height in heights {
             match store.read_proposal(height) {
-                Ok(Some(bytes)) => router.send_proposal(peer, bytes),
+                Ok(Some(bytes)) => router.send_outbound(Outbound::StoredProposal { to: peer, bytes }),
                 Ok(None) => break,
                 Err(error) => {
                     tracing::warn!(%peer, height, %error, "cannot serve a stored block");

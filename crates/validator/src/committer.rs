@@ -3,27 +3,15 @@
 use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
+use mesa_replica::Commit;
 use mesa_rpc::RpcServer;
 use mesa_storage::ChainStore;
-use mesa_types::{BlockId, Confirmation, ExecutedBlock};
 
 use crate::mempool_service::MempoolHandle;
 use crate::read_barrier::ReadBarriers;
 
 /// The number of queued commits at which the consensus thread blocks.
 pub(crate) const QUEUE_CAPACITY: usize = 512;
-
-/// A step of the chain. Read barriers share the queue, so they resolve after the blocks that they cover.
-pub(crate) enum Commit {
-    /// A confirmed block, with the confirmation that names it if there is one.
-    Confirmed(Arc<ExecutedBlock>, Option<Box<Confirmation>>),
-    /// A finalized block, and a confirmation whose root covers it. The confirmed block may come later.
-    Finalized(BlockId, Box<Confirmation>),
-    ReadBarrier {
-        request: u64,
-        is_ready: bool,
-    },
-}
 
 pub(crate) struct Committer {
     pub store: Arc<ChainStore>,

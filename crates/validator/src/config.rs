@@ -1,11 +1,14 @@
 //! The validator's TOML configuration. `docs/operations.md` lists every key.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use mesa_guard::Strategy;
 use mesa_network::{DisseminationOptions, TransportOptions};
+use mesa_replica::ConsensusTuning;
 use serde::{Deserialize, Serialize};
 
 /// One validator's settings. Relative paths are relative to the configuration file.
@@ -133,6 +136,16 @@ impl Config {
 }
 
 impl Tuning {
+    pub(crate) fn to_consensus_tuning(&self) -> ConsensusTuning {
+        ConsensusTuning {
+            uses_collectors: (!self.uses_collectors).then_some(false),
+            finalizes_early: self.finalizes_early,
+            shared_read_interval: self.shared_read_interval_us.map(Duration::from_micros),
+            slot_doubling_bytes: NonZeroU32::new(self.slot_doubling_bytes),
+            ..ConsensusTuning::default()
+        }
+    }
+
     /// Returns the configured core count, or the machine's.
     pub fn get_core_count(&self) -> usize {
         self.core_count.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from)).max(1)

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use mesa_consensus::{Core, Faults};
+use mesa_consensus::Faults;
+use mesa_replica::Replica;
 use mesa_storage::ReadLevel;
 use mesa_types::transaction::Authorization;
 use mesa_types::{Envelope, Instruction, ShortList, Signature, Slot, TransactionBody, WalletId};
 
-use crate::inbox::Command;
 use crate::node::ValidatorNode;
 
 /// A fault that the consensus thread activates.
@@ -18,9 +18,9 @@ pub(crate) enum ConsensusFault {
 }
 
 impl ConsensusFault {
-    pub fn activate_fault(self, core: &mut Core) {
+    pub fn activate_fault(self, replica: &mut Replica) {
         match self {
-            Self::Misbehave(faults) => core.set_faults(faults),
+            Self::Misbehave(faults) => replica.set_faults(faults),
             Self::Stall(duration) => std::thread::sleep(duration),
         }
     }
@@ -52,7 +52,7 @@ pub(crate) fn inject_fault(
             return Ok(node.execution.guard.inject_fault(fault)?);
         }
     };
-    node.inbox.post_command(Command::InjectFault(fault, slot));
+    node.inbox.schedule_fault(slot, fault);
     Ok(())
 }
 

@@ -1,134 +1,73 @@
-//! The queue of the consensus thread.
+//! Shares the replica's event queue between the consensus thread and its producers.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
 use mesa_consensus::Input;
+use mesa_replica::{Event, EventQueue};
 use mesa_types::ValidatorId;
 use parking_lot::{Condvar, Mutex};
 
-/// The inputs that one peer may have queued. Further ones are dropped, which consensus treats as message loss.
-const MAX_INPUTS_PER_PEER: u32 = 2_048;
-/// The block payload bytes that one peer may have queued.
-const MAX_PAYLOAD_BYTES_PER_PEER: usize = 64 << 20;
-
-/// Work for the consensus thread.
-#[allow(clippy::large_enum_variant, reason = "almost every command is an input")]
-pub(crate) enum Command {
-    Handle(Input),
-    #[cfg(feature = "fault-injection")]
-    InjectFault(crate::faults::ConsensusFault, mesa_types::Slot),
-}
-
-#[derive(Clone, Copy, Default)]
-struct PeerUsage {
-    input_count: u32,
-    payload_bytes: usize,
-}
-
 #[derive(Default)]
-struct Queue {
-    commands: VecDeque<Command>,
-    usage: rustc_hash::FxHashMap<ValidatorId, PeerUsage>,
-    /// Whether a queued command needs the consensus thread now.
-    is_urgent: bool,
-    read_frame_count: usize,
-    /// This many frames with only read messages do not wake the consensus thread.
-    max_deferred_read_frames: usize,
+struct SharedQueue {
+    queue: Mutex<EventQueue>,
+    wake_up: Condvar,
+    /// The faults that the consensus thread activates, each at its slot.
+    #[cfg(feature = "fault-injection")]
+    scheduled_faults: Mutex<Vec<(mesa_types::Slot, crate::faults::ConsensusFault)>>,
 }
 
-impl Queue {
-    fn needs_wake_up(&self) -> bool {
-        self.is_urgent || self.read_frame_count > self.max_deferred_read_frames
-    }
-}
-
-/// Posting never blocks. Peers' inputs are bounded here, and each local input answers one output of the core.
+/// Posting never blocks.
 #[derive(Clone, Default)]
-pub(crate) struct Inbox(Arc<(Mutex<Queue>, Condvar)>);
+pub(crate) struct Inbox(Arc<SharedQueue>);
 
 impl Inbox {
-    pub fn post_command(&self, command: Command) {
-        let mut queue = self.0.0.lock();
-        queue.commands.push_back(command);
-        queue.is_urgent = true;
-        drop(queue);
-        self.0.1.notify_one();
+    /// Queues an event from a thread of this process.
+    pub fn post_event(&self, event: Event) {
+        self.0.queue.lock().push_local(event);
+        self.0.wake_up.notify_one();
     }
 
     /// Queues an input from a thread of this process.
     pub fn post_local(&self, input: Input) {
-        self.post_command(Command::Handle(input));
+        self.post_event(Event::Input(input));
     }
 
     /// Queues the inputs of one frame from `peer`, up to its limits.
-    pub fn post_from_peer(&self, peer: ValidatorId, inputs: impl IntoIterator<Item = Input>) {
-        let mut guard = self.0.0.lock();
-        let Queue { commands, usage, is_urgent, read_frame_count, .. } = &mut *guard;
-        *read_frame_count += 1;
-        let usage = usage.entry(peer).or_default();
-        for input in inputs {
-            if usage.input_count >= MAX_INPUTS_PER_PEER {
-                break;
-            }
-            if let Input::Proposal { proposal, .. } = &input {
-                if usage.payload_bytes >= MAX_PAYLOAD_BYTES_PER_PEER {
-                    continue;
-                }
-                usage.payload_bytes += proposal.block.get_payload().len();
-            }
-            usage.input_count += 1;
-            *is_urgent |= !matches!(&input, Input::Message { message, .. } if message.is_read_message());
-            commands.push_back(Command::Handle(input));
-        }
-        let needs_wake_up = guard.needs_wake_up();
-        drop(guard);
+    pub fn post_from_peer(&self, peer: ValidatorId, inputs: Vec<Input>) {
+        let mut queue = self.0.queue.lock();
+        queue.push_from_peer(peer, inputs);
+        let needs_wake_up = queue.needs_wake_up();
+        drop(queue);
         if needs_wake_up {
-            self.0.1.notify_one();
+            self.0.wake_up.notify_one();
         }
     }
 
-    /// Waits until a command is queued or `deadline` passes, then moves every command into the empty `batch`.
+    /// Waits until an event is queued or `deadline` passes, then moves every event into the empty `batch`.
     /// Up to `max_deferred_read_frames` frames with only read messages do not end the wait.
     pub fn receive_batch(
         &self,
-        batch: &mut VecDeque<Command>,
+        batch: &mut VecDeque<Event>,
         deadline: Instant,
         max_deferred_read_frames: usize,
     ) {
-        let mut queue = self.0.0.lock();
-        queue.max_deferred_read_frames = max_deferred_read_frames;
-        self.0.1.wait_while_until(&mut queue, |queue| !queue.needs_wake_up(), deadline);
-        std::mem::swap(batch, &mut queue.commands);
-        queue.usage.clear();
-        (queue.is_urgent, queue.read_frame_count) = (false, 0);
+        let mut queue = self.0.queue.lock();
+        queue.defer_read_frames(max_deferred_read_frames);
+        self.0.wake_up.wait_while_until(&mut queue, |queue| !queue.needs_wake_up(), deadline);
+        queue.take_batch(batch);
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use mesa_consensus::Message;
+#[cfg(feature = "fault-injection")]
+impl Inbox {
+    pub fn schedule_fault(&self, slot: mesa_types::Slot, fault: crate::faults::ConsensusFault) {
+        self.0.scheduled_faults.lock().push((slot, fault));
+    }
 
-    use super::*;
-
-    #[test]
-    fn only_read_frames_up_to_the_limit_are_deferred() {
-        let (inbox, from) = (Inbox::default(), ValidatorId(1));
-        let post_message = |message| {
-            inbox.post_from_peer(from, [Input::Message { from, message }]);
-            inbox.0.0.lock().needs_wake_up()
-        };
-        let receive_batch = || {
-            let mut batch = VecDeque::new();
-            inbox.receive_batch(&mut batch, Instant::now(), 2);
-            batch.len()
-        };
-        assert_eq!(receive_batch(), 0);
-        assert_eq!([1, 2, 3].map(|nonce| post_message(Message::RootRequest { nonce })), [false, false, true]);
-        assert_eq!(receive_batch(), 3);
-        assert!(!post_message(Message::RootRequest { nonce: 4 }));
-        assert_eq!(receive_batch(), 1, "the deadline delivers deferred frames");
-        assert!(post_message(Message::RestartRequest { nonce: 5 }));
+    pub fn take_due_faults(&self, next_slot: mesa_types::Slot) -> Vec<crate::faults::ConsensusFault> {
+        let mut faults = self.0.scheduled_faults.lock();
+        faults.extract_if(.., |(slot, _)| *slot <= next_slot).map(|(_, fault)| fault).collect()
     }
 }

@@ -1,11 +1,11 @@
-//! One validator process. Consensus decides; this crate owns the threads, sockets and files around it.
+//! One validator process. The replica decides; this crate owns the threads, sockets and files around it.
 //!
 //! A transaction passes through the modules in this order:
 //!
 //! 1. `node` and `admission` accept it from the RPC server.
 //! 2. `mempool_service` forwards it to a leader, and packs it when we lead.
 //! 3. `routing` carries the block and the consensus messages into the `inbox`.
-//! 4. `driver` runs the consensus core, with `log_writer` for fsync and `execution` for both executors.
+//! 4. `driver` runs the replica, with `log_writer` for fsync and `execution` for both executors.
 //! 5. `committer` publishes the confirmed and the finalized block to storage and to clients.
 //!
 //! `startup` connects them, after `identity` and `restore` have read the disk.

@@ -6,7 +6,9 @@ use std::time::Instant;
 use anyhow::Context;
 use crossbeam_channel::Receiver;
 use mesa_consensus::{Input, Proposal};
-use mesa_storage::{BlockLog, LogRecord};
+use mesa_replica::{LogBatch, LogEntry};
+use mesa_storage::{BlockLog, LogRecord, LogReplay};
+use mesa_types::ChainId;
 
 use crate::inbox::Inbox;
 use crate::metrics::{Metrics, Stage};
@@ -14,26 +16,33 @@ use crate::metrics::{Metrics, Stage};
 /// The number of queued batches at which the consensus thread blocks.
 pub(crate) const QUEUE_CAPACITY: usize = 256;
 
-/// The log writes of one pass of the consensus thread.
-#[derive(Default)]
-pub(crate) struct LogBatch {
-    pub writes: Vec<LogWrite>,
-    /// The sequence to report once the batch is durable.
-    pub sequence: Option<u64>,
-}
-
-/// A record, or a proposal that this thread encodes as one.
-#[allow(clippy::large_enum_variant, reason = "a batch holds a few writes")]
-pub(crate) enum LogWrite {
-    Proposal(Proposal),
-    Record(LogRecord),
-}
-
-impl LogBatch {
-    /// Whether the batch is worth an fsync. Confirmations alone wait for the next one.
-    pub fn is_urgent(&self) -> bool {
-        self.sequence.is_some() || self.writes.iter().any(|write| matches!(write, LogWrite::Proposal(_)))
+fn encode_entry(entry: LogEntry) -> LogRecord {
+    match entry {
+        LogEntry::Proposal(proposal) => LogRecord::Proposal {
+            block_id: proposal.block.get_id(),
+            height: proposal.block.get_header().height,
+            bytes: proposal.encode(),
+        },
+        LogEntry::Confirmation { height, confirmation } => LogRecord::Confirmation { height, confirmation },
+        LogEntry::SafetyState(state) => LogRecord::SafetyState(state.encode().into()),
     }
+}
+
+/// Decodes the next proposal or confirmation of `records`.
+pub(crate) fn read_entry(records: &mut LogReplay, chain_id: &ChainId) -> anyhow::Result<Option<LogEntry>> {
+    for record in records {
+        return Ok(Some(match record? {
+            LogRecord::Proposal { bytes, height, .. } => LogEntry::Proposal(
+                Proposal::decode(chain_id, bytes)
+                    .with_context(|| format!("stored block {height} is invalid"))?,
+            ),
+            LogRecord::Confirmation { height, confirmation } => {
+                LogEntry::Confirmation { height, confirmation }
+            }
+            LogRecord::SafetyState(_) => continue,
+        }));
+    }
+    Ok(None)
 }
 
 /// Writes all queued batches with one fsync, until the consensus thread ends or the disk fails.
@@ -48,14 +57,7 @@ pub(crate) fn run_log_writer(
         let (mut records, mut sequence) = (Vec::new(), None);
         for batch in std::iter::once(first).chain(batches.try_iter().take(QUEUE_CAPACITY)) {
             sequence = batch.sequence.or(sequence);
-            records.extend(batch.writes.into_iter().map(|write| match write {
-                LogWrite::Record(record) => record,
-                LogWrite::Proposal(proposal) => LogRecord::Proposal {
-                    block_id: proposal.block.get_id(),
-                    height: proposal.block.get_header().height,
-                    bytes: proposal.encode(),
-                },
-            }));
+            records.extend(batch.entries.into_iter().map(encode_entry));
         }
         log.append_records(&records)
             .context("cannot write the block log, so the validator signs nothing more")?;

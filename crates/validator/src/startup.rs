@@ -1,7 +1,6 @@
 //! Builds every component of a validator and starts its threads.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,6 +8,7 @@ use anyhow::Context;
 use mesa_consensus::{CommitteeAuthenticator, Core, Protocol};
 use mesa_mempool::Mempool;
 use mesa_overlay::CachingAuthenticator;
+use mesa_replica::{Replica, Topology, build_core_config};
 use mesa_rpc::{RpcConfig, RpcServer};
 use mesa_storage::{DataDirectory, ReadLevel};
 use tokio::runtime::Runtime;
@@ -26,10 +26,10 @@ use crate::metrics::Metrics;
 use crate::monitoring::Monitor;
 use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode};
 use crate::read_barrier::ReadBarriers;
-use crate::receipt_exchange::{ReceiptExchange, ReceiptHandle};
+use crate::receipt_exchange::{ReceiptHandle, ReceiptService};
 use crate::restore::{RestoredState, restore_state};
-use crate::routing::Router;
-use crate::state_sync::{self, StateSync, SyncHandle};
+use crate::routing::{Receivers, Router};
+use crate::state_sync::{StateSync, SyncHandle};
 use crate::threads::{Supervisor, start_worker_pool};
 use crate::{Config, block_server, committer, log_writer};
 
@@ -57,25 +57,21 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let (mempool, mempool_events) = MempoolHandle::new(&identity, &config.tuning);
     let (sync, sync_queues) = SyncHandle::new(identity.committee.get_validator_count());
     let (receipts, receipt_events) = ReceiptHandle::new();
-    let mut core_config = mesa_consensus::Config::new(protocol.clone(), validator, rand::random());
-    core_config.snapshot_lag_blocks = state_sync::LAG_BLOCKS;
-    core_config.slot_doubling_bytes = NonZeroU32::new(config.tuning.slot_doubling_bytes);
     let authenticator = CommitteeAuthenticator::new(identity.committee.clone(), identity.keys.clone());
     let authenticator = Arc::new(CachingAuthenticator::new(authenticator));
-    let (router, transport) = Router::start(
-        config,
-        &identity,
-        &mut core_config,
-        authenticator.clone(),
-        inbox.clone(),
-        mempool.clone(),
-        (sync.clone(), receipts.clone()),
-    )?;
-    core_config.uses_collectors &= config.tuning.uses_collectors;
-    core_config.finalizes_early = config.tuning.finalizes_early;
-    if let Some(interval_us) = config.tuning.shared_read_interval_us {
-        core_config.shared_read_interval = Duration::from_micros(interval_us);
-    }
+    let slot_duration = Duration::from_millis(identity.genesis.slot_duration_ms);
+    let topology = Topology::from_validator_count(identity.committee.get_validator_count());
+    let receivers = Receivers {
+        inbox: inbox.clone(),
+        mempool: mempool.clone(),
+        sync: sync.clone(),
+        receipts: receipts.clone(),
+    };
+    let (router, transport) =
+        Router::start(config, &identity, protocol.clone(), topology, authenticator.clone(), receivers)?;
+    let tuning = config.tuning.to_consensus_tuning();
+    let core_config =
+        build_core_config(protocol.clone(), slot_duration, validator, rand::random(), topology, &tuning);
     let core = Core::new(core_config, authenticator, restore, Duration::ZERO)?;
     let node = Arc::new(ValidatorNode {
         chain_id,
@@ -90,7 +86,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         read_barriers: Arc::new(ReadBarriers::new(inbox.clone(), metrics.clone())),
         proof_permits: Arc::new(Semaphore::new(MAX_QUEUED_PROOFS)),
     });
-    let rpc_config = build_rpc_config(core_count, Duration::from_millis(identity.genesis.slot_duration_ms));
+    let rpc_config = build_rpc_config(core_count, slot_duration);
     let server = RpcServer::new(rpc_config, identity.genesis.clone(), store.clone(), node.clone());
     let monitor = Monitor::new(
         node.clone(),
@@ -105,14 +101,11 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let (log_batches, log_queue) = crossbeam_channel::bounded(log_writer::QUEUE_CAPACITY);
     let (commits, commit_queue) = crossbeam_channel::bounded(committer::QUEUE_CAPACITY);
     let (block_requests, request_queue) = crossbeam_channel::bounded(block_server::QUEUE_CAPACITY);
-    let receipt_exchange = ReceiptExchange {
-        request_delay: Duration::from_millis(identity.genesis.slot_duration_ms) / 4,
+    let receipt_service = ReceiptService {
         network: router.network.clone(),
         store: store.clone(),
-        execution: execution.clone(),
         server: server.clone(),
         metrics: metrics.clone(),
-        state: Default::default(),
     };
     let committer = Committer {
         store: store.clone(),
@@ -133,7 +126,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         mempool: Mempool::new(validator, mempool.outbox.clone(), read_wallet_table(&store)),
     };
     let driver = Driver {
-        core,
+        replica: Replica::new(core),
         chain_id,
         validator,
         start: Instant::now(),
@@ -147,15 +140,11 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         health: node.health.clone(),
         read_barriers: node.read_barriers.clone(),
         store: store.clone(),
-        finalized_height: 0,
         metrics: metrics.clone(),
         timer: BlockTimer::new(metrics.clone()),
-        log_batch: Default::default(),
         log_batches,
         commits,
         block_requests,
-        #[cfg(feature = "fault-injection")]
-        scheduled_faults: Vec::new(),
     };
     let state_sync = StateSync {
         directory: directory.clone(),
@@ -171,7 +160,8 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     supervisor
         .spawn_thread("block-server", || block_server::run_block_server(store, router, request_queue))?;
     supervisor.spawn_thread("committer", || committer.run(commit_queue))?;
-    supervisor.spawn_thread("receipts", || receipt_exchange.run(receipt_events))?;
+    supervisor
+        .spawn_thread("receipts", move || receipt_service.run_exchange(slot_duration, receipt_events))?;
     supervisor.spawn_thread("mempool", || mempool_service.run())?;
     supervisor.spawn_thread("consensus", || driver.run())?;
     serve_admin_requests(&config.get_admin_socket_path(), move |request| {

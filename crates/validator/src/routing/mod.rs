@@ -1,6 +1,5 @@
-//! Maps the validator's traffic to transport channels, in both directions.
+//! Connects the replica's router to the transport, the disseminator or the overlay, and the other threads' queues.
 
-mod mesh;
 mod overlay;
 
 use std::net::TcpListener;
@@ -8,48 +7,51 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use bytes::Bytes;
-use mesa_consensus::{Authenticator, Input, LeaderView, Message, Proposal};
-use mesa_network::{Channel, NetworkHandle, RunningTransport, Transport, TransportConfig};
-use mesa_overlay::{Event, Grid, MAX_FULL_MESH_VALIDATORS, configure_core};
-use mesa_types::{ChainId, ValidatorId};
+use mesa_consensus::{Authenticator, LeaderView, Protocol};
+use mesa_network::dissemination::{DisseminationConfig, OutgoingProposal, ReceivedProposal};
+use mesa_network::{Disseminator, NetworkHandle, RunningTransport, Transport, TransportConfig};
+use mesa_replica::{Outbound, ReceiptEvent, Route, Topology};
+use mesa_types::ValidatorId;
 
 use crate::Config;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::mempool_service::MempoolHandle;
-use crate::receipt_exchange::{self, ReceiptHandle, is_receipt_frame};
+use crate::receipt_exchange::ReceiptHandle;
 use crate::state_sync::SyncHandle;
-use mesh::Mesh;
 use overlay::OverlayHandle;
 
-/// How consensus messages, proposals and transactions travel. Repair and state sync always go directly.
+/// The queues of the threads that receive peers' traffic.
 #[derive(Clone)]
-enum Topology {
-    Mesh(Mesh),
-    Overlay(OverlayHandle),
+pub(crate) struct Receivers {
+    pub inbox: Inbox,
+    pub mempool: MempoolHandle,
+    pub sync: SyncHandle,
+    pub receipts: ReceiptHandle,
 }
 
 /// Sends to other validators from any thread, without blocking.
 #[derive(Clone)]
 pub(crate) struct Router {
     pub network: NetworkHandle,
-    topology: Topology,
+    routes: mesa_replica::Router,
+    receivers: Receivers,
+    /// Present in a mesh.
+    disseminator: Option<Disseminator>,
+    /// Present in an overlay.
+    overlay: Option<OverlayHandle>,
 }
 
-fn deliver_proposal(inbox: &Inbox, chain_id: &ChainId, from: ValidatorId, bytes: Bytes) {
-    match Proposal::decode(chain_id, bytes) {
-        Ok(proposal) => inbox.post_from_peer(from, [Input::Proposal { from, proposal }]),
-        Err(error) => tracing::debug!(%from, %error, "proposal discarded"),
-    }
-}
-
-fn bind_transport(config: &Config, identity: &Identity, grid: Option<Grid>) -> anyhow::Result<Transport> {
+fn bind_transport(config: &Config, identity: &Identity, topology: Topology) -> anyhow::Result<Transport> {
     let listener = TcpListener::bind(config.peer_listen)
         .with_context(|| format!("cannot bind peer_listen {}", config.peer_listen))?;
+    let (neighbors, default_thread_count) = match topology {
+        Topology::Mesh => (None, (config.tuning.get_core_count() / 2).clamp(1, 4)),
+        Topology::Overlay(grid) => (Some(grid.list_neighbors(identity.validator)), 1),
+    };
     let mut options = config.tuning.transport.clone();
     if options.io_thread_count == 0 {
-        options.io_thread_count =
-            if grid.is_some() { 1 } else { (config.tuning.get_core_count() / 2).clamp(1, 4) };
+        options.io_thread_count = default_thread_count;
     }
     let transport_config = TransportConfig {
         chain_id: identity.chain_id,
@@ -57,94 +59,100 @@ fn bind_transport(config: &Config, identity: &Identity, grid: Option<Grid>) -> a
         key_seed: identity.keys.get_signing_key().get_seed(),
         validator_keys: identity.genesis.validators.iter().map(|validator| validator.key).collect(),
         addresses: identity.peer_addresses.clone(),
-        neighbors: grid.map(|grid| grid.list_neighbors(identity.validator)),
+        neighbors,
         options,
     };
     Ok(Transport::new(transport_config, listener)?)
 }
 
 impl Router {
-    /// Listens for peers and starts delivering their frames. It adapts `core_config` to the topology.
+    /// Listens for peers and starts delivering their frames.
     pub fn start(
         config: &Config,
         identity: &Identity,
-        core_config: &mut mesa_consensus::Config,
+        protocol: Arc<Protocol>,
+        topology: Topology,
         authenticator: Arc<dyn Authenticator>,
-        inbox: Inbox,
-        mempool: MempoolHandle,
-        (sync, receipts): (SyncHandle, ReceiptHandle),
+        receivers: Receivers,
     ) -> anyhow::Result<(Self, RunningTransport)> {
-        let (chain_id, validator_count) = (identity.chain_id, identity.genesis.validators.len());
-        let grid = (validator_count > MAX_FULL_MESH_VALIDATORS).then(|| Grid::new(validator_count));
-        let transport = bind_transport(config, identity, grid)?;
-        let network = transport.get_handle();
-        let topology = if let Some(grid) = grid {
-            let overlay_config = overlay::build_config(identity, core_config.protocol.clone(), authenticator);
-            configure_core(core_config, &grid, overlay_config.slot_duration);
-            Topology::Overlay(OverlayHandle::start(overlay_config, network.clone(), inbox.clone(), mempool)?)
-        } else {
-            Topology::Mesh(Mesh::start(
-                config,
-                identity,
-                core_config.protocol.clone(),
-                network.clone(),
-                inbox.clone(),
-                mempool,
-            )?)
+        let transport = bind_transport(config, identity, topology)?;
+        let mut router = Self {
+            network: transport.get_handle(),
+            routes: mesa_replica::Router::new(protocol.clone(), topology),
+            receivers,
+            disseminator: None,
+            overlay: None,
         };
-        let router = Self { network, topology: topology.clone() };
-        let running = transport.start(move |from, channel, frame| match (channel, &topology) {
-            (Channel::Repair, _) => deliver_proposal(&inbox, &chain_id, from, frame),
-            (Channel::Sync, _) if is_receipt_frame(&frame) => {
-                receipts.post_event(receipt_exchange::Event::Frame(from, frame))
+        match topology {
+            Topology::Mesh => {
+                router.disseminator = Some(router.clone().start_disseminator(config, identity)?)
             }
-            (Channel::Sync, _) => sync.handle_frame(from, &frame),
-            (_, Topology::Mesh(mesh)) => mesh.handle_frame(from, channel, frame),
-            (_, Topology::Overlay(overlay)) => overlay.post_frame(from, frame),
+            Topology::Overlay(_) => {
+                let overlay_config = overlay::build_config(identity, protocol, authenticator);
+                router.overlay = Some(OverlayHandle::start(overlay_config, router.clone())?);
+            }
+        }
+        let receiver = router.clone();
+        let running = transport.start(move |from, channel, frame| {
+            if let Some(route) = receiver.routes.route_frame(from, channel, frame) {
+                receiver.follow_route(route);
+            }
         })?;
         Ok((router, running))
     }
 
+    fn start_disseminator(self, config: &Config, identity: &Identity) -> std::io::Result<Disseminator> {
+        let dissemination_config = DisseminationConfig {
+            committee: identity.committee.clone(),
+            own_id: identity.validator,
+            key: identity.keys.get_signing_key().clone(),
+            options: config.tuning.dissemination.clone(),
+        };
+        let routes = self.routes.clone();
+        Disseminator::start(
+            dissemination_config,
+            self.network.clone(),
+            move |leader, slot| routes.is_plausible_leader(leader, slot),
+            move |ReceivedProposal { leader, bytes, .. }| {
+                if let Some(route) = self.routes.route_proposal(leader, bytes) {
+                    self.follow_route(route);
+                }
+            },
+        )
+    }
+
     pub fn update_view(&self, view: &LeaderView) {
-        match &self.topology {
-            Topology::Mesh(mesh) => mesh.update_view(view),
-            Topology::Overlay(overlay) => overlay.post_event(Event::ViewChanged(view.clone())),
+        if let Some(route) = self.routes.route_view(view) {
+            self.follow_route(route);
         }
     }
 
-    pub fn send_message(&self, to: ValidatorId, message: Message) {
-        match &self.topology {
-            Topology::Mesh(_) => {
-                self.network.send_frame(to, Channel::Consensus, Message::encode_list(&[message]))
-            }
-            Topology::Overlay(overlay) => overlay.post_event(Event::Send { to, message }),
-        }
-    }
-
-    pub fn broadcast_messages(&self, messages: Vec<Message>) {
-        match &self.topology {
-            Topology::Mesh(_) => {
-                self.network.broadcast_frame(Channel::Consensus, Message::encode_list(&messages))
-            }
-            Topology::Overlay(overlay) => overlay.post_event(Event::Broadcast(messages)),
-        }
-    }
-
-    pub fn disseminate_proposal(&self, proposal: &Proposal) {
-        match &self.topology {
-            Topology::Mesh(mesh) => mesh.disseminate_proposal(proposal),
-            Topology::Overlay(overlay) => overlay.post_event(Event::Disseminate(proposal.clone())),
-        }
-    }
-
-    pub fn send_proposal(&self, to: ValidatorId, encoded_proposal: Bytes) {
-        self.network.send_frame(to, Channel::Repair, encoded_proposal);
+    pub fn send_outbound(&self, outbound: Outbound) {
+        self.follow_route(self.routes.route_outbound(outbound));
     }
 
     pub fn forward_transactions(&self, leader: ValidatorId, payload: Bytes) {
-        match &self.topology {
-            Topology::Mesh(_) => self.network.send_frame(leader, Channel::Transaction, payload),
-            Topology::Overlay(overlay) => overlay.post_event(Event::ForwardTransactions { leader, payload }),
+        self.send_outbound(Outbound::Transactions { leader, payload });
+    }
+
+    fn follow_route(&self, route: Route) {
+        let Receivers { inbox, mempool, sync, receipts } = &self.receivers;
+        let get_disseminator = || self.disseminator.as_ref().expect("only a mesh routes to the disseminator");
+        match route {
+            Route::Send { to, channel, frame } => self.network.send_frame(to, channel, frame),
+            Route::Broadcast { channel, frame } => self.network.broadcast_frame(channel, frame),
+            Route::Disseminate(OutgoingProposal { slot, bytes, next_leader }) => {
+                get_disseminator().disseminate_proposal(slot, bytes, next_leader)
+            }
+            Route::ShardFrame { from, frame } => get_disseminator().handle_frame(from, frame),
+            Route::Overlay(event) => {
+                self.overlay.as_ref().expect("a mesh does not route to the overlay").post_event(event)
+            }
+            Route::PeerInputs { from, inputs } => inbox.post_from_peer(from, inputs),
+            Route::LocalInput(input) => inbox.post_local(input),
+            Route::Transactions { origin, payload } => mempool.receive_forwarded(origin, payload),
+            Route::ReceiptFrame { from, frame } => receipts.post_event(ReceiptEvent::Frame(from, frame)),
+            Route::SyncFrame { from, frame } => sync.handle_frame(from, &frame),
         }
     }
 }

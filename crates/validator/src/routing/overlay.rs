@@ -6,14 +6,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use mesa_consensus::{Authenticator, Input, Protocol};
-use mesa_network::NetworkHandle;
-use mesa_overlay::{Action, Event, Grid, Overlay, OverlayConfig};
+use mesa_consensus::{Authenticator, Protocol};
+use mesa_overlay::{Event, Grid, Overlay, OverlayConfig};
 use mesa_types::ValidatorId;
 
+use super::Router;
 use crate::identity::Identity;
-use crate::inbox::Inbox;
-use crate::mempool_service::MempoolHandle;
 
 /// The frame bytes that one neighbor, or all other validators together, may have queued.
 const MAX_QUEUED_BYTES_PER_PEER: usize = 2 << 20;
@@ -63,43 +61,29 @@ pub(super) struct OverlayHandle {
 }
 
 impl OverlayHandle {
-    pub fn start(
-        config: OverlayConfig,
-        network: NetworkHandle,
-        inbox: Inbox,
-        mempool: MempoolHandle,
-    ) -> std::io::Result<Self> {
+    pub fn start(config: OverlayConfig, router: Router) -> std::io::Result<Self> {
         let validator_count = config.committee.get_validator_count();
         let byte_counts = (0..validator_count).map(|_| AtomicUsize::new(0)).collect();
         let usage =
             Arc::new(QueueUsage { grid: Grid::new(validator_count), own_id: config.own_id, byte_counts });
         let (event_sender, events) = crossbeam_channel::unbounded();
-        let connections = network.clone();
+        let connections = router.network.clone();
         let overlay = Overlay::new(config, move |peer| connections.is_connected(peer), Duration::ZERO);
-        let service = OverlayService {
-            overlay,
-            start: Instant::now(),
-            events,
-            usage: usage.clone(),
-            network,
-            inbox,
-            mempool,
-        };
+        let service = OverlayService { overlay, start: Instant::now(), events, usage: usage.clone(), router };
         std::thread::Builder::new().name("overlay".into()).spawn(|| service.run())?;
         Ok(Self { events: event_sender, usage })
     }
 
     pub fn post_event(&self, event: Event) {
+        if let Event::Frame { from, frame } = &event {
+            let byte_count = self.usage.get_byte_count(*from);
+            if byte_count.load(Ordering::Relaxed) >= MAX_QUEUED_BYTES_PER_PEER {
+                return;
+            }
+            byte_count.fetch_add(get_queued_length(frame), Ordering::Relaxed);
+        }
         // The thread ends only with the last handle.
         let _ = self.events.send(event);
-    }
-
-    pub fn post_frame(&self, from: ValidatorId, frame: Bytes) {
-        let byte_count = self.usage.get_byte_count(from);
-        if byte_count.load(Ordering::Relaxed) < MAX_QUEUED_BYTES_PER_PEER {
-            byte_count.fetch_add(get_queued_length(&frame), Ordering::Relaxed);
-            self.post_event(Event::Frame { from, frame });
-        }
     }
 }
 
@@ -109,9 +93,7 @@ struct OverlayService {
     start: Instant,
     events: Receiver<Event>,
     usage: Arc<QueueUsage>,
-    network: NetworkHandle,
-    inbox: Inbox,
-    mempool: MempoolHandle,
+    router: Router,
 }
 
 impl OverlayService {
@@ -131,27 +113,11 @@ impl OverlayService {
                 self.overlay.handle_event(self.start.elapsed(), event);
             }
             while let Some(action) = self.overlay.poll_action() {
-                self.run_action(action);
+                self.router.follow_route(mesa_replica::Router::route_overlay_action(action));
             }
             if self.start.elapsed() >= log_at {
                 log_at = self.start.elapsed() + LOG_INTERVAL;
-                tracing::info!(overlay = ?self.overlay.get_counters(), transport = ?self.network.get_statistics(), "network totals");
-            }
-        }
-    }
-
-    fn run_action(&self, action: Action) {
-        match action {
-            Action::Send { to, channel, frame } => self.network.send_frame(to, channel, frame),
-            Action::ReceiveTransactions { origin, payload } => {
-                self.mempool.receive_forwarded(origin, payload)
-            }
-            Action::DeliverCertificate { message, .. } => self.inbox.post_local(Input::Certificate(message)),
-            Action::DeliverMessage { from, message } => {
-                self.inbox.post_from_peer(from, [Input::Message { from, message }])
-            }
-            Action::DeliverProposal { from, proposal } => {
-                self.inbox.post_from_peer(from, [Input::Proposal { from, proposal }])
+                tracing::info!(overlay = ?self.overlay.get_counters(), transport = ?self.router.network.get_statistics(), "network totals");
             }
         }
     }

@@ -17,6 +17,7 @@ use crossbeam_channel::{Receiver, RecvTimeoutError};
 use mesa_consensus::{Input, Protocol};
 use mesa_crypto::Committee;
 use mesa_network::{Channel, NetworkHandle};
+use mesa_replica::{REPLAY_SAMPLE_DURATION, ReplaySample};
 use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
 use mesa_types::ValidatorId;
 
@@ -24,7 +25,6 @@ use self::backfill::Backfill;
 use self::fetcher::Fetcher;
 use self::link::SendFrame;
 pub(crate) use self::link::{SyncHandle, SyncQueues};
-use self::protocol::SnapshotOffer;
 use self::server::SyncServer;
 use self::snapshot_download::{SnapshotDownload, collect_offers};
 use crate::health::Health;
@@ -32,15 +32,8 @@ use crate::inbox::Inbox;
 use crate::restore::verify_snapshot_file;
 use crate::threads::Supervisor;
 
-/// The lag at which replay is compared with a download.
-pub(crate) const LAG_BLOCKS: u64 = 500;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// The time over which the speed of replay is measured.
-const REPLAY_SAMPLE_DURATION: Duration = Duration::from_secs(1);
-/// The estimated time to download, verify and load a snapshot is a fixed part plus a part per byte.
-const RESTART_SECONDS: f64 = 3.0;
-const INSTALL_BYTES_PER_SECOND: f64 = 50e6;
 
 /// Ends [`crate::run_validator`] once a downloaded snapshot is published. The caller starts the process again.
 #[derive(Debug)]
@@ -117,11 +110,12 @@ impl StateSync {
     fn consider_snapshot(&self, fetcher: &mut Fetcher) -> anyhow::Result<()> {
         let get_height = || self.store.get_position(ReadLevel::Confirmed).height;
         let (start_time, start_height) = (Instant::now(), get_height());
-        let get_replay_speed = || (get_height() - start_height) as f64 / start_time.elapsed().as_secs_f64();
+        let sample_replay =
+            || ReplaySample { start_height, height: get_height(), elapsed: start_time.elapsed() };
         std::thread::sleep(REPLAY_SAMPLE_DURATION);
         let mut offers = collect_offers(fetcher, &self.list_peers());
-        let (height, blocks_per_second) = (get_height(), get_replay_speed());
-        offers.retain(|offer, _| is_worth_installing(offer, height, blocks_per_second));
+        let sample = sample_replay();
+        offers.retain(|offer, _| sample.is_download_faster(offer.height, offer.length));
         if offers.is_empty() {
             return Ok(());
         }
@@ -129,9 +123,7 @@ impl StateSync {
         let mut download =
             SnapshotDownload { fetcher, directory, committee, protocol, verify_file: &verify_snapshot_file };
         match download.install_newest(offers)? {
-            Some(height)
-                if height.saturating_sub(get_height()) as f64 > get_replay_speed() * RESTART_SECONDS =>
-            {
+            Some(height) if sample_replay().is_restart_faster(height) => {
                 return Err(RestartRequired { height }.into());
             }
             Some(height) => {
@@ -141,11 +133,4 @@ impl StateSync {
         }
         Ok(())
     }
-}
-
-/// Whether installing `offer` is faster than replaying from `height` at `blocks_per_second`.
-fn is_worth_installing(offer: &SnapshotOffer, height: u64, blocks_per_second: f64) -> bool {
-    let block_count = offer.height.saturating_sub(height);
-    let install_seconds = RESTART_SECONDS + offer.length as f64 / INSTALL_BYTES_PER_SECOND;
-    block_count as f64 > blocks_per_second * install_seconds
 }

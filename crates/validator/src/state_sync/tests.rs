@@ -10,11 +10,11 @@ use mesa_types::state::{Account, StateTables};
 use mesa_types::*;
 use parking_lot::Mutex;
 
+use super::SyncHandle;
 use super::backfill::verify_batch;
 use super::fetcher::Fetcher;
 use super::protocol::*;
 use super::snapshot_download::{SnapshotDownload, collect_offers};
-use super::{SyncHandle, is_worth_installing};
 
 const HEIGHT: u64 = 3;
 
@@ -239,15 +239,6 @@ fn a_batch_is_accepted_only_if_every_part_is_confirmed() {
     assert!(verify(|blocks, _, confirmation| blocks[0].confirmation = Some(confirmation.clone())).is_err());
     assert!(verify(|_, results, _| results.truncate(1)).is_err());
     assert!(verify(|_, _, confirmation| confirmation.vote.slot.0 += 1).is_err());
-}
-
-#[test]
-fn a_snapshot_is_installed_only_if_replay_is_slower() {
-    let offer = SnapshotOffer { height: 10_000, length: 900_000_000 };
-    assert!(is_worth_installing(&offer, 0, 300.0));
-    assert!(!is_worth_installing(&offer, 8_000, 300.0));
-    assert!(is_worth_installing(&offer, 9_999, 0.0));
-    assert!(!is_worth_installing(&offer, 10_000, 0.0));
 }
 
 #[test]

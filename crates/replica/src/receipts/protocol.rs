@@ -45,40 +45,19 @@ pub(super) fn verify_receipts(
 
 #[cfg(test)]
 mod tests {
-    use mesa_consensus::BlockTemplate;
-    use mesa_types::{ChainId, Code, PayloadBuilder, Slot, TransactionId};
+    use mesa_types::Code;
 
     use super::*;
-
-    fn build_block(slot: u64) -> Block {
-        let template = BlockTemplate {
-            slot: Slot(slot),
-            height: 1,
-            parent_id: BlockId([1; 32]),
-            confirmed_id: BlockId([1; 32]),
-            max_payload_bytes: 0,
-            pending_ancestors: Vec::new(),
-        };
-        let mut payload = PayloadBuilder::default();
-        payload.push(b"entry");
-        template.build_block(&ChainId([2; 32]), payload.finish(), 0).unwrap()
-    }
+    use crate::test_blocks::{build_block, build_executed_block};
 
     fn build_result(block: &Block, codes: &[Code]) -> (BlockResult, Vec<u8>) {
-        let mut receipts = ReceiptList::default();
-        codes.iter().for_each(|code| receipts.push(TransactionId([3; 32]), *code, 0, &[]));
-        let result = BlockResult {
-            parent_result_hash: Hash([4; 32]),
-            block_id: block.get_id(),
-            state_hash: Hash([5; 32]),
-            receipts_hash: mesa_ledger::compute_receipts_hash(&receipts),
-        };
-        (result, receipts.as_bytes().to_vec())
+        let executed = build_executed_block(block, codes);
+        (executed.result, executed.receipts.as_bytes().to_vec())
     }
 
     #[test]
     fn only_the_confirmed_receipts_verify() {
-        let block = build_block(4);
+        let block = build_block(4, 1);
         let (result, receipts) = build_result(&block, &[Code::InvalidSignature, Code::Applied]);
         let (forged_result, forged_receipts) = build_result(&block, &[Code::Applied, Code::Applied]);
         let confirmed_hash = result.compute_hash();
@@ -89,7 +68,7 @@ mod tests {
         assert!(verify(&block, result, &forged_receipts).is_none());
         assert!(verify(&block, forged_result, &forged_receipts).is_none());
         assert!(verify(&block, result, &receipts[1..]).is_none());
-        assert!(verify(&build_block(5), result, &receipts).is_none());
+        assert!(verify(&build_block(5, 1), result, &receipts).is_none());
     }
 
     #[test]

@@ -1,0 +1,96 @@
+//! Derives the core's settings from the topology and the operator's tuning.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mesa_consensus::{Config, MAX_FULL_MESH_VALIDATORS, Protocol};
+use mesa_overlay::Grid;
+use mesa_types::ValidatorId;
+
+/// The lag at which replay is compared with a snapshot download.
+const SNAPSHOT_LAG_BLOCKS: u64 = 500;
+
+/// How consensus messages, proposals and transactions travel. Repair and state sync always go directly.
+#[derive(Clone, Copy, Debug)]
+pub enum Topology {
+    /// Every validator is connected to every other.
+    Mesh,
+    /// A validator is connected to its row and its column.
+    Overlay(Grid),
+}
+
+impl Topology {
+    /// Returns the topology of a network of `validator_count` validators.
+    pub fn from_validator_count(validator_count: usize) -> Self {
+        if validator_count > MAX_FULL_MESH_VALIDATORS {
+            Self::Overlay(Grid::new(validator_count))
+        } else {
+            Self::Mesh
+        }
+    }
+}
+
+/// The settings that may differ from the core's defaults. None of them affects results.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ConsensusTuning {
+    /// Whether a mesh sends most ACKs and votes through collectors. `None` leaves it to the number of validators.
+    pub uses_collectors: Option<bool>,
+    /// Whether a mesh abandons the windows of silent leaders early.
+    pub skips_silent_leaders: bool,
+    /// See [`Config::finalizes_early`].
+    pub finalizes_early: bool,
+    /// Replaces the default of [`Config::shared_read_interval`].
+    pub shared_read_interval: Option<Duration>,
+    /// See [`Config::slot_doubling_bytes`].
+    pub slot_doubling_bytes: Option<NonZeroU32>,
+}
+
+impl Default for ConsensusTuning {
+    fn default() -> Self {
+        Self {
+            uses_collectors: None,
+            skips_silent_leaders: true,
+            finalizes_early: true,
+            shared_read_interval: None,
+            slot_doubling_bytes: None,
+        }
+    }
+}
+
+/// Builds the settings of `validator`. `nonce_seed` must be fresh on every start.
+pub fn build_core_config(
+    protocol: Arc<Protocol>,
+    slot_duration: Duration,
+    validator: ValidatorId,
+    nonce_seed: u64,
+    topology: Topology,
+    tuning: &ConsensusTuning,
+) -> Config {
+    let defaults = Config::new(protocol, validator, nonce_seed);
+    let common = Config {
+        snapshot_lag_blocks: SNAPSHOT_LAG_BLOCKS,
+        finalizes_early: tuning.finalizes_early,
+        shared_read_interval: tuning.shared_read_interval.unwrap_or(defaults.shared_read_interval),
+        slot_doubling_bytes: tuning.slot_doubling_bytes,
+        ..defaults
+    };
+    match topology {
+        Topology::Mesh => Config {
+            skips_silent_leaders: tuning.skips_silent_leaders,
+            uses_collectors: tuning.uses_collectors.unwrap_or(common.uses_collectors),
+            coalesces_read_rounds: true,
+            ..common
+        },
+        // Only neighbors are connected and see our signatures, and a read round is a broadcast through the grid.
+        Topology::Overlay(grid) => Config {
+            repair_peers: grid.list_neighbors(validator),
+            restart_peers: Some(grid.list_neighbors(validator)),
+            skips_silent_leaders: false,
+            uses_collectors: false,
+            coalesces_read_rounds: false,
+            read_round_interval: 2 * slot_duration,
+            ..common
+        },
+    }
+}

@@ -1,0 +1,172 @@
+//! Feeds the consensus core and interprets its outputs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mesa_consensus::{Core, Input, Output, SettledBlock};
+use mesa_guard::GuardEvent;
+
+use crate::commit::release_reads;
+use crate::execution::ExecutionResults;
+use crate::{Commit, Effect, Event, LogBatch, LogEntry, Outbound, PublishedChain, ReceiptEvent, ResultError};
+
+/// The state of the consensus thread.
+///
+/// One pass is: [`Replica::handle_event`] for every queued event, [`Replica::handle_stored_entry`] while
+/// [`Replica::needs_stored_entry`] holds, [`Replica::handle_deadline`], and [`Replica::poll_effect`] until it returns
+/// `None`. Then sleep until the next event or [`Core::get_next_deadline`].
+pub struct Replica {
+    core: Core,
+    /// Whether the log has entries that the core has not read.
+    is_replaying: bool,
+    results: ExecutionResults,
+    log_batch: LogBatch,
+    /// The height of the last [`Commit::Finalized`], or 0.
+    finalized_height: u64,
+    effects: VecDeque<Effect>,
+}
+
+impl Replica {
+    /// Wraps a `core` that has received no input.
+    pub fn new(core: Core) -> Self {
+        Self {
+            core,
+            is_replaying: true,
+            results: ExecutionResults::default(),
+            log_batch: LogBatch::default(),
+            finalized_height: 0,
+            effects: VecDeque::new(),
+        }
+    }
+
+    /// Returns the core, for its status and its deadline.
+    pub fn get_core(&self) -> &Core {
+        &self.core
+    }
+
+    /// Replaces the core's misbehavior.
+    #[cfg(feature = "fault-injection")]
+    pub fn set_faults(&mut self, faults: mesa_consensus::Faults) {
+        self.core.set_faults(faults);
+    }
+
+    /// Applies one event.
+    pub fn handle_event(&mut self, now: Duration, event: Event) {
+        let input = match event {
+            Event::Input(input) => Some(input),
+            Event::Guard(event) => {
+                if let GuardEvent::Executed(executed) = &event {
+                    self.effects.push_back(Effect::NotifyReceipts(ReceiptEvent::Executed(executed.clone())));
+                }
+                self.results.translate_event(event)
+            }
+        };
+        if let Some(input) = input {
+            self.core.handle_input(now, input);
+        }
+    }
+
+    /// Whether the log is being replayed, and execution has caught up enough for another entry.
+    pub fn needs_stored_entry(&self) -> bool {
+        self.is_replaying && self.core.can_accept_stored()
+    }
+
+    /// Applies the next entry of the log above the snapshot, or `None` at its end.
+    pub fn handle_stored_entry(&mut self, now: Duration, entry: Option<LogEntry>) {
+        self.is_replaying = entry.is_some();
+        let input = match entry {
+            Some(LogEntry::Proposal(proposal)) => Input::StoredProposal(proposal),
+            Some(LogEntry::Confirmation { confirmation, .. }) => Input::StoredConfirmation(confirmation),
+            // The core started from the last one.
+            Some(LogEntry::SafetyState(_)) => return,
+            None => Input::ReplayFinished,
+        };
+        self.core.handle_input(now, input);
+    }
+
+    /// Runs the core's timers if one is due.
+    pub fn handle_deadline(&mut self, now: Duration) {
+        if self.core.get_next_deadline().is_some_and(|deadline| deadline <= now) {
+            self.core.handle_input(now, Input::Tick);
+        }
+    }
+
+    /// Returns the next command. The log batch comes last, so that one fsync covers the whole pass.
+    pub fn poll_effect(&mut self, published: &impl PublishedChain) -> Result<Option<Effect>, ResultError> {
+        while self.effects.is_empty()
+            && let Some(output) = self.core.poll_output()
+        {
+            self.interpret_output(output, published)?;
+        }
+        Ok(self.effects.pop_front().or_else(|| self.log_batch.take_if_urgent().map(Effect::AppendLog)))
+    }
+
+    fn interpret_output(
+        &mut self,
+        output: Output,
+        published: &impl PublishedChain,
+    ) -> Result<(), ResultError> {
+        let effect = match output {
+            Output::Send { to, message } => Effect::Transmit(Outbound::Message { to, message }),
+            Output::Broadcast(messages) => Effect::Transmit(Outbound::Broadcast(messages)),
+            Output::Disseminate(proposal) => Effect::Transmit(Outbound::Disseminate(proposal)),
+            Output::SendProposal { to, proposal } => Effect::Transmit(Outbound::Proposal { to, proposal }),
+            Output::ServeStored { to, heights } => Effect::ServeStored { to, heights },
+            Output::BuildPayload(template) => Effect::BuildPayload(template),
+            Output::StoreProposal(proposal) => {
+                let block = proposal.block.clone();
+                self.log_batch.entries.push(LogEntry::Proposal(proposal));
+                Effect::BlockStored(block)
+            }
+            Output::Persist { sequence, state } => {
+                self.log_batch.entries.push(LogEntry::SafetyState(state));
+                self.log_batch.sequence = Some(sequence);
+                return Ok(());
+            }
+            Output::Execute(block) => Effect::Execute(block),
+            Output::Recheck(block_id) => {
+                tracing::warn!(%block_id, "re-running a block that another validator disputes");
+                Effect::Recheck(block_id)
+            }
+            Output::ConfirmedAhead { block, confirmation } => {
+                Effect::NotifyReceipts(ReceiptEvent::ConfirmedAhead(block, confirmation))
+            }
+            Output::Confirmed(settled) => Effect::Commit(self.confirm_block(settled)?),
+            Output::Finalized(SettledBlock { block, confirmation, .. }) => {
+                self.finalized_height = block.get_header().height;
+                self.effects.push_back(Effect::DropUndo(block.get_id()));
+                Effect::Commit(Commit::Finalized(block.get_id(), Box::new(confirmation)))
+            }
+            Output::ViewChanged(view) => Effect::ViewChanged(view),
+            Output::ReadReady { request, timing } => {
+                self.effects.push_back(Effect::RecordReadTiming(timing));
+                release_reads(request, self.finalized_height, published)
+            }
+            Output::ReadFailed { request } => {
+                Effect::Commit(Commit::ReadBarrier { request, is_ready: false })
+            }
+            Output::NeedSnapshot { .. } => Effect::CompareSnapshots,
+            Output::Halted(reason) => {
+                tracing::error!(%reason, "halted");
+                Effect::HaltChanged(Some(reason))
+            }
+            Output::Resumed => {
+                tracing::warn!("resumed after a halt");
+                Effect::HaltChanged(None)
+            }
+        };
+        self.effects.push_back(effect);
+        Ok(())
+    }
+
+    fn confirm_block(&mut self, settled: SettledBlock) -> Result<Commit, ResultError> {
+        let SettledBlock { block, result_hash, confirmation } = settled;
+        let executed = self.results.take_confirmed_result(&block, result_hash)?;
+        let confirmation = (confirmation.vote.block_id == block.get_id()).then_some(confirmation);
+        if let Some(confirmation) = confirmation.clone().filter(|_| !self.is_replaying) {
+            let height = block.get_header().height;
+            self.log_batch.entries.push(LogEntry::Confirmation { height, confirmation });
+        }
+        Ok(Commit::Confirmed(executed, confirmation.map(Box::new)))
+    }
+}

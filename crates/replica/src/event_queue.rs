@@ -1,0 +1,120 @@
+//! The queue of the consensus thread, with its limits per peer.
+
+use std::collections::VecDeque;
+
+use mesa_consensus::Input;
+use mesa_types::ValidatorId;
+use rustc_hash::FxHashMap;
+
+use crate::Event;
+
+/// The inputs that one peer may have queued. Further ones are dropped, which consensus treats as message loss.
+const MAX_INPUTS_PER_PEER: u32 = 2_048;
+/// The block payload bytes that one peer may have queued.
+const MAX_PAYLOAD_BYTES_PER_PEER: usize = 64 << 20;
+
+#[derive(Clone, Copy, Default)]
+struct PeerUsage {
+    input_count: u32,
+    payload_bytes: usize,
+}
+
+/// Peers' inputs are bounded here, and each local event answers one effect of the replica.
+#[derive(Default)]
+pub struct EventQueue {
+    events: VecDeque<Event>,
+    usage: FxHashMap<ValidatorId, PeerUsage>,
+    /// Whether a queued event needs the consensus thread now.
+    is_urgent: bool,
+    read_frame_count: usize,
+    max_deferred_read_frames: usize,
+}
+
+impl EventQueue {
+    /// Queues an event of this validator.
+    pub fn push_local(&mut self, event: Event) {
+        self.events.push_back(event);
+        self.is_urgent = true;
+    }
+
+    /// Queues the inputs of one frame from `peer`, up to its limits.
+    pub fn push_from_peer(&mut self, peer: ValidatorId, inputs: impl IntoIterator<Item = Input>) {
+        self.read_frame_count += 1;
+        let usage = self.usage.entry(peer).or_default();
+        for input in inputs {
+            if usage.input_count >= MAX_INPUTS_PER_PEER {
+                break;
+            }
+            if let Input::Proposal { proposal, .. } = &input {
+                if usage.payload_bytes >= MAX_PAYLOAD_BYTES_PER_PEER {
+                    continue;
+                }
+                usage.payload_bytes += proposal.block.get_payload().len();
+            }
+            usage.input_count += 1;
+            self.is_urgent |= !matches!(&input, Input::Message { message, .. } if message.is_read_message());
+            self.events.push_back(Event::Input(input));
+        }
+    }
+
+    /// Lets `frame_count` frames with only read messages wait for the next pass. Call it with
+    /// [`Core::count_deferrable_read_frames`](mesa_consensus::Core::count_deferrable_read_frames) before sleeping.
+    pub fn defer_read_frames(&mut self, frame_count: usize) {
+        self.max_deferred_read_frames = frame_count;
+    }
+
+    /// Whether the consensus thread must run before its next deadline.
+    pub fn needs_wake_up(&self) -> bool {
+        self.is_urgent || self.read_frame_count > self.max_deferred_read_frames
+    }
+
+    /// Moves every event into the empty `batch`.
+    pub fn take_batch(&mut self, batch: &mut VecDeque<Event>) {
+        std::mem::swap(batch, &mut self.events);
+        self.usage.clear();
+        (self.is_urgent, self.read_frame_count) = (false, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_consensus::Message;
+
+    use super::*;
+
+    fn push_message(queue: &mut EventQueue, peer: u16, message: Message) -> bool {
+        let from = ValidatorId(peer);
+        queue.push_from_peer(from, [Input::Message { from, message }]);
+        queue.needs_wake_up()
+    }
+
+    fn count_batch(queue: &mut EventQueue) -> usize {
+        let mut batch = VecDeque::new();
+        queue.take_batch(&mut batch);
+        batch.len()
+    }
+
+    #[test]
+    fn only_read_frames_up_to_the_limit_are_deferred() {
+        let queue = &mut EventQueue::default();
+        queue.defer_read_frames(2);
+        let wake_ups = [1, 2, 3].map(|nonce| push_message(queue, 1, Message::RootRequest { nonce }));
+        assert_eq!(wake_ups, [false, false, true]);
+        assert_eq!(count_batch(queue), 3);
+        assert!(!push_message(queue, 1, Message::RootRequest { nonce: 4 }));
+        assert_eq!(count_batch(queue), 1, "the deadline delivers deferred frames");
+        assert!(push_message(queue, 1, Message::RestartRequest { nonce: 5 }));
+    }
+
+    #[test]
+    fn peer_at_its_limit_displaces_no_other_peer() {
+        let queue = &mut EventQueue::default();
+        for nonce in 0..3_000 {
+            push_message(queue, 1, Message::RestartRequest { nonce });
+        }
+        push_message(queue, 2, Message::RestartRequest { nonce: 0 });
+        assert_eq!(count_batch(queue), MAX_INPUTS_PER_PEER as usize + 1);
+        push_message(queue, 1, Message::RestartRequest { nonce: 0 });
+        assert_eq!(count_batch(queue), 1);
+    }
+}

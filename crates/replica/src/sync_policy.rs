@@ -1,0 +1,64 @@
+//! Decides whether a validator that lags installs a snapshot or keeps replaying blocks.
+
+use std::time::Duration;
+
+/// The minimum time over which the speed of replay is measured.
+pub const REPLAY_SAMPLE_DURATION: Duration = Duration::from_secs(1);
+/// The estimated time to download, verify and load a snapshot is a fixed part plus a part per byte.
+const RESTART_SECONDS: f64 = 3.0;
+const INSTALL_BYTES_PER_SECOND: f64 = 50e6;
+
+/// The progress of replay since the core reported the lag. Heights are those of the published confirmed block.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplaySample {
+    /// The height when the lag was reported.
+    pub start_height: u64,
+    /// The height now.
+    pub height: u64,
+    /// The time since the report, at least [`REPLAY_SAMPLE_DURATION`].
+    pub elapsed: Duration,
+}
+
+impl ReplaySample {
+    /// Whether downloading and loading a snapshot of `byte_count` bytes reaches `snapshot_height` before replay does.
+    pub fn is_download_faster(&self, snapshot_height: u64, byte_count: u64) -> bool {
+        self.is_beyond_replay(snapshot_height, RESTART_SECONDS + byte_count as f64 / INSTALL_BYTES_PER_SECOND)
+    }
+
+    /// Whether loading a downloaded snapshot reaches `snapshot_height` before replay does.
+    pub fn is_restart_faster(&self, snapshot_height: u64) -> bool {
+        self.is_beyond_replay(snapshot_height, RESTART_SECONDS)
+    }
+
+    fn is_beyond_replay(&self, snapshot_height: u64, seconds: f64) -> bool {
+        let blocks_per_second = (self.height - self.start_height) as f64 / self.elapsed.as_secs_f64();
+        snapshot_height.saturating_sub(self.height) as f64 > blocks_per_second * seconds
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshot_must_be_beyond_what_replay_reaches_meanwhile() {
+        let sample = ReplaySample { start_height: 800, height: 1_000, elapsed: Duration::from_secs(2) };
+        assert_eq!([1_300, 1_301].map(|height| sample.is_restart_faster(height)), [false, true]);
+        let is_faster = [1_500, 1_501].map(|height| sample.is_download_faster(height, 100_000_000));
+        assert_eq!(is_faster, [false, true]);
+    }
+
+    #[test]
+    fn large_snapshot_is_installed_only_if_replay_is_slower() {
+        let build_sample =
+            |height| ReplaySample { start_height: height - 300, height, elapsed: Duration::from_secs(1) };
+        assert!(build_sample(300).is_download_faster(10_000, 900_000_000));
+        assert!(!build_sample(8_000).is_download_faster(10_000, 900_000_000));
+    }
+
+    #[test]
+    fn stalled_replay_accepts_any_higher_snapshot() {
+        let sample = ReplaySample { start_height: 7, height: 7, elapsed: REPLAY_SAMPLE_DURATION };
+        assert_eq!([6, 7, 8].map(|height| sample.is_download_faster(height, u64::MAX)), [false, false, true]);
+    }
+}
