@@ -1,7 +1,7 @@
 //! The input makes every choice of the transaction generator, and of forks, rollbacks and restarts.
 #![no_main]
 
-use mesa_differential::{Profile, Signing, run_scenario};
+use mesa_differential::{Profile, Scenario, Signing, maximize_balances};
 use rand::RngCore;
 
 /// The approximate input length that one block consumes.
@@ -25,7 +25,7 @@ impl RngCore for InputRandom<'_> {
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let [error_rate, cost_limit, choices @ ..] = bytes else { return };
+    let [error_rate, cost_limit, variant, choices @ ..] = bytes else { return };
     let profile = Profile {
         wallet_count: 4,
         max_entry_count: 15,
@@ -33,5 +33,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         block_cost_limit: 100 * u64::from(*cost_limit),
         signing: Signing::Simulated,
     };
-    run_scenario(&mut InputRandom(choices.iter().cycle()), profile, 1 + choices.len() / BYTES_PER_BLOCK);
+    let scenario = Scenario {
+        profile,
+        block_count: 1 + choices.len() / BYTES_PER_BLOCK,
+        activation_height: u64::from(variant % 16),
+        configure_genesis: if *variant >= 128 { maximize_balances } else { |_| {} },
+    };
+    scenario.run_history(&mut InputRandom(choices.iter().cycle()));
 });

@@ -11,7 +11,10 @@ mod key_file;
 mod keys;
 
 pub use committee::{Committee, CommitteeError, QuorumError};
-pub use ed25519::{SignatureCheck, get_backend_name, is_weak_key, verify_signature, verify_signatures};
+pub use ed25519::{
+    SignatureCheck, VerdictScope, get_backend_name, is_weak_key, verify_signature, verify_signatures,
+    verify_signatures_in_scope,
+};
 pub use hashing::{hash_inputs, hash_keyed_inputs};
 pub use key_file::{KeyFile, KeyFileError};
 pub use keys::{SignatureShare, SigningKey, ValidatorKeys};

@@ -4,7 +4,10 @@ mod support;
 
 use std::collections::BTreeSet;
 
-use mesa_crypto::{SignatureCheck, SigningKey, is_weak_key, verify_signature, verify_signatures};
+use mesa_crypto::{
+    SignatureCheck, SigningKey, VerdictScope, is_weak_key, verify_signature, verify_signatures,
+    verify_signatures_in_scope,
+};
 use mesa_types::{SigningDomain, build_signed_message};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -59,7 +62,11 @@ fn build_valid_checks(count: usize, key_count: usize, generator: &mut StdRng) ->
 fn find_invalid_indices(checks: &[SignatureCheck]) -> Vec<usize> {
     let verdicts = verify_signatures(checks);
     assert_eq!(verdicts.len(), checks.len());
-    (0..checks.len()).filter(|&index| !verdicts[index]).collect()
+    let invalid_indices = Vec::from_iter((0..checks.len()).filter(|&index| !verdicts[index]));
+    let partial_verdicts = verify_signatures_in_scope(checks, VerdictScope::UntilInvalid);
+    assert_eq!(partial_verdicts.iter().position(|verdict| !verdict), invalid_indices.first().copied());
+    assert!(invalid_indices.iter().all(|index| !partial_verdicts[*index]));
+    invalid_indices
 }
 
 #[test]

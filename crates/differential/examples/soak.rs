@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use clap::Parser;
-use mesa_differential::{CodeCounts, Profile, Signing, run_scenario};
+use mesa_differential::{CodeCounts, Profile, Scenario, Signing, maximize_balances};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -33,7 +33,13 @@ fn run_history(seed: u64) -> CodeCounts {
         block_cost_limit: *[u64::MAX, u64::MAX, u64::MAX, 2_000_000].choose(&mut random).unwrap(),
         signing: if seed.is_multiple_of(1024) { Signing::Real } else { Signing::Simulated },
     };
-    run_scenario(&mut random, profile, 100)
+    let scenario = Scenario {
+        profile,
+        block_count: 100,
+        activation_height: *[0, 0, 20, u64::MAX].choose(&mut random).unwrap(),
+        configure_genesis: if seed % 5 == 4 { maximize_balances } else { |_| {} },
+    };
+    scenario.run_history(&mut random)
 }
 
 fn main() {

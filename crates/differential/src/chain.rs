@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use bytemuck::Pod;
 use mesa_crypto::SigningKey;
-use mesa_types::block::FIRST_RULES_VERSION;
+use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
 use mesa_types::state::{Account, Asset, Global, Market, MarketTables, StateTables, Wallet};
 use mesa_types::transaction::Authorization;
 use mesa_types::{
@@ -77,6 +77,8 @@ pub struct Chain {
     pub slot: Slot,
     /// The tip's height.
     pub height: u64,
+    /// The rules version of the blocks that [`Self::build_block`] builds.
+    pub rules_version: u8,
 }
 
 impl Chain {
@@ -127,7 +129,7 @@ impl Chain {
             state_hash: mesa_ledger::compute_state_hash(&tables),
             receipts_hash: Hash::ZERO,
         };
-        Self { tables, result, slot: Slot::GENESIS, height: 0 }
+        Self { tables, result, slot: Slot::GENESIS, height: 0, rules_version: MAX_SUPPORTED_RULES_VERSION }
     }
 
     /// Encodes the state as a snapshot (specification, section 7).
@@ -162,7 +164,7 @@ impl Chain {
         bytes
     }
 
-    /// Builds a body for a genesis wallet that pays the minimum fee and declares what `instruction` requires.
+    /// Builds a body for a genesis wallet that pays the required fee and declares what `instruction` requires.
     pub fn build_body(&self, wallet: u32, nonce: u64, instruction: Instruction) -> TransactionBody {
         let envelope = Envelope {
             wallet: WalletId(wallet),
@@ -171,7 +173,9 @@ impl Chain {
             fee: self.tables.global.min_fee,
             fee_account: get_account(wallet, 0),
         };
-        TransactionBody::new(envelope, ShortList::default(), instruction)
+        let mut body = TransactionBody::new(envelope, ShortList::default(), instruction);
+        body.envelope.fee = body.compute_required_fee(self.rules_version, envelope.fee);
+        body
     }
 
     /// Signs each (sender, instruction) with the sender's key and consecutive nonces.
@@ -195,7 +199,7 @@ impl Chain {
         entries.iter().for_each(|entry| payload.push(entry));
         let payload = payload.finish();
         let header = BlockHeader {
-            rules_version: FIRST_RULES_VERSION,
+            rules_version: self.rules_version,
             slot: Slot(self.slot.0 + 1),
             height: self.height + 1,
             parent_id: self.result.block_id,
@@ -214,7 +218,14 @@ impl Chain {
     }
 }
 
-/// The number of wallets in the genesis of `docs/execution-vectors.json`.
+/// Raises every balance so that each asset's supply is close to 2^64. [`crate::Generator`] then draws amounts to match.
+pub fn maximize_balances(tables: &mut StateTables) {
+    let balance = u64::MAX / (tables.wallets.len() as u64 + 1);
+    tables.accounts.iter_mut().for_each(|account| account.balance = balance);
+    tables.assets.iter_mut().for_each(|asset| asset.supply = balance * tables.wallets.len() as u64);
+}
+
+/// The number of wallets in the genesis of the specification's vectors.
 pub const VECTOR_WALLET_COUNT: u32 = 4;
 
 /// Completes that genesis with a cost limit that a block of three entries can reach.

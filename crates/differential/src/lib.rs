@@ -7,12 +7,13 @@
 mod chain;
 mod generator;
 mod pair;
+mod properties;
 mod scenario;
 
 pub use chain::{
     CHAIN_ID, Chain, INITIAL_BALANCE, Signing, VECTOR_WALLET_COUNT, configure_vector_genesis, get_account,
-    get_key,
+    get_key, maximize_balances,
 };
 pub use generator::{Generator, Profile};
 pub use pair::ExecutorPair;
-pub use scenario::{CodeCounts, run_scenario};
+pub use scenario::{CodeCounts, Scenario};

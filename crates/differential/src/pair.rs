@@ -6,6 +6,7 @@ use mesa_ledger::State;
 use mesa_types::{Block, ExecutedBlock, Instruction, ReceiptView, Transaction};
 
 use crate::chain::{CHAIN_ID, Chain, Signing};
+use crate::properties::{assert_cost_bounds, assert_minimal_delta};
 
 /// The primary executor and the auditor at the same block. Every method panics if they differ.
 pub struct ExecutorPair {
@@ -79,6 +80,8 @@ impl ExecutorPair {
         }
         assert_eq!(executed.result.state_hash.0, audit.state_hash, "state_hash of slot {slot}");
         assert_eq!(executed.result.compute_hash().0, audit.result_hash, "result_hash of slot {slot}");
+        assert_minimal_delta(&self.chain.tables, &executed.delta);
+        assert_cost_bounds(&executed);
         self.chain.advance_chain(&executed);
         executed
     }

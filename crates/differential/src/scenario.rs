@@ -4,6 +4,8 @@ use std::collections::HashMap;
 
 use mesa_executor::Strategy;
 use mesa_types::Code;
+use mesa_types::block::{FIRST_RULES_VERSION, LATEST_RULES_VERSION};
+use mesa_types::state::StateTables;
 use rand::RngCore;
 
 use crate::{Chain, ExecutorPair, Generator, Profile};
@@ -11,42 +13,62 @@ use crate::{Chain, ExecutorPair, Generator, Profile};
 /// How many entries ended with each code.
 pub type CodeCounts = HashMap<Code, u64>;
 
-/// Runs `block_count` random blocks on both executors, and panics on any difference.
-pub fn run_scenario(random: &mut impl RngCore, profile: Profile, block_count: usize) -> CodeCounts {
-    let genesis =
-        Chain::new(profile.wallet_count, |tables| tables.global.block_cost_limit = profile.block_cost_limit);
-    let mut pair = ExecutorPair::new(genesis.clone(), profile.signing);
-    // The finalized block and some of its descendants, each a possible fork point.
-    let mut ancestors = vec![genesis];
-    let mut code_counts = CodeCounts::new();
-    for _ in 0..block_count {
-        let entry_count = random.next_u32() as usize % (profile.max_entry_count + 1);
-        let entries = Generator::new(random, profile, &pair.chain).generate_entries(entry_count);
-        let strategy = [Strategy::Parallel, Strategy::Serial, Strategy::Parallel, Strategy::Auto];
-        let executed =
-            pair.execute_block(pair.chain.build_block(&entries), strategy[random.next_u32() as usize % 4]);
-        for receipt in executed.receipts.iter().take(entry_count) {
-            *code_counts.entry(receipt.get_code()).or_default() += 1;
+/// The parameters of a random history.
+#[derive(Clone, Copy)]
+pub struct Scenario {
+    /// The shape of its blocks.
+    pub profile: Profile,
+    /// The number of executed blocks, abandoned ones included.
+    pub block_count: usize,
+    /// Blocks below this height have rules version 1, and the others have the latest one.
+    pub activation_height: u64,
+    /// Changes the genesis of [`Chain::new`].
+    pub configure_genesis: fn(&mut StateTables),
+}
+
+impl Scenario {
+    /// Runs the history on both executors, and panics on any difference.
+    pub fn run_history(self, random: &mut impl RngCore) -> CodeCounts {
+        let Self { profile, block_count, activation_height, configure_genesis } = self;
+        let genesis = Chain::new(profile.wallet_count, |tables| {
+            tables.global.block_cost_limit = profile.block_cost_limit;
+            configure_genesis(tables);
+        });
+        let mut pair = ExecutorPair::new(genesis.clone(), profile.signing);
+        // The finalized block and some of its descendants, each a possible fork point.
+        let mut ancestors = vec![genesis];
+        let mut code_counts = CodeCounts::new();
+        for _ in 0..block_count {
+            let is_active = pair.chain.height + 1 >= activation_height;
+            pair.chain.rules_version = if is_active { LATEST_RULES_VERSION } else { FIRST_RULES_VERSION };
+            let entry_count = random.next_u32() as usize % (profile.max_entry_count + 1);
+            let entries = Generator::new(random, profile, &pair.chain).generate_entries(entry_count);
+            let strategy = [Strategy::Parallel, Strategy::Serial, Strategy::Parallel, Strategy::Auto];
+            let executed = pair
+                .execute_block(pair.chain.build_block(&entries), strategy[random.next_u32() as usize % 4]);
+            for receipt in executed.receipts.iter().take(entry_count) {
+                *code_counts.entry(receipt.get_code()).or_default() += 1;
+            }
+            let index = random.next_u32() as usize % ancestors.len();
+            match random.next_u32() % 64 {
+                0..16 => ancestors.push(pair.chain.clone()),
+                16..22 => {
+                    ancestors.truncate(index + 1);
+                    pair.roll_back_to(ancestors[index].clone());
+                }
+                22..38 => {
+                    pair.finalize_block(&ancestors[index]);
+                    ancestors.drain(..index);
+                }
+                38..42 => pair.chain.slot.0 += u64::from(random.next_u32() % 8),
+                42 => {
+                    pair.restart_executors();
+                    ancestors = vec![pair.chain.clone()];
+                }
+                _ => {}
+            }
         }
-        let index = random.next_u32() as usize % ancestors.len();
-        match random.next_u32() % 64 {
-            0..16 => ancestors.push(pair.chain.clone()),
-            16..22 => {
-                ancestors.truncate(index + 1);
-                pair.roll_back_to(ancestors[index].clone());
-            }
-            22..38 => {
-                pair.finalize_block(&ancestors[index]);
-                ancestors.drain(..index);
-            }
-            38..42 => pair.chain.slot.0 += u64::from(random.next_u32() % 8),
-            42 => {
-                pair.restart_executors();
-                ancestors = vec![pair.chain.clone()];
-            }
-            _ => {}
-        }
+        pair.restart_executors();
+        code_counts
     }
-    pair.restart_executors();
-    code_counts
 }

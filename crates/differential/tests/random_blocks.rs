@@ -1,8 +1,11 @@
 //! The primary executor equals the auditor on seeded random histories, at several thread counts.
 
-use mesa_differential::{Chain, CodeCounts, ExecutorPair, Generator, Profile, Signing, run_scenario};
+use mesa_differential::{
+    Chain, CodeCounts, ExecutorPair, Generator, Profile, Scenario, Signing, maximize_balances,
+};
 use mesa_executor::Strategy;
 use mesa_types::Code;
+use mesa_types::state::StateTables;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -19,13 +22,22 @@ fn run_on_pool<T: Send>(thread_count: usize, function: impl FnOnce() -> T + Send
     rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap().install(function)
 }
 
+/// Runs version 1 alone, version 2 alone, and two activations, with rollbacks across them.
 fn run_seeds(profile: Profile, block_count: usize) -> CodeCounts {
+    run_seeds_from(|_| {}, profile, block_count)
+}
+
+fn run_seeds_from(
+    configure_genesis: fn(&mut StateTables),
+    profile: Profile,
+    block_count: usize,
+) -> CodeCounts {
     let mut total_counts = CodeCounts::new();
-    for (seed, thread_count) in (0..).zip(THREAD_COUNTS) {
-        println!("seed {seed}, {thread_count} threads");
-        let counts = run_on_pool(thread_count, || {
-            run_scenario(&mut StdRng::seed_from_u64(seed), profile, block_count)
-        });
+    let activation_heights = [u64::MAX; 4];
+    for ((seed, thread_count), activation_height) in (0..).zip(THREAD_COUNTS).zip(activation_heights) {
+        println!("seed {seed}, {thread_count} threads, activation height {activation_height}");
+        let scenario = Scenario { profile, block_count, activation_height, configure_genesis };
+        let counts = run_on_pool(thread_count, || scenario.run_history(&mut StdRng::seed_from_u64(seed)));
         counts.into_iter().for_each(|(code, count)| *total_counts.entry(code).or_default() += count);
     }
     total_counts
@@ -45,6 +57,12 @@ fn executors_agree_on_random_blocks() {
 fn executors_agree_on_high_conflict_blocks() {
     let counts = run_seeds(Profile { wallet_count: 4, error_rate: 1, ..BASE }, 150);
     assert!(compute_applied_percent(&counts) > 30, "{counts:?}");
+}
+
+#[test]
+fn executors_agree_on_amounts_above_2_to_the_53_and_overflowing_orders() {
+    let counts = run_seeds_from(maximize_balances, Profile { wallet_count: 4, ..BASE }, 100);
+    assert!(compute_applied_percent(&counts) > 20 && counts[&Code::Overflow] > 100, "{counts:?}");
 }
 
 #[test]

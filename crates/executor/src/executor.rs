@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mesa_ledger::{Entry, ExecutionOutput, State, compute_receipts_hash, prefetch_following_bytes};
-use mesa_types::{BlockId, BlockResult, ExecutedBlock, Slot};
+use mesa_types::block::LATEST_RULES_VERSION;
+use mesa_types::{BlockHeader, BlockId, BlockResult, ExecutedBlock};
 
 use crate::pool::{CostLimitReached, run_segment};
 use crate::prepare::PreparedBlock;
@@ -62,6 +63,9 @@ impl Executor {
     }
 
     /// Executes a child of the tip. If `is_serial`, the block's schedule is ignored.
+    ///
+    /// # Panics
+    /// If the block's rules version is above [`LATEST_RULES_VERSION`].
     pub fn execute_block(
         &mut self,
         prepared: &PreparedBlock,
@@ -69,6 +73,11 @@ impl Executor {
     ) -> (ExecutedBlock, ExecutionReport) {
         let (block, parent) = (&prepared.block, *self.get_tip());
         assert_eq!(block.get_header().parent_id, parent.block_id, "the block's parent must be the tip");
+        let rules_version = block.get_header().rules_version;
+        assert!(
+            rules_version <= LATEST_RULES_VERSION,
+            "rules_version is {rules_version}, expected at most {LATEST_RULES_VERSION}"
+        );
         let start_time = Instant::now();
         let mut segments =
             prepared.schedule.as_ref().filter(|_| !is_serial).map_or(&[][..], |schedule| &schedule.0);
@@ -82,7 +91,7 @@ impl Executor {
                 }
             }
         };
-        self.state.finish_block(block.get_header().slot, block.get_id(), &mut output);
+        self.state.finish_block(block.get_header(), block.get_id(), &mut output);
         let (receipts, run_duration) = (output.receipts, start_time.elapsed());
 
         let (delta, receipts_hash) = if receipts.len() >= PARALLEL_HASH_RECEIPT_COUNT {
@@ -108,30 +117,32 @@ impl Executor {
         prepared: &PreparedBlock,
         segments: &[Segment],
     ) -> Result<ExecutionOutput, CostLimitReached> {
-        let slot = prepared.block.get_header().slot;
+        let header = prepared.block.get_header();
         self.state.begin_block(&prepared.write_set);
         let mut output = ExecutionOutput::with_capacity(prepared.block.get_entry_count());
         // A block that has segments has one batch.
         for entries in &prepared.batches {
             let mut index = 0;
             for segment in segments {
-                self.run_serially(slot, &entries[index..segment.range.start], &mut output);
-                run_segment(&self.state, slot, entries, segment, &mut output)?;
+                self.run_serially(header, &entries[index..segment.range.start], &mut output);
+                run_segment(&self.state, header, entries, segment, &mut output)?;
                 index = segment.range.end;
             }
-            self.run_serially(slot, &entries[index..], &mut output);
+            self.run_serially(header, &entries[index..], &mut output);
         }
+        // Preparation dropped the entries after the first invalid signature.
+        (output.receipts.len()..prepared.block.get_entry_count()).for_each(|_| output.push_cost_exceeded());
         Ok(output)
     }
 
-    fn run_serially(&mut self, slot: Slot, entries: &[Entry], output: &mut ExecutionOutput) {
+    fn run_serially(&mut self, header: &BlockHeader, entries: &[Entry], output: &mut ExecutionOutput) {
         let cost_limit = self.state.get_global().block_cost_limit;
         for group in entries.chunks(PREFETCH_GROUP_LENGTH) {
             group.iter().for_each(|entry| self.state.prefetch_entry(entry));
             for entry in group {
                 prefetch_following_bytes(entry);
                 if output.cost < cost_limit {
-                    self.state.execute_exclusive(slot, entry, output);
+                    self.state.execute_exclusive(header, entry, output);
                 } else {
                     output.push_cost_exceeded();
                 }

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use mesa_ledger::{Entry, ExecutionOutput, State};
-use mesa_types::Slot;
+use mesa_types::BlockHeader;
 use parking_lot::Mutex;
 
 use crate::dispatch::Dispatcher;
@@ -19,7 +19,7 @@ pub(crate) struct CostLimitReached;
 
 struct Workers<'a> {
     state: &'a State,
-    slot: Slot,
+    header: &'a BlockHeader,
     entries: &'a [Entry],
     segment: &'a Segment,
     dispatcher: Dispatcher<'a, AtomicU32>,
@@ -31,14 +31,14 @@ struct Workers<'a> {
 /// Executes `segment` and appends its receipts to `output` in block order.
 pub(crate) fn run_segment(
     state: &State,
-    slot: Slot,
+    header: &BlockHeader,
     entries: &[Entry],
     segment: &Segment,
     output: &mut ExecutionOutput,
 ) -> Result<(), CostLimitReached> {
     let workers = Workers {
         state,
-        slot,
+        header,
         entries,
         segment,
         dispatcher: Dispatcher::new(&segment.graph, &segment.weights, segment.chunk_weight),
@@ -90,7 +90,7 @@ impl Workers<'_> {
                 self.state.prefetch_entry(&self.entries[get_entry_index(*upcoming) as usize]);
             }
             let entry_index = get_entry_index(tasks[0]);
-            self.state.execute_shared(self.slot, &self.entries[entry_index as usize], &mut output);
+            self.state.execute_shared(self.header, &self.entries[entry_index as usize], &mut output);
             entry_indexes.push(entry_index);
             if output.cost >= next_report_cost {
                 next_report_cost = output.cost + COST_REPORT_STEP;

@@ -1,9 +1,11 @@
 //! The stateless stage: decoding, signature checks, the write set and the schedule.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use mesa_crypto::{SignatureCheck, hash_keyed_inputs, verify_signatures};
+use mesa_crypto::{SignatureCheck, VerdictScope, hash_keyed_inputs, verify_signatures_in_scope};
 use mesa_ledger::{Entry, WriteSet, prefetch_following_bytes};
+use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::{Block, ChainId, SigningDomain, Transaction, TransactionId};
 use parking_lot::Mutex;
 
@@ -13,10 +15,14 @@ use crate::schedule::{Schedule, Strategy, estimate_total_duration_ns};
 const MIN_BATCH_ENTRIES: usize = 384;
 const MAX_BATCH_ENTRIES: usize = 2048;
 
+trait VerifySignatures: Fn(&[SignatureCheck], VerdictScope) -> Vec<bool> + Sync {}
+
+impl<F: Fn(&[SignatureCheck], VerdictScope) -> Vec<bool> + Sync> VerifySignatures for F {}
+
 /// A block that is ready to execute on any state.
 pub struct PreparedBlock {
     pub(crate) block: Block,
-    /// The entries in block order. If there is a schedule, they are in one batch.
+    /// The entries in block order, up to the invalid signature that ends the block. If there is a schedule, they are in one batch.
     pub(crate) batches: Vec<Vec<Entry>>,
     pub(crate) write_set: WriteSet,
     /// `None` if the block runs serially.
@@ -29,12 +35,14 @@ struct Batch {
     entries: Vec<Entry>,
     write_set: WriteSet,
     serial_ns: u64,
+    /// Whether the last entry has an invalid signature that rejects all later entries.
+    ends_block: bool,
 }
 
 impl PreparedBlock {
     /// Decodes `block` and verifies its signatures, on the global rayon pool if there are many.
     pub fn new(chain_id: &ChainId, block: Block, strategy: Strategy) -> Self {
-        Self::with_verifier(chain_id, block, strategy, verify_signatures)
+        Self::prepare_block(chain_id, block, strategy, verify_signatures_in_scope)
     }
 
     /// Like [`Self::new`], but `verify` returns the verdict of each signature. It serves soak tests, fuzzing and
@@ -45,23 +53,51 @@ impl PreparedBlock {
         strategy: Strategy,
         verify: impl Fn(&[SignatureCheck]) -> Vec<bool> + Sync,
     ) -> Self {
+        Self::prepare_block(chain_id, block, strategy, |checks: &[SignatureCheck], _| verify(checks))
+    }
+
+    fn prepare_block(
+        chain_id: &ChainId,
+        block: Block,
+        strategy: Strategy,
+        verify: impl VerifySignatures,
+    ) -> Self {
         let (mut prepared, thread_count) = (None, rayon::current_num_threads());
         let store_result = |block| prepared = Some(block);
         rayon::in_place_scope(|scope| {
-            Self::spawn_batches(scope, chain_id, &block, strategy, thread_count, &verify, store_result);
+            Self::spawn_with_verifier(scope, chain_id, &block, strategy, thread_count, &verify, store_result);
         });
         prepared.expect("the scope waits for its last batch")
     }
 
-    /// Like [`Self::with_verifier`], but it only queues batches for `thread_count` threads on `scope`. The worker
-    /// that ends last calls `finish`. A validator must pass [`verify_signatures`] as `verify`.
+    /// Like [`Self::new`], but it only queues batches for `thread_count` threads on `scope`. The worker that ends
+    /// last calls `finish`.
     pub fn spawn_batches<'scope>(
         scope: &rayon::Scope<'scope>,
         chain_id: &'scope ChainId,
         block: &'scope Block,
         strategy: Strategy,
         thread_count: usize,
-        verify: &'scope (impl Fn(&[SignatureCheck]) -> Vec<bool> + Sync),
+        finish: impl FnOnce(Self) + Send + 'scope,
+    ) {
+        Self::spawn_with_verifier(
+            scope,
+            chain_id,
+            block,
+            strategy,
+            thread_count,
+            &verify_signatures_in_scope,
+            finish,
+        );
+    }
+
+    fn spawn_with_verifier<'scope>(
+        scope: &rayon::Scope<'scope>,
+        chain_id: &'scope ChainId,
+        block: &'scope Block,
+        strategy: Strategy,
+        thread_count: usize,
+        verify: &'scope impl VerifySignatures,
         finish: impl FnOnce(Self) + Send + 'scope,
     ) {
         let entry_count = block.get_entry_count();
@@ -73,13 +109,22 @@ impl PreparedBlock {
             .clamp(1, entry_count.div_ceil(MAX_BATCH_ENTRIES).next_multiple_of(thread_count.max(1)));
         let batch_size = entry_count.div_ceil(batch_count);
         let batches = Vec::from_iter(std::iter::repeat_with(Batch::default).take(batch_count));
-        let shared = Arc::new(Mutex::new((batches, finish)));
+        // The atomic holds the lowest index of a batch that is known to end the block.
+        let shared = Arc::new((AtomicUsize::new(usize::MAX), Mutex::new((batches, finish))));
         // Jobs queued from outside the pool run in FIFO order, and no worker waits for another.
         for (index, shared) in std::iter::repeat_n(shared, batch_count).enumerate() {
             scope.spawn(move |_| {
-                let batch = Batch::new(chain_id, block, index * batch_size, batch_size, verify);
-                shared.lock().0[index] = batch;
-                if let Some((batches, finish)) = Arc::into_inner(shared).map(Mutex::into_inner) {
+                let (last_index, results) = &*shared;
+                if index < last_index.load(Ordering::Relaxed) {
+                    let batch = Batch::new(chain_id, block, index * batch_size, batch_size, verify);
+                    if batch.ends_block {
+                        last_index.fetch_min(index, Ordering::Relaxed);
+                    }
+                    results.lock().0[index] = batch;
+                }
+                if let Some((last_index, results)) = Arc::into_inner(shared) {
+                    let (mut batches, finish) = results.into_inner();
+                    batches.truncate(last_index.into_inner().saturating_add(1));
                     finish(Self::from_batches(block, batches, strategy));
                 }
             });
@@ -88,11 +133,12 @@ impl PreparedBlock {
 
     fn from_batches(block: &Block, batches: Vec<Batch>, strategy: Strategy) -> Self {
         let serial_ns = batches.iter().map(|batch| batch.serial_ns).sum();
+        let entry_count = batches.iter().map(|batch| batch.entries.len()).sum();
         let (batches, write_sets): (_, Vec<_>) =
             batches.into_iter().map(|batch| (batch.entries, batch.write_set)).unzip();
         let write_set = WriteSet::merge_sets(write_sets);
         let mut prepared = Self { block: block.clone(), batches, write_set, schedule: None };
-        if strategy.requires_planning(&prepared.batches[0], block.get_entry_count(), serial_ns) {
+        if strategy.requires_planning(&prepared.batches[0], entry_count, serial_ns) {
             prepared.build_schedule(strategy);
         }
         prepared
@@ -110,7 +156,7 @@ impl PreparedBlock {
         &self.block
     }
 
-    /// Iterates over the decoded entries.
+    /// Iterates over the decoded entries, except those after an invalid signature that ends the block.
     pub fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
         self.batches.iter().flatten()
     }
@@ -131,8 +177,9 @@ impl Batch {
         block: &Block,
         first_index: usize,
         max_entry_count: usize,
-        verify: impl Fn(&[SignatureCheck]) -> Vec<bool>,
+        verify: &impl VerifySignatures,
     ) -> Self {
+        let rules_version = block.get_header().rules_version;
         let mut entries = Vec::with_capacity(max_entry_count);
         let mut bodies = Vec::with_capacity(max_entry_count);
         // The index and the authorizations of each well-formed entry.
@@ -143,7 +190,7 @@ impl Batch {
                 Ok(transaction) => {
                     bodies.push(transaction.body_bytes);
                     signed_entries.push((entries.len(), transaction.authorizations));
-                    Entry::new(TransactionId::ZERO, transaction)
+                    Entry::new(TransactionId::ZERO, transaction, rules_version)
                 }
                 Err(_) => Entry::new_malformed(encoded.len()),
             });
@@ -162,18 +209,26 @@ impl Batch {
             }));
         }
         // The signature checks evict the entries from the cache, so this comes first.
-        let (mut write_set, serial_ns) = (WriteSet::new(&entries), estimate_total_duration_ns(&entries));
-        let verdicts = if checks.is_empty() { Vec::new() } else { verify(&checks) };
+        let (mut write_set, mut serial_ns) = (WriteSet::new(&entries), estimate_total_duration_ns(&entries));
+        let scope =
+            if rules_version == FIRST_RULES_VERSION { VerdictScope::All } else { VerdictScope::UntilInvalid };
+        let verdicts = if checks.is_empty() { Vec::new() } else { verify(&checks, scope) };
         assert_eq!(verdicts.len(), checks.len(), "the verifier returns one verdict per signature");
-        if verdicts.contains(&false) {
+        let has_invalid_signature = verdicts.contains(&false);
+        let ends_block = has_invalid_signature && scope == VerdictScope::UntilInvalid;
+        if has_invalid_signature {
             let mut remaining = verdicts.as_slice();
             for (index, authorizations) in signed_entries {
                 if remaining.split_off(..authorizations.len()).is_none_or(|own| own.contains(&false)) {
                     entries[index].reject_signature();
+                    if ends_block {
+                        entries.truncate(index + 1);
+                        break;
+                    }
                 }
             }
-            write_set = WriteSet::new(&entries);
+            (write_set, serial_ns) = (WriteSet::new(&entries), estimate_total_duration_ns(&entries));
         }
-        Self { entries, write_set, serial_ns }
+        Self { entries, write_set, serial_ns, ends_block }
     }
 }

@@ -154,12 +154,28 @@ fn estimate_duration_ns(entry: &Entry) -> u32 {
         Instruction::Settle { legs, .. } => 100 + 60 * legs.len() as u32,
         Instruction::PlaceOrder { .. } | Instruction::CancelOrder { .. } => 600,
         Instruction::ReplaceQuotes { quotes, .. } => 300 + 450 * quotes.len() as u32,
-        _ => 150,
+        Instruction::Noop
+        | Instruction::Transfer { .. }
+        | Instruction::Mint { .. }
+        | Instruction::Burn { .. }
+        | Instruction::OpenWallet { .. }
+        | Instruction::OpenAccount { .. }
+        | Instruction::CreateAsset { .. }
+        | Instruction::CreateMarket { .. }
+        | Instruction::Deposit { .. }
+        | Instruction::Withdraw { .. }
+        | Instruction::ScheduleCancel { .. }
+        | Instruction::PlaceHold { .. }
+        | Instruction::CaptureHold { .. }
+        | Instruction::VoidHold { .. }
+        | Instruction::RotateKey { .. }
+        | Instruction::SetTradeKey { .. } => 150,
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use mesa_types::block::LATEST_RULES_VERSION;
     use mesa_types::transaction::Authorization;
     use mesa_types::{
         AccountId, Envelope, MarketId, Quote, ShortList, Side, Slot, Transaction, TransactionBody,
@@ -179,7 +195,7 @@ mod tests {
             let instruction = Instruction::ReplaceQuotes { market: MarketId(index % 12), quotes };
             let mut bytes = TransactionBody::new(envelope, ShortList::default(), instruction).encode();
             bytes.resize(bytes.len() + size_of::<Authorization>(), 0);
-            Entry::new(TransactionId::ZERO, Transaction::decode(&bytes).unwrap())
+            Entry::new(TransactionId::ZERO, Transaction::decode(&bytes).unwrap(), LATEST_RULES_VERSION)
         }));
         rayon::ThreadPoolBuilder::new().num_threads(4).build().unwrap().install(|| {
             let serial_ns = estimate_total_duration_ns(&entries);

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use mesa_auditor::{BlockChecker, BlockError, CheckedBlock};
-use mesa_crypto::verify_signatures;
 use mesa_executor::{PreparedBlock, Strategy};
 use mesa_types::{Block, ChainId};
 
@@ -93,7 +92,6 @@ impl Verifier {
                 &block,
                 strategy,
                 thread_count,
-                &verify_signatures,
                 move |block| drop(prepared.send((block, start_time.elapsed()))),
             );
             let (header, payload) = (block.get_header().encode(), block.get_payload());

@@ -4,12 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mesa_types::state::{Market, MarketDelta, MarketTables, Order, Seat, TableDelta};
+use mesa_memory::MappedVec;
+use mesa_types::state::{Market, MarketDelta, MarketTables, Order, Seat};
 use mesa_types::{Hash, MarketId, Side, Slot, WalletId};
 
 use crate::commitment::compute_market_leaf;
 use crate::merkle::HashedTree;
-use crate::undo::Journal;
+use crate::undo::{Journal, list_indexes};
 use crate::vacancy::VacancySet;
 
 /// The prior values of one market.
@@ -23,13 +24,16 @@ pub(crate) struct BookUndo {
 #[derive(Default)]
 pub(crate) struct Book {
     pub(crate) id: MarketId,
-    tables: MarketTables,
+    market: Market,
+    seats: MappedVec<Seat>,
+    orders: MappedVec<Order>,
     seat_by_wallet: BTreeMap<WalletId, u32>,
     /// For each seat, its orders' indexes by `client_order_id`.
-    orders_by_seat: Vec<BTreeMap<u64, u32>>,
+    orders_by_seat: MappedVec<BTreeMap<u64, u32>>,
     /// For each side, its orders' indexes with the best first.
     queues: [BTreeMap<u128, u32>; 2],
-    scheduled_cancels: BTreeSet<(Slot, u32)>,
+    /// The seats that have a `cancel_at_slot`: those without resting orders, then those with.
+    scheduled_cancels: [BTreeSet<(Slot, u32)>; 2],
     vacancies: VacancySet,
     seat_tree: HashedTree,
     order_tree: HashedTree,
@@ -39,13 +43,12 @@ pub(crate) struct Book {
 impl Book {
     /// Indexes and hashes `tables`, whose orders refer to existing seats.
     pub(crate) fn new(id: MarketId, tables: &MarketTables) -> Self {
-        let mut book = Self { id, ..Self::default() };
-        book.tables.market = tables.market;
+        let mut book = Self { id, market: tables.market, ..Self::default() };
         for seat in &tables.seats {
             let index = book.append_seat(seat.wallet);
             book.replace_seat(index, *seat);
         }
-        book.tables.orders.resize(tables.orders.len(), Order::default());
+        book.orders.grow_zeroed(tables.orders.len());
         for (index, order) in (0..).zip(&tables.orders) {
             book.replace_order(index, *order);
         }
@@ -55,8 +58,12 @@ impl Book {
         book
     }
 
-    pub(crate) fn as_tables(&self) -> &MarketTables {
-        &self.tables
+    pub(crate) fn get_market(&self) -> &Market {
+        &self.market
+    }
+
+    pub(crate) fn as_tables(&self) -> (&[Seat], &[Order]) {
+        (&self.seats, &self.orders)
     }
 
     pub(crate) fn count_orders(&self) -> usize {
@@ -68,11 +75,11 @@ impl Book {
     }
 
     pub(crate) fn get_seat(&self, index: u32) -> &Seat {
-        &self.tables.seats[index as usize]
+        &self.seats[index as usize]
     }
 
     pub(crate) fn get_order(&self, index: u32) -> Order {
-        self.tables.orders[index as usize]
+        self.orders[index as usize]
     }
 
     pub(crate) fn find_order(&self, seat_index: u32, client_order_id: u64) -> Option<u32> {
@@ -82,7 +89,7 @@ impl Book {
     /// Returns the indexes of a seat's orders by ascending `sequence`.
     pub(crate) fn list_seat_orders(&self, seat_index: u32) -> Vec<u32> {
         let mut indexes: Vec<u32> = self.orders_by_seat[seat_index as usize].values().copied().collect();
-        indexes.sort_unstable_by_key(|index| self.tables.orders[*index as usize].sequence);
+        indexes.sort_unstable_by_key(|index| self.orders[*index as usize].sequence);
         indexes
     }
 
@@ -91,14 +98,24 @@ impl Book {
         self.queues[side as usize].values().map(|index| (*index, self.get_order(*index)))
     }
 
-    /// Returns the first seat whose `cancel_at_slot` is from 1 to `slot`.
-    pub(crate) fn find_due_cancel(&self, slot: Slot) -> Option<u32> {
-        self.scheduled_cancels.first().filter(|(due_slot, _)| *due_slot <= slot).map(|(_, index)| *index)
+    /// Returns the last order of the side that has more orders, or of `side` if both have equally many.
+    pub(crate) fn find_eviction_candidate(&self, side: Side) -> Option<(u32, Order)> {
+        let (own, opposite) = (&self.queues[side as usize], &self.queues[1 - side as usize]);
+        let (_, index) = if opposite.len() > own.len() { opposite } else { own }.last_key_value()?;
+        Some((*index, self.get_order(*index)))
+    }
+
+    /// Returns the first seat whose `cancel_at_slot` is from 1 to `slot`. A seat without resting orders counts only
+    /// if `includes_empty_seats`.
+    pub(crate) fn find_due_cancel(&self, slot: Slot, includes_empty_seats: bool) -> Option<u32> {
+        let [empty, occupied] = self.scheduled_cancels.each_ref().map(BTreeSet::first);
+        let first = empty.filter(|_| includes_empty_seats).into_iter().chain(occupied).min();
+        first.filter(|(due_slot, _)| *due_slot <= slot).map(|(_, index)| *index)
     }
 
     pub(crate) fn append_seat(&mut self, wallet: WalletId) -> u32 {
-        let index = self.tables.seats.len() as u32;
-        self.tables.seats.push(Seat { wallet, ..Seat::default() });
+        let index = self.seats.len() as u32;
+        self.seats.push(Seat { wallet, ..Seat::default() });
         self.orders_by_seat.push(BTreeMap::new());
         self.seat_by_wallet.insert(wallet, index);
         self.undo.seats.priors.push((index, Seat::default()));
@@ -116,11 +133,11 @@ impl Book {
 
     /// Stores `order` at the lowest vacant index, with the next sequence number.
     pub(crate) fn insert_order(&mut self, mut order: Order) {
-        order.sequence = self.tables.market.next_sequence;
-        self.tables.market.next_sequence += 1;
+        order.sequence = self.market.next_sequence;
+        self.market.next_sequence += 1;
         let index = self.vacancies.find_lowest().unwrap_or_else(|| {
-            self.tables.orders.push(Order::default());
-            self.tables.orders.len() as u32 - 1
+            self.orders.push(Order::default());
+            self.orders.len() as u32 - 1
         });
         self.undo.orders.priors.push((index, Order::default()));
         self.replace_order(index, order);
@@ -131,22 +148,25 @@ impl Book {
         self.undo.orders.priors.push((index, self.get_order(index)));
         match quantity {
             0 => self.replace_order(index, Order::default()),
-            _ => self.tables.orders[index as usize].quantity = quantity,
+            _ => self.orders[index as usize].quantity = quantity,
         }
     }
 
     fn replace_seat(&mut self, index: u32, seat: Seat) {
-        let prior = std::mem::replace(&mut self.tables.seats[index as usize], seat);
-        if prior.cancel_at_slot != seat.cancel_at_slot {
-            self.scheduled_cancels.remove(&(prior.cancel_at_slot, index));
+        let prior = std::mem::replace(&mut self.seats[index as usize], seat);
+        let get_set_index = |seat: &Seat| usize::from(seat.order_count > 0);
+        if (prior.cancel_at_slot, get_set_index(&prior)) != (seat.cancel_at_slot, get_set_index(&seat)) {
+            if prior.cancel_at_slot != Slot(0) {
+                self.scheduled_cancels[get_set_index(&prior)].remove(&(prior.cancel_at_slot, index));
+            }
             if seat.cancel_at_slot != Slot(0) {
-                self.scheduled_cancels.insert((seat.cancel_at_slot, index));
+                self.scheduled_cancels[get_set_index(&seat)].insert((seat.cancel_at_slot, index));
             }
         }
     }
 
     fn replace_order(&mut self, index: u32, order: Order) {
-        let prior = std::mem::replace(&mut self.tables.orders[index as usize], order);
+        let prior = std::mem::replace(&mut self.orders[index as usize], order);
         if prior.quantity != 0 {
             self.queues[prior.get_side() as usize].remove(&compute_priority(&prior));
             self.orders_by_seat[prior.seat as usize].remove(&prior.client_order_id);
@@ -163,21 +183,15 @@ impl Book {
         self.undo.seats.priors.len() + self.undo.orders.priors.len()
     }
 
-    /// Hashes the changes since the last commit, and returns them with their undo.
-    pub(crate) fn commit_changes(&mut self) -> (MarketDelta, BookUndo) {
-        fn copy_records<R: Copy>(records: &[R], indexes: &[u32]) -> TableDelta<R> {
-            TableDelta(indexes.iter().map(|index| (*index, records[*index as usize])).collect())
-        }
+    /// Hashes the changes since the last commit, and returns them with their undo. Returns `None` if the market
+    /// existed before, and every record has its prior value.
+    pub(crate) fn commit_changes(&mut self, is_new: bool) -> Option<(MarketDelta, BookUndo)> {
         let undo = self.take_undo();
-        let (changed_seats, changed_orders) = (undo.seats.list_changed(), undo.orders.list_changed());
-        self.rehash_tables(&changed_seats, &changed_orders);
-        let delta = MarketDelta {
-            id: self.id,
-            market: self.tables.market,
-            seats: copy_records(&self.tables.seats, &changed_seats),
-            orders: copy_records(&self.tables.orders, &changed_orders),
-        };
-        (delta, undo)
+        let seats = undo.seats.compute_delta(|index| *self.get_seat(index));
+        let orders = undo.orders.compute_delta(|index| self.get_order(index));
+        self.rehash_tables(&list_indexes(&seats), &list_indexes(&orders));
+        let is_changed = is_new || self.market != undo.market || !seats.0.is_empty() || !orders.0.is_empty();
+        is_changed.then_some((MarketDelta { id: self.id, market: self.market, seats, orders }, undo))
     }
 
     /// Reverts the latest commit.
@@ -185,35 +199,31 @@ impl Book {
         for (index, prior) in undo.orders.priors.iter().rev() {
             self.replace_order(*index, *prior);
         }
-        for index in undo.orders.length..self.tables.orders.len() as u32 {
+        for index in undo.orders.length..self.orders.len() as u32 {
             self.vacancies.set_vacant(index, false);
         }
         let seat_count = undo.seats.length as usize;
-        for seat in &self.tables.seats[seat_count..] {
+        for seat in &self.seats[seat_count..] {
             self.seat_by_wallet.remove(&seat.wallet);
         }
         for (index, prior) in undo.seats.priors.iter().rev() {
             self.replace_seat(*index, *prior);
         }
-        self.tables.market = undo.market;
-        self.tables.orders.truncate(undo.orders.length as usize);
-        self.tables.seats.truncate(seat_count);
+        self.market = undo.market;
+        self.orders.truncate(undo.orders.length as usize);
+        self.seats.truncate(seat_count);
         self.orders_by_seat.truncate(seat_count);
-        self.rehash_tables(&undo.seats.list_changed(), &undo.orders.list_changed());
+        self.rehash_tables(&undo.seats.list_written(), &undo.orders.list_written());
         self.take_undo();
     }
 
     /// Returns the market's leaf as of the last commit.
     pub(crate) fn compute_leaf(&self) -> Hash {
-        compute_market_leaf(
-            &self.tables.market,
-            self.seat_tree.get_commitment(),
-            self.order_tree.get_commitment(),
-        )
+        compute_market_leaf(&self.market, self.seat_tree.get_commitment(), self.order_tree.get_commitment())
     }
 
     fn take_undo(&mut self) -> BookUndo {
-        let MarketTables { market, seats, orders } = &self.tables;
+        let Self { market, seats, orders, .. } = self;
         let empty = BookUndo {
             market: *market,
             seats: Journal::new(seats.len()),
@@ -223,7 +233,7 @@ impl Book {
     }
 
     fn rehash_tables(&mut self, changed_seats: &[u32], changed_orders: &[u32]) {
-        let MarketTables { seats, orders, .. } = &self.tables;
+        let (seats, orders) = (&self.seats, &self.orders);
         self.seat_tree.update_tree(seats.len() as u32, changed_seats, |index| seats[index as usize]);
         self.order_tree.update_tree(orders.len() as u32, changed_orders, |index| orders[index as usize]);
     }

@@ -15,6 +15,8 @@ pub struct VerifiedTransaction {
     pub(crate) cosigner_keys: Box<[PublicKey]>,
     /// Whether the body declares everything that its instruction must declare.
     pub(crate) is_declared: bool,
+    /// The required fee as a multiple of `min_fee`.
+    pub(crate) fee_units: u8,
 }
 
 impl VerifiedTransaction {
@@ -54,18 +56,15 @@ impl Entry {
 
     /// Builds the entry for `transaction`. The caller verifies its signatures, and calls
     /// [`Self::reject_signature`] if one is invalid.
-    pub fn new(id: TransactionId, transaction: Transaction<'_>) -> Self {
+    pub fn new(id: TransactionId, transaction: Transaction<'_>, rules_version: u8) -> Self {
         let static_cost = transaction.compute_static_cost();
         let Transaction { body, authorizations, .. } = transaction;
-        let mut is_declared = true;
-        body.instruction.visit_required_resources(|resource, access| {
-            is_declared &= body.declares_access(resource, access)
-        });
         let transaction = VerifiedTransaction {
+            is_declared: body.declares_required_resources(),
+            fee_units: body.count_fee_units(rules_version),
             body,
             sender_key: authorizations[0].public_key,
             cosigner_keys: authorizations[1..].iter().map(|authorization| authorization.public_key).collect(),
-            is_declared,
         };
         Self { id, static_cost, transaction: Ok(transaction) }
     }

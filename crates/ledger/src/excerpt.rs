@@ -34,11 +34,11 @@ impl State {
         }
         let markets = self.books.iter().zip(is_market_used).map(|(book, is_used)| {
             let book = book.lock();
-            let tables = book.as_tables();
-            let mut delta = MarketDelta { id: book.id, market: tables.market, ..MarketDelta::default() };
-            if is_used || book.find_due_cancel(slot).is_some() {
-                delta.seats = TableDelta((0..).zip(tables.seats.iter().copied()).collect());
-                delta.orders = TableDelta((0..).zip(tables.orders.iter().copied()).collect());
+            let (seats, orders) = book.as_tables();
+            let mut delta = MarketDelta { id: book.id, market: *book.get_market(), ..MarketDelta::default() };
+            if is_used || book.find_due_cancel(slot, true).is_some() {
+                delta.seats = TableDelta((0..).zip(seats.iter().copied()).collect());
+                delta.orders = TableDelta((0..).zip(orders.iter().copied()).collect());
             }
             delta
         });

@@ -7,7 +7,7 @@ use mesa_types::{AccountId, Slot};
 
 use crate::merkle::MerkleTree;
 use crate::table::Table;
-use crate::undo::Journal;
+use crate::undo::{Journal, list_indexes};
 use crate::vacancy::VacancySet;
 
 type HoldKey = (AccountId, AccountId, u64);
@@ -17,6 +17,8 @@ pub(crate) struct Holds {
     tree: MerkleTree,
     by_key: BTreeMap<HoldKey, u32>,
     by_expiry: BTreeSet<(Slot, u32)>,
+    /// The number of live holds of each source account that has any.
+    count_by_source: BTreeMap<AccountId, u32>,
     vacancies: VacancySet,
     journal: Journal<Hold>,
 }
@@ -27,11 +29,14 @@ impl Holds {
         let iter_live = || (0..).zip(records).filter(|(_, hold)| hold.amount != 0);
         let mut vacancies = VacancySet::default();
         (0..).zip(records).for_each(|(index, hold)| vacancies.set_vacant(index, hold.amount == 0));
+        let mut count_by_source = BTreeMap::new();
+        iter_live().for_each(|(_, hold)| *count_by_source.entry(hold.from).or_default() += 1);
         Self {
             tree: MerkleTree::build_tree(table.as_buffer(), table.len()),
             table,
             by_key: iter_live().map(|(index, hold)| (get_key(hold), index)).collect(),
             by_expiry: iter_live().map(|(index, hold)| (hold.expiry_slot, index)).collect(),
+            count_by_source,
             vacancies,
             journal: Journal::new(records.len()),
         }
@@ -47,6 +52,10 @@ impl Holds {
 
     pub(crate) fn count_live(&self) -> usize {
         self.by_expiry.len()
+    }
+
+    pub(crate) fn count_account_holds(&self, from: AccountId) -> u32 {
+        self.count_by_source.get(&from).copied().unwrap_or(0)
     }
 
     pub(crate) fn find_hold(&self, key: HoldKey) -> Option<(u32, Hold)> {
@@ -74,10 +83,15 @@ impl Holds {
         if prior.amount != 0 {
             self.by_key.remove(&get_key(&prior));
             self.by_expiry.remove(&(prior.expiry_slot, index));
+            match self.count_account_holds(prior.from) - 1 {
+                0 => self.count_by_source.remove(&prior.from),
+                count => self.count_by_source.insert(prior.from, count),
+            };
         }
         if hold.amount != 0 {
             self.by_key.insert(get_key(&hold), index);
             self.by_expiry.insert((hold.expiry_slot, index));
+            *self.count_by_source.entry(hold.from).or_default() += 1;
         }
         self.vacancies.set_vacant(index, hold.amount == 0);
         self.table.write(index, &hold);
@@ -87,9 +101,9 @@ impl Holds {
     /// Hashes the changes since the last commit, and returns them with their undo.
     pub(crate) fn commit_changes(&mut self) -> (TableDelta<Hold>, Journal<Hold>) {
         let journal = std::mem::replace(&mut self.journal, Journal::new(self.table.len() as usize));
-        let changed = journal.list_changed();
-        self.tree.update_tree(self.table.as_buffer(), self.table.len(), &changed, |_| {});
-        (self.table.copy_records(changed), journal)
+        let delta = journal.compute_delta(|index| self.table.read(index));
+        self.tree.update_tree(self.table.as_buffer(), self.table.len(), &list_indexes(&delta), |_| {});
+        (delta, journal)
     }
 
     /// Reverts the latest commit.
@@ -100,7 +114,7 @@ impl Holds {
         (journal.length..self.table.len()).for_each(|index| self.vacancies.set_vacant(index, false));
         self.table.truncate(journal.length);
         self.journal.length = journal.length;
-        self.tree.update_tree(self.table.as_buffer(), journal.length, &journal.list_changed(), |_| {});
+        self.tree.update_tree(self.table.as_buffer(), journal.length, &journal.list_written(), |_| {});
     }
 }
 

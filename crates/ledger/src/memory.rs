@@ -1,14 +1,14 @@
-//! Zero-initialized, cache-aligned memory on huge pages. This module holds all of the crate's `unsafe` code.
-#![allow(unsafe_code, reason = "madvise and prefetch have no safe interface")]
+//! Memory that threads share, and prefetching. This module holds all of the crate's `unsafe` code.
+#![allow(unsafe_code, reason = "prefetch has no safe interface")]
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::Pod;
+use mesa_memory::MappedVec;
 
 /// The size of four Merkle siblings, which are read together.
 const ALIGNMENT_WORDS: usize = 16;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// A buffer that threads can write through a shared reference.
 ///
@@ -16,31 +16,19 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// A scheduler bug therefore yields a wrong value, which the auditor detects, and never undefined behavior.
 #[derive(Default)]
 pub(crate) struct SharedBuffer {
-    words: Vec<AtomicU64>,
-    start: usize,
+    words: MappedVec<AtomicU64>,
 }
 
 impl SharedBuffer {
     /// Makes `byte_count` bytes, rounded up to the alignment, addressable. New bytes are zero.
     pub(crate) fn reserve_bytes(&mut self, byte_count: usize) {
-        let word_count = byte_count.div_ceil(8).next_multiple_of(ALIGNMENT_WORDS);
-        if self.start + word_count <= self.words.len() {
-            return;
-        }
-        // The spare capacity makes copies rare.
-        let words: Vec<AtomicU64> = bytemuck::zeroed_vec(word_count + word_count / 4 + ALIGNMENT_WORDS);
-        advise_huge_pages(&words);
-        let start = words.as_ptr().align_offset(8 * ALIGNMENT_WORDS);
-        for (source, target) in self.words[self.start..].iter().zip(&words[start..]) {
-            target.store(source.load(Relaxed), Relaxed);
-        }
-        (self.words, self.start) = (words, start);
+        self.words.grow_zeroed(byte_count.div_ceil(8).next_multiple_of(ALIGNMENT_WORDS));
     }
 
     #[inline]
     fn get_words<R>(&self, index: usize) -> &[AtomicU64] {
         const { assert!(size_of::<R>().is_multiple_of(8)) };
-        &self.words[self.start + index * (size_of::<R>() / 8)..][..size_of::<R>() / 8]
+        &self.words[index * (size_of::<R>() / 8)..][..size_of::<R>() / 8]
     }
 
     /// Reads element `index` of the buffer viewed as an array of `R`.
@@ -65,8 +53,7 @@ impl SharedBuffer {
     /// Starts loading element `index` into the cache. `index` may be out of range.
     #[inline]
     pub(crate) fn prefetch_element<R>(&self, index: usize) {
-        let address =
-            self.words.as_ptr().wrapping_add(self.start).cast::<R>().wrapping_add(index).cast::<i8>();
+        let address = self.words.as_ptr().cast::<R>().wrapping_add(index).cast::<i8>();
         prefetch_line(address);
         if size_of::<R>() > 64 {
             prefetch_line(address.wrapping_add(size_of::<R>() - 1));
@@ -88,18 +75,5 @@ fn prefetch_line(_address: *const i8) {
     // SAFETY: a prefetch is a hint; it does not fault or change memory, whatever the address.
     unsafe {
         std::arch::x86_64::_mm_prefetch(_address, std::arch::x86_64::_MM_HINT_T0);
-    }
-}
-
-fn advise_huge_pages(words: &[AtomicU64]) {
-    let offset = words.as_ptr().cast::<u8>().align_offset(HUGE_PAGE_BYTES);
-    let length = size_of_val(words).saturating_sub(offset) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-    if length > 0 {
-        #[cfg(target_os = "linux")]
-        // SAFETY: the range lies inside `words`, and MADV_HUGEPAGE does not change its contents.
-        // A failure only costs speed.
-        unsafe {
-            libc::madvise(words.as_ptr().byte_add(offset).cast_mut().cast(), length, libc::MADV_HUGEPAGE);
-        }
     }
 }

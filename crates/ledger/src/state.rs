@@ -144,7 +144,7 @@ impl State {
         });
     }
 
-    /// Hashes the block's changes, keeps their undo, and returns them.
+    /// Hashes the block's changes, keeps their undo, and returns exactly the appended and the changed records.
     pub fn commit_block(&mut self) -> StateDelta {
         let mut checkpoint = self.checkpoint.take().expect("commit_block follows begin_block");
         let mut changed_books: Vec<&mut Book> = (self.books.iter_mut().map(Mutex::get_mut))
@@ -170,10 +170,14 @@ impl State {
             self.account_tree.update_tree(self.accounts.as_buffer(), self.accounts.len(), &changed, |_| {});
             delta
         };
+        let commit_book = |book: &mut &mut Book| {
+            let is_new = book.id.to_index() >= checkpoint.market_count;
+            book.commit_changes(is_new)
+        };
         let mut commit_books = || -> (Vec<MarketDelta>, Vec<BookUndo>) {
             match is_parallel {
-                true => changed_books.par_iter_mut().map(|book| book.commit_changes()).unzip(),
-                false => changed_books.iter_mut().map(|book| book.commit_changes()).unzip(),
+                true => changed_books.par_iter_mut().filter_map(commit_book).unzip(),
+                false => changed_books.iter_mut().filter_map(commit_book).unzip(),
             }
         };
         let (accounts, (wallets, (markets, book_undos))) = match is_parallel {

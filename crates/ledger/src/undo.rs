@@ -96,8 +96,26 @@ impl<R> Journal<R> {
         Self { length: length as u32, priors: Vec::new() }
     }
 
+    /// Returns the appended records and those that differ from their value before the first write.
+    pub(crate) fn compute_delta(&self, read_record: impl Fn(u32) -> R) -> TableDelta<R>
+    where
+        R: PartialEq,
+    {
+        let mut writes = Vec::from_iter(
+            (0u64..).zip(&self.priors).map(|(position, (index, _))| u64::from(*index) << 32 | position),
+        );
+        writes.sort_unstable();
+        writes.dedup_by_key(|write| *write >> 32);
+        let changes = writes.into_iter().filter_map(|write| {
+            let (index, prior) = &self.priors[write as u32 as usize];
+            let record = read_record(*index);
+            (*index >= self.length || record != *prior).then_some((*index, record))
+        });
+        TableDelta(changes.collect())
+    }
+
     /// Returns the written indexes, sorted and without repeats.
-    pub(crate) fn list_changed(&self) -> Vec<u32> {
+    pub(crate) fn list_written(&self) -> Vec<u32> {
         let mut indexes: Vec<u32> = self.priors.iter().map(|(index, _)| *index).collect();
         sort_distinct(&mut indexes);
         indexes

@@ -1,11 +1,13 @@
 //! The set of vacant table indexes.
 
+use mesa_memory::MappedVec;
+
 /// A two-level bitmap with constant-time updates and a fast minimum.
 #[derive(Default)]
 pub(crate) struct VacancySet {
-    words: Vec<u64>,
+    words: MappedVec<u64>,
     /// Bit `i` is set if `words[i]` is not zero.
-    summary: Vec<u64>,
+    summary: MappedVec<u64>,
 }
 
 impl VacancySet {
@@ -23,10 +25,8 @@ impl VacancySet {
 }
 
 /// Returns the word that holds the bit.
-fn set_bit(words: &mut Vec<u64>, index: usize, value: bool) -> u64 {
-    if words.len() <= index / 64 {
-        words.resize(index / 64 + 1, 0);
-    }
+fn set_bit(words: &mut MappedVec<u64>, index: usize, value: bool) -> u64 {
+    words.grow_zeroed(index / 64 + 1);
     let word = &mut words[index / 64];
     *word = *word & !(1 << (index % 64)) | u64::from(value) << (index % 64);
     *word

@@ -15,11 +15,11 @@ impl TransactionBody {
     /// the fee of the latest version is accepted by every version.
     #[inline]
     pub fn compute_required_fee(&self, rules_version: u8, min_fee: u64) -> u64 {
-        min_fee.saturating_mul(self.count_fee_units(rules_version))
+        min_fee.saturating_mul(self.count_fee_units(rules_version).into())
     }
 
-    /// Returns the multiple of `min_fee` that a block of `rules_version` requires.
-    pub fn count_fee_units(&self, rules_version: u8) -> u64 {
+    /// Returns the multiple of `min_fee` that a block of `rules_version` requires. It is below 20.
+    pub fn count_fee_units(&self, rules_version: u8) -> u8 {
         if rules_version == FIRST_RULES_VERSION {
             return 1;
         }
@@ -27,7 +27,7 @@ impl TransactionBody {
         let length = body_length + (1 + self.cosigners.len()) * size_of::<Authorization>();
         let is_open_wallet = matches!(self.instruction, Instruction::OpenWallet { .. });
         let state_units = if is_open_wallet { OPEN_WALLET_EXTRA_FEE_UNITS } else { 0 };
-        (1 + length / BYTES_PER_FEE_UNIT + self.cosigners.len() / COSIGNERS_PER_FEE_UNIT + state_units) as u64
+        (1 + length / BYTES_PER_FEE_UNIT + self.cosigners.len() / COSIGNERS_PER_FEE_UNIT + state_units) as u8
     }
 
     /// Returns the market that the transaction leaves if it is an exit, which runs even if its fee cannot be paid.
@@ -52,11 +52,7 @@ impl TransactionBody {
         has_order: impl FnOnce(u64) -> bool,
         get_own_asset: impl FnOnce(AccountId) -> Option<AssetId>,
     ) -> bool {
-        let mut is_declared = true;
-        self.instruction.visit_required_resources(|resource, access| {
-            is_declared &= self.declares_access(resource, access)
-        });
-        is_declared
+        self.declares_required_resources()
             && match self.instruction {
                 Instruction::CancelOrder { client_order_id, .. } => has_order(client_order_id),
                 Instruction::ReplaceQuotes { ref quotes, .. } => quotes.is_empty() && seat.order_count > 0,

@@ -100,6 +100,16 @@ impl TransactionBody {
                     || self.cosigners.iter().any(|wallet| resource == Resource::Wallet(*wallet)))
     }
 
+    /// Whether the body declares everything that its instruction must declare.
+    #[inline]
+    pub fn declares_required_resources(&self) -> bool {
+        let mut is_declared = true;
+        self.instruction.visit_required_resources(|resource, access| {
+            is_declared &= self.declares_access(resource, access)
+        });
+        is_declared
+    }
+
     /// Whether `key` may sign this body for `sender`: it is the wallet's key, or it is the wallet's trade key, the
     /// instruction permits one and the fee is `min_fee`.
     #[inline]

@@ -105,7 +105,7 @@ fn measure_plan(name: &str, state: &mut State, blocks: &[Block], build_plan: fn(
     let (mut stage_count, mut largest_group) = (0, 0);
     let samples = blocks.iter().map(|block| {
         let (prepared, _) = prepare_block(block, Strategy::Serial);
-        let (entries, slot) = (&Vec::from_iter(prepared.iter_entries().cloned())[..], block.get_header().slot);
+        let (entries, header) = (&Vec::from_iter(prepared.iter_entries().cloned())[..], block.get_header());
         let (write_set, start_time) = (WriteSet::new(entries), Instant::now());
         let plan = build_plan(entries);
         let planning = start_time.elapsed();
@@ -113,12 +113,12 @@ fn measure_plan(name: &str, state: &mut State, blocks: &[Block], build_plan: fn(
         let mut output = ExecutionOutput::default();
         for stage in &plan {
             let outputs = stage.par_iter().fold(ExecutionOutput::default, |mut output, group| {
-                group.iter().for_each(|index| state.execute_shared(slot, &entries[*index], &mut output));
+                group.iter().for_each(|index| state.execute_shared(header, &entries[*index], &mut output));
                 output
             });
             output.fee_total += outputs.map(|output| output.fee_total).sum::<u64>();
         }
-        state.finish_block(slot, block.get_id(), &mut output);
+        state.finish_block(header, block.get_id(), &mut output);
         let running = start_time.elapsed() - planning;
         state.commit_block();
         (stage_count, largest_group) = (plan.len(), plan.iter().flatten().map(Vec::len).max().unwrap());

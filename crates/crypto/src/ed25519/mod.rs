@@ -29,6 +29,30 @@ impl SignatureCheck {
     }
 }
 
+/// The signatures of a batch that get a verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VerdictScope {
+    /// Every signature.
+    All,
+    /// Those up to the first invalid one. A later signature may be reported as invalid although it is valid.
+    UntilInvalid,
+}
+
+impl VerdictScope {
+    /// Calls `verify_part`, which returns whether its part is valid, for as many of `parts` as the scope needs.
+    /// Returns whether all are valid.
+    fn verify_parts<P>(
+        self,
+        mut parts: impl Iterator<Item = P>,
+        mut verify_part: impl FnMut(P) -> bool,
+    ) -> bool {
+        match self {
+            Self::All => parts.fold(true, |are_valid, part| are_valid & verify_part(part)),
+            Self::UntilInvalid => parts.all(verify_part),
+        }
+    }
+}
+
 /// Verifies one signature. With AVX-512, [`verify_signatures`] checks eight in under twice the time.
 pub fn verify_signature(check: &SignatureCheck) -> bool {
     portable::verify_signature(check)
@@ -38,13 +62,18 @@ pub fn verify_signature(check: &SignatureCheck) -> bool {
 ///
 /// The cost per signature falls with the batch size up to about 2,048.
 pub fn verify_signatures(checks: &[SignatureCheck]) -> Vec<bool> {
+    verify_signatures_in_scope(checks, VerdictScope::All)
+}
+
+/// Like [`verify_signatures`], but it stops once the signatures in `scope` have their verdicts.
+pub fn verify_signatures_in_scope(checks: &[SignatureCheck], scope: VerdictScope) -> Vec<bool> {
     #[cfg(target_arch = "x86_64")]
     if checks.len() > 1
         && let Some(backend) = avx512::Avx512::detect()
     {
-        return backend.verify_signatures(checks);
+        return backend.verify_signatures(checks, scope);
     }
-    portable::verify_signatures(checks)
+    portable::verify_signatures(checks, scope)
 }
 
 /// Returns the name of the implementation that [`verify_signatures`] uses on this CPU for two or more signatures.

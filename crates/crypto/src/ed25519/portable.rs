@@ -2,7 +2,7 @@
 
 use ed25519_zebra::{Signature, VerificationKey, VerificationKeyBytes, batch};
 
-use super::SignatureCheck;
+use super::{SignatureCheck, VerdictScope};
 
 /// Larger batches gain little, and one invalid signature would waste more work.
 const BATCH_SIZE: usize = 256;
@@ -13,12 +13,18 @@ pub(super) fn verify_signature(check: &SignatureCheck) -> bool {
         .is_ok()
 }
 
-pub(super) fn verify_signatures(checks: &[SignatureCheck]) -> Vec<bool> {
-    let mut verdicts = Vec::with_capacity(checks.len());
-    for batch in checks.chunks(BATCH_SIZE) {
-        let is_batch_valid = batch.len() > 2 && verify_batch(batch);
-        verdicts.extend(batch.iter().map(|check| is_batch_valid || verify_signature(check)));
-    }
+pub(super) fn verify_signatures(checks: &[SignatureCheck], scope: VerdictScope) -> Vec<bool> {
+    let mut verdicts = vec![false; checks.len()];
+    scope.verify_parts(
+        checks.chunks(BATCH_SIZE).zip(verdicts.chunks_mut(BATCH_SIZE)),
+        |(batch, verdicts)| {
+            let is_batch_valid = batch.len() > 2 && verify_batch(batch);
+            scope.verify_parts(batch.iter().zip(verdicts), |(check, verdict)| {
+                *verdict = is_batch_valid || verify_signature(check);
+                *verdict
+            })
+        },
+    );
     verdicts
 }
 
@@ -52,8 +58,12 @@ mod tests {
             let mut checks = vec![check; count];
             checks[count / 2].digest[0] ^= 1;
             assert_eq!(
-                verify_signatures(&checks),
+                verify_signatures(&checks, VerdictScope::All),
                 Vec::from_iter((0..count).map(|index| index != count / 2))
+            );
+            assert_eq!(
+                verify_signatures(&checks, VerdictScope::UntilInvalid),
+                Vec::from_iter((0..count).map(|index| index < count / 2))
             );
         }
     }

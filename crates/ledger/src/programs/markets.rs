@@ -1,17 +1,14 @@
 //! The checks and funding of market instructions.
 
-use mesa_types::cost::EVENT_COST;
+use mesa_types::limits::MAX_SEAT_ORDERS;
 use mesa_types::state::{Account, Market};
 use mesa_types::{AccountId, Code, Funding, MarketId, Quote, SelfTrade, Side, Slot, TimeInForce};
 use parking_lot::MutexGuard;
 
-use super::matching::{self, compute_payment, crosses_price, get_funds, get_opposite};
-use super::{Context, Failure, Outcome, require_condition};
+use super::matching::{self, compute_payment, crosses_book, find_evicted_order, get_funds, get_opposite};
+use super::{Context, require_condition};
 use crate::book::Book;
 use crate::fault::LedgerFault;
-
-const MAX_MARKET_ORDERS: usize = 250_000;
-const MAX_SEAT_ORDERS: u32 = 20_000;
 
 /// Where a taker pays from and receives into.
 #[derive(Clone, Copy)]
@@ -21,7 +18,7 @@ enum Source {
 }
 
 /// Validates `quote` and returns its requirement.
-fn check_quote(market: &Market, quote: &Quote) -> Result<u64, Code> {
+pub(super) fn check_quote(market: &Market, quote: &Quote) -> Result<u64, Code> {
     require_condition(quote.quantity != 0, Code::InvalidAmount)?;
     require_condition(quote.price != 0 && quote.price.is_multiple_of(market.tick_size), Code::InvalidPrice)?;
     quote.quantity.checked_mul(quote.price.max(market.lot_size)).ok_or(Code::Overflow)?;
@@ -29,12 +26,27 @@ fn check_quote(market: &Market, quote: &Quote) -> Result<u64, Code> {
 }
 
 impl<'a> Context<'a> {
-    fn lock_book(&self, market: MarketId) -> Result<MutexGuard<'a, Book>, Code> {
+    pub(super) fn lock_book(&self, market: MarketId) -> Result<MutexGuard<'a, Book>, Code> {
         Ok(self.state.books.get(market.to_index()).ok_or(Code::UnknownMarket)?.lock())
     }
 
-    fn find_seat(&self, book: &Book) -> Result<u32, Code> {
+    pub(super) fn find_seat(&self, book: &Book) -> Result<u32, Code> {
         book.find_seat(self.get_sender()).ok_or(Code::NoSeat)
+    }
+
+    pub(super) fn is_suspended(&self, book: &Book, seat_index: u32) -> bool {
+        !self.is_version_1() && book.get_seat(seat_index).is_cancel_due(self.slot)
+    }
+
+    /// Whether the market has room for `quote`, or an order that `quote` can evict.
+    pub(super) fn fits_market(&self, book: &Book, quote: &Quote) -> bool {
+        find_evicted_order(book, quote.side).is_none_or(|(_, candidate)| {
+            let has_better_price = match quote.side {
+                Side::Buy => quote.price > candidate.price,
+                Side::Sell => quote.price < candidate.price,
+            };
+            !self.is_version_1() && (candidate.get_side() != quote.side || has_better_price)
+        })
     }
 
     /// Returns the account of a deposit or withdrawal, and the side that pays with its asset.
@@ -42,7 +54,7 @@ impl<'a> Context<'a> {
         require_condition(amount != 0, Code::InvalidAmount)?;
         let account = self.state.get_account(id)?;
         require_condition(account.wallet == self.get_sender(), Code::NotAuthorized)?;
-        let Market { base_asset, quote_asset, .. } = book.as_tables().market;
+        let Market { base_asset, quote_asset, .. } = *book.get_market();
         require_condition(account.asset == base_asset || account.asset == quote_asset, Code::AssetMismatch)?;
         Ok((account, if account.asset == base_asset { Side::Sell } else { Side::Buy }))
     }
@@ -90,7 +102,7 @@ impl<'a> Context<'a> {
             base.wallet == self.get_sender() && quote.wallet == self.get_sender(),
             Code::NotAuthorized,
         )?;
-        let market = &book.as_tables().market;
+        let market = book.get_market();
         require_condition(
             base.asset == market.base_asset && quote.asset == market.quote_asset,
             Code::AssetMismatch,
@@ -114,25 +126,22 @@ impl<'a> Context<'a> {
         funding: Funding,
     ) -> Result<(), Code> {
         let book = &mut *self.lock_book(market)?;
-        let requirement = check_quote(&book.as_tables().market, &quote)?;
+        let requirement = check_quote(book.get_market(), &quote)?;
         let (source, funds) = self.check_funding(book, quote.side, time_in_force, funding)?;
         let can_rest = time_in_force != TimeInForce::Ioc;
         if can_rest && let Source::Seat(seat_index) = source {
+            require_condition(!self.is_suspended(book, seat_index), Code::SeatSuspended)?;
             require_condition(
                 book.find_order(seat_index, quote.client_order_id).is_none(),
                 Code::DuplicateOrderId,
             )?;
-            let has_capacity = book.count_orders() < MAX_MARKET_ORDERS
-                && book.get_seat(seat_index).order_count < MAX_SEAT_ORDERS;
+            let has_capacity =
+                self.fits_market(book, &quote) && book.get_seat(seat_index).order_count < MAX_SEAT_ORDERS;
             require_condition(has_capacity, Code::LimitExceeded)?;
         }
         require_condition(funds >= requirement, Code::InsufficientFunds)?;
         if time_in_force == TimeInForce::PostOnly {
-            let best = book.iter_orders(get_opposite(quote.side)).next();
-            require_condition(
-                best.is_none_or(|(_, order)| !crosses_price(&quote, order.price)),
-                Code::WouldCross,
-            )?;
+            require_condition(!crosses_book(book, &quote), Code::WouldCross)?;
         }
 
         let result =
@@ -157,7 +166,11 @@ impl<'a> Context<'a> {
         Ok(())
     }
 
-    fn rest_quote(&mut self, book: &mut Book, seat_index: u32, mut quote: Quote) {
+    /// Rests a quote that fits the market.
+    pub(super) fn rest_quote(&mut self, book: &mut Book, seat_index: u32, mut quote: Quote) {
+        if let Some((order_index, _)) = find_evicted_order(book, quote.side) {
+            self.emit_event(matching::cancel_order(book, order_index));
+        }
         if quote.quantity > 1 && self.state.fault.try_fire(LedgerFault::WrongRemainder) {
             quote.quantity -= 1;
         }
@@ -173,34 +186,6 @@ impl<'a> Context<'a> {
         Ok(())
     }
 
-    pub(super) fn replace_quotes(&mut self, market: MarketId, quotes: &[Quote]) -> Outcome {
-        let book = &mut *self.lock_book(market)?;
-        let seat_index = self.find_seat(book)?;
-        let seat = *book.get_seat(seat_index);
-        let other_order_count = book.count_orders() - seat.order_count as usize;
-        let mut funds_by_side = [seat.quote_free + seat.quote_locked, seat.base_free + seat.base_locked];
-        for (index, quote) in quotes.iter().enumerate() {
-            let mut reserve_funds = || {
-                let requirement = check_quote(&book.as_tables().market, quote)?;
-                let is_unique =
-                    quotes[..index].iter().all(|earlier| earlier.client_order_id != quote.client_order_id);
-                require_condition(is_unique, Code::DuplicateOrderId)?;
-                require_condition(other_order_count + index < MAX_MARKET_ORDERS, Code::LimitExceeded)?;
-                let funds = &mut funds_by_side[quote.side as usize];
-                *funds = funds.checked_sub(requirement).ok_or(Code::InsufficientFunds)?;
-                Ok(())
-            };
-            reserve_funds().map_err(|code| Failure { code, index: index as u16 })?;
-        }
-        if let Some(index) = find_crossing_quote(book, seat_index, quotes) {
-            self.output.cost += EVENT_COST * u64::from(seat.order_count);
-            return Err(Failure { code: Code::WouldCross, index: index as u16 });
-        }
-        matching::cancel_all(book, seat_index, &mut self.output.events);
-        quotes.iter().for_each(|quote| self.rest_quote(book, seat_index, *quote));
-        Ok(())
-    }
-
     pub(super) fn schedule_cancel(&mut self, market: MarketId, cancel_at_slot: Slot) -> Result<(), Code> {
         let mut book = self.lock_book(market)?;
         let seat_index = self.find_seat(&book)?;
@@ -209,24 +194,7 @@ impl<'a> Context<'a> {
     }
 }
 
-fn get_free(book: &Book, seat_index: u32, side: Side) -> u64 {
+pub(super) fn get_free(book: &Book, seat_index: u32, side: Side) -> u64 {
     let seat = book.get_seat(seat_index);
     if side == Side::Buy { seat.quote_free } else { seat.base_free }
-}
-
-/// Finds the first quote that crosses an earlier quote or an order of another seat.
-fn find_crossing_quote(book: &Book, seat_index: u32, quotes: &[Quote]) -> Option<usize> {
-    let [mut best_buy, mut best_sell] = [Side::Buy, Side::Sell].map(|side| {
-        book.iter_orders(side).find(|(_, order)| order.seat != seat_index).map(|(_, order)| order.price)
-    });
-    quotes.iter().position(|quote| {
-        let opposite_price = if quote.side == Side::Buy {
-            best_buy = best_buy.max(Some(quote.price));
-            best_sell
-        } else {
-            best_sell = Some(best_sell.map_or(quote.price, |price| price.min(quote.price)));
-            best_buy
-        };
-        opposite_price.is_some_and(|price| crosses_price(quote, price))
-    })
 }

@@ -1,5 +1,6 @@
 //! Resting, cancelling and filling orders. Callers have validated the quotes.
 
+use mesa_types::limits::MAX_MARKET_ORDERS;
 use mesa_types::receipt::OrderChange;
 use mesa_types::state::{Market, Order, Seat};
 use mesa_types::{Event, Quote, SelfTrade, Side, WalletId};
@@ -16,6 +17,18 @@ pub(super) fn get_opposite(side: Side) -> Side {
 /// Whether `quote` crosses an order of the other side at `resting_price`.
 pub(super) fn crosses_price(quote: &Quote, resting_price: u64) -> bool {
     if quote.side == Side::Buy { quote.price >= resting_price } else { quote.price <= resting_price }
+}
+
+/// Whether `quote` crosses any resting order.
+pub(super) fn crosses_book(book: &Book, quote: &Quote) -> bool {
+    book.iter_orders(get_opposite(quote.side))
+        .next()
+        .is_some_and(|(_, order)| crosses_price(quote, order.price))
+}
+
+/// Returns the order that must be cancelled before a quote of `side` rests, if the market is full.
+pub(super) fn find_evicted_order(book: &Book, side: Side) -> Option<(u32, Order)> {
+    (book.count_orders() >= MAX_MARKET_ORDERS).then(|| book.find_eviction_candidate(side))?
 }
 
 /// Computes what `side` pays for `quantity` lots: the quote amount for a buy, the base amount for a sell.
@@ -38,7 +51,7 @@ fn describe_order(book: &Book, order: &Order, quantity: u64) -> OrderChange {
 
 pub(super) fn rest_quote(book: &mut Book, seat_index: u32, quote: &Quote) -> Event {
     let Quote { client_order_id, side, price, quantity } = *quote;
-    let requirement = compute_payment(&book.as_tables().market, side, price, quantity);
+    let requirement = compute_payment(book.get_market(), side, price, quantity);
     book.update_seat(seat_index, |seat| {
         let (free, locked) = get_funds(seat, side);
         *free -= requirement;
@@ -61,7 +74,7 @@ pub(super) fn rest_quote(book: &mut Book, seat_index: u32, quote: &Quote) -> Eve
 
 pub(super) fn cancel_order(book: &mut Book, order_index: u32) -> Event {
     let order = book.get_order(order_index);
-    let amount = compute_payment(&book.as_tables().market, order.get_side(), order.price, order.quantity);
+    let amount = compute_payment(book.get_market(), order.get_side(), order.price, order.quantity);
     book.update_seat(order.seat, |seat| {
         let (free, locked) = get_funds(seat, order.get_side());
         *free += amount;
@@ -93,7 +106,7 @@ pub(super) fn match_quote(
     self_trade: SelfTrade,
     events: &mut Vec<Event>,
 ) -> MatchResult {
-    let (market, maker_side) = (book.as_tables().market, get_opposite(quote.side));
+    let (market, maker_side) = (*book.get_market(), get_opposite(quote.side));
     let mut result = MatchResult { remainder: quote.quantity, ..MatchResult::default() };
     for step_count in 0.. {
         let best = book.iter_orders(maker_side).next();

@@ -5,14 +5,17 @@
 mod markets;
 mod matching;
 mod payments;
+mod quotes;
 mod registry;
+mod version_1;
 
+use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::cost::EVENT_COST;
 use mesa_types::receipt::BalanceChange;
 use mesa_types::state::{Account, Wallet};
 use mesa_types::{
-    AccountId, AssetId, BlockId, Code, Event, Instruction, ReceiptList, Resource, Slot, TransactionId,
-    WalletId,
+    AccountId, AssetId, BlockHeader, BlockId, Code, Event, Instruction, ReceiptList, Resource, Slot,
+    TransactionId, WalletId,
 };
 
 use crate::entry::{Entry, VerifiedTransaction};
@@ -35,6 +38,8 @@ pub struct ExecutionOutput {
     pub cost: u64,
     /// The events of the current entry.
     events: Vec<Event>,
+    /// The code of the first quote that the current entry skipped.
+    first_skip_code: Option<Code>,
 }
 
 impl ExecutionOutput {
@@ -44,13 +49,14 @@ impl ExecutionOutput {
         Self { receipts, ..Self::default() }
     }
 
-    /// Records an entry that follows the block's cost limit.
+    /// Records an entry that follows the block's cost limit or its first invalid signature.
     pub fn push_cost_exceeded(&mut self) {
         self.receipts.push(TransactionId::ZERO, Code::BlockCostExceeded, 0, &[]);
     }
 
     fn push_receipt(&mut self, entry: &Entry, outcome: Outcome) {
-        let Failure { code, index } = outcome.err().unwrap_or(Code::Applied.into());
+        let index = self.first_skip_code.take().map_or(0, |code| code as u16);
+        let Failure { code, index } = outcome.err().unwrap_or(Failure { code: Code::Applied, index });
         self.cost += entry.static_cost + EVENT_COST * self.events.len() as u64;
         self.receipts.push(entry.id, code, index, &self.events);
         self.events.clear();
@@ -90,8 +96,8 @@ impl State {
     }
 
     /// Executes any entry.
-    pub fn execute_exclusive(&mut self, slot: Slot, entry: &Entry, output: &mut ExecutionOutput) {
-        let outcome = self.run_entry(slot, entry, output).and_then(|registry_write| match registry_write {
+    pub fn execute_exclusive(&mut self, header: &BlockHeader, entry: &Entry, output: &mut ExecutionOutput) {
+        let outcome = self.run_entry(header, entry, output).and_then(|registry_write| match registry_write {
             Some(transaction) => Ok(registry::run(self, &transaction.body, &mut output.events)?),
             None => Ok(()),
         });
@@ -99,8 +105,8 @@ impl State {
     }
 
     /// Executes an entry that does not write the registry. The caller orders entries whose accesses conflict.
-    pub fn execute_shared(&self, slot: Slot, entry: &Entry, output: &mut ExecutionOutput) {
-        let outcome = self.run_entry(slot, entry, output).map(|registry_write| {
+    pub fn execute_shared(&self, header: &BlockHeader, entry: &Entry, output: &mut ExecutionOutput) {
+        let outcome = self.run_entry(header, entry, output).map(|registry_write| {
             assert!(registry_write.is_none(), "a registry write requires execute_exclusive");
         });
         output.push_receipt(entry, outcome);
@@ -109,12 +115,13 @@ impl State {
     /// Runs `entry`, except that a registry instruction is returned to the caller once its fee is paid.
     fn run_entry<'a>(
         &self,
-        slot: Slot,
+        header: &BlockHeader,
         entry: &'a Entry,
         output: &mut ExecutionOutput,
     ) -> Result<Option<&'a VerifiedTransaction>, Failure> {
         let transaction = entry.transaction.as_ref().map_err(|code| *code)?;
-        let mut context = Context { state: self, slot, transaction, output };
+        let BlockHeader { slot, rules_version, .. } = *header;
+        let mut context = Context { state: self, slot, rules_version, transaction, output };
         let sender = context.check_rejection()?;
         self.wallets.write(context.get_sender().0, &Wallet { nonce: sender.nonce + 1, ..sender });
         context.take_fee()?;
@@ -157,7 +164,8 @@ impl State {
     }
 
     /// Runs the end-of-block steps and appends the block receipt.
-    pub fn finish_block(&mut self, slot: Slot, block_id: BlockId, output: &mut ExecutionOutput) {
+    pub fn finish_block(&mut self, header: &BlockHeader, block_id: BlockId, output: &mut ExecutionOutput) {
+        let (slot, clears_due_cancels) = (header.slot, header.rules_version == FIRST_RULES_VERSION);
         let expired: Vec<_> =
             self.holds.get_mut().iter_expired(slot).take(MAX_EXPIRED_HOLDS_PER_BLOCK).collect();
         let treasury = (output.fee_total > 0).then_some(self.global.treasury);
@@ -174,9 +182,11 @@ impl State {
         }
         for book in self.books.iter_mut().map(|book| book.get_mut()) {
             while output.events.len() < MAX_BLOCK_RECEIPT_EVENTS
-                && let Some(seat_index) = book.find_due_cancel(slot)
+                && let Some(seat_index) = book.find_due_cancel(slot, clears_due_cancels)
             {
-                book.update_seat(seat_index, |seat| seat.cancel_at_slot = Slot(0));
+                if clears_due_cancels {
+                    book.update_seat(seat_index, |seat| seat.cancel_at_slot = Slot(0));
+                }
                 matching::cancel_all(book, seat_index, &mut output.events);
             }
         }
@@ -235,11 +245,16 @@ impl State {
 struct Context<'a> {
     state: &'a State,
     slot: Slot,
+    rules_version: u8,
     transaction: &'a VerifiedTransaction,
     output: &'a mut ExecutionOutput,
 }
 
 impl Context<'_> {
+    fn is_version_1(&self) -> bool {
+        self.rules_version == FIRST_RULES_VERSION
+    }
+
     fn get_sender(&self) -> WalletId {
         self.transaction.body.envelope.wallet
     }
@@ -258,10 +273,10 @@ impl Context<'_> {
 
     /// Applies rejection rules 4 to 8 and returns the sender's wallet.
     fn check_rejection(&self) -> Result<Wallet, Code> {
-        let VerifiedTransaction { body, sender_key, cosigner_keys, .. } = self.transaction;
+        let VerifiedTransaction { body, sender_key, cosigner_keys, fee_units, .. } = self.transaction;
         let (envelope, wallets, min_fee) = (&body.envelope, &self.state.wallets, self.state.global.min_fee);
         require_condition(self.slot <= envelope.expiry_slot, Code::Expired)?;
-        require_condition(envelope.fee >= min_fee, Code::FeeTooLow)?;
+        require_condition(envelope.fee >= min_fee.saturating_mul((*fee_units).into()), Code::FeeTooLow)?;
         require_condition(body.iter_signers().all(|wallet| wallet.0 < wallets.len()), Code::UnknownSigner)?;
         let sender = wallets.read(envelope.wallet.0);
         let is_sender_authorized = body.accepts_sender_key(sender_key, &sender, min_fee);
@@ -282,6 +297,8 @@ impl Context<'_> {
             self.emit_event(Event::Fee(self.state.lower_balance(envelope.fee_account, amount)));
             self.output.fee_total += amount;
         }
-        require_condition(amount == envelope.fee, Code::InsufficientFeeFunds)
+        let is_exit =
+            || self.transaction.body.get_exit_market(self.rules_version, self.state.global.min_fee).is_some();
+        require_condition(amount == envelope.fee || is_exit(), Code::InsufficientFeeFunds)
     }
 }

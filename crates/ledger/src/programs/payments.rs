@@ -1,5 +1,6 @@
 //! Transfers, settlements, issuance and holds.
 
+use mesa_types::limits::{MAX_HOLD_LIFETIME_SLOTS, MAX_LIVE_HOLDS, get_account_hold_limit};
 use mesa_types::receipt::HoldCloseReason;
 use mesa_types::state::{Account, Asset, Hold};
 use mesa_types::{AccountId, AssetId, Code, Event, Leg, Slot};
@@ -7,8 +8,6 @@ use mesa_types::{AccountId, AssetId, Code, Event, Leg, Slot};
 use super::{Context, Failure, Outcome, require_condition};
 use crate::fault::LedgerFault;
 use crate::state::State;
-
-const MAX_LIVE_HOLDS: usize = 1 << 22;
 
 impl Context<'_> {
     /// Returns the source account.
@@ -97,6 +96,14 @@ impl Context<'_> {
         require_condition(expiry_slot >= self.slot, Code::HoldExpired)?;
         require_condition(source.wallet == self.get_sender(), Code::NotAuthorized)?;
         let mut holds = self.state.holds.lock();
+        if !self.is_version_1() {
+            require_condition(
+                expiry_slot.0 - self.slot.0 <= MAX_HOLD_LIFETIME_SLOTS,
+                Code::InvalidParameter,
+            )?;
+            let account_limit = get_account_hold_limit(holds.count_live());
+            require_condition(holds.count_account_holds(leg.from) < account_limit, Code::LimitExceeded)?;
+        }
         require_condition(holds.count_live() < MAX_LIVE_HOLDS, Code::LimitExceeded)?;
         let (Leg { from, to, amount }, hold_id) = (leg, self.transaction.body.envelope.nonce);
         self.state.accounts.write(from.0, &Account { held: source.held + amount, ..source });

@@ -11,7 +11,7 @@ use super::point::{AffineAddends, StoredAddend};
 use super::root_cache::ROOT_CACHE;
 use super::scalar::{Scalar, WideScalar};
 use super::sha512::compute_challenges;
-use crate::SignatureCheck;
+use crate::{SignatureCheck, VerdictScope};
 
 /// After a large batch fails, parts of this size are checked, so that a few invalid signatures cost little.
 const RETRY_BATCH_SIZE: usize = 128;
@@ -43,11 +43,11 @@ pub(super) struct Batch {
     signature_count: usize,
 }
 
-/// Sets the element of `verdicts` of each valid signature in `checks`.
+/// Sets the element of `verdicts` of each valid signature in `checks` that `scope` covers.
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
-pub(super) fn verify_batch(checks: &[SignatureCheck], verdicts: &mut [bool]) {
+pub(super) fn verify_batch(checks: &[SignatureCheck], verdicts: &mut [bool], scope: VerdictScope) {
     let (batch, equations) = Batch::decode(checks);
-    batch.verify_with_retries(&equations, verdicts);
+    batch.verify_with_retries(&equations, verdicts, scope);
 }
 
 impl Batch {
@@ -101,14 +101,26 @@ impl Batch {
         &self.points[self.points.len() - 1]
     }
 
+    /// Returns whether all `equations` hold.
     #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
-    fn verify_with_retries(&self, equations: &[Equation], verdicts: &mut [bool]) {
+    fn verify_with_retries(
+        &self,
+        equations: &[Equation],
+        verdicts: &mut [bool],
+        scope: VerdictScope,
+    ) -> bool {
         if equations.len() > LANE_COUNT && self.verify_combination(equations) {
             equations.iter().for_each(|equation| verdicts[equation.index] = true);
+            true
         } else if equations.len() > 2 * RETRY_BATCH_SIZE {
-            equations.chunks(RETRY_BATCH_SIZE).for_each(|part| self.verify_with_retries(part, verdicts));
+            scope.verify_parts(equations.chunks(RETRY_BATCH_SIZE), |part| {
+                self.verify_with_retries(part, verdicts, scope)
+            })
         } else {
-            equations.chunks(LANE_COUNT).for_each(|group| self.verify_individually(group, verdicts));
+            scope.verify_parts(equations.chunks(LANE_COUNT), |group| {
+                self.verify_individually(group, verdicts);
+                group.iter().all(|equation| verdicts[equation.index])
+            })
         }
     }
 

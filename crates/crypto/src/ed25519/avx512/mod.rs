@@ -14,7 +14,7 @@ mod sha512;
 #[cfg(test)]
 mod tests;
 
-use crate::SignatureCheck;
+use crate::{SignatureCheck, VerdictScope};
 
 /// Bounds the memory of one call. Larger batches are not faster per signature.
 const MAX_BATCH_SIZE: usize = 4096;
@@ -32,12 +32,14 @@ impl Avx512 {
     }
 
     #[allow(unsafe_code, reason = "calls a function with target features")]
-    pub(super) fn verify_signatures(self, checks: &[SignatureCheck]) -> Vec<bool> {
+    pub(super) fn verify_signatures(self, checks: &[SignatureCheck], scope: VerdictScope) -> Vec<bool> {
         let mut verdicts = vec![false; checks.len()];
-        for (checks, verdicts) in checks.chunks(MAX_BATCH_SIZE).zip(verdicts.chunks_mut(MAX_BATCH_SIZE)) {
+        let batches = checks.chunks(MAX_BATCH_SIZE).zip(verdicts.chunks_mut(MAX_BATCH_SIZE));
+        scope.verify_parts(batches, |(checks, verdicts)| {
             // SAFETY: `self` exists only if `detect` found the features that `verify_batch` enables.
-            unsafe { batch::verify_batch(checks, verdicts) };
-        }
+            unsafe { batch::verify_batch(checks, verdicts, scope) };
+            !verdicts.contains(&false)
+        });
         verdicts
     }
 }

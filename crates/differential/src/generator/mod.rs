@@ -1,15 +1,22 @@
 //! Random transactions that are mostly valid for a given state, with each field wrong at a set rate.
 
+mod markets;
+
 use std::collections::HashMap;
 
-use mesa_types::state::{Hold, Market, StateTables, Wallet};
+use mesa_types::block::FIRST_RULES_VERSION;
+use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
+use mesa_types::state::{Hold, StateTables, Wallet};
 use mesa_types::{
-    AccountId, AssetId, Envelope, Funding, Instruction, Leg, MarketId, PublicKey, Quote, Reference, Resource,
-    SelfTrade, ShortList, Side, Slot, TimeInForce, TransactionBody, WalletId,
+    AccountId, AssetId, Envelope, Instruction, Leg, PublicKey, Reference, Resource, ShortList, Slot,
+    TransactionBody, WalletId,
 };
 use rand::RngCore;
 
 use crate::chain::{Chain, KEY_COUNT, Signing, get_key};
+
+/// It is odd, so that scaled amounts above 2^53 are not exact in a floating-point number.
+const LARGE_AMOUNT_SCALE: u64 = (1 << 43) - 1;
 
 /// The shape of generated blocks.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +39,9 @@ pub struct Generator<'a, R> {
     profile: Profile,
     tables: &'a StateTables,
     slot: u64,
+    rules_version: u8,
+    /// The factor of every drawn amount and quantity.
+    amount_scale: u64,
     /// The wallets that earlier entries of the block are expected to have changed.
     wallets: HashMap<WalletId, Wallet>,
     sender: WalletId,
@@ -47,6 +57,12 @@ impl<'a, R: RngCore> Generator<'a, R> {
             profile,
             tables,
             slot,
+            rules_version: chain.rules_version,
+            amount_scale: if tables.assets.iter().take(3).all(|asset| asset.supply > 1 << 63) {
+                LARGE_AMOUNT_SCALE
+            } else {
+                1
+            },
             wallets: HashMap::new(),
             sender: WalletId(0),
             cosigners: Vec::new(),
@@ -55,7 +71,11 @@ impl<'a, R: RngCore> Generator<'a, R> {
 
     /// Generates `entry_count` entries.
     pub fn generate_entries(mut self, entry_count: usize) -> Vec<Vec<u8>> {
-        (0..entry_count).map(|_| self.generate_entry()).collect()
+        // From version 2 an invalid signature rejects the rest of a block, so few blocks have one before their end.
+        let is_unrestricted = self.rules_version == FIRST_RULES_VERSION || self.draw_below(16) == 0;
+        (0..entry_count)
+            .map(|index| self.generate_entry(is_unrestricted || index + 3 >= entry_count))
+            .collect()
     }
 
     fn draw_below(&mut self, bound: usize) -> usize {
@@ -98,8 +118,13 @@ impl<'a, R: RngCore> Generator<'a, R> {
     }
 
     fn draw_amount(&mut self, bound: usize) -> u64 {
-        let amount = 1 + self.draw_below(bound) as u64;
+        let amount = (1 + self.draw_below(bound) as u64) * self.amount_scale;
         self.perturb_value(amount)
+    }
+
+    fn draw_size(&mut self) -> u64 {
+        let size = self.draw_item([1, 2, 3]);
+        self.perturb_value(size)
     }
 
     fn draw_slot(&mut self) -> Slot {
@@ -168,21 +193,6 @@ impl<'a, R: RngCore> Generator<'a, R> {
         Reference::try_from_iter(0..self.draw_item([0, 0, 8, 35])).expect("at most 35 bytes")
     }
 
-    fn draw_market(&mut self) -> (MarketId, Market) {
-        let bound = self.draw_item([2, 2, 2, self.tables.markets.len()]);
-        let id = self.draw_below(bound);
-        (MarketId(self.perturb_id(id as u32, self.tables.markets.len())), self.tables.markets[id].market)
-    }
-
-    /// `crossing_ticks` is how far the price may reach past the middle of the book.
-    fn draw_quote(&mut self, market: &Market, client_order_id: u64, crossing_ticks: u64) -> Quote {
-        let (side, distance) = (self.draw_item([Side::Buy, Side::Sell]), 1 + self.draw_below(12) as u64);
-        let ticks =
-            if side == Side::Buy { 100 + crossing_ticks - distance } else { 100 - crossing_ticks + distance };
-        let price = self.perturb_value(market.tick_size.wrapping_mul(ticks));
-        Quote { client_order_id, side, price, quantity: self.draw_amount(20) }
-    }
-
     /// Returns a live hold if there is one, and adds its payee as a signer.
     fn draw_hold(&mut self) -> Hold {
         let index = self.draw_below(self.tables.holds.len());
@@ -191,42 +201,6 @@ impl<'a, R: RngCore> Generator<'a, R> {
         self.add_signer(self.tables.accounts[hold.to.to_index()].wallet);
         hold.hold_id = self.perturb_value(hold.hold_id);
         hold
-    }
-
-    fn draw_market_instruction(&mut self) -> Instruction {
-        let (market, record) = self.draw_market();
-        let asset = self.draw_item([record.base_asset, record.quote_asset]);
-        let (account, client_order_id) = (self.find_account(self.sender, asset), self.draw_below(24) as u64);
-        match self.draw_below(20) {
-            0..4 => Instruction::Deposit { market, account, amount: self.draw_amount(100_000) },
-            4 => Instruction::Withdraw { market, account, amount: self.draw_amount(200_000) },
-            5..14 => {
-                let time_in_force =
-                    self.draw_item([TimeInForce::Gtc, TimeInForce::Ioc, TimeInForce::PostOnly]);
-                let funding =
-                    match time_in_force == TimeInForce::Ioc && self.draw_below(2) == 0 || self.draw_error() {
-                        true => Funding::Accounts {
-                            base_account: self.find_account(self.sender, record.base_asset),
-                            quote_account: self.find_account(self.sender, record.quote_asset),
-                        },
-                        false => Funding::Seat,
-                    };
-                let self_trade = self.draw_item([SelfTrade::CancelResting, SelfTrade::CancelTaking]);
-                let quote = self.draw_quote(&record, client_order_id, 5);
-                Instruction::PlaceOrder { market, quote, time_in_force, self_trade, funding }
-            }
-            14..16 => Instruction::CancelOrder { market, client_order_id },
-            16..19 => {
-                let (count, crossing_ticks) =
-                    (self.draw_item([0, 1, 2, 4, 4, 8, 32]), self.draw_item([0, 0, 0, 3]));
-                let quotes = ShortList::try_from_iter((0..count).map(|index| {
-                    let id = self.perturb_value(client_order_id + index);
-                    self.draw_quote(&record, id, crossing_ticks)
-                }));
-                Instruction::ReplaceQuotes { market, quotes: quotes.expect("at most 32 quotes") }
-            }
-            _ => Instruction::ScheduleCancel { market, cancel_at_slot: self.draw_slot() },
-        }
     }
 
     fn draw_registry_instruction(&mut self) -> Instruction {
@@ -244,8 +218,8 @@ impl<'a, R: RngCore> Generator<'a, R> {
             _ => Instruction::CreateMarket {
                 base_asset: self.draw_asset(),
                 quote_asset: self.draw_asset(),
-                tick_size: self.draw_amount(3),
-                lot_size: self.draw_amount(3),
+                tick_size: self.draw_size(),
+                lot_size: self.draw_size(),
             },
         }
     }
@@ -277,9 +251,11 @@ impl<'a, R: RngCore> Generator<'a, R> {
             84..89 => {
                 let payer = if self.draw_error() { self.draw_wallet() } else { self.sender };
                 let (leg, expiry_slot) = (self.draw_leg(payer), self.draw_slot());
+                let latest_slot = self.slot + MAX_HOLD_LIFETIME_SLOTS;
+                let latest_slot = self.draw_item([self.slot + 50, latest_slot, latest_slot + 1, u64::MAX]);
                 Instruction::PlaceHold {
                     leg,
-                    expiry_slot: expiry_slot.min(Slot(self.slot + 50)),
+                    expiry_slot: expiry_slot.min(Slot(latest_slot)),
                     reference: self.draw_reference(),
                 }
             }
@@ -306,7 +282,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
             wallet: self.sender,
             nonce: self.get_wallet(self.sender).nonce,
             expiry_slot: Slot(self.slot + self.draw_item([0, 100])),
-            fee: self.tables.global.min_fee + self.draw_item([0, 0, 0, 1]),
+            fee: 0,
             fee_account: self.find_account(self.sender, AssetId::FEE),
         };
         let cosigners = ShortList::try_from_iter(self.cosigners.drain(..)).expect("at most 31 cosigners");
@@ -322,10 +298,12 @@ impl<'a, R: RngCore> Generator<'a, R> {
             body.reads = ShortList::try_from_iter(removed.filter(|_| self.draw_below(2) == 0))
                 .expect("at most 1 read");
         }
+        let required_fee = body.compute_required_fee(self.rules_version, self.tables.global.min_fee);
+        body.envelope.fee = required_fee + self.draw_item([0, 0, 0, 1]);
         body
     }
 
-    fn generate_entry(&mut self) -> Vec<u8> {
+    fn generate_entry(&mut self, permits_invalid_signature: bool) -> Vec<u8> {
         let mut body = self.draw_body();
         let mut sender = self.get_wallet(self.sender);
         let can_use_trade_key = sender.trade_key != PublicKey::ZERO
@@ -333,10 +311,14 @@ impl<'a, R: RngCore> Generator<'a, R> {
             && body.envelope.fee == self.tables.global.min_fee;
         let mut sender_key =
             if can_use_trade_key && self.draw_below(2) == 0 { sender.trade_key } else { sender.key };
-        let rejection = self.draw_error().then(|| self.draw_below(9));
+        let rejection =
+            self.draw_error().then(|| self.draw_below(if permits_invalid_signature { 9 } else { 7 }));
         match rejection {
             Some(0) => body.envelope.expiry_slot = Slot(self.slot - 1),
-            Some(1) => body.envelope.fee = self.tables.global.min_fee - 1,
+            Some(1) => {
+                body.envelope.fee =
+                    body.compute_required_fee(self.rules_version, self.tables.global.min_fee) - 1
+            }
             Some(2) => body.envelope.wallet = WalletId(u32::MAX),
             Some(3) if !can_use_trade_key => sender_key = sender.trade_key,
             Some(4) => body.envelope.nonce = body.envelope.nonce.wrapping_add(self.draw_item([1, u64::MAX])),
@@ -348,8 +330,8 @@ impl<'a, R: RngCore> Generator<'a, R> {
             .sign_transaction(&body, |wallet| sender_key.take().unwrap_or(self.get_wallet(wallet).key));
         let position = self.draw_below(entry.len());
         match rejection {
-            Some(6) => *entry.last_mut().expect("an entry has a signature") ^= 1,
-            Some(7) => entry.truncate(position),
+            Some(7) => *entry.last_mut().expect("an entry has a signature") ^= 1,
+            Some(6) => entry.truncate(position),
             Some(8) => entry[position] ^= 1 << self.draw_below(8),
             None | Some(5) => {
                 sender.nonce += 1;

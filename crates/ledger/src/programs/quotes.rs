@@ -1,0 +1,79 @@
+//! The `replace_quotes` instruction.
+
+use mesa_types::instruction::MAX_QUOTES;
+use mesa_types::receipt::OrderChange;
+use mesa_types::state::Market;
+use mesa_types::{Code, Event, MarketId, Quote};
+
+use super::markets::{check_quote, get_free};
+use super::matching::{cancel_order, compute_payment, crosses_book};
+use super::{Context, Failure, Outcome, require_condition};
+use crate::book::Book;
+
+/// Validates `quotes[index]` against `market` and the earlier quotes, and returns its requirement.
+pub(super) fn check_listed_quote(market: &Market, quotes: &[Quote], index: usize) -> Result<u64, Code> {
+    let (quote, earlier_quotes) = (&quotes[index], &quotes[..index]);
+    let requirement = check_quote(market, quote)?;
+    let is_unique = earlier_quotes.iter().all(|earlier| earlier.client_order_id != quote.client_order_id);
+    require_condition(is_unique, Code::DuplicateOrderId)?;
+    Ok(requirement)
+}
+
+/// Returns the index of the seat's resting order that equals `quote`.
+fn find_equal_order(book: &Book, seat_index: u32, quote: &Quote) -> Option<u32> {
+    book.find_order(seat_index, quote.client_order_id).filter(|order_index| {
+        let order = book.get_order(*order_index);
+        (order.get_side(), order.price, order.quantity) == (quote.side, quote.price, quote.quantity)
+    })
+}
+
+impl Context<'_> {
+    pub(super) fn replace_quotes(&mut self, market: MarketId, quotes: &[Quote]) -> Outcome {
+        let book = &mut *self.lock_book(market)?;
+        let seat_index = self.find_seat(book)?;
+        if self.is_version_1() {
+            return self.replace_quotes_atomically(book, seat_index, quotes);
+        }
+        let is_suspended = self.is_suspended(book, seat_index);
+        let kept_orders = &mut [None; MAX_QUOTES][..quotes.len()];
+        for (index, quote) in quotes.iter().enumerate() {
+            check_listed_quote(book.get_market(), quotes, index)
+                .map_err(|code| Failure { code, index: index as u16 })?;
+            kept_orders[index] = find_equal_order(book, seat_index, quote).filter(|_| !is_suspended);
+        }
+        for order_index in book.list_seat_orders(seat_index) {
+            if !kept_orders.contains(&Some(order_index)) {
+                self.emit_event(cancel_order(book, order_index));
+            }
+        }
+        for (quote, _) in quotes.iter().zip(kept_orders).filter(|(_, kept_order)| kept_order.is_none()) {
+            match self.check_resting(book, seat_index, quote) {
+                Ok(()) => self.rest_quote(book, seat_index, *quote),
+                Err(code) => self.skip_quote(market, quote, code),
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that a valid `quote` can rest in the current state.
+    fn check_resting(&self, book: &Book, seat_index: u32, quote: &Quote) -> Result<(), Code> {
+        require_condition(!self.is_suspended(book, seat_index), Code::SeatSuspended)?;
+        require_condition(!crosses_book(book, quote), Code::WouldCross)?;
+        require_condition(self.fits_market(book, quote), Code::LimitExceeded)?;
+        let requirement = compute_payment(book.get_market(), quote.side, quote.price, quote.quantity);
+        require_condition(get_free(book, seat_index, quote.side) >= requirement, Code::InsufficientFunds)
+    }
+
+    fn skip_quote(&mut self, market: MarketId, quote: &Quote, code: Code) {
+        let (wallet, Quote { client_order_id, side, price, .. }) = (self.get_sender(), *quote);
+        self.emit_event(Event::OrderCancelled(OrderChange {
+            market,
+            wallet,
+            client_order_id,
+            side,
+            price,
+            quantity: 0,
+        }));
+        self.output.first_skip_code.get_or_insert(code);
+    }
+}
