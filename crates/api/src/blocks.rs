@@ -13,6 +13,7 @@ define_objects! {
         pub slot: Slot,
         pub height: u64,
         pub parent_id: BlockId,
+        /// A median of recent leaders' clocks. The header has its own leader's clock.
         pub timestamp_ms: u64,
         pub state_hash: Hash,
         pub receipts_hash: Hash,
@@ -38,8 +39,8 @@ define_objects! {
 }
 
 impl BlockSummary {
-    pub fn new(header: &BlockHeader, result: &BlockResult) -> Self {
-        let BlockHeader { slot, height, parent_id, timestamp_ms, .. } = *header;
+    pub fn new(header: &BlockHeader, result: &BlockResult, timestamp_ms: u64) -> Self {
+        let BlockHeader { slot, height, parent_id, .. } = *header;
         Self {
             id: result.block_id,
             slot,

@@ -32,6 +32,37 @@ define_objects! {
         pub value: T,
     }
 
+    /// A [`Response`] as the server encodes it.
+    pub struct ServedResponse<T> {
+        /// The block that `value` reflects.
+        pub context: Context,
+        /// The method's output.
+        pub value: T,
+        /// Present if the network may have confirmed blocks that this validator lacks.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub stale: Option<Staleness>,
+    }
+
+    /// Why, and for how long, a validator has not followed the network.
+    #[derive(Copy)]
+    pub struct Staleness {
+        /// The cause.
+        pub cause: StaleCause,
+        /// The time since the validator confirmed its latest block, on its own monotonic clock.
+        pub age_ms: u64,
+    }
+
+    /// Why a validator's state may be out of date.
+    #[derive(Copy)]
+    pub enum StaleCause {
+        /// It stopped voting.
+        Halted,
+        /// It knows of confirmed blocks that it has not executed.
+        Behind,
+        /// It confirmed no block for a while, and no quorum has shown since that it is up to date.
+        Stalled,
+    }
+
     /// The parameters that every read accepts besides its own.
     #[derive(Copy, Default)]
     pub struct ReadOptions {

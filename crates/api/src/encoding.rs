@@ -101,6 +101,31 @@ impl Base64 {
     }
 }
 
+/// The first 8 bytes of a transaction id, as 16 hexadecimal digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct IdPrefix(pub [u8; 8]);
+
+impl From<mesa_types::TransactionId> for IdPrefix {
+    fn from(id: mesa_types::TransactionId) -> Self {
+        Self(std::array::from_fn(|index| id.0[index]))
+    }
+}
+
+impl Serialize for IdPrefix {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut digits = [0; 16];
+        hex::encode_to_slice(self.0, &mut digits).expect("8 bytes have 16 digits");
+        serializer.serialize_str(str::from_utf8(&digits).expect("digits are ASCII"))
+    }
+}
+
+impl<'de> Deserialize<'de> for IdPrefix {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let parse = |text: &str| hex::FromHex::from_hex(text).map(Self);
+        StringParser { expected: "16 hexadecimal digits", parse }.deserialize(deserializer)
+    }
+}
+
 /// A value as the base64 of its encoding in the specification.
 pub struct Canonical;
 
@@ -132,6 +157,7 @@ macro_rules! implement_string_schema {
 }
 
 implement_string_schema!(Decimal, "Decimal", "A 64-bit unsigned integer.", "^[0-9]{1,20}$");
+implement_string_schema!(IdPrefix, "IdPrefix", "The first 8 bytes of a transaction id.", "^[0-9a-f]{16}$");
 implement_string_schema!(Base64, "Base64", "Bytes in standard base64.", "^[A-Za-z0-9+/]*={0,2}$");
 implement_string_schema!(Canonical, "Base64", "Bytes in standard base64.", "^[A-Za-z0-9+/]*={0,2}$");
 

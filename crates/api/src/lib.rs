@@ -35,6 +35,7 @@ mod transactions;
 
 pub use blocks::*;
 pub use context::*;
+pub use encoding::IdPrefix;
 pub use error::*;
 pub use events::*;
 pub use methods::{Method, ReadMethod};

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 
 use crate::encoding::Base64;
 use crate::{
-    AccountInfo, AccountProofInfo, AssetInfo, BlockSummary, Book, Commitment, GenesisInfo, HoldInfo,
+    AccountInfo, AccountProofInfo, Amount, AssetInfo, BlockSummary, Book, Commitment, GenesisInfo, HoldInfo,
     MarketInfo, Page, RawBlock, ReceiptProofInfo, SeatInfo, Status, SubmitResult, Topic, TransactionKey,
     TransactionRecord, TransactionStatus, WalletInfo,
 };
@@ -128,6 +128,12 @@ define_read_methods! {
         pub accounts: Vec<AccountId>,
     } -> Vec<Option<AccountInfo>>;
 
+    /// Returns an account's balance in the genesis state, or null if it was opened later.
+    "getGenesisBalance": GetGenesisBalance {
+        /// The account.
+        pub account: AccountId,
+    } -> Option<Amount>;
+
     /// Returns a wallet's keys, nonce and accounts.
     "getWallet": GetWallet {
         /// The wallet.
@@ -189,6 +195,14 @@ define_read_methods! {
         /// The transactions.
         pub transactions: Vec<TransactionKey>,
     } -> Vec<TransactionStatus>;
+
+    /// Returns whether a transaction is executed, superseded or expired, or else pending: it can still apply.
+    "lookUpTransaction": LookUpTransaction {
+        /// The transaction's fields. Pass either this or `transaction`.
+        pub key: Option<TransactionKey>,
+        /// The signed transaction.
+        pub transaction: Option<Base64>,
+    } -> SubmitResult;
 
     /// Returns the receipts that change an account's balance, newest first.
     "getHistory": GetHistory {

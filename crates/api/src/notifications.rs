@@ -2,7 +2,7 @@
 
 use mesa_types::{AccountId, MarketId, Side, Slot, TransactionId, WalletId};
 
-use crate::encoding::Decimal;
+use crate::encoding::{Decimal, IdPrefix};
 use crate::{BlockSummary, Book, Context, RpcError, TransactionRecord};
 
 define_objects! {
@@ -19,12 +19,21 @@ define_objects! {
         pub codes: Vec<u16>,
         /// The index in the block of each of `sequences`.
         pub entry_indexes: Vec<u32>,
+        /// The id in the receipt of each of `sequences`.
+        #[serde(default)]
+        pub ids: Vec<IdPrefix>,
         /// The transactions whose nonce another transaction consumed, in this block or an earlier one.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub superseded: Vec<u64>,
+        /// The id of each of `superseded`.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub superseded_ids: Vec<IdPrefix>,
         /// The transactions that can no longer apply.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub expired: Vec<u64>,
+        /// The id of each of `expired`.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub expired_ids: Vec<IdPrefix>,
     }
 
     /// Streamed transactions that the validator did not admit.

@@ -5,7 +5,7 @@ use schemars::{JsonSchema, SchemaGenerator};
 use serde_json::{Value, json};
 
 use crate::methods::{describe_other_methods, describe_read_methods};
-use crate::{ErrorCode, Method, ReadOptions, Response, RpcError, ServerMessage};
+use crate::{ErrorCode, Method, ReadOptions, RpcError, ServedResponse, ServerMessage};
 
 /// Lists the fields of `P` as parameters.
 fn describe_params<P: JsonSchema>(generator: &mut SchemaGenerator) -> Vec<Value> {
@@ -27,7 +27,7 @@ pub(crate) fn describe_method<M: Method>(generator: &mut SchemaGenerator) -> Val
         "summary": M::json_schema(generator).get("description"),
         "paramStructure": "by-name",
         "params": describe_params::<M>(generator),
-        "result": { "name": "response", "schema": Response::<M::Output>::json_schema(generator) },
+        "result": { "name": "response", "schema": ServedResponse::<M::Output>::json_schema(generator) },
     })
 }
 

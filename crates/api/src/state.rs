@@ -20,6 +20,10 @@ define_objects! {
         pub held: u64,
     }
 
+    /// An amount in minor units.
+    #[derive(Copy)]
+    pub struct Amount(#[serde(with = "Decimal")] pub u64);
+
     /// A wallet with its accounts.
     pub struct WalletInfo {
         pub id: WalletId,

@@ -12,7 +12,7 @@ define_objects! {
         pub slot: Slot,
         /// The block's height.
         pub height: u64,
-        /// The leader's Unix time.
+        /// The block's Unix time, a median of recent leaders' clocks.
         pub timestamp_ms: u64,
         /// The receipt's index in the block.
         pub entry_index: u32,

@@ -1,17 +1,20 @@
 //! The state that all connections share, and the waits that reads have in common.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use mesa_api::{Commitment, Context, ErrorCode, ReadOptions, RpcError};
+use mesa_api::{Commitment, Context, ErrorCode, RpcError};
 use mesa_storage::{ChainPosition, ChainStore, ReadLevel, StorageError};
 use mesa_types::{ChainId, Genesis};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, SetOnce, watch};
 
 use crate::admission::AdmissionQueue;
+use crate::block_time::BlockClock;
+use crate::freshness::Freshness;
 use crate::outbox::ResponseBudget;
 use crate::topics::BlockCache;
 use crate::tracker::Tracker;
-use crate::{Node, RpcConfig, Unavailable};
+use crate::{AnswerObserver, Node, RpcConfig};
 
 /// The retry hint of the server's own `overloaded` errors.
 pub(crate) const RETRY_AFTER_MS: u64 = 100;
@@ -27,6 +30,12 @@ pub(crate) struct Backend {
     pub tracker: Tracker,
     pub admission_queue: AdmissionQueue,
     pub block_cache: BlockCache,
+    pub block_clock: BlockClock,
+    pub freshness: Freshness,
+    /// Why the validator no longer answers.
+    pub suspension: SetOnce<String>,
+    pub answer_observer: OnceLock<AnswerObserver>,
+    pub contradiction_count: AtomicU64,
     pub confirmed_tip: watch::Sender<ChainPosition>,
     pub finalized_tip: watch::Sender<ChainPosition>,
     pub request_bytes: Arc<Semaphore>,
@@ -46,12 +55,11 @@ pub(crate) fn to_context(position: ChainPosition, commitment: Commitment) -> Con
     Context { slot: position.slot, height: position.height, commitment }
 }
 
-pub(crate) fn convert_storage_error(error: StorageError) -> RpcError {
-    if matches!(error, StorageError::HistoryUnavailable { .. }) {
-        return RpcError::new(ErrorCode::HistoryUnavailable, error.to_string());
-    }
-    tracing::error!(%error, "an RPC read failed");
-    RpcError::new(ErrorCode::InternalError, "the validator cannot read its storage; its log has the cause")
+pub(crate) fn build_suspension_error(reason: &str) -> RpcError {
+    RpcError::new(
+        ErrorCode::Halted,
+        format!("the validator has stopped answering, ask another one: {reason}"),
+    )
 }
 
 pub(crate) fn build_not_found_error(kind: &str, id: impl std::fmt::Display) -> RpcError {
@@ -82,37 +90,46 @@ impl Backend {
         *tip.subscribe().wait_for(condition).await.expect("the backend owns the sender")
     }
 
-    /// Waits until the store reflects every slot that was finalized anywhere before the first poll.
-    pub async fn wait_for_barrier(&self) -> RpcResult<()> {
-        self.node.check_readable()?;
-        let result = tokio::time::timeout(self.config.read_timeout, self.node.wait_for_read_barrier()).await;
-        Ok(result.unwrap_or(Err(Unavailable::QuorumUnavailable))?)
+    /// Returns the time of the confirmed block at `height`. For an old block, this reads the disk.
+    pub fn get_block_time(&self, height: u64) -> RpcResult<u64> {
+        self.block_clock.get_time(&self.store, height).map_err(|error| self.convert_storage_error(error))
     }
 
-    /// Waits until the store may answer a read with `options`.
-    pub async fn wait_until_readable(&self, options: ReadOptions) -> RpcResult<()> {
-        let ReadOptions { commitment, min_context_slot } = options;
-        let Some(min_slot) = min_context_slot else {
-            return if commitment == Commitment::Finalized {
-                self.wait_for_barrier().await
-            } else {
-                Ok(self.node.check_readable()?)
-            };
-        };
-        if self.get_context(commitment).slot >= min_slot {
-            return Ok(());
+    pub fn convert_storage_error(&self, error: StorageError) -> RpcError {
+        if matches!(error, StorageError::HistoryUnavailable { .. }) {
+            return RpcError::new(ErrorCode::HistoryUnavailable, error.to_string());
         }
-        let wait = self.wait_for_tip(commitment, |tip| tip.slot >= min_slot);
-        tokio::time::timeout(self.config.read_timeout, wait).await.map(drop).map_err(|_| {
-            let slot = self.get_context(commitment).slot;
-            RpcError::from_values(
-                ErrorCode::Timeout,
-                &format!("the {commitment} slot"),
-                slot,
-                "at least",
-                min_slot,
-            )
-        })
+        tracing::error!(%error, "an RPC read failed");
+        RpcError::new(
+            ErrorCode::InternalError,
+            "the validator cannot read its storage; its log has the cause",
+        )
+    }
+
+    /// Counts and logs two stored facts that cannot both be true, and returns the retryable error for the client.
+    pub fn report_contradiction(&self, description: String) -> RpcError {
+        // A client can repeat the request at any rate, so the log gets only the 1st, 2nd, 4th... occurrence.
+        let count = self.contradiction_count.fetch_add(1, Ordering::Relaxed) + 1;
+        if count.is_power_of_two() {
+            tracing::error!(description, count, "the stored data is contradictory");
+        }
+        let message = format!("the validator's data is contradictory, ask another validator: {description}");
+        RpcError::new(ErrorCode::InternalError, message)
+    }
+
+    /// Fails once the validator has suspended its answers.
+    pub fn check_suspension(&self) -> RpcResult<()> {
+        match self.suspension.get() {
+            Some(reason) => Err(build_suspension_error(reason)),
+            None => Ok(()),
+        }
+    }
+
+    /// Shows the observer a message that is about to be written to a client.
+    pub fn observe_answer(&self, message: &[u8]) {
+        if let Some(observer) = self.answer_observer.get() {
+            observer(message);
+        }
     }
 
     /// Runs a read that may use the disk or scan a table, on a limited number of threads.

@@ -23,6 +23,8 @@ pub struct RpcConfig {
     pub history_read_threads: usize,
     /// The longest wait of a read for a quorum, for `minContextSlot` or for a proof's block.
     pub read_timeout: Duration,
+    /// A validator that confirms no block for this long counts as stale.
+    pub stall_timeout: Duration,
     /// A WebSocket that accepts no message for this long is closed as a slow consumer.
     pub write_timeout: Duration,
 }
@@ -39,6 +41,7 @@ impl Default for RpcConfig {
             response_memory_bytes: 256 << 20,
             history_read_threads: 4,
             read_timeout: mesa_api::limits::MIN_READ_TIMEOUT,
+            stall_timeout: Duration::from_secs(2),
             write_timeout: Duration::from_secs(10),
         }
     }

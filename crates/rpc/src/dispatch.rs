@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use mesa_api::limits::MAX_BATCH_CALLS;
 use mesa_api::methods::*;
-use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, RpcError};
+use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, RpcError, ServedResponse, Staleness};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -15,6 +15,7 @@ use serde_json::{Map, Value};
 
 use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult, check_limit};
 use crate::finalized_reads::ReadResponder;
+use crate::freshness::ReadSemantics;
 use crate::history::read_history;
 use crate::state::{self, StateRead, read_state};
 use crate::{proofs, submission};
@@ -128,7 +129,28 @@ impl<'a> Call<'a> {
 impl Responder {
     pub const UNKNOWN: Self = Self(None);
 
+    /// Encodes the result of `read`, which a stale validator marks, or withholds if it denies an existence.
+    fn encode_read<M: ReadSemantics>(
+        &self,
+        backend: &Backend,
+        read: impl FnOnce() -> RpcResult<Response<M::Output>>,
+    ) -> Bytes {
+        // Before the read, because a validator that catches up meanwhile has not read its new state.
+        let staleness = backend.get_staleness();
+        let result = backend.check_absence::<M>(read(), staleness);
+        self.encode_response(backend, backend.check_suspension().and(result), staleness)
+    }
+
     pub fn encode_result<T: Serialize>(&self, backend: &Backend, result: RpcResult<Response<T>>) -> Bytes {
+        self.encode_response(backend, backend.check_suspension().and(result), None)
+    }
+
+    fn encode_response<T: Serialize>(
+        &self,
+        backend: &Backend,
+        result: RpcResult<Response<T>>,
+        stale: Option<Staleness>,
+    ) -> Bytes {
         #[derive(Serialize)]
         struct Envelope<'a, T> {
             jsonrpc: &'static str,
@@ -138,6 +160,7 @@ impl Responder {
             #[serde(skip_serializing_if = "Option::is_none")]
             error: Option<&'a RpcError>,
         }
+        let result = result.map(|Response { context, value }| ServedResponse { context, value, stale });
         let (result, error) = (result.as_ref().ok(), result.as_ref().err());
         let budget = &backend.response_budget;
         let is_under_pressure = budget.is_exhausted();
@@ -150,7 +173,7 @@ impl Responder {
     }
 
     pub fn encode_error(&self, backend: &Backend, error: RpcError) -> Bytes {
-        self.encode_result::<()>(backend, Err(error))
+        self.encode_response::<()>(backend, Err(error), None)
     }
 }
 
@@ -189,25 +212,25 @@ async fn handle_call(backend: &Arc<Backend>, call: Call<'_>, has_budget: bool) -
 type ReadHandler<M> = fn(&Backend, M, Commitment) -> RpcResult<Response<<M as Method>::Output>>;
 
 /// Answers a read whose work is small and bounded on the connection's task.
-async fn read_inline<M: ReadMethod>(
+async fn read_inline<M: ReadSemantics>(
     backend: &Backend,
     call: &Call<'_>,
     read: ReadHandler<M>,
 ) -> RpcResult<Bytes> {
     let (method, options) = call.parse_read_params()?;
-    backend.wait_until_readable(options).await?;
-    Ok(call.get_responder().encode_result(backend, read(backend, method, options.commitment)))
+    backend.wait_until_readable::<M>(options).await?;
+    Ok(call.get_responder().encode_read::<M>(backend, || read(backend, method, options.commitment)))
 }
 
 /// Prepares `call` if it is a valid request for an inline read that needs a read barrier.
 pub(crate) fn prepare_finalized_read(call: &Call<'_>) -> Option<ReadResponder> {
-    fn prepare_read<M: StateRead>(call: &Call<'_>) -> Option<ReadResponder> {
+    fn prepare_read<M: StateRead + ReadSemantics>(call: &Call<'_>) -> Option<ReadResponder> {
         let (method, options) = call.parse_read_params::<M>().ok()?;
         (options == ReadOptions::FINALIZED && call.id.is_some()).then(|| {
             let responder = call.get_responder();
             Box::new(move |backend: &Backend, barrier: RpcResult<()>| {
-                let result = barrier.and_then(|()| read_state(backend, method, Commitment::Finalized));
-                responder.encode_result(backend, result)
+                let read = || barrier.and_then(|()| read_state(backend, method, Commitment::Finalized));
+                responder.encode_read::<M>(backend, read)
             }) as ReadResponder
         })
     }
@@ -220,17 +243,17 @@ pub(crate) fn prepare_finalized_read(call: &Call<'_>) -> Option<ReadResponder> {
 }
 
 /// Answers and encodes a read on a blocking thread.
-async fn read_blocking<M: ReadMethod>(
+async fn read_blocking<M: ReadSemantics>(
     backend: &Arc<Backend>,
     call: &Call<'_>,
     read: ReadHandler<M>,
 ) -> RpcResult<Bytes> {
     let (method, options) = call.parse_read_params()?;
-    backend.wait_until_readable(options).await?;
+    backend.wait_until_readable::<M>(options).await?;
     let responder = call.get_responder();
     backend
         .run_blocking(move |backend| {
-            Ok(responder.encode_result(backend, read(backend, method, options.commitment)))
+            Ok(responder.encode_read::<M>(backend, || read(backend, method, options.commitment)))
         })
         .await
 }
@@ -238,12 +261,12 @@ async fn read_blocking<M: ReadMethod>(
 async fn route_call(backend: &Arc<Backend>, call: &Call<'_>) -> RpcResult<Bytes> {
     let responder = call.get_responder();
     match &*call.method {
-        GetStatus::NAME => call
-            .parse_params()
-            .map(|GetStatus {}| responder.encode_result(backend, Ok(state::get_status(backend)))),
+        GetStatus::NAME => call.parse_params().map(|GetStatus {}| {
+            responder.encode_response(backend, Ok(state::get_status(backend)), backend.get_staleness())
+        }),
         GetGenesis::NAME => call
             .parse_params()
-            .map(|GetGenesis {}| responder.encode_result(backend, Ok(state::get_genesis(backend)))),
+            .map(|GetGenesis {}| responder.encode_response(backend, Ok(state::get_genesis(backend)), None)),
         Submit::NAME => Ok(responder
             .encode_result(backend, submission::submit_transactions(backend, call.parse_params()?).await)),
         SubmitAndWait::NAME => Ok(responder
@@ -260,6 +283,8 @@ async fn route_call(backend: &Arc<Backend>, call: &Call<'_>) -> RpcResult<Bytes>
         GetHolds::NAME => read_blocking::<GetHolds>(backend, call, read_state).await,
         GetTransaction::NAME => read_blocking::<GetTransaction>(backend, call, read_history).await,
         GetTransactionStatuses::NAME => read_blocking(backend, call, Backend::read_statuses).await,
+        LookUpTransaction::NAME => read_blocking(backend, call, Backend::look_up_transaction).await,
+        GetGenesisBalance::NAME => read_blocking::<GetGenesisBalance>(backend, call, read_history).await,
         GetTransactionByNonce::NAME => {
             read_blocking::<GetTransactionByNonce>(backend, call, read_history).await
         }
@@ -271,11 +296,9 @@ async fn route_call(backend: &Arc<Backend>, call: &Call<'_>) -> RpcResult<Bytes>
         GetReceiptProof::NAME => read_blocking::<GetReceiptProof>(backend, call, read_history).await,
         GetAccountProof::NAME => {
             let (method, options) = call.parse_read_params()?;
-            backend.wait_until_readable(options).await?;
-            Ok(responder.encode_result(
-                backend,
-                Box::pin(proofs::prove_account(backend, method, options.commitment)).await,
-            ))
+            backend.wait_until_readable::<GetAccountProof>(options).await?;
+            let proof = Box::pin(proofs::prove_account(backend, method, options.commitment)).await;
+            Ok(responder.encode_read::<GetAccountProof>(backend, || proof))
         }
         name @ (StreamTransactions::NAME | Subscribe::NAME | Unsubscribe::NAME) => Err(RpcError::new(
             ErrorCode::MethodNotFound,

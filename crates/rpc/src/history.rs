@@ -4,17 +4,19 @@ use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::{MAX_PAGE_ITEMS, RAW_BLOCKS_TARGET_BYTES};
 use mesa_api::methods::{
-    FindHeight, FindTransactions, GetBlock, GetHistory, GetRawBlocks, GetTransaction, GetTransactionByNonce,
+    FindHeight, FindTransactions, GetBlock, GetGenesisBalance, GetHistory, GetRawBlocks, GetTransaction,
+    GetTransactionByNonce,
 };
 use mesa_api::{
-    BlockSummary, Commitment, Context, EncodedConfirmation, ErrorCode, Page, RawBlock, ReadMethod, Response,
-    RpcError, TransactionRecord,
+    Amount, BlockSummary, Commitment, Context, EncodedConfirmation, ErrorCode, Page, RawBlock, ReadMethod,
+    Response, RpcError, TransactionRecord,
 };
 use mesa_storage::{PageRequest, ReceiptLocation};
 use mesa_types::instruction::MAX_REFERENCE_BYTES;
+use mesa_types::{AccountId, Event};
 
-use crate::backend::{Backend, RpcResult, build_not_found_error, convert_storage_error, to_level};
-use crate::outcomes::EventBudget;
+use crate::backend::{Backend, RpcResult, build_not_found_error, to_level};
+use crate::records::EventBudget;
 use crate::state::{format_cursor, parse_cursor, resolve_page_size};
 
 /// A read of the chain up to the block `context`.
@@ -45,10 +47,11 @@ fn convert_page(
     backend: &Backend,
     page: mesa_storage::Result<mesa_storage::Page>,
 ) -> RpcResult<Page<TransactionRecord>> {
-    let mesa_storage::Page { records, mut next_cursor, .. } = page.map_err(convert_storage_error)?;
+    let mesa_storage::Page { records, mut next_cursor, .. } =
+        page.map_err(|error| backend.convert_storage_error(error))?;
     let (mut items, mut budget) = (Vec::new(), EventBudget::new());
     for record in &records {
-        let item = backend.convert_record(record);
+        let item = backend.convert_record(record)?;
         budget.charge_record(&item);
         items.push(item);
         if budget.is_spent() {
@@ -64,10 +67,10 @@ fn convert_page(
 
 impl HistoryRead for GetTransaction {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
-        let record = backend.store.find_transaction(&self.id).map_err(convert_storage_error)?;
-        Ok(record
-            .filter(|record| record.block.height <= context.height)
-            .map(|record| backend.convert_record(&record)))
+        let record =
+            backend.store.find_transaction(&self.id).map_err(|error| backend.convert_storage_error(error))?;
+        let record = record.filter(|record| record.block.height <= context.height);
+        record.map(|record| backend.convert_record(&record)).transpose()
     }
 }
 
@@ -77,10 +80,9 @@ impl HistoryRead for GetTransactionByNonce {
         if wallet.is_none_or(|wallet| wallet.nonce <= self.nonce) {
             return Ok(None);
         }
-        let record = backend.store.find_by_nonce(self.wallet, self.nonce).map_err(convert_storage_error)?;
-        Ok(record
-            .filter(|record| record.block.height <= context.height)
-            .map(|record| backend.convert_record(&record)))
+        let lookup = backend.store.find_by_nonce(self.wallet, self.nonce);
+        let record = backend.check_nonce_record((self.wallet, self.nonce), lookup)?;
+        (record.block.height <= context.height).then(|| backend.convert_record(&record)).transpose()
     }
 }
 
@@ -91,9 +93,59 @@ impl HistoryRead for GetHistory {
             is_descending: !self.oldest_first,
             ..build_page_request(context, self.cursor.as_deref(), self.limit)?
         };
-        let account = backend.store.read_state(request.level).get_account(self.account);
-        account.ok_or_else(|| build_not_found_error("account", self.account))?;
-        convert_page(backend, backend.store.list_by_account(self.account, &request))
+        let view = backend.store.read_state(request.level);
+        let (view_height, account) = (view.get_position().height, view.get_account(self.account));
+        drop(view);
+        let account = account.ok_or_else(|| build_not_found_error("account", self.account))?;
+        let page = backend
+            .store
+            .list_by_account(self.account, &request)
+            .map_err(|error| backend.convert_storage_error(error))?;
+        let includes_newest =
+            if self.oldest_first { page.next_cursor.is_none() } else { self.cursor.is_none() };
+        let closing_balance =
+            (includes_newest && *request.heights.end() == view_height).then_some(account.balance);
+        let mut records: Vec<_> = page.records.iter().collect();
+        if request.is_descending {
+            records.reverse();
+        }
+        let events = records.iter().flat_map(|record| record.get_receipt().iter_events());
+        check_postings(self.account, events, closing_balance)
+            .map_err(|cause| backend.report_contradiction(cause))?;
+        convert_page(backend, Ok(page))
+    }
+}
+
+/// Checks that each posting of `account` in `events`, oldest first, starts at the balance that the preceding one left,
+/// and that the last one leaves `closing_balance`. A record that the index lacks breaks this.
+fn check_postings(
+    account: AccountId,
+    events: impl IntoIterator<Item = Event>,
+    closing_balance: Option<u64>,
+) -> Result<(), String> {
+    let mut balance = None;
+    for event in events {
+        let (change, previous_balance) = match event {
+            Event::Fee(change) | Event::Debit(change) => (change, change.balance.checked_add(change.amount)),
+            Event::Credit(change) => (change, change.balance.checked_sub(change.amount)),
+            _ => continue,
+        };
+        if change.account != account {
+            continue;
+        }
+        if let Some(expected) =
+            balance.replace(change.balance).filter(|balance| Some(*balance) != previous_balance)
+        {
+            return Err(format!(
+                "a posting of account {account} starts at {previous_balance:?}, expected {expected}"
+            ));
+        }
+    }
+    match balance.zip(closing_balance) {
+        Some((actual, expected)) if actual != expected => {
+            Err(format!("the history of account {account} ends at balance {actual}, expected {expected}"))
+        }
+        _ => Ok(()),
     }
 }
 
@@ -115,22 +167,35 @@ impl HistoryRead for FindTransactions {
     }
 }
 
+impl HistoryRead for GetGenesisBalance {
+    fn read_chain(&self, backend: &Backend, _: Context) -> RpcResult<Self::Output> {
+        Ok(backend
+            .node
+            .read_genesis_balance(self.account)
+            .map_err(|error| backend.convert_storage_error(error))?
+            .map(Amount))
+    }
+}
+
 impl HistoryRead for GetBlock {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<BlockSummary> {
         let height = self.height.unwrap_or(context.height);
         if !(1..=context.height).contains(&height) {
             return Err(RpcError::from_values(ErrorCode::NotFound, "height", height, "1 to", context.height));
         }
-        let summary = backend.store.read_summary(height).map_err(convert_storage_error)?;
+        let summary =
+            backend.store.read_summary(height).map_err(|error| backend.convert_storage_error(error))?;
         let summary = summary.ok_or_else(|| build_not_found_error("block", height))?;
-        Ok(BlockSummary::new(&summary.header, &summary.result))
+        Ok(BlockSummary::new(&summary.header, &summary.result, backend.get_block_time(height)?))
     }
 }
 
 impl HistoryRead for FindHeight {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
-        let height = backend.store.find_height_by_time(self.timestamp_ms).map_err(convert_storage_error)?;
-        Ok(height.filter(|height| *height <= context.height))
+        backend
+            .block_clock
+            .find_height(&backend.store, self.timestamp_ms, context.height)
+            .map_err(|error| backend.convert_storage_error(error))
     }
 }
 
@@ -145,7 +210,7 @@ impl HistoryRead for GetRawBlocks {
             let stored = match backend.store.read_block(height) {
                 Ok(Some(stored)) => stored,
                 // The next call starts at the unreadable block and reports it.
-                Err(error) if blocks.is_empty() => return Err(convert_storage_error(error)),
+                Err(error) if blocks.is_empty() => return Err(backend.convert_storage_error(error)),
                 _ => break,
             };
             let receipts = if self.omit_receipts {
@@ -166,5 +231,25 @@ impl HistoryRead for GetRawBlocks {
             }
         }
         Ok(blocks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_types::receipt::BalanceChange;
+
+    use super::*;
+
+    #[test]
+    fn missing_posting_is_a_contradiction() {
+        let account = AccountId(7);
+        let [first, second, third] = [
+            Event::Credit(BalanceChange { account, amount: 10, balance: 110 }),
+            Event::Debit(BalanceChange { account, amount: 30, balance: 80 }),
+            Event::Fee(BalanceChange { account, amount: 1, balance: 79 }),
+        ];
+        assert_eq!(check_postings(account, [first, second, third], Some(79)), Ok(()));
+        assert!(check_postings(account, [first, third], None).unwrap_err().contains("expected 110"));
+        assert!(check_postings(account, [first, second], Some(79)).unwrap_err().contains("expected 79"));
     }
 }

@@ -5,18 +5,23 @@
 
 mod admission;
 mod backend;
+mod block_time;
 mod config;
 mod dispatch;
 mod finalized_reads;
+mod freshness;
 mod history;
+mod internal_session;
 mod listener;
 mod node;
 mod outbox;
 mod outcomes;
 mod proofs;
+mod records;
 mod server;
 mod session;
 mod state;
+mod statuses;
 mod stream;
 mod submission;
 mod subscription;
@@ -24,6 +29,7 @@ mod topics;
 mod tracker;
 
 pub use config::RpcConfig;
+pub use internal_session::InternalSession;
 pub use listener::serve_routes;
 pub use node::{Admission, Node, PendingTransaction, Refusal, Unavailable};
-pub use server::RpcServer;
+pub use server::{AnswerObserver, RpcServer};

@@ -9,6 +9,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
+use futures_util::StreamExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -96,7 +97,8 @@ async fn upgrade_to_websocket(
         .max_message_size(MAX_REQUEST_BYTES)
         .max_frame_size(MAX_REQUEST_BYTES);
     upgrade.on_upgrade(|socket| async move {
-        run_session(backend, socket).await;
+        let (writer, reader) = socket.split();
+        run_session(backend, reader, writer).await;
         drop(permit);
     })
 }
@@ -117,7 +119,10 @@ async fn answer_post(State(backend): State<Arc<Backend>>, headers: HeaderMap, bo
         Err(error) => (StatusCode::PAYLOAD_TOO_LARGE, Some(Responder::UNKNOWN.encode_error(&backend, error))),
     };
     match response {
-        Some(json) => (status, [(header::CONTENT_TYPE, "application/json")], json).into_response(),
+        Some(json) => {
+            backend.observe_answer(&json);
+            (status, [(header::CONTENT_TYPE, "application/json")], json).into_response()
+        }
         None => StatusCode::NO_CONTENT.into_response(),
     }
 }

@@ -22,7 +22,10 @@ pub trait Node: Send + Sync + 'static {
     /// Proves `account` in the state after the last executed block, or returns `None` if it does not exist there.
     fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>>;
 
-    /// Fails while the chain store may be far behind the network. A halted validator still answers reads.
+    /// Reads the balance of `account` in the genesis state, or `None` if it is not in it. This may read the disk.
+    fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>>;
+
+    /// Fails while the validator is halted, or known to be far behind the network.
     /// The server calls this for every read, so it must be cheap.
     fn check_readable(&self) -> Result<(), Unavailable>;
 

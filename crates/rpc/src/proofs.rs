@@ -12,7 +12,7 @@ use mesa_types::merkle::MerklePath;
 use mesa_types::state::AccountProof;
 use mesa_types::{BlockResult, Hash};
 
-use crate::backend::{Backend, RpcResult, build_not_found_error, convert_storage_error};
+use crate::backend::{Backend, RpcResult, build_not_found_error};
 use crate::history::HistoryRead;
 
 /// A proven block that is not among this many newly confirmed blocks counts as abandoned.
@@ -23,12 +23,19 @@ fn prove_result(backend: &Backend, height: u64, commitment: Commitment) -> RpcRe
     let build_error = || {
         RpcError::new(ErrorCode::HistoryUnavailable, format!("no stored confirmation covers height {height}"))
     };
-    let header =
-        backend.store.read_summary(height).map_err(convert_storage_error)?.ok_or_else(build_error)?.header;
+    let header = backend
+        .store
+        .read_summary(height)
+        .map_err(|error| backend.convert_storage_error(error))?
+        .ok_or_else(build_error)?
+        .header;
     let mut results: Vec<BlockResult> = Vec::new();
     loop {
         let next_height = height + results.len() as u64;
-        let proof = backend.store.read_confirmation_proof(next_height).map_err(convert_storage_error)?;
+        let proof = backend
+            .store
+            .read_confirmation_proof(next_height)
+            .map_err(|error| backend.convert_storage_error(error))?;
         // A confirmation can finalize its root before the block that it names is in the store.
         let is_last_attempt = proof.is_none();
         let (descendants, confirmation) = match proof {
@@ -58,12 +65,13 @@ impl HistoryRead for GetReceiptProof {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<ReceiptProofInfo> {
         let build_error =
             || build_not_found_error(&format!("a {} receipt of transaction", context.commitment), self.id);
-        let record = backend.store.find_transaction(&self.id).map_err(convert_storage_error)?;
+        let record =
+            backend.store.find_transaction(&self.id).map_err(|error| backend.convert_storage_error(error))?;
         let record = record.filter(|record| record.block.height <= context.height).ok_or_else(build_error)?;
         let block = backend
             .store
             .read_block(record.block.height)
-            .map_err(convert_storage_error)?
+            .map_err(|error| backend.convert_storage_error(error))?
             .ok_or_else(build_error)?;
         let leaves = block.receipts.iter().map(|receipt| Hash::digest(&[receipt.as_bytes()])).collect();
         Ok(ReceiptProofInfo {

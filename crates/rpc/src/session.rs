@@ -3,10 +3,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use axum::extract::ws::{Message as Frame, Utf8Bytes, WebSocket};
+use axum::extract::ws::{Message as Frame, Utf8Bytes};
 use bytes::Bytes;
-use futures_util::stream::{SplitSink, SplitStream};
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{Sink, SinkExt, Stream, StreamExt};
 use mesa_api::limits::{MAX_CONNECTION_SUBSCRIPTIONS, MAX_REQUEST_BYTES};
 use mesa_api::methods::{StreamTransactions, Subscribe, Unsubscribe};
 use mesa_api::{Commitment, ErrorCode, Method, Response, RpcError, ServerMessage, Termination};
@@ -14,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
-use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult, check_limit};
+use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult, build_suspension_error, check_limit};
 use crate::dispatch::{Call, Message, Responder, handle_message, prepare_finalized_read};
 use crate::finalized_reads::FinalizedReads;
 use crate::outbox::Outbox;
@@ -35,8 +34,17 @@ struct Session {
     stream: Option<Arc<TransactionStream>>,
 }
 
-pub(crate) async fn run_session(backend: Arc<Backend>, socket: WebSocket) {
-    let (mut writer, reader) = socket.split();
+pub(crate) trait FrameReader: Stream<Item = Result<Frame, axum::Error>> + Unpin {}
+
+impl<T: Stream<Item = Result<Frame, axum::Error>> + Unpin> FrameReader for T {}
+
+pub(crate) async fn run_session(
+    backend: Arc<Backend>,
+    reader: impl FrameReader,
+    mut writer: impl Sink<Frame> + Unpin,
+) {
+    // A session that starts later may still call `getStatus`.
+    let was_suspended = backend.suspension.initialized();
     let outbox = Arc::new(Outbox::new(backend.response_budget.clone()));
     let finalized_reads = Arc::new(FinalizedReads::default());
     let session = Session {
@@ -51,6 +59,7 @@ pub(crate) async fn run_session(backend: Arc<Backend>, socket: WebSocket) {
     let error = tokio::select! {
         // `answer_reads` must be polled after `read_requests`, which queues reads without a wake-up.
         biased;
+        reason = backend.suspension.wait(), if !was_suspended => Some(build_suspension_error(reason)),
         error = session.read_requests(reader) => error,
         never = finalized_reads.answer_reads(&backend, &outbox) => never,
         error = write_outbox(&backend, &outbox, &mut writer) => error,
@@ -77,13 +86,17 @@ fn to_frame(json: Bytes) -> Frame {
 async fn write_outbox(
     backend: &Backend,
     outbox: &Outbox,
-    writer: &mut SplitSink<WebSocket, Frame>,
+    writer: &mut (impl Sink<Frame> + Unpin),
 ) -> Option<RpcError> {
     let write_timeout = backend.config.write_timeout;
     loop {
         let messages = outbox.take_messages().await;
         let mut frames = futures_util::stream::iter(
-            messages.into_iter().filter(|json| !json.is_empty()).map(|json| Ok(to_frame(json))),
+            messages
+                .into_iter()
+                .filter(|json| !json.is_empty())
+                .inspect(|json| backend.observe_answer(json))
+                .map(|json| Ok(to_frame(json))),
         );
         match timeout(write_timeout, writer.send_all(&mut frames)).await {
             Ok(result) => result.ok()?,
@@ -100,7 +113,7 @@ fn build_slow_consumer_error(cause: &str) -> RpcError {
 
 impl Session {
     /// Returns when the client closes the socket, or with the error for an unreadable frame.
-    async fn read_requests(mut self, mut reader: SplitStream<WebSocket>) -> Option<RpcError> {
+    async fn read_requests(mut self, mut reader: impl FrameReader) -> Option<RpcError> {
         loop {
             self.outbox.wait_for_capacity().await;
             match reader.next().await? {
@@ -178,6 +191,7 @@ impl Session {
     }
 
     fn stream_transactions(&mut self, call: &Call<'_>, permit: OwnedSemaphorePermit) -> RpcResult<()> {
+        self.backend.check_suspension()?;
         let stream =
             self.stream.get_or_insert_with(|| TransactionStream::start(&self.backend, self.outbox.clone()));
         stream.submit_batch(&self.backend, call.parse_params()?, permit)?;

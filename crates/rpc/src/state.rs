@@ -7,7 +7,7 @@ use mesa_api::methods::{
 };
 use mesa_api::{
     AccountInfo, AssetInfo, Book, Commitment, ErrorCode, GenesisInfo, HoldInfo, MarketInfo, OrderInfo, Page,
-    PriceLevel, ReadMethod, Response, RpcError, SeatInfo, Status, WalletInfo,
+    PriceLevel, ReadMethod, Readiness, Response, RpcError, SeatInfo, Status, WalletInfo,
 };
 use mesa_storage::{ReadLevel, StateView};
 use mesa_types::{AssetId, MarketId, PublicKey};
@@ -65,13 +65,17 @@ pub(crate) fn read_book(view: &StateView<'_>, market: MarketId, depth: usize) ->
 pub(crate) fn get_status(backend: &Backend) -> Response<Status> {
     let (finalized, context) =
         (backend.get_context(Commitment::Finalized), backend.get_context(Commitment::Confirmed));
+    let mut node = backend.node.get_status();
+    if let Err(error) = backend.check_suspension() {
+        (node.readiness, node.halt_reason) = (Readiness::Halted, Some(error.message));
+    }
     let value = Status {
         chain_id: backend.chain_id,
         confirmed_slot: context.slot,
         confirmed_height: context.height,
         finalized_slot: finalized.slot,
         finalized_height: finalized.height,
-        node: backend.node.get_status(),
+        node,
     };
     Response { context, value }
 }

@@ -7,7 +7,7 @@ use mesa_api::methods::StreamTransactions;
 use mesa_api::{
     BlockOutcomes, Commitment, Refusals, ServerMessage, SubmitResult, TransactionStatus, Watermark,
 };
-use mesa_types::ExecutedBlock;
+use mesa_types::{Code, ExecutedBlock, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -71,7 +71,7 @@ impl TransactionStream {
         let tip = backend.get_context(Commitment::Confirmed);
         let mut blocks = BTreeMap::new();
         let mut refusal_groups: Vec<Refusals> = Vec::new();
-        for (sequence, SubmitResult { status, .. }) in settled {
+        for (sequence, SubmitResult { id, status }) in settled {
             let (slot, height) = match &status {
                 TransactionStatus::Executed(record) => (record.slot, record.height),
                 _ => (tip.slot, tip.height),
@@ -83,14 +83,19 @@ impl TransactionStream {
                 }
                 continue;
             }
+            let id = id.expect("only a refused transaction can be malformed");
             let outcomes =
                 blocks.entry(height).or_insert_with(|| BlockOutcomes { slot, height, ..Default::default() });
             match status {
-                TransactionStatus::Executed(record) => {
-                    push_executed(outcomes, sequence, record.receipt.code as u16, record.entry_index)
-                }
-                TransactionStatus::Superseded => outcomes.superseded.push(sequence),
-                TransactionStatus::Expired => outcomes.expired.push(sequence),
+                TransactionStatus::Executed(record) => push_executed(
+                    outcomes,
+                    sequence,
+                    record.receipt.id,
+                    record.receipt.code,
+                    record.entry_index,
+                ),
+                TransactionStatus::Superseded => push_superseded(outcomes, sequence, id),
+                TransactionStatus::Expired => push_expired(outcomes, sequence, id),
                 _ => unreachable!("the tracker watches every transaction that is neither refused nor ended"),
             }
         }
@@ -112,10 +117,27 @@ impl TransactionStream {
     }
 }
 
-fn push_executed(outcomes: &mut BlockOutcomes, sequence: u64, code: u16, entry_index: u32) {
+fn push_executed(
+    outcomes: &mut BlockOutcomes,
+    sequence: u64,
+    id: TransactionId,
+    code: Code,
+    entry_index: u32,
+) {
     outcomes.sequences.push(sequence);
-    outcomes.codes.push(code);
+    outcomes.codes.push(code as u16);
     outcomes.entry_indexes.push(entry_index);
+    outcomes.ids.push(id.into());
+}
+
+fn push_superseded(outcomes: &mut BlockOutcomes, sequence: u64, id: TransactionId) {
+    outcomes.superseded.push(sequence);
+    outcomes.superseded_ids.push(id.into());
+}
+
+fn push_expired(outcomes: &mut BlockOutcomes, sequence: u64, id: TransactionId) {
+    outcomes.expired.push(sequence);
+    outcomes.expired_ids.push(id.into());
 }
 
 impl OutcomeSink for TransactionStream {
@@ -126,10 +148,10 @@ impl OutcomeSink for TransactionStream {
             match ending {
                 Ending::Executed { entry_index, .. } => {
                     let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
-                    push_executed(&mut outcomes, sequence, receipt.get_code() as u16, entry_index);
+                    push_executed(&mut outcomes, sequence, receipt.get_id(), receipt.get_code(), entry_index);
                 }
-                Ending::Superseded => outcomes.superseded.push(sequence),
-                Ending::Expired => outcomes.expired.push(sequence),
+                Ending::Superseded(id) => push_superseded(&mut outcomes, sequence, id),
+                Ending::Expired(id) => push_expired(&mut outcomes, sequence, id),
             }
         }
         self.report_outcomes(outcomes);

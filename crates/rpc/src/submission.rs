@@ -15,7 +15,8 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::admission::OVERLOADED;
 use crate::backend::{Backend, RpcResult, check_limit, to_context, to_level};
-use crate::outcomes::{EventBudget, RecordPosition, SettledSubmission};
+use crate::outcomes::SettledSubmission;
+use crate::records::EventBudget;
 use crate::tracker::{Ending, OutcomeSink, OutcomeTarget};
 
 pub(crate) fn unwrap_transactions(transactions: Vec<Base64>) -> RpcResult<Vec<Bytes>> {
@@ -29,6 +30,7 @@ async fn admit_transactions(
     transactions: Vec<Bytes>,
     sink: Option<OutcomeTarget>,
 ) -> RpcResult<Vec<SettledSubmission>> {
+    backend.check_suspension()?;
     let (sender, receiver) = oneshot::channel();
     if sink.is_none() || backend.tracker.has_capacity(0) {
         let job_backend = backend.clone();
@@ -68,8 +70,8 @@ impl OutcomeSink for Waiter {
                 Ending::Executed { entry_index, entry } => {
                     BlockEnding::Executed { entry_index, entry: block.block.get_payload().slice_ref(entry) }
                 }
-                Ending::Superseded => BlockEnding::Other(TransactionStatus::Superseded),
-                Ending::Expired => BlockEnding::Other(TransactionStatus::Expired),
+                Ending::Superseded(_) => BlockEnding::Other(TransactionStatus::Superseded),
+                Ending::Expired(_) => BlockEnding::Other(TransactionStatus::Expired),
             };
             // The call may have timed out.
             self.0.send((sequence, block.clone(), ending)).ok();
@@ -78,14 +80,23 @@ impl OutcomeSink for Waiter {
 }
 
 impl BlockEnding {
-    fn into_status(self, block: &ExecutedBlock, budget: &mut EventBudget) -> TransactionStatus {
+    fn into_status(
+        self,
+        backend: &Backend,
+        block: &ExecutedBlock,
+        budget: &mut EventBudget,
+    ) -> TransactionStatus {
         let (entry_index, entry) = match self {
             Self::Executed { entry_index, entry } => (entry_index, entry),
             Self::Other(status) => return status,
         };
         let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
-        let position = RecordPosition::new(block.block.get_header(), Commitment::Confirmed);
-        budget.admit_record(|| position.build_record(entry_index, &entry, receipt))
+        let header = block.block.get_header();
+        let status = budget.admit_record(|| {
+            let position = backend.locate_block(header.slot, header.height, Commitment::Confirmed)?;
+            Ok(position.build_record(entry_index, &entry, receipt))
+        });
+        status.unwrap_or_else(|error| TransactionStatus::Refused { error })
     }
 }
 
@@ -113,7 +124,7 @@ pub(crate) async fn submit_and_wait(
         let mut budget = EventBudget::new();
         for _ in 0..watched_count {
             let (sequence, block, ending) = endings.recv().await.expect("`waiter` holds the sender");
-            statuses[sequence as usize] = Some(ending.into_status(&block, &mut budget));
+            statuses[sequence as usize] = Some(ending.into_status(backend, &block, &mut budget));
         }
         // The store is ahead of the notifications, so a confirmed status needs no further wait.
         if commitment == Commitment::Finalized {

@@ -8,9 +8,7 @@ use mesa_api::methods::Subscribe;
 use mesa_api::{Context, Notification, Response, ServerMessage, Termination, Topic, Update};
 use tokio::time::Instant;
 
-use crate::backend::{
-    Backend, RpcResult, build_not_found_error, check_limit, convert_storage_error, to_context, to_level,
-};
+use crate::backend::{Backend, RpcResult, build_not_found_error, check_limit, to_context, to_level};
 use crate::outbox::Outbox;
 use crate::state::read_book;
 use crate::topics::IndexedBlock;
@@ -28,7 +26,11 @@ pub(crate) struct Subscription {
 impl Subscription {
     /// Validates `request` and fixes the starting point.
     pub async fn prepare(backend: &Arc<Backend>, request: Subscribe) -> RpcResult<Self> {
+        backend.check_suspension()?;
         backend.node.check_readable()?;
+        if backend.get_staleness().is_some() {
+            backend.wait_for_barrier().await?;
+        }
         let commitment = request.commitment;
         let level = to_level(commitment);
         match request.topic {
@@ -86,14 +88,17 @@ impl Subscription {
             backend.wait_for_tip(commitment, |tip| tip.height > height).await;
             height += 1;
             let (slot, update) = match backend.block_cache.get_recent_block(&backend.store, height) {
-                Some(block) => (block.get_header().slot, block.build_update(&topic, commitment)),
+                Some(block) => (block.get_header().slot, block.build_update(backend, &topic, commitment)?),
                 None => {
                     let topic = topic.clone();
                     let read_update = move |backend: &Backend| {
-                        let stored = backend.store.read_block(height).map_err(convert_storage_error)?;
+                        let stored = backend
+                            .store
+                            .read_block(height)
+                            .map_err(|error| backend.convert_storage_error(error))?;
                         let block =
                             IndexedBlock::from(stored.ok_or_else(|| build_not_found_error("block", height))?);
-                        Ok((block.get_header().slot, block.build_update(&topic, commitment)))
+                        Ok((block.get_header().slot, block.build_update(backend, &topic, commitment)?))
                     };
                     backend.run_blocking(read_update).await?
                 }

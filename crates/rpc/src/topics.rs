@@ -11,7 +11,7 @@ use mesa_types::{
 };
 use parking_lot::Mutex;
 
-use crate::outcomes::RecordPosition;
+use crate::backend::{Backend, RpcResult};
 
 /// Covers the distance from the confirmed tip to the finalized one.
 const CACHED_BLOCK_COUNT: usize = 64;
@@ -76,28 +76,41 @@ impl IndexedBlock {
     }
 
     /// Returns the block's update for `topic`, or `None` if the block does not concern it.
-    pub fn build_update(&self, topic: &Topic, commitment: Commitment) -> Option<Update> {
+    pub fn build_update(
+        &self,
+        backend: &Backend,
+        topic: &Topic,
+        commitment: Commitment,
+    ) -> RpcResult<Option<Update>> {
         let select_trades = |is_selected: &dyn Fn(&Trade) -> bool| {
             let trades = self.trades.get_or_init(|| self.collect_trades());
             let trades: Vec<_> = trades.iter().copied().filter(is_selected).collect();
             (!trades.is_empty()).then_some(Update::Trades { trades })
         };
-        match topic {
+        let (header, result) = (self.get_header(), self.get_parts().2);
+        Ok(match topic {
             Topic::Slots => Some(Update::Slot),
-            Topic::Blocks => Some(Update::Block(BlockSummary::new(self.get_header(), self.get_parts().2))),
-            Topic::Accounts { accounts } => self.select_transactions(accounts, commitment),
+            Topic::Blocks => {
+                Some(Update::Block(BlockSummary::new(header, result, backend.get_block_time(header.height)?)))
+            }
+            Topic::Accounts { accounts } => self.select_transactions(backend, accounts, commitment)?,
             Topic::Book { market } => {
-                let changes = self.level_changes.get_or_init(|| self.collect_level_changes()).get(market)?;
-                Some(Update::BookDelta { changes: changes.clone() })
+                let changes = self.level_changes.get_or_init(|| self.collect_level_changes()).get(market);
+                changes.map(|changes| Update::BookDelta { changes: changes.clone() })
             }
             Topic::Trades { market } => select_trades(&|trade| trade.market == *market),
             Topic::Fills { wallet } => {
                 select_trades(&|trade| [trade.maker_wallet, trade.taker_wallet].contains(wallet))
             }
-        }
+        })
     }
 
-    fn select_transactions(&self, accounts: &[AccountId], commitment: Commitment) -> Option<Update> {
+    fn select_transactions(
+        &self,
+        backend: &Backend,
+        accounts: &[AccountId],
+        commitment: Commitment,
+    ) -> RpcResult<Option<Update>> {
         let (block, receipts, _) = self.get_parts();
         let pairs = self.account_receipts.get_or_init(|| {
             let mut pairs = Vec::new();
@@ -115,7 +128,11 @@ impl IndexedBlock {
         }
         indexes.sort_unstable();
         indexes.dedup();
-        let position = RecordPosition::new(block.get_header(), commitment);
+        if indexes.is_empty() {
+            return Ok(None);
+        }
+        let position =
+            backend.locate_block(block.get_header().slot, block.get_header().height, commitment)?;
         let (mut entries, mut next_index) = (block.iter_entries(), 0);
         let transactions = indexes.into_iter().map(|index| {
             // The block receipt has no entry.
@@ -127,8 +144,7 @@ impl IndexedBlock {
                 receipts.get(index as usize).expect("the index is a receipt's"),
             )
         });
-        let transactions: Vec<_> = transactions.collect();
-        (!transactions.is_empty()).then_some(Update::Transactions { transactions })
+        Ok(Some(Update::Transactions { transactions: transactions.collect() }))
     }
 
     fn collect_trades(&self) -> Vec<Trade> {

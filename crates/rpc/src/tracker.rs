@@ -21,8 +21,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub(crate) enum Ending<'a> {
     Executed { entry_index: u32, entry: &'a [u8] },
-    Superseded,
-    Expired,
+    Superseded(TransactionId),
+    Expired(TransactionId),
 }
 
 /// Receives the outcomes of watched transactions. The methods must not block.
@@ -107,7 +107,7 @@ impl Table {
                     let ending = if is_executed {
                         Ending::Executed { entry_index, entry }
                     } else {
-                        Ending::Superseded
+                        Ending::Superseded(watcher.id)
                     };
                     deliveries.push_ending(watcher, ending);
                     self.watcher_count -= 1;
@@ -128,7 +128,7 @@ impl Table {
         self.watchers.retain(|_, watchers| {
             watchers.retain(|watcher| {
                 if watcher.expiry_slot <= slot {
-                    deliveries.push_ending(watcher, Ending::Expired);
+                    deliveries.push_ending(watcher, Ending::Expired(watcher.id));
                 }
                 watcher.expiry_slot > slot && watcher.sink.strong_count() > 0
             });

@@ -13,6 +13,9 @@ use parking_lot::RwLock;
 /// The number of latest vetoes that the status lists.
 const MAX_LISTED_VETOES: usize = 512;
 
+/// Twice the distance from a confirmed block to its root.
+const MAX_HALTED_LAG_SLOTS: u64 = 64;
+
 struct Snapshot {
     status: Status,
     update_time: Instant,
@@ -87,6 +90,19 @@ impl Health {
             Readiness::CatchingUp
         } else {
             Readiness::Ready
+        }
+    }
+
+    /// Fails if the validator is halted while the network has finalized later blocks, so no read barrier can pass.
+    pub fn check_barrier_reachable(&self) -> Result<(), Unavailable> {
+        let status = &self.0.read().status;
+        match &status.halt {
+            Some(reason)
+                if status.network_confirmed_slot.0 > status.confirmed_slot.0 + MAX_HALTED_LAG_SLOTS =>
+            {
+                Err(Unavailable::Halted { reason: reason.to_string() })
+            }
+            _ => Ok(()),
         }
     }
 

@@ -1,14 +1,15 @@
 //! The validator as the RPC server sees it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use mesa_api::{NodeStatus, Readiness};
-use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, Unavailable};
-use mesa_storage::{ChainStore, ReadLevel};
+use mesa_api::NodeStatus;
+use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, RpcConfig, Unavailable};
+use mesa_storage::{ChainStore, ReadLevel, Snapshot};
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, ChainId, Slot, TransactionId, ValidatorId};
+use mesa_types::{AccountId, ChainId, Genesis, Slot, TransactionId, ValidatorId};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::admission::{OVERLOADED, admit_transactions};
@@ -20,11 +21,23 @@ use crate::routing::Router;
 
 /// Proofs share the guard's queue with blocks, so only this many may wait in it.
 pub(crate) const MAX_QUEUED_PROOFS: usize = 256;
+/// A validator is stale after this many window timeouts without a confirmed block.
+const STALL_WINDOW_TIMEOUTS: u32 = 10;
+
+pub(crate) fn build_rpc_config(config: &crate::Config, genesis: &Genesis) -> RpcConfig {
+    RpcConfig {
+        submission_threads: config.tuning.get_core_count().div_ceil(4),
+        read_timeout: mesa_api::limits::compute_read_timeout(genesis.slot_duration_ms),
+        stall_timeout: Duration::from_millis(genesis.window_timeout_ms) * STALL_WINDOW_TIMEOUTS,
+        ..RpcConfig::default()
+    }
+}
 
 pub(crate) struct ValidatorNode {
     pub chain_id: ChainId,
     pub validator: ValidatorId,
     pub store: Arc<ChainStore>,
+    pub genesis_snapshot_path: std::path::PathBuf,
     pub mempool: MempoolHandle,
     pub execution: Execution,
     pub health: Arc<Health>,
@@ -57,7 +70,10 @@ impl Node for ValidatorNode {
     }
 
     fn wait_for_read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
-        Box::pin(self.read_barriers.wait_for_barrier())
+        Box::pin(async {
+            self.health.check_barrier_reachable()?;
+            self.read_barriers.wait_for_barrier().await
+        })
     }
 
     fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
@@ -71,11 +87,13 @@ impl Node for ValidatorNode {
         })
     }
 
+    fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>> {
+        let record = Snapshot::read_account(&self.genesis_snapshot_path, self.chain_id, account)?;
+        Ok(record.map(|record| record.balance))
+    }
+
     fn check_readable(&self) -> Result<(), Unavailable> {
-        match self.health.get_readiness(self.get_confirmed_slot()) {
-            Readiness::CatchingUp => Err(Unavailable::CatchingUp),
-            Readiness::Ready | Readiness::Halted => Ok(()),
-        }
+        self.health.check_writable(self.get_confirmed_slot())
     }
 
     fn get_status(&self) -> NodeStatus {

@@ -9,7 +9,7 @@ use mesa_consensus::{CommitteeAuthenticator, Core, Protocol};
 use mesa_mempool::Mempool;
 use mesa_overlay::CachingAuthenticator;
 use mesa_replica::{Replica, Topology, build_core_config};
-use mesa_rpc::{RpcConfig, RpcServer};
+use mesa_rpc::RpcServer;
 use mesa_storage::{DataDirectory, ReadLevel};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
@@ -24,7 +24,7 @@ use crate::inbox::Inbox;
 use crate::mempool_service::{MempoolHandle, MempoolService, read_wallet_table};
 use crate::metrics::Metrics;
 use crate::monitoring::Monitor;
-use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode};
+use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode, build_rpc_config};
 use crate::read_barrier::ReadBarriers;
 use crate::receipt_exchange::{ReceiptHandle, ReceiptService};
 use crate::restore::{RestoredState, restore_state};
@@ -84,9 +84,10 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         inbox: inbox.clone(),
         router: router.clone(),
         read_barriers: Arc::new(ReadBarriers::new(inbox.clone(), metrics.clone())),
+        genesis_snapshot_path: config.genesis_snapshot_file.clone(),
         proof_permits: Arc::new(Semaphore::new(MAX_QUEUED_PROOFS)),
     });
-    let rpc_config = build_rpc_config(core_count, slot_duration);
+    let rpc_config = build_rpc_config(config, &identity.genesis);
     let server = RpcServer::new(rpc_config, identity.genesis.clone(), store.clone(), node.clone());
     let monitor = Monitor::new(
         node.clone(),
@@ -173,11 +174,6 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     // The caller exits the process; joining threads that may wait for the failed one would block that.
     std::mem::forget((runtime, transport, directory));
     Err(error)
-}
-
-fn build_rpc_config(core_count: usize, slot_duration: Duration) -> RpcConfig {
-    let read_timeout = mesa_api::limits::compute_read_timeout(slot_duration.as_millis() as u64);
-    RpcConfig { submission_threads: core_count.div_ceil(4), read_timeout, ..RpcConfig::default() }
 }
 
 /// Starts the RPC server and monitoring.

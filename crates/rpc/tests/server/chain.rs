@@ -37,7 +37,7 @@ pub struct Controls {
     pub abandoned_entries: Option<Vec<Bytes>>,
     /// The next mempool lookup first confirms a block with these entries.
     pub entries_during_lookup: Option<Vec<Bytes>>,
-    pub is_catching_up: bool,
+    pub unavailable: Option<Unavailable>,
 }
 
 pub struct TestChain {
@@ -48,6 +48,7 @@ pub struct TestChain {
     pub pending: Mutex<BTreeMap<(WalletId, u64), (Admission, Bytes)>>,
     pub servers: Mutex<Vec<RpcServer>>,
     executor: Mutex<Executor>,
+    genesis_account_count: u32,
     committee: Committee,
     _directory: tempfile::TempDir,
 }
@@ -104,7 +105,13 @@ fn derive_validator_keys() -> ValidatorKeys {
 
 impl TestChain {
     pub fn new(name: &str, wallet_count: u32) -> Arc<Self> {
-        let tables = build_tables(wallet_count);
+        Self::with_first_nonce(name, wallet_count, 0)
+    }
+
+    /// No history exists for the nonces below `first_nonce`, as if the index had lost them.
+    pub fn with_first_nonce(name: &str, wallet_count: u32, first_nonce: u64) -> Arc<Self> {
+        let mut tables = build_tables(wallet_count);
+        tables.wallets.iter_mut().for_each(|wallet| wallet.nonce = first_nonce);
         let genesis = Genesis {
             version: 1,
             name: name.into(),
@@ -139,6 +146,7 @@ impl TestChain {
             pending: Mutex::default(),
             servers: Mutex::default(),
             executor: executor.into(),
+            genesis_account_count: 2 * wallet_count,
             _directory: temporary_directory,
         })
     }
@@ -322,8 +330,12 @@ impl Node for TestChain {
         Box::pin(async { Ok(proof) })
     }
 
+    fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>> {
+        Ok((account.0 < self.genesis_account_count).then_some(INITIAL_BALANCE))
+    }
+
     fn check_readable(&self) -> Result<(), Unavailable> {
-        if self.controls.lock().is_catching_up { Err(Unavailable::CatchingUp) } else { Ok(()) }
+        self.controls.lock().unavailable.clone().map_or(Ok(()), Err)
     }
 
     fn get_status(&self) -> NodeStatus {

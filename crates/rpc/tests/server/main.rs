@@ -2,8 +2,10 @@
 
 mod chain;
 mod clients;
+mod contradictions;
 mod protocol;
 mod reads;
+mod staleness;
 mod submissions;
 mod subscriptions;
 mod support;

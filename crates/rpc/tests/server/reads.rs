@@ -92,7 +92,7 @@ async fn unavailable_quorum_or_slot_is_an_error_and_never_a_stale_answer() {
     assert_eq!(read_error(ReadOptions::FINALIZED).await, Some(ErrorCode::QuorumUnavailable));
     assert_eq!(read_error(ReadOptions::FINALIZED.with_min_slot(Slot(3))).await, None);
     assert_eq!(read_error(ReadOptions::FINALIZED.with_min_slot(Slot(4))).await, Some(ErrorCode::Timeout));
-    fixture.chain.controls.lock().is_catching_up = true;
+    fixture.chain.controls.lock().unavailable = Some(mesa_rpc::Unavailable::CatchingUp);
     assert_eq!(read_error(ReadOptions::CONFIRMED).await, Some(ErrorCode::CatchingUp));
 }
 

@@ -184,6 +184,11 @@ async fn stream_reports_each_ending_and_then_finality() {
         batch[2].clone(),
     ]);
     fixture.confirm_empty_blocks(ROOT_DEPTH);
+    let get_ids = |indexes: std::ops::Range<usize>| {
+        Vec::<mesa_api::IdPrefix>::from_iter(
+            batch[indexes].iter().map(|bytes| fixture.compute_key(bytes).id.into()),
+        )
+    };
     let expected = BlockOutcomes {
         slot: Slot(7),
         height: 2,
@@ -192,6 +197,9 @@ async fn stream_reports_each_ending_and_then_finality() {
         entry_indexes: vec![1, 2, 3],
         superseded: vec![14],
         expired: vec![13],
+        ids: get_ids(0..3),
+        superseded_ids: get_ids(4..5),
+        expired_ids: get_ids(3..4),
     };
     assert_eq!(receive_event(&mut receiver).await, StreamEvent::Outcomes(expected));
     for height in [1, 2] {
@@ -202,7 +210,7 @@ async fn stream_reports_each_ending_and_then_finality() {
 
     sender.send_transactions(20, &batch[..1]).await.unwrap();
     assert!(
-        matches!(receive_event(&mut receiver).await, StreamEvent::Outcomes(outcomes) if outcomes.height == 2 && outcomes.sequences == [20])
+        matches!(receive_event(&mut receiver).await, StreamEvent::Outcomes(outcomes) if outcomes.height == 2 && outcomes.sequences == [20] && outcomes.ids == get_ids(0..1))
     );
     assert!(
         matches!(receive_event(&mut receiver).await, StreamEvent::Finalized(watermark) if watermark.height == 2)

@@ -23,7 +23,12 @@ pub struct Fixture {
 }
 
 pub fn build_config() -> RpcConfig {
-    RpcConfig { read_timeout: TEST_TIMEOUT, write_timeout: TEST_TIMEOUT, ..RpcConfig::default() }
+    RpcConfig {
+        read_timeout: TEST_TIMEOUT,
+        write_timeout: TEST_TIMEOUT,
+        stall_timeout: 10 * TEST_TIMEOUT,
+        ..RpcConfig::default()
+    }
 }
 
 pub fn build_options() -> ClientOptions {
@@ -81,10 +86,24 @@ impl Fixture {
     }
 
     pub async fn start_with(config: RpcConfig) -> Self {
-        let chain = TestChain::new("test", 4);
+        Self::start_on(TestChain::new("test", 4), config).await
+    }
+
+    pub async fn start_on(chain: Arc<TestChain>, config: RpcConfig) -> Self {
         let server = chain.start_server(config);
         let connection = Connection::connect(&server.address).await.unwrap().with_timeout(TEST_TIMEOUT);
         Self { chain, server, connection }
+    }
+
+    pub fn get_server(&self) -> mesa_rpc::RpcServer {
+        self.chain.servers.lock()[0].clone()
+    }
+
+    /// Returns the JSON-RPC response to one call.
+    pub async fn call_json(&self, method: &str, params: serde_json::Value) -> serde_json::Value {
+        let request = serde_json::json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
+        let response = self.get_server().handle_message(request.to_string().as_bytes()).await;
+        serde_json::from_slice(&response.unwrap()).unwrap()
     }
 
     pub async fn connect_client(&self) -> Client {

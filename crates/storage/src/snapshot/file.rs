@@ -4,8 +4,8 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::Pod;
-use mesa_types::state::{Global, Market, MarketTables, StateTables};
-use mesa_types::{BlockId, BlockResult, ChainId, Genesis, Hash, Slot};
+use mesa_types::state::{Account, Global, Market, MarketTables, StateTables, Wallet};
+use mesa_types::{AccountId, BlockId, BlockResult, ChainId, Genesis, Hash, Slot};
 
 use crate::error::{Result, StorageError};
 use crate::files::{NamedFile, check_version, encode};
@@ -98,6 +98,26 @@ impl Snapshot {
             return Err(StorageError::from_corruption(path, reason));
         }
         Ok(Self { header, tables })
+    }
+
+    /// Reads only `account` from the snapshot of `chain_id` at `path`.
+    pub fn read_account(path: &Path, chain_id: ChainId, account: AccountId) -> Result<Option<Account>> {
+        let mut reader = SnapshotReader::open(path)?;
+        let actual = reader.read_header()?.chain_id;
+        if actual != chain_id {
+            return Err(StorageError::from_corruption(
+                path,
+                format!("its chain is {actual}, expected {chain_id}"),
+            ));
+        }
+        reader.offset += size_of::<Global>() as u64;
+        let wallet_count = reader.read_records::<u32>(1)?[0];
+        reader.offset += u64::from(wallet_count) * size_of::<Wallet>() as u64;
+        if account.0 >= reader.read_records::<u32>(1)?[0] {
+            return Ok(None);
+        }
+        reader.offset += u64::from(account.0) * size_of::<Account>() as u64;
+        Ok(reader.read_records(1)?.pop())
     }
 
     /// Replaces the file at `path`, atomically and durably.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use mesa_api::Readiness;
 use mesa_consensus::RecoveryPhase;
+use mesa_rpc::RpcServer;
 use mesa_types::{Genesis, Slot};
 use parking_lot::Mutex;
 use sd_notify::NotifyState;
@@ -25,11 +26,19 @@ pub(super) enum State {
     Ready,
     Stalled,
     Halted,
+    Suspended,
 }
 
 impl State {
-    pub const ALL: [Self; 6] =
-        [Self::Starting, Self::Recovering, Self::CatchingUp, Self::Ready, Self::Stalled, Self::Halted];
+    pub const ALL: [Self; 7] = [
+        Self::Starting,
+        Self::Recovering,
+        Self::CatchingUp,
+        Self::Ready,
+        Self::Stalled,
+        Self::Halted,
+        Self::Suspended,
+    ];
 
     pub fn get_name(self) -> &'static str {
         match self {
@@ -39,6 +48,7 @@ impl State {
             Self::Ready => "ready",
             Self::Stalled => "stalled",
             Self::Halted => "halted",
+            Self::Suspended => "suspended",
         }
     }
 }
@@ -58,21 +68,26 @@ pub(super) struct Condition {
 
 pub(super) struct ConditionTracker {
     node: Arc<ValidatorNode>,
+    server: RpcServer,
     stall_timeout: Duration,
     /// The confirmed slot, and when it was first observed.
     progress: Mutex<(Slot, Instant)>,
 }
 
 impl ConditionTracker {
-    pub fn new(node: Arc<ValidatorNode>, genesis: &Genesis) -> Self {
+    pub fn new(node: Arc<ValidatorNode>, server: RpcServer, genesis: &Genesis) -> Self {
         Self {
             stall_timeout: Duration::from_millis(genesis.window_timeout_ms) * STALL_TIMEOUT_WINDOW_TIMEOUTS,
             progress: Mutex::new((node.get_confirmed_slot(), Instant::now())),
             node,
+            server,
         }
     }
 
     pub fn get_condition(&self) -> Condition {
+        if let Some(reason) = self.server.get_suspension() {
+            return Condition { state: State::Suspended, reason: reason.into() };
+        }
         let (slot, idle_time) = self.observe_progress();
         let status = self.node.health.get_status();
         let (state, reason) = match (status.halt, status.recovery) {
@@ -136,7 +151,7 @@ fn report_condition(Condition { state, reason }: &Condition) {
     match state {
         // The consensus thread logs halts, because one may be shorter than `POLL_INTERVAL`.
         State::Halted => {}
-        State::Stalled => tracing::warn!(state = name, reason, "state changed"),
+        State::Stalled | State::Suspended => tracing::warn!(state = name, reason, "state changed"),
         _ => tracing::info!(state = name, reason, "state changed"),
     }
     let text = format!("{name}: {reason}").replace('\n', " ");

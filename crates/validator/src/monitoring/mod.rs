@@ -45,7 +45,7 @@ impl Monitor {
         mempool_capacity: usize,
     ) -> Self {
         Self {
-            tracker: ConditionTracker::new(node.clone(), genesis),
+            tracker: ConditionTracker::new(node.clone(), server.clone(), genesis),
             chain_name: genesis.name.clone(),
             validator_count: genesis.validators.len(),
             start_time: SystemTime::now(),

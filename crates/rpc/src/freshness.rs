@@ -1,0 +1,193 @@
+//! Decides whether the store may lack blocks that the network has confirmed, and what a read may say meanwhile.
+//!
+//! Only this machine's monotonic clock and quorum rounds are used. A validator that was paused or cut off receives old
+//! blocks first, so progress alone does not end a stall: a read barrier that began after it must pass too.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use mesa_api::methods::*;
+use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, RpcError, StaleCause, Staleness};
+use tokio::sync::Notify;
+
+use crate::Unavailable;
+use crate::backend::{Backend, RpcResult};
+
+/// The pause between two attempts to pass a barrier after a stall.
+const BARRIER_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// Times are microseconds since `origin`.
+pub(crate) struct Freshness {
+    origin: Instant,
+    stall_timeout_us: u64,
+    /// When the latest block was confirmed.
+    progress_time: AtomicU64,
+    /// When a block last ended a stall.
+    stall_end_time: AtomicU64,
+    /// When the latest barrier that passed began.
+    barrier_time: AtomicU64,
+    has_stall_ended: Notify,
+}
+
+impl Freshness {
+    pub fn new(stall_timeout: Duration) -> Self {
+        let [progress_time, stall_end_time, barrier_time] = Default::default();
+        let (origin, stall_timeout_us) = (Instant::now(), stall_timeout.as_micros() as u64);
+        Self {
+            origin,
+            stall_timeout_us,
+            progress_time,
+            stall_end_time,
+            barrier_time,
+            has_stall_ended: Notify::new(),
+        }
+    }
+
+    fn read_clock(&self) -> u64 {
+        self.origin.elapsed().as_micros() as u64
+    }
+
+    /// Only the thread that confirms blocks calls this.
+    pub fn record_progress(&self) {
+        let now = self.read_clock();
+        if now - self.progress_time.load(Ordering::SeqCst) > self.stall_timeout_us {
+            self.stall_end_time.store(now, Ordering::SeqCst);
+            self.has_stall_ended.notify_one();
+        }
+        self.progress_time.store(now, Ordering::SeqCst);
+    }
+
+    fn awaits_barrier(&self) -> bool {
+        self.barrier_time.load(Ordering::SeqCst) < self.stall_end_time.load(Ordering::SeqCst)
+    }
+}
+
+/// What a method's answer means on a stale validator.
+pub(crate) trait ReadSemantics: ReadMethod {
+    /// Whether a later block cannot outdate an answer that is not [`Self::is_absent`].
+    const IS_IMMUTABLE: bool = false;
+
+    /// Whether `output` says that something does not exist.
+    fn is_absent(_output: &Self::Output) -> bool {
+        false
+    }
+}
+
+macro_rules! define_semantics {
+    ($($($method:ty),+: immutable $is_immutable:literal $(, absent $is_absent:expr)?;)*) => {$(
+        define_semantics!(@each [$($method),+] $is_immutable [$($is_absent)?]);
+    )*};
+    (@each [$($method:ty),+] $is_immutable:literal $is_absent:tt) => {$(
+        define_semantics!(@one $method, $is_immutable, $is_absent);
+    )+};
+    (@one $method:ty, $is_immutable:literal, [$($is_absent:expr)?]) => {
+        impl ReadSemantics for $method {
+            const IS_IMMUTABLE: bool = $is_immutable;
+            $(fn is_absent(output: &Self::Output) -> bool {
+                let is_absent: fn(&Self::Output) -> bool = $is_absent;
+                is_absent(output)
+            })?
+        }
+    };
+}
+
+define_semantics! {
+    GetSlot, GetBalance, GetWallet, GetAssets, GetMarkets, GetBook, GetHolds, GetAccountProof: immutable false;
+    GetBalances, GetNonces: immutable false, absent |items| items.iter().any(Option::is_none);
+    GetOrders: immutable false, absent Option::is_none;
+    GetHistory, FindTransactions: immutable false, absent |page| page.items.is_empty();
+    GetTransaction, GetTransactionByNonce, FindHeight: immutable true, absent Option::is_none;
+    // An open status says only that the transaction has not ended at the context.
+    GetTransactionStatuses, LookUpTransaction: immutable true;
+    GetBlock, GetRawBlocks, GetReceiptProof, GetGenesisBalance: immutable true;
+}
+
+impl Backend {
+    /// Returns `None` while the validator follows the network.
+    pub fn get_staleness(&self) -> Option<Staleness> {
+        let freshness = &self.freshness;
+        let progress_time = freshness.progress_time.load(Ordering::SeqCst);
+        let age_us = freshness.read_clock().saturating_sub(progress_time);
+        let cause = match self.node.check_readable() {
+            Err(Unavailable::Halted { .. }) => StaleCause::Halted,
+            Err(_) => StaleCause::Behind,
+            Ok(()) if age_us > freshness.stall_timeout_us || freshness.awaits_barrier() => {
+                StaleCause::Stalled
+            }
+            Ok(()) => return None,
+        };
+        Some(Staleness { cause, age_ms: age_us / 1000 })
+    }
+
+    /// Replaces a claim that something does not exist with a retryable error if `staleness` is set.
+    pub fn check_absence<M: ReadSemantics>(
+        &self,
+        result: RpcResult<Response<M::Output>>,
+        staleness: Option<Staleness>,
+    ) -> RpcResult<Response<M::Output>> {
+        let Some(Staleness { cause, age_ms }) = staleness else { return result };
+        match &result {
+            Ok(response) if M::is_absent(&response.value) => {}
+            Err(error) if error.get_name() == ErrorCode::NotFound => {}
+            _ => return result,
+        }
+        let (name, state) = match cause {
+            StaleCause::Halted => (ErrorCode::Halted, "halted"),
+            StaleCause::Behind => (ErrorCode::CatchingUp, "catching up"),
+            StaleCause::Stalled => (ErrorCode::CatchingUp, "not known to follow the network"),
+        };
+        let slot = self.get_context(Commitment::Confirmed).slot;
+        let message = format!(
+            "the validator is {state}, so it cannot tell whether this exists after slot {slot}, which it confirmed \
+             {age_ms} ms ago; retry, or ask another validator"
+        );
+        Err(RpcError::new(name, message))
+    }
+
+    /// Waits until the store reflects every slot that was finalized anywhere before the first poll.
+    pub async fn wait_for_barrier(&self) -> RpcResult<()> {
+        if self.node.check_readable() == Err(Unavailable::CatchingUp) {
+            return Err(Unavailable::CatchingUp.into());
+        }
+        let start_time = self.freshness.read_clock();
+        let result = tokio::time::timeout(self.config.read_timeout, self.node.wait_for_read_barrier()).await;
+        // A halt explains the failure better than the missing quorum does.
+        let find_cause = |cause| self.node.check_readable().err().unwrap_or(cause);
+        result.unwrap_or(Err(Unavailable::QuorumUnavailable)).map_err(find_cause)?;
+        if self.freshness.awaits_barrier() {
+            self.freshness.barrier_time.fetch_max(start_time, Ordering::SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Waits until the store may answer a read of `M` with `options`.
+    pub async fn wait_until_readable<M: ReadSemantics>(&self, options: ReadOptions) -> RpcResult<()> {
+        self.check_suspension()?;
+        let ReadOptions { commitment, min_context_slot } = options;
+        let Some(min_slot) = min_context_slot else {
+            let needs_barrier = commitment == Commitment::Finalized
+                || self
+                    .get_staleness()
+                    .is_some_and(|stale| !M::IS_IMMUTABLE || stale.cause == StaleCause::Behind);
+            return if needs_barrier { self.wait_for_barrier().await } else { Ok(()) };
+        };
+        if self.get_context(commitment).slot >= min_slot {
+            return Ok(());
+        }
+        let wait = self.wait_for_tip(commitment, |tip| tip.slot >= min_slot);
+        tokio::time::timeout(self.config.read_timeout, wait).await.map(drop).map_err(|_| {
+            let (subject, slot) = (format!("the {commitment} slot"), self.get_context(commitment).slot);
+            RpcError::from_values(ErrorCode::Timeout, &subject, slot, "at least", min_slot)
+        })
+    }
+
+    /// Passes a barrier after each stall, even if no read needs one. It never returns.
+    pub async fn verify_progress(&self) -> ! {
+        loop {
+            self.freshness.has_stall_ended.notified().await;
+            while self.freshness.awaits_barrier() && self.wait_for_barrier().await.is_err() {
+                tokio::time::sleep(BARRIER_RETRY_DELAY).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Builds the records of executed transactions, and refuses those that contradict their own lookup.
+
+use bytes::Bytes;
+use mesa_api::encoding::Base64;
+use mesa_api::limits::RESPONSE_EVENT_TARGET;
+use mesa_api::{Commitment, RpcError, TransactionRecord, TransactionStatus};
+use mesa_storage::ReadLevel;
+use mesa_types::{ReceiptView, Slot, Transaction, WalletId};
+
+use crate::backend::{Backend, RpcResult};
+
+/// The block of a [`TransactionRecord`].
+#[derive(Clone, Copy)]
+pub(crate) struct RecordPosition {
+    slot: Slot,
+    height: u64,
+    timestamp_ms: u64,
+    commitment: Commitment,
+}
+
+impl RecordPosition {
+    pub fn build_record(self, entry_index: u32, entry: &[u8], receipt: ReceiptView<'_>) -> TransactionRecord {
+        let Self { slot, height, timestamp_ms, commitment } = self;
+        let body = Transaction::decode(entry).ok().map(|transaction| transaction.body);
+        let reference = body.as_ref().map(|body| body.instruction.get_reference()).unwrap_or_default();
+        TransactionRecord {
+            slot,
+            height,
+            timestamp_ms,
+            entry_index,
+            commitment,
+            wallet: body.as_ref().map(|body| body.envelope.wallet),
+            nonce: body.as_ref().map(|body| body.envelope.nonce),
+            reference: String::from_utf8_lossy(reference).into_owned(),
+            transaction: Base64(Bytes::copy_from_slice(entry)),
+            receipt: receipt.into(),
+        }
+    }
+}
+
+/// Bounds the size of a response, since one receipt can hold thousands of events.
+pub(crate) struct EventBudget(usize);
+
+impl EventBudget {
+    pub fn new() -> Self {
+        Self(RESPONSE_EVENT_TARGET)
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn charge_record(&mut self, record: &TransactionRecord) {
+        self.0 = self.0.saturating_sub(record.receipt.events.len());
+    }
+
+    /// Returns the record while the budget lasts, and then a refusal that makes the client ask again.
+    pub fn admit_record(
+        &mut self,
+        build_record: impl FnOnce() -> RpcResult<TransactionRecord>,
+    ) -> RpcResult<TransactionStatus> {
+        if self.is_spent() {
+            return Ok(TransactionStatus::Refused { error: RpcError::from_full_queue("the response", 0) });
+        }
+        let record = build_record()?;
+        self.charge_record(&record);
+        Ok(TransactionStatus::Executed(record.into()))
+    }
+}
+
+impl Backend {
+    pub fn locate_block(&self, slot: Slot, height: u64, commitment: Commitment) -> RpcResult<RecordPosition> {
+        Ok(RecordPosition { slot, height, timestamp_ms: self.get_block_time(height)?, commitment })
+    }
+
+    pub fn convert_record(&self, record: &mesa_storage::TransactionRecord) -> RpcResult<TransactionRecord> {
+        let mesa_storage::ChainPosition { slot, height, .. } = record.block;
+        let receipt = record.get_receipt();
+        // The block receipt has no entry.
+        if !record.entry.is_empty() {
+            self.check_receipt(&record.entry, receipt)?;
+        }
+        let is_finalized = height <= self.store.get_position(ReadLevel::Finalized).height;
+        let commitment = if is_finalized { Commitment::Finalized } else { Commitment::Confirmed };
+        Ok(self.locate_block(slot, height, commitment)?.build_record(record.index, &record.entry, receipt))
+    }
+
+    /// Fails unless `receipt` is that of `entry` and consumed a nonce.
+    pub fn check_receipt(&self, entry: &[u8], receipt: ReceiptView<'_>) -> RpcResult<()> {
+        let (id, code) = (receipt.get_id(), receipt.get_code());
+        let entry_id = self.decode_key(entry).map(|key| key.id);
+        if entry_id != Some(id) || code.is_rejection() {
+            return Err(self.report_contradiction(format!(
+                "the entry with id {entry_id:?} has the receipt of {id} with code {code:?}, expected its own execution"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Checks `lookup`, the history's answer for a `nonce` of `wallet` that the state shows as consumed.
+    pub fn check_nonce_record(
+        &self,
+        (wallet, nonce): (WalletId, u64),
+        lookup: mesa_storage::Result<Option<mesa_storage::TransactionRecord>>,
+    ) -> RpcResult<mesa_storage::TransactionRecord> {
+        let build_error = |cause: &str| {
+            self.report_contradiction(format!(
+                "nonce {nonce} of wallet {wallet} is consumed, but the history {cause}"
+            ))
+        };
+        let record = lookup.map_err(|error| self.convert_storage_error(error))?;
+        let record = record.ok_or_else(|| build_error("has no transaction with it"))?;
+        if self.decode_key(&record.entry).is_none_or(|key| (key.wallet, key.nonce) != (wallet, nonce)) {
+            return Err(build_error("returned a transaction with another nonce"));
+        }
+        self.check_receipt(&record.entry, record.get_receipt())?;
+        Ok(record)
+    }
+}

@@ -1,0 +1,135 @@
+//! A validator that is halted, behind, stalled or suspended presents nothing old as current.
+
+use std::time::Duration;
+
+use mesa_api::{Commitment, ErrorCode};
+use mesa_rpc::{RpcConfig, Unavailable};
+use serde_json::{Value, json};
+
+use crate::chain::INITIAL_BALANCE;
+use crate::support::*;
+
+fn get_error_name(response: &Value) -> Option<&str> {
+    response["error"]["data"]["name"].as_str()
+}
+
+/// Reads whose answer says that something does not exist.
+fn list_absent_reads() -> Vec<(&'static str, Value)> {
+    let id = "00".repeat(32);
+    vec![
+        ("getTransaction", json!({ "id": id })),
+        ("getReceiptProof", json!({ "id": id })),
+        ("getTransactionByNonce", json!({ "wallet": 1, "nonce": 9 })),
+        ("findTransactions", json!({ "reference": "absent" })),
+        ("getHistory", json!({ "account": 5 })),
+        ("findHeight", json!({ "timestampMs": 1u64 << 50 })),
+        ("getBlock", json!({ "height": 99 })),
+        ("getBalance", json!({ "account": 99 })),
+        ("getBalances", json!({ "accounts": [7, 99] })),
+        ("getNonces", json!({ "wallets": [99] })),
+        ("getWallet", json!({ "wallet": 99 })),
+        ("getOrders", json!({ "market": 0, "wallet": 99 })),
+        ("getBook", json!({ "market": 9 })),
+        ("getHolds", json!({ "account": 99 })),
+    ]
+}
+
+#[tokio::test]
+async fn stale_validator_denies_no_existence_and_marks_old_state() {
+    let fixture = Fixture::start().await;
+    let transaction = fixture.sign_transfer(1, 0, 5);
+    fixture.chain.confirm_block(std::slice::from_ref(&transaction));
+    let halted = Unavailable::Halted { reason: "test".into() };
+    for (unavailable, name, cause) in
+        [(halted, "halted", "halted"), (Unavailable::CatchingUp, "catching_up", "behind")]
+    {
+        fixture.chain.controls.lock().unavailable = Some(unavailable);
+        for (method, params) in list_absent_reads() {
+            for options in [json!({}), json!({ "commitment": "confirmed" }), json!({ "minContextSlot": 0 })] {
+                let mut params = params.clone();
+                params.as_object_mut().unwrap().extend(options.as_object().unwrap().clone());
+                let response = fixture.call_json(method, params).await;
+                assert_eq!(get_error_name(&response), Some(name), "{method} with {options}: {response}");
+            }
+        }
+        let params = json!({ "id": fixture.compute_key(&transaction).id, "commitment": "confirmed", "minContextSlot": 0 });
+        let result = &fixture.call_json("getTransaction", params).await["result"];
+        assert_eq!((&result["value"]["height"], &result["stale"]["cause"]), (&json!(1), &json!(cause)));
+        let result =
+            &fixture.call_json("getBalance", json!({ "account": 7, "minContextSlot": 0 })).await["result"];
+        assert_eq!(result["stale"]["cause"], cause);
+    }
+    fixture.chain.controls.lock().unavailable = None;
+    for (method, params) in list_absent_reads() {
+        let response = fixture.call_json(method, params).await;
+        assert!(matches!(get_error_name(&response), None | Some("not_found")), "{method}: {response}");
+        assert_eq!(response["result"].get("stale"), None);
+    }
+}
+
+#[tokio::test]
+async fn halted_validator_shows_a_balance_only_if_a_quorum_has_nothing_newer() {
+    let fixture = Fixture::start().await;
+    fixture.chain.controls.lock().unavailable = Some(Unavailable::Halted { reason: "test".into() });
+    let params = json!({ "account": 7, "commitment": "confirmed" });
+    let response = fixture.call_json("getBalance", params.clone()).await;
+    assert_eq!(response["result"]["value"]["balance"], INITIAL_BALANCE.to_string());
+    let (sender, mut barriers) = tokio::sync::mpsc::unbounded_channel();
+    fixture.chain.controls.lock().barriers = Some(sender);
+    let (response, ()) =
+        tokio::join!(fixture.call_json("getBalance", params), async { drop(barriers.recv().await) });
+    assert_eq!(get_error_name(&response), Some("halted"));
+}
+
+#[tokio::test]
+async fn stall_lasts_until_a_barrier_that_began_after_it_passes() {
+    let fixture =
+        Fixture::start_with(RpcConfig { stall_timeout: Duration::from_millis(300), ..build_config() }).await;
+    let server = fixture.get_server();
+    wait_until(|| server.get_staleness().is_some()).await;
+    let (sender, mut barriers) = tokio::sync::mpsc::unbounded_channel();
+    fixture.chain.controls.lock().barriers = Some(sender);
+    // These could be old blocks from the socket buffers of a validator that was paused.
+    fixture.confirm_empty_blocks(2);
+    let barrier = barriers.recv().await.unwrap();
+    let params = json!({ "id": "00".repeat(32), "commitment": "confirmed" });
+    assert_eq!(get_error_name(&fixture.call_json("getTransaction", params).await), Some("catching_up"));
+    fixture.chain.controls.lock().barriers = None;
+    barrier.send(()).unwrap();
+    fixture.run_with_blocks(wait_until(|| server.get_staleness().is_none())).await;
+}
+
+#[tokio::test]
+async fn suspension_ends_sessions_and_every_answer_except_the_status() {
+    let fixture = Fixture::start().await;
+    let (server, transactions) = (fixture.get_server(), encode_all(&[fixture.sign_transfer(1, 0, 5)]));
+    let mut session = server.open_internal_session();
+    let params =
+        json!({ "subscription": 1, "topic": { "type": "slots" }, "commitment": Commitment::Confirmed });
+    let request = json!({ "jsonrpc": "2.0", "id": 1, "method": "subscribe", "params": params });
+    assert!(session.send_message(request.to_string().into()).await);
+    let mut receive_json =
+        async || Some(serde_json::from_slice::<Value>(&session.receive_message().await?).unwrap());
+    assert_eq!(receive_json().await.unwrap()["id"], 1);
+    fixture.confirm_empty_blocks(1);
+    assert_eq!(receive_json().await.unwrap()["params"]["context"]["height"], 1);
+
+    server.suspend_answers("a balance differs".into());
+    assert_eq!(get_error_name(&receive_json().await.unwrap()["params"]), Some("halted"));
+    assert_eq!(receive_json().await, None);
+    for (method, params) in [
+        ("getBalance", json!({ "account": 7, "minContextSlot": 0 })),
+        ("getBlock", json!({ "commitment": "confirmed" })),
+        ("submit", json!({ "transactions": transactions })),
+        ("submitAndWait", json!({ "transactions": transactions })),
+    ] {
+        assert_eq!(get_error_name(&fixture.call_json(method, params).await), Some("halted"), "{method}");
+    }
+    assert!(fixture.chain.pending.lock().is_empty());
+    let connection = mesa_client::Connection::connect(&fixture.server.address).await.unwrap();
+    let node = connection.call(&mesa_api::methods::GetStatus {}).await.unwrap().value.node;
+    assert_eq!(node.readiness, mesa_api::Readiness::Halted);
+    assert!(node.halt_reason.unwrap().contains("a balance differs"));
+    let error = connection.call(&mesa_api::methods::GetSlot {}).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Halted));
+}
