@@ -10,7 +10,7 @@ use bytes::Bytes;
 use clap::Parser;
 use crossbeam_channel::Sender;
 use mesa_crypto::{Committee, SigningKey, ValidatorKeys};
-use mesa_network::dissemination::DisseminationConfig;
+use mesa_network::dissemination::{DisseminationConfig, OutgoingProposal};
 use mesa_network::{
     DisseminationOptions, Disseminator, NetworkHandle, RunningTransport, Transport, TransportConfig,
 };
@@ -65,7 +65,13 @@ fn start_node(
         direct_max_bytes: if arguments.direct { usize::MAX } else { 0 },
         ..Default::default()
     };
-    let config = DisseminationConfig { committee, own_id, key: SigningKey::from_seed([index; 32]), options };
+    let config = DisseminationConfig {
+        committee,
+        own_id,
+        key: SigningKey::from_seed([index; 32]),
+        max_block_bytes: mesa_types::block::MAX_BLOCK_BYTES,
+        options,
+    };
     let disseminator = Disseminator::start(
         config,
         network.clone(),
@@ -115,11 +121,11 @@ fn main() {
     let (mut quorum_delays, mut cpu_time) = (Vec::new(), Duration::ZERO);
     for slot in 0..arguments.proposals {
         let (start_time, start_cpu_time) = (Instant::now(), get_cpu_time());
-        nodes[slot as usize / 4 % nodes.len()].disseminator.disseminate_proposal(
-            Slot(slot),
-            proposal.clone(),
-            None,
-        );
+        nodes[slot as usize / 4 % nodes.len()].disseminator.disseminate_proposal(OutgoingProposal {
+            slot: Slot(slot),
+            bytes: proposal.clone(),
+            next_leader: None,
+        });
         sleep(Duration::from_millis(20));
         let received: Vec<_> = arrivals.iter().take(nodes.len() - 1).collect();
         cpu_time += get_cpu_time() - start_cpu_time;

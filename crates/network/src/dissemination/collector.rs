@@ -2,21 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use mesa_crypto::Committee;
 use mesa_types::{Hash, Signature, SigningDomain, Slot, ValidatorId};
 
 use super::coding::{DecodeJob, get_shard_length};
-use super::encoder::get_shard_limit;
+use super::encoder::{get_proposal_limit, get_shard_limit};
 use super::wire::{FramePrefix, ShardHeader};
 use super::{ReceivedProposal, merkle};
-use crate::Channel;
 
 /// Two versions prove an equivocation. If a third is certified, consensus repairs it.
 const MAX_VERSIONS_PER_SLOT: usize = 2;
 /// Each leader has its own limit, so it can evict only its own proposals. The lowest slot goes first.
 const MAX_VERSIONS_PER_LEADER: usize = 12;
+/// An honest peer relays only what it has verified, so an invalid signature or proof drops its sender's frames for this long.
+const MUTE_DURATION: Duration = Duration::from_secs(1);
+/// A direct proposal is identified by this many bytes. They include its block header, which commits to the payload.
+const IDENTIFYING_PREFIX_BYTES: usize = 256;
 
 /// What to do about a frame.
 #[derive(Debug, Default)]
@@ -33,8 +37,26 @@ pub struct Reception {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages describe the variants")]
 pub enum ShardError {
-    #[error("frame is malformed, or its lengths and counts are out of range")]
-    Malformed,
+    #[error("the prefix of a frame of {length} bytes is malformed")]
+    Malformed { length: usize },
+    #[error("proposal has {actual} bytes, expected at most {limit}")]
+    ProposalTooLong { actual: usize, limit: usize },
+    #[error("shard has {actual} bytes, expected at most {limit}")]
+    ShardTooLong { actual: usize, limit: usize },
+    #[error(
+        "shard {index} with {shard_length} bytes and {proof_length} proof hashes does not fit a proposal of \
+         {proposal_length} bytes in {data_shard_count} of {shard_count} shards"
+    )]
+    InconsistentLayout {
+        index: usize,
+        shard_length: usize,
+        proof_length: usize,
+        proposal_length: usize,
+        data_shard_count: usize,
+        shard_count: usize,
+    },
+    #[error("validator {sender} is muted after an invalid signature or proof")]
+    Muted { sender: ValidatorId },
     #[error("frame came from validator {actual}, expected the leader")]
     WrongSender { actual: ValidatorId },
     #[error("validator {leader} is not a plausible leader of slot {slot}")]
@@ -66,6 +88,10 @@ pub struct ShardCollector {
     own_id: ValidatorId,
     is_plausible: Box<dyn Fn(ValidatorId, Slot) -> bool + Send>,
     leaders: BTreeMap<ValidatorId, VersionMap>,
+    proposal_limit: usize,
+    shard_limit: usize,
+    muted_until: BTreeMap<ValidatorId, Duration>,
+    verification_count: u64,
 }
 
 impl ShardCollector {
@@ -74,9 +100,24 @@ impl ShardCollector {
     pub fn new(
         committee: Arc<Committee>,
         own_id: ValidatorId,
+        max_block_bytes: usize,
         is_plausible: impl Fn(ValidatorId, Slot) -> bool + Send + 'static,
     ) -> Self {
-        Self { committee, own_id, is_plausible: Box::new(is_plausible), leaders: BTreeMap::new() }
+        Self {
+            proposal_limit: get_proposal_limit(max_block_bytes),
+            shard_limit: get_shard_limit(committee.get_validator_count(), max_block_bytes),
+            committee,
+            own_id,
+            is_plausible: Box::new(is_plausible),
+            leaders: BTreeMap::new(),
+            muted_until: BTreeMap::new(),
+            verification_count: 0,
+        }
+    }
+
+    /// Returns the number of header signatures that were verified.
+    pub fn count_verifications(&self) -> u64 {
+        self.verification_count
     }
 
     /// Returns the number of versions that are remembered.
@@ -84,14 +125,33 @@ impl ShardCollector {
         self.leaders.values().map(VersionMap::len).sum()
     }
 
-    /// Handles a frame from the authenticated peer `sender`.
-    pub fn receive_frame(&mut self, sender: ValidatorId, frame: &Bytes) -> Result<Reception, ShardError> {
-        let (prefix, body) = FramePrefix::decode_frame(frame).ok_or(ShardError::Malformed)?;
+    /// Handles a frame from the authenticated peer `sender`. `now` is monotonic, from any origin.
+    pub fn receive_frame(
+        &mut self,
+        now: Duration,
+        sender: ValidatorId,
+        frame: &Bytes,
+    ) -> Result<Reception, ShardError> {
+        if self.muted_until.get(&sender).is_some_and(|until| now < *until) {
+            return Err(ShardError::Muted { sender });
+        }
+        let result = self.apply_frame(sender, frame);
+        if let Err(ShardError::InvalidSignature | ShardError::InvalidProof { .. }) = result {
+            self.muted_until.insert(sender, now + MUTE_DURATION);
+        }
+        result
+    }
+
+    fn apply_frame(&mut self, sender: ValidatorId, frame: &Bytes) -> Result<Reception, ShardError> {
+        let (prefix, body) =
+            FramePrefix::decode_frame(frame).ok_or(ShardError::Malformed { length: frame.len() })?;
         let (slot, digest, signature) = match prefix {
             FramePrefix::Shard { header, signature, index, proof } => {
                 return self.receive_shard(sender, &header, signature, index.into(), &proof, body);
             }
-            FramePrefix::Direct { slot } => (slot, Hash::digest(&[&body]).0, None),
+            FramePrefix::Direct { slot } => {
+                (slot, Hash::digest(&[&body[..body.len().min(IDENTIFYING_PREFIX_BYTES)]]).0, None)
+            }
             FramePrefix::WholeCopy { header, .. } if header.leader != sender => {
                 return Err(ShardError::WrongSender { actual: sender });
             }
@@ -99,6 +159,7 @@ impl ShardCollector {
                 (header.slot, header.compute_digest(&self.committee.get_chain_id()), Some(signature))
             }
         };
+        self.check_proposal_length(body.len())?;
         let version = self.find_or_insert_version(sender, slot, digest, signature)?;
         version.shards.clear();
         let is_new = !std::mem::replace(&mut version.is_complete, true);
@@ -120,20 +181,37 @@ impl ShardCollector {
             (header.proposal_length as usize, usize::from(header.data_shard_count));
         let validator_count = self.committee.get_validator_count();
         let shard_count = usize::from(header.shard_count);
-        let is_well_formed = index < shard_count
+        self.check_proposal_length(proposal_length)?;
+        if shard.len() > self.shard_limit {
+            return Err(ShardError::ShardTooLong { actual: shard.len(), limit: self.shard_limit });
+        }
+        let is_consistent = index < shard_count
             && shard_count < validator_count
             && (1..shard_count).contains(&data_shard_count)
-            && shard.len() <= get_shard_limit(validator_count)
-            && proposal_length <= Channel::Shard.get_frame_limit()
             && shard.len() == get_shard_length(proposal_length, data_shard_count)
             && proof.len() == merkle::get_proof_length(shard_count);
-        if !is_well_formed {
-            return Err(ShardError::Malformed);
+        if !is_consistent {
+            let (shard_length, proof_length) = (shard.len(), proof.len());
+            return Err(ShardError::InconsistentLayout {
+                index,
+                shard_length,
+                proof_length,
+                proposal_length,
+                data_shard_count,
+                shard_count,
+            });
         }
 
         let digest = header.compute_digest(&self.committee.get_chain_id());
+        let recorded_signature =
+            self.find_or_insert_version(leader, slot, digest, Some(signature))?.signature;
+        // An honest leader has one version per slot, so relaying a second one would only double a faulty leader's effect.
+        let is_relay_due = sender == leader && !self.has_relayed(leader, slot);
+        // A header with a verified signature on record is authentic. A relayed frame must also verify at its receivers.
+        if is_relay_due && recorded_signature != Some(signature) {
+            self.verify_header(leader, &digest, &signature)?;
+        }
         let version = self.find_or_insert_version(leader, slot, digest, Some(signature))?;
-        let is_relay_due = sender == leader && !version.is_relayed;
         let is_needed = !version.is_complete && !version.shards.contains_key(&index);
         if (is_relay_due || is_needed) && merkle::compute_root(index, &shard, proof) != header.root {
             return Err(ShardError::InvalidProof { index });
@@ -152,7 +230,28 @@ impl ShardCollector {
         Ok(reception)
     }
 
-    /// Verifies `signature` unless it is the one on record. Without one, the connection has authenticated `leader`.
+    fn check_proposal_length(&self, actual: usize) -> Result<(), ShardError> {
+        let limit = self.proposal_limit;
+        (actual <= limit).then_some(()).ok_or(ShardError::ProposalTooLong { actual, limit })
+    }
+
+    fn has_relayed(&self, leader: ValidatorId, slot: Slot) -> bool {
+        let mut versions = self.leaders.get(&leader).into_iter().flatten();
+        versions.any(|(key, version)| key.0 == slot && version.is_relayed)
+    }
+
+    fn verify_header(
+        &mut self,
+        leader: ValidatorId,
+        digest: &[u8; 32],
+        signature: &Signature,
+    ) -> Result<(), ShardError> {
+        self.verification_count += 1;
+        let is_valid = self.committee.verify_signature(leader, SigningDomain::Shard, digest, signature);
+        is_valid.then_some(()).ok_or(ShardError::InvalidSignature)
+    }
+
+    /// Verifies the `signature` of a new version. Without one, the connection has authenticated `leader`.
     fn find_or_insert_version(
         &mut self,
         leader: ValidatorId,
@@ -161,18 +260,12 @@ impl ShardCollector {
         signature: Option<Signature>,
     ) -> Result<&mut Version, ShardError> {
         let key = (slot, digest);
-        let known_version = self.leaders.get(&leader).and_then(|versions| versions.get(&key));
-        let is_known = known_version.is_some();
-        let is_verified = known_version.is_some_and(|version| version.signature == signature);
+        let is_known = self.leaders.get(&leader).is_some_and(|versions| versions.contains_key(&key));
         if !is_known {
             self.check_admission(leader, slot)?;
-        }
-        if let Some(signature) = signature.filter(|_| !is_verified)
-            && !self.committee.verify_signature(leader, SigningDomain::Shard, &digest, &signature)
-        {
-            return Err(ShardError::InvalidSignature);
-        }
-        if !is_known {
+            if let Some(signature) = &signature {
+                self.verify_header(leader, &digest, signature)?;
+            }
             self.leaders.retain(|leader, versions| {
                 versions.retain(|(slot, _), _| (self.is_plausible)(*leader, *slot));
                 !versions.is_empty()

@@ -8,7 +8,6 @@ use super::coding::get_shard_length;
 use super::merkle::ShardTree;
 use super::wire::{FramePrefix, ShardHeader};
 use super::{DisseminationConfig, DisseminationOptions};
-use crate::Channel;
 
 /// The highest ratio of all shards to data shards.
 const MAX_EXPANSION: usize = 4;
@@ -16,9 +15,20 @@ const MAX_EXPANSION: usize = 4;
 const MIN_SHARDED_VALIDATORS: usize = 4;
 const MIN_RELAYS: usize = MIN_SHARDED_VALIDATORS - 1;
 
+/// A proposal's header, signature and proofs. Four Ed25519 certificates of 64 validators take 17 kB.
+const MAX_PROPOSAL_PREFIX_BYTES: usize = 64 << 10;
+
+/// Returns the length of the longest valid proposal.
+pub fn get_proposal_limit(max_block_bytes: usize) -> usize {
+    max_block_bytes + MAX_PROPOSAL_PREFIX_BYTES
+}
+
 /// Returns the longest valid shard. It bounds what a leader can make all its peers relay.
-pub fn get_shard_limit(validator_count: usize) -> usize {
-    get_shard_length(Channel::Shard.get_frame_limit(), (validator_count - 1).div_ceil(MAX_EXPANSION).max(1))
+pub fn get_shard_limit(validator_count: usize, max_block_bytes: usize) -> usize {
+    get_shard_length(
+        get_proposal_limit(max_block_bytes),
+        (validator_count - 1).div_ceil(MAX_EXPANSION).max(1),
+    )
 }
 
 impl DisseminationOptions {
@@ -29,7 +39,12 @@ impl DisseminationOptions {
     }
 
     /// Returns the number of all shards and of data shards.
-    fn choose_shard_counts(&self, validator_count: usize, proposal_length: usize) -> (usize, usize) {
+    fn choose_shard_counts(
+        &self,
+        validator_count: usize,
+        proposal_length: usize,
+        shard_limit: usize,
+    ) -> (usize, usize) {
         let (peer_count, faulty_count) = (validator_count - 1, (validator_count - 1) / 3);
         let count_data_shards = |shard_count: usize, tolerated_count: usize| {
             let preferred_count = (shard_count * 100).div_ceil(self.expansion_percent.max(100));
@@ -50,7 +65,7 @@ impl DisseminationOptions {
                 count_data_shards(shard_count, shard_count / 3)
             }
         };
-        let is_within_limit = get_shard_length(proposal_length, counts.1) <= get_shard_limit(validator_count);
+        let is_within_limit = get_shard_length(proposal_length, counts.1) <= shard_limit;
         if is_within_limit { counts } else { count_data_shards(peer_count, faulty_count) }
     }
 }
@@ -103,7 +118,7 @@ impl ProposalEncoder {
         is_connected: impl Fn(ValidatorId) -> bool,
         mut send: impl FnMut(ValidatorId, Bytes),
     ) -> Result<(), reed_solomon_simd::Error> {
-        let DisseminationConfig { committee, own_id, key, options } = &self.config;
+        let DisseminationConfig { committee, own_id, key, max_block_bytes, options } = &self.config;
         let (validator_count, bytes) = (committee.get_validator_count(), &proposal.bytes);
         let mut peers = list_peers(*own_id, validator_count);
         if options.is_direct(validator_count, bytes.len()) {
@@ -111,7 +126,9 @@ impl ProposalEncoder {
             return Ok(());
         }
 
-        let (shard_count, data_shard_count) = options.choose_shard_counts(validator_count, bytes.len());
+        let shard_limit = get_shard_limit(validator_count, *max_block_bytes);
+        let (shard_count, data_shard_count) =
+            options.choose_shard_counts(validator_count, bytes.len(), shard_limit);
         let shard_length = get_shard_length(bytes.len(), data_shard_count);
         let (whole_shards, remainder) = bytes.split_at(bytes.len() / shard_length * shard_length);
         let mut padded_shards = remainder.to_vec();

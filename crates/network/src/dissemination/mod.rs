@@ -4,10 +4,12 @@
 //! and each relay sends its shard to the others, so the leader's upload does not grow with the network.
 //! Proposals are opaque bytes here: consensus verifies them and repairs any that do not arrive.
 //!
-//! [`ProposalEncoder`] and [`ShardCollector`] do no I/O. [`Disseminator`] connects them to the transport.
+//! [`ShardDispatcher`], [`ProposalEncoder`] and [`ProposalDecoder`] do no I/O. [`Disseminator`] connects them to the
+//! transport, and the simulator to its network.
 
 mod coding;
 mod collector;
+mod dispatcher;
 mod encoder;
 mod merkle;
 mod service;
@@ -15,6 +17,7 @@ mod wire;
 
 pub use coding::{DecodeJob, ProposalDecoder};
 pub use collector::{Reception, ShardCollector, ShardError};
+pub use dispatcher::{ShardAction, ShardDispatcher};
 pub use encoder::{OutgoingProposal, ProposalEncoder};
 use serde::{Deserialize, Serialize};
 pub use service::{DisseminationConfig, DisseminationStatistics, Disseminator, ReceivedProposal};

@@ -4,18 +4,18 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 use std::{io, thread};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvError, Sender};
 use mesa_crypto::{Committee, SigningKey};
 use mesa_types::{Slot, ValidatorId};
-use parking_lot::Mutex;
 use serde::Serialize;
 
-use super::encoder::{encode_direct, list_peers};
 use super::{
-    DecodeJob, DisseminationOptions, OutgoingProposal, ProposalDecoder, ProposalEncoder, ShardCollector,
+    DecodeJob, DisseminationOptions, OutgoingProposal, ProposalDecoder, ProposalEncoder, ShardAction,
+    ShardDispatcher,
 };
 use crate::{Channel, NetworkHandle};
 
@@ -41,6 +41,8 @@ pub struct DisseminationConfig {
     pub own_id: ValidatorId,
     /// Its genesis key.
     pub key: SigningKey,
+    /// The genesis limit of a block's payload. It bounds the length of a shard.
+    pub max_block_bytes: usize,
     /// Tuning.
     pub options: DisseminationOptions,
 }
@@ -60,9 +62,9 @@ pub struct DisseminationStatistics {
 
 struct SharedState {
     network: NetworkHandle,
-    peers: Vec<ValidatorId>,
-    options: DisseminationOptions,
-    collector: Mutex<ShardCollector>,
+    dispatcher: ShardDispatcher,
+    /// The origin of the dispatcher's clock.
+    start: Instant,
     deliver: Box<dyn Fn(ReceivedProposal) + Send + Sync>,
     whole_proposals: AtomicU64,
     sharded_proposals: AtomicU64,
@@ -121,7 +123,7 @@ pub struct Disseminator {
 impl Disseminator {
     /// Starts the worker thread.
     ///
-    /// `is_plausible(leader, slot)` runs on I/O threads; see [`ShardCollector::new`]. `deliver` receives
+    /// `is_plausible(leader, slot)` runs on I/O threads; see [`ShardDispatcher::new`]. `deliver` receives
     /// each version of each peer's proposal once, on an I/O thread or the worker, and must not block.
     /// Consecutive slots can be delivered out of order.
     pub fn start(
@@ -132,9 +134,8 @@ impl Disseminator {
     ) -> io::Result<Self> {
         let shared = Arc::new(SharedState {
             network,
-            peers: list_peers(config.own_id, config.committee.get_validator_count()),
-            options: config.options.clone(),
-            collector: Mutex::new(ShardCollector::new(config.committee.clone(), config.own_id, is_plausible)),
+            dispatcher: ShardDispatcher::new(&config, is_plausible),
+            start: Instant::now(),
             deliver: Box::new(deliver),
             whole_proposals: AtomicU64::new(0),
             sharded_proposals: AtomicU64::new(0),
@@ -150,37 +151,31 @@ impl Disseminator {
         Ok(Self { shared, proposals, decode_jobs })
     }
 
-    /// Sends this validator's proposal to all others without blocking. `next_leader` is served first.
-    pub fn disseminate_proposal(&self, slot: Slot, bytes: Bytes, next_leader: Option<ValidatorId>) {
-        let (shared, proposal) = (&self.shared, OutgoingProposal { slot, bytes, next_leader });
-        if shared.options.is_direct(shared.peers.len() + 1, proposal.bytes.len()) {
-            encode_direct(&proposal, shared.peers.clone(), |peer, frame| shared.send_frame(peer, frame));
-        } else {
-            queue_job(&self.proposals, proposal);
-        }
+    /// Sends this validator's proposal to all others without blocking.
+    pub fn disseminate_proposal(&self, proposal: OutgoingProposal) {
+        self.shared.dispatcher.send_proposal(proposal, |action| self.run_action(action));
     }
 
     /// Handles a frame of [`Channel::Shard`]. Call it from the transport's handler.
     pub fn handle_frame(&self, sender: ValidatorId, frame: Bytes) {
-        let shared = &self.shared;
-        let result = shared.collector.lock().receive_frame(sender, &frame);
-        let reception = match result {
-            Ok(reception) => reception,
-            Err(error) => {
-                shared.discarded_frames.fetch_add(1, Relaxed);
-                return tracing::debug!(%sender, %error, "shard frame discarded");
+        let SharedState { dispatcher, start, discarded_frames, .. } = &*self.shared;
+        if let Err(error) =
+            dispatcher.receive_frame(start.elapsed(), sender, &frame, |action| self.run_action(action))
+        {
+            discarded_frames.fetch_add(1, Relaxed);
+            tracing::debug!(%sender, %error, "shard frame discarded");
+        }
+    }
+
+    fn run_action(&self, action: ShardAction) {
+        match action {
+            ShardAction::Send { to, frame } => self.shared.send_frame(to, frame),
+            ShardAction::Deliver(proposal) => {
+                self.shared.whole_proposals.fetch_add(1, Relaxed);
+                (self.shared.deliver)(proposal);
             }
-        };
-        if let Some(leader) = reception.relay_except {
-            let peers = shared.peers.iter().filter(|peer| **peer != leader);
-            peers.for_each(|peer| shared.send_frame(*peer, frame.clone()));
-        }
-        if let Some(proposal) = reception.proposal {
-            shared.whole_proposals.fetch_add(1, Relaxed);
-            (shared.deliver)(proposal);
-        }
-        if let Some(job) = reception.decode_job {
-            queue_job(&self.decode_jobs, job);
+            ShardAction::Encode(proposal) => queue_job(&self.proposals, proposal),
+            ShardAction::Decode(job) => queue_job(&self.decode_jobs, job),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use mesa_crypto::{Committee, SigningKey, ValidatorKeys};
@@ -9,11 +10,14 @@ use mesa_network::DisseminationOptions;
 use mesa_network::dissemination::{
     DisseminationConfig, OutgoingProposal, ProposalDecoder, ProposalEncoder, ShardCollector, ShardError,
 };
+use mesa_types::block::MAX_BLOCK_BYTES;
 use mesa_types::{Genesis, Hash, SignatureScheme, Slot, ValidatorId};
 use proptest::prelude::*;
 
 const LEADER: ValidatorId = ValidatorId(2);
 const MAX_PLAUSIBLE_SLOT: Slot = Slot(1_000);
+const START: Duration = Duration::ZERO;
+const AFTER_MUTE: Duration = Duration::from_secs(1);
 
 struct Network {
     committee: Arc<Committee>,
@@ -61,13 +65,16 @@ impl Network {
         let committee = Arc::new(build_committee(validator_count));
         let key = SigningKey::from_seed([LEADER.0 as u8; 32]);
         let build_collector = |id| {
-            ShardCollector::new(committee.clone(), ValidatorId(id), |_, slot| slot <= MAX_PLAUSIBLE_SLOT)
+            ShardCollector::new(committee.clone(), ValidatorId(id), MAX_BLOCK_BYTES, |_, slot| {
+                slot <= MAX_PLAUSIBLE_SLOT
+            })
         };
         Self {
             encoder: ProposalEncoder::new(DisseminationConfig {
                 committee: committee.clone(),
                 own_id: LEADER,
                 key,
+                max_block_bytes: MAX_BLOCK_BYTES,
                 options,
             }),
             decoder: ProposalDecoder::default(),
@@ -100,7 +107,8 @@ impl Network {
         while let Some((sender, receiver, frame)) = queue.pop_front() {
             frame_count += 1;
             for _ in (0..2).filter(|_| !down_validators.contains(&receiver.0)) {
-                let Ok(reception) = self.collectors[receiver.to_index()].receive_frame(sender, &frame) else {
+                let Ok(reception) = self.collectors[receiver.to_index()].receive_frame(START, sender, &frame)
+                else {
                     continue;
                 };
                 if let Some(leader) = reception.relay_except {
@@ -171,14 +179,15 @@ fn few_relays_are_chosen_among_the_connected_peers() {
 }
 
 #[test]
-fn equivocation_delivers_two_versions_and_state_is_bounded() {
+fn equivocation_relays_one_version_and_state_is_bounded() {
     let mut network = Network::new(10, build_options(200));
     let versions: Vec<_> = (0..5).map(|tag| build_proposal(1_000, tag)).collect();
-    for version in &versions {
-        network.disseminate(5, version, &[]);
-    }
+    let frame_counts: Vec<_> = versions.iter().map(|version| network.disseminate(5, version, &[])).collect();
+    assert_eq!(frame_counts, [8 * 9 + 1, 9, 9, 9, 9], "only the first version is relayed");
     network.disseminate(MAX_PLAUSIBLE_SLOT.0 + 1, &versions[0], &[]);
-    network.assert_received(&versions[..2], &[]);
+    // Validator 0 is the next leader, which receives whole copies.
+    assert_eq!(network.proposals[0], versions[..2]);
+    network.assert_received(&versions[..1], &[0]);
 
     // The second pass replays slots whose state has been evicted.
     for slot in (6..60).chain(5..60) {
@@ -191,30 +200,123 @@ fn equivocation_delivers_two_versions_and_state_is_bounded() {
 fn changed_or_truncated_shard_is_neither_relayed_nor_stored() {
     let mut network = Network::new(10, build_options(200));
     let (relay, frame) = network.encode_frames(5, &build_proposal(100, 0)).remove(0);
-    let build_collector = || ShardCollector::new(network.committee.clone(), relay, |_, _| true);
+    let build_collector =
+        || ShardCollector::new(network.committee.clone(), relay, MAX_BLOCK_BYTES, |_, _| true);
     for offset in 0..frame.len() {
         let mut changed = frame.to_vec();
         changed[offset] ^= 0x10;
         let mut collector = build_collector();
-        assert!(collector.receive_frame(LEADER, &changed.into()).is_err(), "offset {offset}");
-        assert!(collector.receive_frame(LEADER, &frame.slice(..offset)).is_err(), "length {offset}");
-        assert_eq!(collector.receive_frame(LEADER, &frame).unwrap().relay_except, Some(LEADER));
+        assert!(collector.receive_frame(START, LEADER, &changed.into()).is_err(), "offset {offset}");
+        assert!(
+            collector.receive_frame(AFTER_MUTE, LEADER, &frame.slice(..offset)).is_err(),
+            "length {offset}"
+        );
+        assert_eq!(collector.receive_frame(AFTER_MUTE, LEADER, &frame).unwrap().relay_except, Some(LEADER));
     }
-    assert_eq!(build_collector().receive_frame(ValidatorId(7), &frame).unwrap().relay_except, None);
+    assert_eq!(build_collector().receive_frame(START, ValidatorId(7), &frame).unwrap().relay_except, None);
 }
 
 #[test]
 fn whole_copy_is_accepted_only_from_the_leader() {
     let mut network = Network::new(10, build_options(200));
     let frames = network.encode_frames(5, &build_proposal(100, 0));
-    let build_collector = || ShardCollector::new(network.committee.clone(), ValidatorId(0), |_, _| true);
+    let build_collector =
+        || ShardCollector::new(network.committee.clone(), ValidatorId(0), MAX_BLOCK_BYTES, |_, _| true);
     let (_, whole_copy) = frames
         .iter()
-        .find(|(_, frame)| build_collector().receive_frame(LEADER, frame).unwrap().proposal.is_some())
+        .find(|(_, frame)| build_collector().receive_frame(START, LEADER, frame).unwrap().proposal.is_some())
         .unwrap();
     let actual = ValidatorId(7);
     assert_eq!(
-        build_collector().receive_frame(actual, whole_copy).unwrap_err(),
+        build_collector().receive_frame(START, actual, whole_copy).unwrap_err(),
         ShardError::WrongSender { actual }
+    );
+}
+
+/// The offset of the signature in a shard frame.
+const SIGNATURE_OFFSET: usize = 51;
+
+fn flip_byte(frame: &Bytes, offset: usize) -> Bytes {
+    let mut changed = frame.to_vec();
+    changed[offset] ^= 1;
+    changed.into()
+}
+
+#[test]
+fn invalid_signatures_cost_one_verification_per_second_and_delay_no_other_sender() {
+    let mut network = Network::new(10, build_options(200));
+    let (_, frame) = network.encode_frames(5, &build_proposal(100, 0)).remove(0);
+    let (collector, forged) = (&mut network.collectors[9], flip_byte(&frame, SIGNATURE_OFFSET));
+    for time_ms in 0..3_000 {
+        assert!(collector.receive_frame(Duration::from_millis(time_ms), ValidatorId(7), &forged).is_err());
+    }
+    assert_eq!(collector.count_verifications(), 3);
+    assert!(collector.receive_frame(Duration::from_millis(2_999), ValidatorId(3), &frame).is_ok());
+}
+
+#[test]
+fn known_header_is_verified_again_only_before_it_is_relayed() {
+    let mut network = Network::new(10, build_options(200));
+    let (_, frame) = network.encode_frames(5, &build_proposal(100, 0)).remove(0);
+    let (collector, forged) = (&mut network.collectors[9], flip_byte(&frame, SIGNATURE_OFFSET));
+    collector.receive_frame(START, ValidatorId(3), &frame).unwrap();
+    for _ in 0..100 {
+        assert_eq!(collector.receive_frame(START, ValidatorId(7), &forged).unwrap().relay_except, None);
+    }
+    assert_eq!(collector.count_verifications(), 1);
+    // Relaying it would get this validator muted by all its peers.
+    assert_eq!(collector.receive_frame(START, LEADER, &forged).unwrap_err(), ShardError::InvalidSignature);
+}
+
+#[test]
+fn invalid_merkle_proof_mutes_its_sender() {
+    let mut network = Network::new(10, build_options(200));
+    let (_, frame) = network.encode_frames(5, &build_proposal(100, 0)).remove(0);
+    let (collector, sender) = (&mut network.collectors[9], ValidatorId(7));
+    let mut receive_frame = |now, frame| collector.receive_frame(now, sender, &frame).map(drop);
+    let changed = flip_byte(&frame, frame.len() - 1);
+    assert_eq!(receive_frame(START, changed.clone()), Err(ShardError::InvalidProof { index: 0 }));
+    assert_eq!(receive_frame(START, changed), Err(ShardError::Muted { sender }));
+    assert_eq!(receive_frame(AFTER_MUTE, frame), Ok(()));
+}
+
+#[test]
+fn genesis_block_limit_bounds_what_is_relayed() {
+    const BLOCK_LIMIT: usize = 256 << 10;
+    let relay_shard = |options, length| {
+        let mut network = Network::new(40, options);
+        let (relay, frame) = network.encode_frames(5, &build_proposal(length, 0)).remove(0);
+        let mut collector = ShardCollector::new(network.committee, relay, BLOCK_LIMIT, |_, _| true);
+        collector.receive_frame(START, LEADER, &frame).map(|reception| reception.relay_except)
+    };
+    let limit = BLOCK_LIMIT + (64 << 10);
+    assert_eq!(relay_shard(build_options(200), limit), Ok(Some(LEADER)));
+    assert_eq!(
+        relay_shard(build_options(200), limit + 1),
+        Err(ShardError::ProposalTooLong { actual: limit + 1, limit })
+    );
+    assert_eq!(
+        relay_shard(DisseminationOptions { relay_count: 4, ..build_options(200) }, BLOCK_LIMIT),
+        Err(ShardError::ShardTooLong { actual: BLOCK_LIMIT / 2, limit: limit / 10 })
+    );
+}
+
+/// The codec promises equal output across its versions only for multiples of 64 bytes, and most shards are not.
+/// Validators with different recovery shards would decode wrong bytes from each other's.
+#[test]
+fn recovery_shards_match_the_fixture() {
+    let encode_shards = |validator_count, shard_length: usize, data_shard_count: usize| {
+        let proposal = build_proposal(shard_length * data_shard_count, 0);
+        let frames = Network::new(validator_count, build_options(200)).encode_frames(5, &proposal);
+        let recovery_frames = &frames[data_shard_count..2 * data_shard_count];
+        let shards = recovery_frames.iter().map(|(_, frame)| frame[frame.len() - shard_length..].to_vec());
+        shards.collect::<Vec<_>>().concat()
+    };
+    assert_eq!(hex::encode(encode_shards(10, 6, 4)), "147e798f2d2ccd2421a92d2c2aa4a2f53839ebe6eac33031");
+    let digests = [2, 62, 64, 66, 7_782]
+        .map(|length| hex::encode(&Hash::digest(&[&encode_shards(40, length, 16)]).0[..8]));
+    assert_eq!(
+        digests,
+        ["472a332e66768b73", "e0ea708a4e9027a6", "eadde95005d96be1", "e8bedb04144f69a4", "46013cec31ee7d4f"]
     );
 }

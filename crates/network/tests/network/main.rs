@@ -6,8 +6,9 @@ mod transport;
 use std::sync::Arc;
 
 use mesa_crypto::SigningKey;
-use mesa_network::dissemination::{DisseminationConfig, ReceivedProposal};
+use mesa_network::dissemination::{DisseminationConfig, OutgoingProposal, ReceivedProposal};
 use mesa_network::{Disseminator, Transport};
+use mesa_types::block::MAX_BLOCK_BYTES;
 use mesa_types::{Slot, ValidatorId};
 
 #[test]
@@ -18,8 +19,13 @@ fn direct_and_sharded_proposals_arrive_over_sockets_with_a_third_down() {
         let (own_id, key) = (config.own_id, SigningKey::from_seed(config.key_seed));
         let transport = Transport::new(config, listener).unwrap();
         let (sender, proposals) = crossbeam_channel::unbounded();
-        let config =
-            DisseminationConfig { committee: committee.clone(), own_id, key, options: Default::default() };
+        let config = DisseminationConfig {
+            committee: committee.clone(),
+            own_id,
+            key,
+            max_block_bytes: MAX_BLOCK_BYTES,
+            options: Default::default(),
+        };
         let deliver = move |proposal| drop(sender.send(proposal));
         let disseminator = Disseminator::start(config, transport.get_handle(), |_, _| true, deliver).unwrap();
         let receiver = disseminator.clone();
@@ -32,7 +38,11 @@ fn direct_and_sharded_proposals_arrive_over_sockets_with_a_third_down() {
             slot,
             bytes: dissemination::build_proposal(length, 0),
         };
-        nodes[0].0.disseminate_proposal(slot, expected.bytes.clone(), Some(ValidatorId(4)));
+        nodes[0].0.disseminate_proposal(OutgoingProposal {
+            slot,
+            bytes: expected.bytes.clone(),
+            next_leader: Some(ValidatorId(4)),
+        });
         for (_, proposals, _) in &nodes[1..] {
             assert!(proposals.recv_timeout(transport::TEST_TIMEOUT).unwrap() == expected, "slot {slot}");
         }

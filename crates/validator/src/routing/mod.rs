@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use bytes::Bytes;
 use mesa_consensus::{Authenticator, LeaderView, Protocol};
-use mesa_network::dissemination::{DisseminationConfig, OutgoingProposal, ReceivedProposal};
+use mesa_network::dissemination::{DisseminationConfig, ReceivedProposal};
 use mesa_network::{Disseminator, NetworkHandle, RunningTransport, Transport, TransportConfig};
 use mesa_replica::{Outbound, ReceiptEvent, Route, Topology};
 use mesa_types::ValidatorId;
@@ -106,6 +106,7 @@ impl Router {
             committee: identity.committee.clone(),
             own_id: identity.validator,
             key: identity.keys.get_signing_key().clone(),
+            max_block_bytes: identity.genesis.max_block_bytes as usize,
             options: config.tuning.dissemination.clone(),
         };
         let routes = self.routes.clone();
@@ -141,9 +142,7 @@ impl Router {
         match route {
             Route::Send { to, channel, frame } => self.network.send_frame(to, channel, frame),
             Route::Broadcast { channel, frame } => self.network.broadcast_frame(channel, frame),
-            Route::Disseminate(OutgoingProposal { slot, bytes, next_leader }) => {
-                get_disseminator().disseminate_proposal(slot, bytes, next_leader)
-            }
+            Route::Disseminate(proposal) => get_disseminator().disseminate_proposal(proposal),
             Route::ShardFrame { from, frame } => get_disseminator().handle_frame(from, frame),
             Route::Overlay(event) => {
                 self.overlay.as_ref().expect("a mesh does not route to the overlay").post_event(event)
