@@ -1,17 +1,19 @@
 //! The guard's decisions: fork switching, the veto, the tie-break and the halt. It runs on one thread.
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
+use crossbeam_channel::Receiver;
 use mesa_executor::{PreparedBlock, Strategy};
 use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, Block, BlockId, ExecutedBlock};
 use parking_lot::Mutex;
 
-use crate::executors::{CONCURRENT_ENTRY_COUNT, Executors, Outcome, RunningBlock};
-use crate::guard::{GuardConfig, GuardEvent};
+use crate::executors::{CONCURRENT_ENTRY_COUNT, Executors, Outcome, RunOptions, RunningBlock};
 use crate::incident::Incident;
+use crate::interface::{AuditObserver, GuardEvent};
 use crate::status::{GuardStatus, to_microseconds};
 use crate::verification::{Verification, Verifier, measure_duration};
 
@@ -25,31 +27,32 @@ struct RetainedBlock {
 }
 
 pub(crate) struct Engine {
-    pub(crate) config: GuardConfig,
-    pub(crate) verifier: Verifier,
-    pub(crate) executors: Executors,
+    incident_directory: PathBuf,
+    verifier: Verifier,
+    executors: Executors,
     /// The executed blocks above the finalized one, on every fork. Consensus bounds their number.
     blocks: HashMap<BlockId, RetainedBlock>,
-    pub(crate) status: Arc<Mutex<GuardStatus>>,
+    status: Arc<Mutex<GuardStatus>>,
     emit: Box<dyn FnMut(GuardEvent) + Send>,
     #[cfg(feature = "fault-injection")]
-    pub(crate) faults: crate::fault::FaultInjector,
+    faults: crate::fault::FaultInjector,
 }
 
 impl Engine {
     pub(crate) fn new(
-        config: GuardConfig,
+        incident_directory: PathBuf,
         verifier: Verifier,
         executors: Executors,
+        status: Arc<Mutex<GuardStatus>>,
         emit: Box<dyn FnMut(GuardEvent) + Send>,
     ) -> Self {
-        let executed_slot = mesa_types::Slot(executors.auditor.lock().get_head().slot);
+        status.lock().executed_slot = executors.get_tip_slot();
         Self {
-            config,
+            incident_directory,
             verifier,
             executors,
             blocks: HashMap::new(),
-            status: Arc::new(Mutex::new(GuardStatus { executed_slot, ..GuardStatus::default() })),
+            status,
             emit,
             #[cfg(feature = "fault-injection")]
             faults: Default::default(),
@@ -104,8 +107,43 @@ impl Engine {
     }
 
     #[cfg(not(feature = "fault-injection"))]
-    fn build_options(&self, _block: &Block, is_serial: bool) -> crate::executors::RunOptions {
-        crate::executors::RunOptions { is_serial }
+    fn build_options(&self, _block: &Block, is_serial: bool) -> RunOptions {
+        RunOptions { is_serial }
+    }
+
+    #[cfg(feature = "fault-injection")]
+    fn build_options(&self, block: &Block, is_serial: bool) -> RunOptions {
+        let faults = self.faults.arm_faults(block, self.verifier.chain_id);
+        if faults.enables_scheduler {
+            self.enable_parallel();
+        }
+        RunOptions {
+            is_serial: is_serial && !faults.enables_scheduler || faults.requires_serial_order(),
+            faults,
+        }
+    }
+
+    #[cfg(feature = "fault-injection")]
+    pub(crate) fn inject_fault(&mut self, fault: crate::fault::Fault) {
+        self.faults.add_fault(fault);
+    }
+
+    pub(crate) fn set_audit_observer(&mut self, observe_audit: AuditObserver) {
+        self.executors.set_audit_observer(observe_audit);
+    }
+
+    pub(crate) fn enable_parallel(&self) {
+        self.status.lock().is_serial = false;
+    }
+
+    /// Undoes the blocks that ran after the disputed `block_id`, once they have finished.
+    pub(crate) fn undo_descendants(&mut self, block_id: BlockId) {
+        self.executors.roll_back_to(block_id);
+    }
+
+    /// Applies a finalization that waited for the running blocks, once they have finished.
+    pub(crate) fn apply_finalization(&mut self) {
+        self.executors.apply_finalization();
     }
 
     /// Whether `block_id` is an ancestor of `block` that is agreed and not finalized.
@@ -141,20 +179,31 @@ impl Engine {
         };
         let (executed, tip_id) = (executed.clone(), self.executors.get_tip_id());
         if !is_settled {
-            if !self.switch_to(executed.block.get_header().parent_id)? {
+            // Returning to the tip re-runs every descendant. Starting at the oldest unsettled ancestor therefore
+            // settles the whole chain, and no order of vetoes re-runs a block twice.
+            let get_parent =
+                |child: &&RetainedBlock| self.blocks.get(&child.executed.block.get_header().parent_id);
+            let ancestors = std::iter::successors(self.blocks.get(&block_id), get_parent);
+            let oldest =
+                ancestors.filter(|retained| !retained.is_settled).last().expect("the block is unsettled");
+            if !self.switch_to(oldest.executed.block.get_header().parent_id)? {
                 (self.emit)(GuardEvent::Discarded { block_id });
                 return Ok(());
             }
             self.status.lock().recheck_count += 1;
-            self.rerun_block(&executed.block)?;
+            self.switch_to(block_id)?;
         }
         (self.emit)(GuardEvent::Settled { block_id, result_hash: executed.result.compute_hash() });
         self.switch_to(tip_id).map(drop)
     }
 
     pub(crate) fn prove_account(&self, account_id: AccountId) -> Option<AccountProof> {
-        let primary = self.executors.primary.lock();
-        primary.as_state().prove_account(account_id, *primary.get_tip()).filter(AccountProof::verify)
+        self.executors.prove_account(account_id)
+    }
+
+    /// Queues a proof against the last started block. It is void unless that block is agreed.
+    pub(crate) fn start_proof(&self, account_id: AccountId) -> Receiver<Option<AccountProof>> {
+        self.executors.start_proof(account_id)
     }
 
     /// Makes `block_id` the tip of both executors. Returns false if it does not descend from the finalized block.
@@ -192,9 +241,9 @@ impl Engine {
         let (block_id, slot) = (block.get_id(), block.get_header().slot);
         let is_vetoed = !outcome.is_agreed();
         #[cfg(feature = "fault-injection")]
-        let is_vetoed = self.observe_faults(&outcome, is_vetoed);
+        let is_vetoed = self.faults.observe_faults(block, is_vetoed);
         if is_vetoed {
-            self.break_tie(&mut outcome)?;
+            outcome = self.break_tie(outcome)?;
         }
         self.record_block(&outcome);
 
@@ -221,17 +270,19 @@ impl Engine {
         Ok(())
     }
 
-    /// Vetoes the block and re-runs it serially on the primary. On success, `outcome` holds the agreed result.
-    fn break_tie(&mut self, outcome: &mut Outcome) -> Result<(), HaltReason> {
+    /// Vetoes the block and re-runs it serially on the primary. Returns the agreed result.
+    fn break_tie(&mut self, outcome: Outcome) -> Result<Outcome, HaltReason> {
         let block = outcome.primary.executed.block.clone();
         let (slot, parent_id) = (block.get_header().slot, block.get_header().parent_id);
         let auditor_result_hash = outcome.get_auditor_hash();
         self.status.lock().veto_count += 1;
         (self.emit)(GuardEvent::Veto { block_id: block.get_id(), auditor_result_hash });
 
-        self.executors.primary.lock().roll_back_to(parent_id);
-        let incident = Incident::new(self.verifier.chain_id, &self.executors, outcome);
-        let bundle = match incident.write(&self.config.incident_directory) {
+        let chain_id = self.verifier.chain_id;
+        let incident = (self.executors).roll_back_primary(parent_id, |primary, auditor| {
+            Incident::new(chain_id, primary, auditor, &outcome)
+        });
+        let bundle = match incident.write(&self.incident_directory) {
             Ok(path) => format!("incident bundle {}", path.display()),
             Err(error) => format!("the incident bundle was not written: {error}"),
         };
@@ -239,19 +290,15 @@ impl Engine {
             Err(refusal) => format!("the auditor refused slot {slot}: {refusal}; {bundle}"),
             Ok(_) => {
                 let options = self.build_options(&block, true);
-                let prepared =
-                    measure_duration(|| PreparedBlock::new(&self.verifier.chain_id, block, Strategy::Serial));
-                outcome.primary = options.run_primary(&mut self.executors.primary.lock(), prepared);
-                if outcome.is_agreed() {
+                let prepared = measure_duration(|| PreparedBlock::new(&chain_id, block, Strategy::Serial));
+                let primary = self.executors.run_primary(prepared, options);
+                let outcome = Outcome::new(primary, outcome.audit, outcome.submit_time);
+                let Err(difference) = &outcome.verdict else {
                     self.status.lock().is_serial = true;
                     tracing::error!(%slot, "the tie-break settled a veto; execution is now serial; {bundle}");
-                    return Ok(());
-                }
-                let actual = outcome.primary.executed.result.compute_hash();
-                format!(
-                    "a serial re-run of slot {slot} gave result_hash {actual}, \
-                     expected the auditor's {auditor_result_hash}; {bundle}"
-                )
+                    return Ok(outcome);
+                };
+                format!("a serial re-run of slot {slot} gave {difference}; {bundle}")
             }
         };
         // Proofs stay available, and come from the last agreed block.
@@ -259,7 +306,7 @@ impl Engine {
         Err(reason)
     }
 
-    fn record_block(&self, Outcome { primary, audit, submit_time }: &Outcome) {
+    fn record_block(&self, Outcome { primary, audit, submit_time, compare_duration, .. }: &Outcome) {
         let status = &mut *self.status.lock();
         status.executed_slot = primary.executed.block.get_header().slot;
         status.block_count += 1;
@@ -271,6 +318,7 @@ impl Engine {
         times.primary_run_us += to_microseconds(primary.report.run_duration);
         times.primary_hash_us += to_microseconds(primary.report.hash_duration);
         times.auditor_execute_us += to_microseconds(audit.execute_duration);
+        times.compare_us += to_microseconds(*compare_duration);
         times.total_us += to_microseconds(submit_time.elapsed());
     }
 }

@@ -4,16 +4,21 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Select, Sender, bounded};
-use mesa_auditor::{Auditor, BlockResult as AuditResult};
+use mesa_auditor::{Auditor, BlockChecker, Table};
 use mesa_executor::{ExecutionReport, Executor, PreparedBlock};
 use mesa_ledger::State;
-use mesa_types::{Block, BlockId, ChainId, ExecutedBlock, Hash};
+use mesa_types::state::AccountProof;
+use mesa_types::{AccountId, Block, BlockId, ChainId, ExecutedBlock, Hash, Slot};
 use parking_lot::Mutex;
 
-use crate::guard::{BaseState, StartError};
-use crate::pipeline::MAX_BLOCKS_IN_PIPELINE;
+use crate::comparison::{Audit, compare_outputs};
+use crate::interface::{AuditObserver, BaseState, StartError};
 use crate::verification::{Verification, measure_duration};
 
+/// The number of blocks that are in verification or execution at once.
+pub(crate) const MAX_BLOCKS_IN_PIPELINE: usize = 8;
+/// The number of proofs that are queued between the primary's blocks.
+pub(crate) const MAX_PROOFS_IN_PIPELINE: usize = 256;
 /// A smaller block runs on one thread if the executors are idle, because a wake-up would take longer than the work.
 pub(crate) const CONCURRENT_ENTRY_COUNT: usize = 16;
 
@@ -27,7 +32,7 @@ pub(crate) struct RunOptions {
 }
 
 impl RunOptions {
-    pub(crate) fn run_primary(
+    fn run_primary(
         self,
         executor: &mut Executor,
         (prepared, verify_duration): (PreparedBlock, Duration),
@@ -35,6 +40,8 @@ impl RunOptions {
         #[cfg(feature = "fault-injection")]
         let prepared = self.faults.inject_into_primary(executor, prepared);
         let (executed, report) = executor.execute_block(&prepared, self.is_serial);
+        #[cfg(feature = "fault-injection")]
+        let executed = self.faults.inject_into_output(executed);
         PrimaryOutcome { prepared, executed, report, verify_duration }
     }
 }
@@ -48,7 +55,7 @@ pub(crate) struct PrimaryOutcome {
 
 pub(crate) struct AuditOutcome {
     /// The error says why the auditor refused the block; it is then still at the parent.
-    pub(crate) result: Result<AuditResult, String>,
+    pub(crate) result: Result<Audit, String>,
     pub(crate) verify_duration: Duration,
     pub(crate) execute_duration: Duration,
 }
@@ -58,17 +65,26 @@ pub(crate) struct Outcome {
     pub(crate) primary: PrimaryOutcome,
     pub(crate) audit: AuditOutcome,
     pub(crate) submit_time: Instant,
+    /// The error describes the first difference, or why the auditor refused the block.
+    pub(crate) verdict: Result<(), String>,
+    pub(crate) compare_duration: Duration,
 }
 
 impl Outcome {
+    pub(crate) fn new(primary: PrimaryOutcome, audit: AuditOutcome, submit_time: Instant) -> Self {
+        let (verdict, compare_duration) = measure_duration(|| {
+            compare_outputs(&primary.executed, audit.result.as_ref().map_err(String::clone)?)
+        });
+        Self { primary, audit, submit_time, verdict, compare_duration }
+    }
+
     /// Returns the auditor's result hash, or `ZERO` if it refused the block.
     pub(crate) fn get_auditor_hash(&self) -> Hash {
-        self.audit.result.as_ref().map_or(Hash::ZERO, |result| Hash(result.result_hash))
+        self.audit.result.as_ref().map_or(Hash::ZERO, |audit| Hash(audit.result.result_hash))
     }
 
     pub(crate) fn is_agreed(&self) -> bool {
-        let primary_hash = self.primary.executed.result.compute_hash();
-        self.audit.result.as_ref().is_ok_and(|result| result.result_hash == primary_hash.0)
+        self.verdict.is_ok()
     }
 }
 
@@ -94,20 +110,19 @@ impl RunningBlock {
     }
 
     pub(crate) fn wait_for_outcome(self) -> Outcome {
-        Outcome {
-            audit: self.audit.recv().expect("the auditor runs every queued block"),
-            primary: self.primary.recv().expect("the primary runs every queued block"),
-            submit_time: self.submit_time,
-        }
+        let audit = self.audit.recv().expect("the auditor runs every queued block");
+        let primary = self.primary.recv().expect("the primary runs every queued block");
+        Outcome::new(primary, audit, self.submit_time)
     }
 }
 
 type Job = Box<dyn FnOnce() + Send>;
 
-/// The mutexes are uncontended: the engine takes them only while no block is running.
+/// Owns both states. The `start_` methods queue a job behind the running blocks; the others require that none is running.
 pub(crate) struct Executors {
-    pub(crate) primary: Arc<Mutex<Executor>>,
-    pub(crate) auditor: Arc<Mutex<Auditor>>,
+    primary: Arc<Mutex<Executor>>,
+    auditor: Arc<Mutex<Auditor>>,
+    observe_audit: Option<AuditObserver>,
     primary_jobs: Sender<Job>,
     auditor_jobs: Sender<Job>,
     /// The primary's jobs, scheduler and hashing. On the global pool they would wait behind signature batches.
@@ -133,7 +148,7 @@ impl Executors {
             }
         }
         let create_queue = || {
-            let (sender, jobs) = bounded::<Job>(MAX_BLOCKS_IN_PIPELINE);
+            let (sender, jobs) = bounded::<Job>(MAX_BLOCKS_IN_PIPELINE + MAX_PROOFS_IN_PIPELINE);
             (sender, move || jobs.iter().for_each(|job| job()))
         };
         let ((primary_jobs, run_primary), (auditor_jobs, run_auditor)) = (create_queue(), create_queue());
@@ -147,6 +162,7 @@ impl Executors {
         Ok(Self {
             primary: Arc::new(Mutex::new(Executor::new(state, base.result))),
             auditor: Arc::new(Mutex::new(auditor)),
+            observe_audit: None,
             primary_jobs,
             auditor_jobs,
             _primary_pool: primary_pool,
@@ -173,15 +189,21 @@ impl Executors {
             primary_sender.send(outcome).ok();
         };
         let (audit_sender, audit) = bounded(1);
-        let auditor = self.auditor.clone();
+        let (auditor, observe_audit, audited_block) =
+            (self.auditor.clone(), self.observe_audit.clone(), block.clone());
         let run_auditor = move || {
             finalized_id.map(|block_id| auditor.lock().finalize_block(&block_id.0));
             #[cfg(feature = "fault-injection")]
             auditor.lock().set_fault(options.faults.auditor_fault);
             let (checked, verify_duration) = checked.recv().expect("every block is checked once");
-            let (result, execute_duration) = measure_duration(|| match &checked {
-                Ok(checked) => auditor.lock().execute_block(checked).map_err(|error| error.to_string()),
-                Err(error) => Err(error.to_string()),
+            let (result, execute_duration) = measure_duration(|| {
+                let mut auditor = auditor.lock();
+                let checked = checked.as_ref().map_err(ToString::to_string)?;
+                let result = Arc::new(auditor.execute_block(checked).map_err(|error| error.to_string())?);
+                if let Some(observe_audit) = observe_audit {
+                    observe_audit(&auditor, &audited_block, &result);
+                }
+                Ok(Audit { result, markets: auditor.get_table_bytes(Table::Markets).to_vec() })
             });
             audit_sender.send(AuditOutcome { result, verify_duration, execute_duration }).ok();
         };
@@ -195,7 +217,51 @@ impl Executors {
         RunningBlock { block, submit_time, primary, audit }
     }
 
-    /// Finalizes `block_id` with the next block, or at [`Self::apply_finalization`].
+    /// Queues a proof against the last queued block.
+    pub(crate) fn start_proof(&self, account_id: AccountId) -> Receiver<Option<AccountProof>> {
+        let ((sender, proof), executor) = (bounded(1), self.primary.clone());
+        let job = move || drop(sender.send(build_proof(&executor.lock(), account_id)));
+        self.primary_jobs.send(Box::new(job)).expect("the primary's thread outlives its queue");
+        proof
+    }
+
+    pub(crate) fn prove_account(&self, account_id: AccountId) -> Option<AccountProof> {
+        build_proof(&self.primary.lock(), account_id)
+    }
+
+    /// Undoes the primary's blocks after `block_id`, and passes both executors to `inspect`.
+    pub(crate) fn roll_back_primary<T>(
+        &mut self,
+        block_id: BlockId,
+        inspect: impl FnOnce(&Executor, &Auditor) -> T,
+    ) -> T {
+        let mut primary = self.primary.lock();
+        primary.roll_back_to(block_id);
+        inspect(&primary, &self.auditor.lock())
+    }
+
+    /// Runs a child of the primary's tip on the primary alone.
+    pub(crate) fn run_primary(
+        &mut self,
+        prepared: (PreparedBlock, Duration),
+        options: RunOptions,
+    ) -> PrimaryOutcome {
+        options.run_primary(&mut self.primary.lock(), prepared)
+    }
+
+    pub(crate) fn set_audit_observer(&mut self, observe_audit: AuditObserver) {
+        self.observe_audit = Some(observe_audit);
+    }
+
+    pub(crate) fn get_checker(&self) -> BlockChecker {
+        self.auditor.lock().get_checker()
+    }
+
+    pub(crate) fn get_tip_slot(&self) -> Slot {
+        Slot(self.auditor.lock().get_head().slot)
+    }
+
+    /// Finalizes `block_id` with the next block, or at [`Self::apply_finalization`]. Blocks may be running.
     pub(crate) fn defer_finalization(&mut self, block_id: BlockId) {
         self.finalized_id = Some(block_id);
     }
@@ -222,4 +288,8 @@ impl Executors {
     pub(crate) fn contains_block(&self, block_id: BlockId) -> bool {
         self.primary.lock().contains_block(block_id)
     }
+}
+
+fn build_proof(executor: &Executor, account_id: AccountId) -> Option<AccountProof> {
+    executor.as_state().prove_account(account_id, *executor.get_tip()).filter(AccountProof::verify)
 }

@@ -2,14 +2,12 @@
 //! given the same [`Fault`] computes the same wrong result in the same block.
 
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_executor::{Executor, PreparedBlock, Strategy};
 use mesa_ledger::LedgerFault;
-use mesa_types::{Block, ChainId, Slot};
-
-use crate::engine::Engine;
-use crate::executors::{Outcome, RunOptions};
+use mesa_types::{Block, ChainId, Code, ExecutedBlock, ReceiptList, Slot};
 
 /// A cause of a wrong or late result. `docs/guard.md` lists the names that parse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +18,10 @@ pub enum FaultKind {
     Ledger(LedgerFault),
     /// The same bug occurs once, as a hardware error would, and so not in the tie-break.
     Transient(LedgerFault),
+    /// A bug in what the primary publishes, which changes no hash.
+    Output(OutputFault),
+    /// The same bug occurs once.
+    TransientOutput(OutputFault),
     /// The primary's verifier accepts every signature.
     ForgedSignature,
     /// The auditor takes a wrong fee.
@@ -32,11 +34,50 @@ pub enum FaultKind {
     RemoveGate,
 }
 
+/// A change to the primary's output after it is hashed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OutputFault {
+    /// The delta omits its last account.
+    MissingRecord,
+    /// The delta lists an account that the block did not write.
+    ExtraRecord,
+    /// The last wallet in the delta has a wrong nonce.
+    WrongRecord,
+    /// The delta omits its last market.
+    MissingMarket,
+    /// The first entry's receipt has another code.
+    WrongCode,
+}
+
+impl OutputFault {
+    fn corrupt_output(self, executed: &mut ExecutedBlock) {
+        let delta = Arc::make_mut(&mut executed.delta);
+        match self {
+            Self::MissingRecord => drop(delta.accounts.0.pop()),
+            Self::ExtraRecord => {
+                let extra = delta.accounts.0.last().map(|&(index, record)| (index + 1, record));
+                delta.accounts.0.extend(extra);
+            }
+            Self::WrongRecord => {
+                delta.wallets.0.last_mut().into_iter().for_each(|(_, wallet)| wallet.nonce += 1)
+            }
+            Self::MissingMarket => drop(delta.markets.pop()),
+            Self::WrongCode if executed.block.get_entry_count() > 0 => {
+                let mut bytes = executed.receipts.as_bytes().to_vec();
+                bytes[32] = if bytes[32] == 0 { Code::InsufficientFunds as u8 } else { 0 };
+                executed.receipts = ReceiptList::decode(bytes).expect("both codes exist");
+            }
+            Self::WrongCode => {}
+        }
+    }
+}
+
 /// A name is not that of a [`FaultKind`].
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "fault kind is {0:?}, expected scheduler-race, forged-signature, auditor-bug, create-value, remove-gate, \
-     stall:MS, or one of stale-read, lost-write, wrong-merkle-node, program-bug and wrong-receipt, \
+     stall:MS, or one of stale-read, lost-write, wrong-merkle-node, program-bug, wrong-receipt, \
+     delta-missing-record, delta-extra-record, delta-wrong-record, delta-missing-market and unhashed-code, \
      optionally prefixed with transient-"
 )]
 pub struct UnknownFault(String);
@@ -53,6 +94,14 @@ impl FromStr for FaultKind {
             "wrong-receipt" => Some(LedgerFault::WrongReceipt),
             _ => None,
         };
+        let parse_output_fault = |name| match name {
+            "delta-missing-record" => Some(OutputFault::MissingRecord),
+            "delta-extra-record" => Some(OutputFault::ExtraRecord),
+            "delta-wrong-record" => Some(OutputFault::WrongRecord),
+            "delta-missing-market" => Some(OutputFault::MissingMarket),
+            "unhashed-code" => Some(OutputFault::WrongCode),
+            _ => None,
+        };
         let kind = match name {
             "scheduler-race" => Some(Self::SchedulerRace),
             "forged-signature" => Some(Self::ForgedSignature),
@@ -61,6 +110,8 @@ impl FromStr for FaultKind {
             "remove-gate" => Some(Self::RemoveGate),
             _ => (parse_ledger_fault(name).map(Self::Ledger))
                 .or_else(|| parse_ledger_fault(name.strip_prefix("transient-")?).map(Self::Transient))
+                .or_else(|| parse_output_fault(name).map(Self::Output))
+                .or_else(|| parse_output_fault(name.strip_prefix("transient-")?).map(Self::TransientOutput))
                 .or_else(|| {
                     Some(Self::Stall(Duration::from_millis(name.strip_prefix("stall:")?.parse().ok()?)))
                 }),
@@ -118,6 +169,9 @@ impl FaultInjector {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ArmedFaults {
     has_scheduler_race: bool,
+    /// Whether a race recurs, which needs the scheduler that its last occurrence disabled.
+    pub(crate) enables_scheduler: bool,
+    output_fault: Option<OutputFault>,
     /// If set, the primary accepts every signature of this chain.
     forged_chain_id: Option<ChainId>,
     ledger_fault: Option<LedgerFault>,
@@ -125,6 +179,16 @@ pub(crate) struct ArmedFaults {
 }
 
 impl ArmedFaults {
+    /// A ledger fault takes its first opportunity, which is the same everywhere only in serial order.
+    pub(crate) fn requires_serial_order(self) -> bool {
+        self.ledger_fault.is_some()
+    }
+
+    pub(crate) fn inject_into_output(self, mut executed: ExecutedBlock) -> ExecutedBlock {
+        self.output_fault.into_iter().for_each(|fault| fault.corrupt_output(&mut executed));
+        executed
+    }
+
     pub(crate) fn inject_into_primary(
         self,
         executor: &mut Executor,
@@ -144,22 +208,21 @@ impl ArmedFaults {
     }
 }
 
-impl Engine {
+impl FaultInjector {
     /// Activates the faults of the block that is about to run.
-    pub(crate) fn build_options(&self, block: &Block, mut is_serial: bool) -> RunOptions {
+    pub(crate) fn arm_faults(&self, block: &Block, chain_id: ChainId) -> ArmedFaults {
         let mut faults = ArmedFaults::default();
-        for scheduled in self.faults.0.iter().filter(|scheduled| scheduled.is_active(block.get_header().slot))
-        {
+        for scheduled in self.0.iter().filter(|scheduled| scheduled.is_active(block.get_header().slot)) {
             match scheduled.fault.kind {
                 FaultKind::SchedulerRace => {
-                    if scheduled.has_occurred {
-                        is_serial = false;
-                        self.status.lock().is_serial = false;
-                    }
+                    faults.enables_scheduler |= scheduled.has_occurred;
                     faults.has_scheduler_race = true;
                 }
                 FaultKind::Ledger(fault) | FaultKind::Transient(fault) => faults.ledger_fault = Some(fault),
-                FaultKind::ForgedSignature => faults.forged_chain_id = Some(self.verifier.chain_id),
+                FaultKind::Output(fault) | FaultKind::TransientOutput(fault) => {
+                    faults.output_fault = Some(fault)
+                }
+                FaultKind::ForgedSignature => faults.forged_chain_id = Some(chain_id),
                 FaultKind::AuditorBug => faults.auditor_fault = Some(mesa_auditor::Fault::WrongFee),
                 FaultKind::CreateValue => {
                     faults.ledger_fault = Some(LedgerFault::CreateValue);
@@ -169,17 +232,18 @@ impl Engine {
                 FaultKind::RemoveGate => {}
             }
         }
-        // A ledger fault takes its first opportunity, which is the same everywhere only in serial order.
-        RunOptions { is_serial: is_serial || faults.ledger_fault.is_some(), faults }
+        faults
     }
 
     /// Retires the one-time faults that occurred in this block, and returns whether the block is vetoed.
-    pub(crate) fn observe_faults(&mut self, outcome: &Outcome, is_disputed: bool) -> bool {
-        let (block, mut is_vetoed) = (&outcome.primary.executed.block, is_disputed);
-        for scheduled in &mut self.faults.0 {
+    pub(crate) fn observe_faults(&mut self, block: &Block, is_disputed: bool) -> bool {
+        let mut is_vetoed = is_disputed;
+        for scheduled in &mut self.0 {
             let is_active = scheduled.is_active(block.get_header().slot);
             let has_occurred = match scheduled.fault.kind {
-                FaultKind::SchedulerRace | FaultKind::Transient(_) => is_active && is_disputed,
+                FaultKind::SchedulerRace | FaultKind::Transient(_) | FaultKind::TransientOutput(_) => {
+                    is_active && is_disputed
+                }
                 FaultKind::Stall(_) => is_active,
                 _ => false,
             };

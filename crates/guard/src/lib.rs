@@ -3,19 +3,25 @@
 //!
 //! [`Guard`] takes commands without blocking and reports [`GuardEvent`]s. Signature checks run on the global
 //! rayon pool and overlap the execution of earlier blocks, which has its own threads.
+//!
+//! `guard` is the handle, `pipeline` owns the queued and running commands, `engine` owns the agreed blocks and the
+//! decisions, and `executors` owns both states. Each uses only those after it.
 
+mod comparison;
 mod engine;
 mod executors;
 #[cfg(feature = "fault-injection")]
 mod fault;
 mod guard;
 pub mod incident;
+mod interface;
 mod pipeline;
 mod status;
 mod verification;
 
 #[cfg(feature = "fault-injection")]
-pub use fault::{Fault, FaultKind, UnknownFault};
-pub use guard::{BaseState, CommandError, Guard, GuardConfig, GuardEvent, StartError};
+pub use fault::{Fault, FaultKind, OutputFault, UnknownFault};
+pub use guard::Guard;
+pub use interface::{AuditObserver, BaseState, CommandError, GuardConfig, GuardEvent, StartError};
 pub use mesa_executor::Strategy;
 pub use status::{GuardStatus, StageTimes};

@@ -1,50 +1,99 @@
 //! Overlaps consecutive blocks, and keeps the events in the order of the commands.
 //!
-//! A block that extends the chain starts on both executors before its parent's results are compared. Any other
-//! command waits until no block is running, so the engine decides on executors that are at the same block.
+//! A block that extends the chain starts on both executors before its parent's results are compared, and a proof
+//! is built between two blocks. Any other command waits until no block is running, so the engine decides on executors that are at the same block.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Select, Sender, TryRecvError};
-use mesa_types::{Block, BlockId};
+use mesa_executor::Strategy;
+use mesa_types::state::AccountProof;
+use mesa_types::{AccountId, Block, BlockId};
 
 use crate::engine::Engine;
-use crate::executors::{CONCURRENT_ENTRY_COUNT, RunningBlock};
-use crate::verification::{Verification, VerificationRequest};
+use crate::executors::{
+    CONCURRENT_ENTRY_COUNT, MAX_BLOCKS_IN_PIPELINE, MAX_PROOFS_IN_PIPELINE, Outcome, RunningBlock,
+};
+use crate::interface::AuditObserver;
+use crate::verification::{Verification, VerificationRequest, Verifier};
 
-/// The number of blocks that are in verification or execution at once.
-pub(crate) const MAX_BLOCKS_IN_PIPELINE: usize = 8;
 /// The number of commands that are taken from the queue before they can start.
 const MAX_WAITING_COMMANDS: usize = 64;
 
-pub(crate) type Operation = Box<dyn FnOnce(&mut Engine) + Send>;
+pub(crate) struct ProofRequest {
+    pub(crate) account_id: AccountId,
+    pub(crate) reply: Box<dyn FnOnce(Option<AccountProof>) + Send>,
+}
+
+/// A command that runs while no block is running.
+pub(crate) enum Control {
+    Recheck(BlockId),
+    EnableParallel,
+    SetAuditObserver(AuditObserver),
+    #[cfg(feature = "fault-injection")]
+    InjectFault(crate::fault::Fault),
+}
+
+/// A running block, and the proofs against it.
+struct Stage {
+    running: RunningBlock,
+    proofs: Vec<(ProofRequest, Receiver<Option<AccountProof>>)>,
+}
+
+impl Stage {
+    fn new(running: RunningBlock) -> Self {
+        Self { running, proofs: Vec::new() }
+    }
+
+    fn wait_for_outcome(self) -> (Outcome, Vec<(ProofRequest, Option<AccountProof>)>) {
+        let outcome = self.running.wait_for_outcome();
+        let proofs = (self.proofs.into_iter())
+            .map(|(request, proof)| (request, proof.recv().expect("the primary builds every queued proof")));
+        (outcome, proofs.collect())
+    }
+}
 
 /// A command, whose block is of type `B`.
 pub(crate) enum Command<B = (Block, Instant)> {
     Execute(B),
     Finalize(BlockId),
-    Run(Operation),
+    Prove(ProofRequest),
+    Control(Control),
 }
 
 pub(crate) struct Pipeline {
     engine: Engine,
+    verifier: Verifier,
+    strategy: Strategy,
     verification_requests: Sender<VerificationRequest>,
     waiting: VecDeque<Command<Verification>>,
     /// A chain of blocks that starts at a child of the last agreed block.
-    running: VecDeque<RunningBlock>,
+    running: VecDeque<Stage>,
 }
 
 impl Pipeline {
-    pub(crate) fn new(engine: Engine, verification_requests: Sender<VerificationRequest>) -> Self {
-        Self { engine, verification_requests, waiting: VecDeque::new(), running: VecDeque::new() }
+    pub(crate) fn new(
+        engine: Engine,
+        verifier: Verifier,
+        strategy: Strategy,
+        verification_requests: Sender<VerificationRequest>,
+    ) -> Self {
+        Self {
+            engine,
+            verifier,
+            strategy,
+            verification_requests,
+            waiting: VecDeque::new(),
+            running: VecDeque::new(),
+        }
     }
 
     /// Runs commands until `is_stopping` is set or `commands` is disconnected.
     pub(crate) fn run_commands(mut self, commands: &Receiver<Command>, is_stopping: &AtomicBool) {
         while !is_stopping.load(Ordering::Relaxed) {
-            if let Some(running) = self.running.pop_front_if(|running| running.is_finished()) {
+            if let Some(running) = self.running.pop_front_if(|stage| stage.running.is_finished()) {
                 self.finish_block(running);
             } else if self.try_start_command() {
                 continue;
@@ -72,7 +121,7 @@ impl Pipeline {
     fn wait_for_input(&self, commands: &Receiver<Command>) {
         let mut select = Select::new();
         select.recv(commands);
-        self.running.front().into_iter().for_each(|running| running.register_wait(&mut select));
+        self.running.front().into_iter().for_each(|stage| stage.running.register_wait(&mut select));
         select.ready();
     }
 
@@ -83,13 +132,14 @@ impl Pipeline {
                 Command::Execute(self.start_verification(block, submit_time))
             }
             Command::Finalize(block_id) => Command::Finalize(block_id),
-            Command::Run(operation) => Command::Run(operation),
+            Command::Prove(request) => Command::Prove(request),
+            Command::Control(control) => Command::Control(control),
         };
         self.waiting.push_back(command);
     }
 
     fn start_verification(&self, block: Block, submit_time: Instant) -> Verification {
-        let (verifier, strategy) = (&self.engine.verifier, self.engine.config.strategy);
+        let (verifier, strategy) = (&self.verifier, self.strategy);
         if block.get_entry_count() < CONCURRENT_ENTRY_COUNT {
             return verifier.verify_block(block, strategy, submit_time);
         }
@@ -105,47 +155,75 @@ impl Pipeline {
             self.waiting.pop_front_if(|command| match (&*command, running.front(), running.back()) {
                 (_, None, _) | (_, _, None) => true,
                 (Command::Execute(verification), _, Some(last)) => {
-                    engine.may_overlap(&verification.block, &last.block)
+                    engine.may_overlap(&verification.block, &last.running.block)
                 }
                 (Command::Finalize(block_id), Some(first), _) => {
-                    engine.is_agreed_ancestor(*block_id, &first.block)
+                    engine.is_agreed_ancestor(*block_id, &first.running.block)
                 }
-                (Command::Run(_), ..) => false,
+                (Command::Prove(_), ..) => {
+                    running.iter().map(|stage| stage.proofs.len()).sum::<usize>() < MAX_PROOFS_IN_PIPELINE
+                }
+                (Command::Control(_), ..) => false,
             })
         else {
             return false;
         };
         match command {
             Command::Execute(verification) if running.is_empty() => engine.run_operation(|engine| {
-                running.extend(engine.switch_and_start_block(verification)?);
+                running.extend(engine.switch_and_start_block(verification)?.map(Stage::new));
                 Ok(())
             }),
-            Command::Execute(verification) => running.push_back(engine.start_child(verification, false)),
+            Command::Execute(verification) => {
+                running.push_back(Stage::new(engine.start_child(verification, false)))
+            }
             Command::Finalize(block_id) if running.is_empty() => {
                 engine.run_operation(|engine| engine.finalize_block(block_id));
             }
             Command::Finalize(block_id) => engine.finalize_ancestor(block_id),
-            Command::Run(operation) => operation(engine),
+            Command::Prove(request) => match running.back_mut() {
+                Some(last) => {
+                    let proof = engine.start_proof(request.account_id);
+                    last.proofs.push((request, proof));
+                }
+                None => (request.reply)(engine.prove_account(request.account_id)),
+            },
+            Command::Control(Control::Recheck(block_id)) => {
+                engine.run_operation(|engine| engine.recheck_block(block_id))
+            }
+            Command::Control(Control::EnableParallel) => engine.enable_parallel(),
+            Command::Control(Control::SetAuditObserver(observer)) => engine.set_audit_observer(observer),
+            #[cfg(feature = "fault-injection")]
+            Command::Control(Control::InjectFault(fault)) => engine.inject_fault(fault),
         }
         true
     }
 
-    /// Compares the results of the oldest block. If they differ, its descendants are undone and wait again.
-    fn finish_block(&mut self, running: RunningBlock) {
-        let block_id = running.block.get_id();
-        let outcome = running.wait_for_outcome();
-        if !outcome.is_agreed() && !self.running.is_empty() {
-            let descendants = Vec::from_iter(self.running.drain(..).map(RunningBlock::wait_for_outcome));
-            self.engine.executors.roll_back_to(block_id);
-            for descendant in descendants.into_iter().rev() {
+    /// Compares the results of the oldest block. If they differ, its descendants are undone, and they and all proofs
+    /// wait again.
+    fn finish_block(&mut self, stage: Stage) {
+        let block_id = stage.running.block.get_id();
+        let (outcome, mut proofs) = stage.wait_for_outcome();
+        if !outcome.is_agreed() {
+            let descendants = Vec::from_iter(self.running.drain(..).map(Stage::wait_for_outcome));
+            if !descendants.is_empty() {
+                self.engine.undo_descendants(block_id);
+            }
+            for (descendant, proofs) in descendants.into_iter().rev() {
+                self.requeue_proofs(proofs);
                 let verification =
                     self.start_verification(descendant.primary.executed.block, descendant.submit_time);
                 self.waiting.push_front(Command::Execute(verification));
             }
+            self.requeue_proofs(std::mem::take(&mut proofs));
         }
         if self.running.is_empty() {
-            self.engine.executors.apply_finalization();
+            self.engine.apply_finalization();
         }
         self.engine.run_operation(|engine| engine.conclude_block(outcome));
+        proofs.into_iter().for_each(|(request, proof)| (request.reply)(proof));
+    }
+
+    fn requeue_proofs(&mut self, proofs: Vec<(ProofRequest, Option<AccountProof>)>) {
+        proofs.into_iter().rev().for_each(|(request, _)| self.waiting.push_front(Command::Prove(request)));
     }
 }

@@ -43,6 +43,8 @@ pub struct StageTimes {
     pub primary_hash_us: u64,
     /// The auditor's transactions, invariants and hashing.
     pub auditor_execute_us: u64,
+    /// The comparison of the receipts and changed records, on the guard's own thread.
+    pub compare_us: u64,
     /// From the command to the result, queueing included.
     pub total_us: u64,
 }

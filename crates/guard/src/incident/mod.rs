@@ -8,13 +8,15 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use mesa_auditor::Auditor;
+use mesa_executor::Executor;
 use mesa_ledger::Entry;
 use mesa_types::{BlockHeader, BlockResult, ChainId, Hash, ReceiptList, Resource};
 
 use self::records::{EncodedState, list_record_differences};
 pub use self::records::{RecordDifference, RecordKey};
 pub use self::replay::{ReceiptDifference, ReplayReport};
-use crate::executors::{Executors, Outcome};
+use crate::executors::Outcome;
 
 const MAGIC: &[u8; 8] = b"MESAINCD";
 const VERSION: u32 = 1;
@@ -66,13 +68,14 @@ pub struct Incident {
 
 impl Incident {
     /// Collects the bundle. The primary is at the block's parent, and the auditor as `outcome` left it.
-    pub(crate) fn new(chain_id: ChainId, executors: &Executors, outcome: &Outcome) -> Self {
-        let (primary, executed) = (executors.primary.lock(), &outcome.primary.executed);
+    pub(crate) fn new(chain_id: ChainId, primary: &Executor, auditor: &Auditor, outcome: &Outcome) -> Self {
+        let executed = &outcome.primary.executed;
         let (block, state) = (&executed.block, primary.as_state());
         let entries = Vec::from_iter(outcome.primary.prepared.iter_entries().cloned());
         let (mut record_differences, mut first_differing_index) = (Vec::new(), None);
-        if let Ok(audit) = &outcome.audit.result {
-            record_differences = list_record_differences(&executed.delta, &executors.auditor.lock());
+        let audit = outcome.audit.result.as_ref().map(|audit| &*audit.result);
+        if let Ok(audit) = audit {
+            record_differences = list_record_differences(&executed.delta, auditor);
             first_differing_index = find_differing_receipt(&executed.receipts, audit.iter_receipts())
                 .or_else(|| find_first_writer(&entries, &record_differences));
         }
@@ -90,10 +93,10 @@ impl Incident {
                 state_hash: executed.result.state_hash,
                 receipts: executed.receipts.as_bytes().to_vec(),
             },
-            auditor: outcome.audit.result.clone().map(|audit| RecordedResult {
+            auditor: audit.map_err(String::clone).map(|audit| RecordedResult {
                 result_hash: Hash(audit.result_hash),
                 state_hash: Hash(audit.state_hash),
-                receipts: audit.receipt_bytes,
+                receipts: audit.receipt_bytes.clone(),
             }),
             record_differences,
             first_differing_index,

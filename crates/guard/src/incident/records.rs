@@ -55,7 +55,7 @@ impl RecordKey {
     }
 
     /// Returns the record's bytes in `tables`, which are empty if it does not exist.
-    pub(super) fn read_record(self, tables: &StateTables) -> &[u8] {
+    fn read_record(self, tables: &StateTables) -> &[u8] {
         fn get_bytes<R: Pod>(records: &[R], index: u32) -> Option<&[u8]> {
             records.get(index as usize).map(bytemuck::bytes_of)
         }
@@ -88,6 +88,18 @@ pub struct RecordDifference {
     /// The auditor's value.
     #[serde(with = "hex")]
     pub auditor: Vec<u8>,
+}
+
+impl RecordDifference {
+    /// Returns the record's bytes after a replay that ended in `tables`.
+    pub(super) fn read_replayed_value<'a>(&'a self, tables: &'a StateTables) -> &'a [u8] {
+        let value = self.key.read_record(tables);
+        // A wallet or account is zero only if the bundle omits it. The block cannot write it, so it keeps its value.
+        let is_omitted = matches!(self.key, RecordKey::Wallet(_) | RecordKey::Account(_))
+            && !value.is_empty()
+            && value.iter().all(|byte| *byte == 0);
+        if is_omitted { &self.auditor } else { value }
+    }
 }
 
 /// Compares the records that either executor wrote in the auditor's latest block.

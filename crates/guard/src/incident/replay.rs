@@ -90,7 +90,9 @@ impl Incident {
             }
         });
         let matches_records = |get_value: fn(&RecordDifference) -> &[u8]| {
-            self.record_differences.iter().all(|record| record.key.read_record(&tables) == get_value(record))
+            self.record_differences
+                .iter()
+                .all(|record| record.read_replayed_value(&tables) == get_value(record))
         };
         Ok(ReplayReport {
             slot: self.header.slot,

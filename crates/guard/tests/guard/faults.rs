@@ -13,6 +13,15 @@ use crate::support::{TestGuard, append_block, append_random_block, assert_same_r
 const LEDGER_FAULTS: [&str; 5] =
     ["stale-read", "lost-write", "wrong-merkle-node", "program-bug", "wrong-receipt"];
 
+/// Each fault that changes no hash, with a part of its halt reason.
+const OUTPUT_FAULTS: [(&str, &str); 5] = [
+    ("delta-missing-record", "a delta without record"),
+    ("delta-extra-record", "a delta with the unchanged record"),
+    ("delta-wrong-record", "a delta with a wrong record"),
+    ("delta-missing-market", "a delta without record 0 of table Markets"),
+    ("unhashed-code", "a receipt at index 0"),
+];
+
 /// With this many extra entries, a block runs on the executors' threads. With none, it runs on one thread.
 const PADDING_COUNT: usize = 14;
 
@@ -123,7 +132,7 @@ fn a_transient_fault_is_settled() {
 }
 
 fn assert_transient_faults_settle(padding_count: usize) {
-    for kind in LEDGER_FAULTS {
+    for kind in LEDGER_FAULTS.into_iter().chain(OUTPUT_FAULTS.map(|(kind, _)| kind)) {
         let (test, mut chain) = start_with_fault(&format!("transient-{kind}"));
         assert_veto_settles(&test, &append_target_block(&mut chain, padding_count));
         test.assert_executes(&append_target_block(&mut chain, padding_count));
@@ -175,6 +184,44 @@ fn assert_persistent_bugs_halt(padding_count: usize) {
         test.assert_tip(&parent);
         TestGuard::start(&parent).assert_executes(&expected);
     }
+}
+
+#[test]
+fn wrong_receipts_or_records_under_the_right_hash_are_vetoed() {
+    for (kind, expected_reason) in OUTPUT_FAULTS {
+        let (test, mut chain) = start_with_fault(kind);
+        let (parent, expected) = (chain.clone(), append_target_block(&mut chain, PADDING_COUNT));
+        let events = test.execute_block(&expected);
+        let [GuardEvent::Veto { auditor_result_hash, .. }, GuardEvent::Halted(reason)] = &events[..] else {
+            panic!("{kind}: events are {events:?}, expected Veto and Halted");
+        };
+        assert!(reason.contains(expected_reason), "{kind}: {reason}");
+        let report = replay_incident(&test, chain.slot);
+        assert_eq!([report.primary_result_hash, *auditor_result_hash], [expected.result.compute_hash(); 2]);
+        assert!(report.replay_matches_auditor && !report.replay_matches_primary, "{kind}");
+        test.assert_tip(&parent);
+    }
+}
+
+#[test]
+fn proofs_between_overlapping_blocks_come_from_agreed_results() {
+    let mut chain = build_genesis();
+    let test = TestGuard::start(&chain);
+    inject_fault(&test, "transient-lost-write", Slot(chain.slot.0 + 3), None);
+    let blocks: Vec<_> = (0..6).map(|_| append_target_block(&mut chain, PADDING_COUNT)).collect();
+    let (release, blocked) = crossbeam_channel::bounded::<()>(0);
+    test.guard.prove_account(get_account(0, 0), move |_| assert!(blocked.recv().is_err())).unwrap();
+    let (sender, proofs) = crossbeam_channel::unbounded();
+    for executed in &blocks {
+        let sender = sender.clone();
+        test.guard.execute_block(executed.block.clone()).unwrap();
+        test.guard
+            .prove_account(get_account(2, 1), move |proof| sender.send(proof.unwrap().result).unwrap())
+            .unwrap();
+    }
+    drop((release, sender));
+    assert_eq!(Vec::from_iter(proofs), Vec::from_iter(blocks.iter().map(|executed| executed.result)));
+    assert_eq!(test.guard.get_status().veto_count, 1);
 }
 
 /// Queues eight blocks and their finalizations before the guard takes the first. The fault starts at the third.

@@ -4,7 +4,9 @@ use mesa_differential::Signing;
 use mesa_guard::{CommandError, GuardEvent, StartError};
 use mesa_types::{AccountId, Code, Instruction};
 
-use crate::support::{TestGuard, append_block, append_random_block, assert_same_result, build_genesis};
+use crate::support::{
+    TestGuard, append_block, append_failing_block, append_random_block, assert_same_result, build_genesis,
+};
 
 #[test]
 fn queued_blocks_execute_in_order() {
@@ -24,6 +26,13 @@ fn queued_blocks_execute_in_order() {
     assert_eq!((status.parallel_block_count, status.veto_count), (12, 0));
     test.assert_tip(&chain);
     assert_eq!(test.prove_account(AccountId(chain.tables.accounts.len() as u32)), None);
+}
+
+#[test]
+fn records_that_failed_transactions_wrote_and_restored_cause_no_veto() {
+    let mut chain = build_genesis();
+    let test = TestGuard::start(&chain);
+    (0..200).for_each(|seed| test.assert_executes(&append_failing_block(&mut chain, seed)));
 }
 
 #[test]
@@ -67,6 +76,22 @@ fn one_recheck_settles_a_block_and_keeps_the_tip() {
     test.assert_tip(&chain);
     test.guard.recheck_block(blocks[0].block.get_id()).unwrap();
     assert!(matches!(test.take_events()[..], [GuardEvent::Discarded { .. }]));
+}
+
+#[test]
+fn vetoes_in_any_order_rerun_each_block_once() {
+    for order in [[5, 4, 3, 2, 1, 0], [0, 1, 2, 3, 4, 5], [3, 5, 0, 4, 1, 2]] {
+        let mut chain = build_genesis();
+        let test = TestGuard::start(&chain);
+        let blocks: Vec<_> = (0..6).map(|seed| append_random_block(&mut chain, seed)).collect();
+        blocks.iter().for_each(|executed| test.assert_executes(executed));
+        for index in order {
+            test.guard.recheck_block(blocks[index].block.get_id()).unwrap();
+            assert!(matches!(test.take_events()[..], [GuardEvent::Settled { .. }]));
+        }
+        assert_eq!(test.guard.get_status().block_count, 12);
+        test.assert_tip(&chain);
+    }
 }
 
 #[test]

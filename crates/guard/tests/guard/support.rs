@@ -38,6 +38,13 @@ pub fn append_random_block(chain: &mut Chain, seed: u64) -> ExecutedBlock {
     append_block(chain, &entries)
 }
 
+/// Appends a block of 60 random transactions, many of which fail.
+pub fn append_failing_block(chain: &mut Chain, seed: u64) -> ExecutedBlock {
+    let profile = Profile { error_rate: 10, ..PROFILE };
+    let entries = Generator::new(&mut StdRng::seed_from_u64(seed), profile, chain).generate_entries(60);
+    append_block(chain, &entries)
+}
+
 pub struct TestGuard {
     pub guard: Guard,
     events: Receiver<GuardEvent>,

@@ -1,0 +1,107 @@
+//! Compares everything that a validator publishes about a block with what the auditor computed.
+
+use std::sync::Arc;
+
+use bytemuck::Pod;
+use mesa_auditor::{BlockResult, Table, TableChanges};
+use mesa_types::state::{Market, TableDelta};
+use mesa_types::{ExecutedBlock, Hash, StateDelta};
+
+/// What the auditor computed for one block.
+pub(crate) struct Audit {
+    pub(crate) result: Arc<BlockResult>,
+    /// The market table after the block. A delta repeats the record of a market whose book changed.
+    pub(crate) markets: Vec<u8>,
+}
+
+/// Fails with the first difference between the primary's output and the auditor's.
+pub(crate) fn compare_outputs(executed: &ExecutedBlock, audit: &Audit) -> Result<(), String> {
+    for (field, actual, expected) in [
+        ("result_hash", executed.result.compute_hash(), Hash(audit.result.result_hash)),
+        ("block_id", Hash(executed.block.get_id().0), Hash(audit.result.block_id)),
+    ] {
+        if actual != expected {
+            return Err(format!("{field} {actual}, expected the auditor's {expected}"));
+        }
+    }
+    compare_receipts(executed, &audit.result)?;
+    compare_delta(&executed.delta, audit)
+}
+
+fn compare_receipts(executed: &ExecutedBlock, audit: &BlockResult) -> Result<(), String> {
+    let iter_actual = || executed.receipts.iter().map(|receipt| receipt.as_bytes());
+    if executed.receipts.as_bytes() == audit.receipt_bytes
+        && iter_actual().map(<[u8]>::len).eq(audit.iter_receipts().map(<[u8]>::len))
+    {
+        return Ok(());
+    }
+    let index =
+        iter_actual().zip(audit.iter_receipts()).take_while(|(actual, expected)| actual == expected).count();
+    Err(format!("a receipt at index {index} that differs from the auditor's"))
+}
+
+fn compare_delta(delta: &StateDelta, audit: &Audit) -> Result<(), String> {
+    if !delta.markets.is_sorted_by(|first, second| first.id < second.id) {
+        return Err("a delta whose markets are not in ascending order".into());
+    }
+    let mut tables = UncomparedTables(audit.result.iter_changes().collect());
+    tables.compare_table(Table::Wallets, &delta.wallets)?;
+    tables.compare_table(Table::Accounts, &delta.accounts)?;
+    tables.compare_table(Table::Assets, &delta.assets)?;
+    tables.compare_table(Table::Holds, &delta.holds)?;
+    for (id, _) in tables.take_table(Table::Markets).into_iter().flat_map(TableChanges::iter_changed_records)
+    {
+        if delta.markets.binary_search_by_key(&id, |market| market.id.0).is_err() {
+            return Err(describe_record("without", Table::Markets, id));
+        }
+    }
+    for market in &delta.markets {
+        let id = market.id.0;
+        let expected = audit.markets.chunks_exact(size_of::<Market>()).nth(id as usize);
+        if expected != Some(bytemuck::bytes_of(&market.market)) {
+            return Err(describe_record("with a wrong", Table::Markets, id));
+        }
+        tables.compare_table(Table::Seats(id), &market.seats)?;
+        tables.compare_table(Table::Orders(id), &market.orders)?;
+    }
+    tables.0.into_iter().try_for_each(|changes| match changes.iter_changed_records().next() {
+        Some((index, _)) => Err(describe_record("without", changes.table, index)),
+        None => Ok(()),
+    })
+}
+
+fn describe_record(relation: &str, table: Table, index: u32) -> String {
+    format!("a delta {relation} record {index} of table {table:?}")
+}
+
+/// The auditor's changes that no table of the delta has been compared with.
+struct UncomparedTables<'a>(Vec<TableChanges<'a>>);
+
+impl<'a> UncomparedTables<'a> {
+    fn take_table(&mut self, table: Table) -> Option<TableChanges<'a>> {
+        let position = self.0.iter().position(|changes| changes.table == table)?;
+        Some(self.0.swap_remove(position))
+    }
+
+    /// `delta` must hold each record that the auditor appended or gave another value, and none that it did not write.
+    fn compare_table<R: Pod>(&mut self, table: Table, delta: &TableDelta<R>) -> Result<(), String> {
+        let mut actual = delta.0.iter().peekable();
+        if let Some(changes) = self.take_table(table) {
+            // A constant record size lets the compiler inline the comparisons.
+            let values =
+                changes.before.chunks_exact(size_of::<R>()).zip(changes.after.chunks_exact(size_of::<R>()));
+            for (&index, (before, after)) in changes.indexes.iter().zip(values) {
+                match actual.next_if(|(actual_index, _)| *actual_index <= index) {
+                    Some(&(extra, _)) if extra < index => {
+                        return Err(describe_record("with the unchanged", table, extra));
+                    }
+                    Some((_, record)) if bytemuck::bytes_of(record) == after => {}
+                    Some(_) => return Err(describe_record("with a wrong", table, index)),
+                    None if index < changes.old_length && before == after => {}
+                    None => return Err(describe_record("without", table, index)),
+                }
+            }
+        }
+        actual.next().map_or(Ok(()), |&(extra, _)| Err(describe_record("with the unchanged", table, extra)))
+    }
+}

@@ -1,0 +1,86 @@
+//! The types that a caller passes to the guard and receives from it.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use mesa_auditor::{Auditor, BlockResult as AuditResult};
+use mesa_executor::Strategy;
+use mesa_types::state::StateTables;
+use mesa_types::{Block, BlockId, BlockResult, ExecutedBlock, Hash};
+
+/// Runs on the auditor's thread after each block that it executes, on any fork and before the comparison. The auditor
+/// is at that block. It delays the vote, so it must be quick.
+pub type AuditObserver = Arc<dyn Fn(&Auditor, &Block, &Arc<AuditResult>) + Send + Sync>;
+
+/// The guard's settings.
+#[derive(Clone, Debug)]
+pub struct GuardConfig {
+    /// How the primary executor runs blocks until a tie-break disables its scheduler.
+    pub strategy: Strategy,
+    /// Where incident bundles are written. It is created when needed.
+    pub incident_directory: PathBuf,
+}
+
+/// The finalized state from which both executors start.
+#[derive(Clone, Copy)]
+pub struct BaseState<'a> {
+    /// The state, which the primary executor copies.
+    pub tables: &'a StateTables,
+    /// The result that commits to the state.
+    pub result: BlockResult,
+    /// The same state as a snapshot file, which the auditor reads and verifies by itself.
+    pub snapshot_path: &'a Path,
+}
+
+/// What the guard reports, in the order of the commands.
+#[derive(Clone, Debug)]
+pub enum GuardEvent {
+    /// Both executors computed this result, and the auditor's invariants hold.
+    Executed(Arc<ExecutedBlock>),
+    /// The executors' hashes, receipts or changed records differ, or an invariant failed.
+    /// Either `Settled` and `Executed` follow, or `Halted`.
+    Veto {
+        /// The disputed block.
+        block_id: BlockId,
+        /// The auditor's result, or `ZERO` if it refused the block.
+        auditor_result_hash: Hash,
+    },
+    /// A serial re-run, after a veto or a recheck, agrees with the auditor.
+    Settled {
+        /// The block that was re-run.
+        block_id: BlockId,
+        /// The agreed result.
+        result_hash: Hash,
+    },
+    /// The block to execute or recheck is not known to descend from the finalized block.
+    Discarded {
+        /// The block of the command.
+        block_id: BlockId,
+    },
+    /// The guard executes nothing more. It still serves proofs of the last agreed block.
+    Halted(String),
+}
+
+/// Why the guard did not start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages describe the variants")]
+pub enum StartError {
+    #[error("the auditor refused the snapshot: {0}")]
+    Snapshot(#[from] mesa_auditor::SnapshotError),
+    #[error("the state is invalid: {0}")]
+    State(#[from] mesa_ledger::InvalidState),
+    #[error("the base state has {field} {actual}, expected {expected}")]
+    Mismatch { field: &'static str, expected: Hash, actual: Hash },
+    #[error("cannot start a guard thread: {0}")]
+    Thread(#[from] std::io::Error),
+}
+
+/// Why a command was not queued.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages describe the variants")]
+pub enum CommandError {
+    #[error("the guard's command queue is full")]
+    QueueFull,
+    #[error("the guard has stopped")]
+    Stopped,
+}
