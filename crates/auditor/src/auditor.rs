@@ -11,7 +11,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use crate::block::{BlockChecker, CheckedBlock};
 use crate::commitment::Commitment;
 use crate::fault::Fault;
-use crate::invariants::{self, Violation};
+use crate::invariants::{Execution, Summaries, Violation, merge_verdicts};
 use crate::receipts::Receipts;
 use crate::snapshot::{self, SnapshotError};
 use crate::state::{State, StateChanges, TableChanges};
@@ -24,7 +24,7 @@ const MIN_PARALLEL_RECEIPT_BYTES: usize = 192 << 10;
 /// block's signature batches.
 static HASH_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     let builder =
-        ThreadPoolBuilder::new().num_threads(2).thread_name(|index| format!("auditor-hash-{index}"));
+        ThreadPoolBuilder::new().num_threads(3).thread_name(|index| format!("auditor-hash-{index}"));
     builder.build().expect("cannot start the auditor's hashing threads")
 });
 
@@ -107,6 +107,7 @@ pub struct Auditor {
     head: Head,
     pub(crate) state: State,
     commitment: Commitment,
+    summaries: Summaries,
     /// One entry per block that is not finalized, oldest first.
     undo_log: VecDeque<Undo>,
     fault: Option<Fault>,
@@ -116,7 +117,8 @@ impl Auditor {
     /// Loads a snapshot with the checks of [`verify_snapshot`](crate::verify_snapshot). Its block counts as finalized.
     pub fn load_snapshot(reader: impl Read) -> Result<Self, SnapshotError> {
         let (head, state, commitment) = snapshot::load_state(reader)?;
-        Ok(Self { head, state, commitment, undo_log: VecDeque::new(), fault: None })
+        let summaries = Summaries::from_state(&state);
+        Ok(Self { head, state, commitment, summaries, undo_log: VecDeque::new(), fault: None })
     }
 
     /// Loads the snapshot in the file at `path`.
@@ -175,7 +177,7 @@ impl Auditor {
         })
     }
 
-    /// Checks the invariants, updates the commitment in either case, and returns the receipts hash.
+    /// Checks the invariants, updates the commitment and the summaries in either case, and returns the receipts hash.
     fn check_and_hash(
         &mut self,
         block: &CheckedBlock,
@@ -183,15 +185,19 @@ impl Auditor {
         receipts: &Receipts,
     ) -> Result<Hash, Violation> {
         let (state, Commitment { wallets, accounts, minor }) = (&self.state, &mut self.commitment);
-        let (mut verdict, mut receipts_hash) = (Ok(()), ZERO);
-        let tasks: [&mut (dyn FnMut() + Send); 2] =
-            [&mut || accounts.update_records(&state.accounts, &changes.accounts.indexes), &mut || {
+        let execution = Execution { state, changes, block, receipts, fault: self.fault };
+        let (mut payment_verdict, mut market_verdict, mut receipts_hash) = (Ok(()), Ok(()), ZERO);
+        let tasks: [&mut (dyn FnMut() + Send); 3] = [
+            &mut || payment_verdict = execution.check_payments(),
+            &mut || accounts.update_records(&state.accounts, &changes.accounts.indexes),
+            &mut || {
                 wallets.update_records(&state.wallets, &changes.wallets.indexes);
                 receipts_hash = receipts.compute_hash();
-            }];
+            },
+        ];
         // These read what the programs have left in this core's cache.
         let mut run_local_tasks = || {
-            verdict = invariants::check_block(state, changes, block, &receipts.codes);
+            market_verdict = execution.check_totals_and_markets(&mut self.summaries);
             minor.update_tables(state, changes);
         };
         if receipts.bytes.len() < MIN_PARALLEL_RECEIPT_BYTES {
@@ -203,12 +209,15 @@ impl Auditor {
                 run_local_tasks();
             });
         }
-        verdict.map(|()| receipts_hash)
+        merge_verdicts([market_verdict, payment_verdict])
+            .map(|()| receipts_hash)
+            .map_err(|violation| *violation)
     }
 
     fn revert_changes(&mut self, changes: &StateChanges) {
         self.state.revert_changes(changes);
         self.commitment.update_tables(&self.state, changes);
+        self.summaries.update_tables(&self.state, changes);
     }
 
     /// Returns how many entries of the undo log belong to `block_id` and its ancestors.

@@ -4,7 +4,7 @@ use bytemuck::Pod;
 
 use crate::column::Column;
 use crate::merkle::{Tree, build_column, hash_records};
-use crate::records::{Global, Market};
+use crate::records::{Global, Market, Record};
 use crate::state::{Book, State, StateChanges};
 use crate::{Hash, ZERO, hash_parts};
 
@@ -39,19 +39,23 @@ pub struct TableTree {
 }
 
 impl TableTree {
-    fn from_records<T: Pod + Sync>(records: &[T]) -> Self {
+    fn from_table<T: Record>(records: &[T]) -> Self {
+        Self::from_records(records, T::MAX_COUNT)
+    }
+
+    fn from_records<T: Pod + Sync>(records: &[T], max_count: usize) -> Self {
         let length = records.len();
         if is_leaf::<T>() {
             return Self {
-                leaves: Column::default(),
-                tree: Tree::from_leaves(bytemuck::cast_slice(records)),
+                leaves: Column::new(0),
+                tree: Tree::from_leaves(bytemuck::cast_slice(records), max_count),
                 length,
             };
         }
-        let leaves = build_column(length, |start, leaves| {
+        let leaves = build_column(length, max_count, |start, leaves| {
             hash_records(leaves, &records[start..], leaves.len(), |index| index)
         });
-        Self { tree: Tree::from_leaves(&leaves), leaves, length }
+        Self { tree: Tree::from_leaves(&leaves, max_count), leaves, length }
     }
 
     pub fn update_records<T: Pod>(&mut self, records: &[T], changed_indexes: &[u32]) {
@@ -77,7 +81,7 @@ struct BookTrees {
 
 impl BookTrees {
     fn from_book(book: &Book) -> Self {
-        Self { seats: TableTree::from_records(&book.seats), orders: TableTree::from_records(&book.orders) }
+        Self { seats: TableTree::from_table(&book.seats), orders: TableTree::from_table(&book.orders) }
     }
 
     fn compute_leaf(&self, market: &Market) -> Hash {
@@ -130,15 +134,15 @@ impl Commitment {
             .map(|(trees, market)| trees.compute_leaf(market))
             .collect();
         let minor = MinorTrees {
-            assets: TableTree::from_records(&state.assets),
-            holds: TableTree::from_records(&state.holds),
-            markets: TableTree::from_records(&market_leaves),
+            assets: TableTree::from_table(&state.assets),
+            holds: TableTree::from_table(&state.holds),
+            markets: TableTree::from_records(&market_leaves, Market::MAX_COUNT),
             books,
             market_leaves,
         };
         Self {
-            wallets: TableTree::from_records(&state.wallets),
-            accounts: TableTree::from_records(&state.accounts),
+            wallets: TableTree::from_table(&state.wallets),
+            accounts: TableTree::from_table(&state.accounts),
             minor,
         }
     }

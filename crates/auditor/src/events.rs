@@ -5,6 +5,8 @@ use crate::Hash;
 use crate::cursor::Cursor;
 use crate::records::Hold;
 
+const ORDER_BYTES: usize = 33;
+
 /// The fields of `fee`, `debit` and `credit`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Posting {
@@ -51,7 +53,7 @@ fn read_posting(cursor: &mut Cursor) -> Option<Posting> {
 
 #[inline(always)]
 fn read_order(cursor: &mut Cursor) -> Option<OrderEvent> {
-    let cursor = &mut Cursor(cursor.read_bytes(33)?);
+    let cursor = &mut Cursor(cursor.read_bytes(ORDER_BYTES)?);
     Some(OrderEvent {
         market: cursor.read_u32()?,
         wallet: cursor.read_u32()?,
@@ -99,6 +101,21 @@ impl Events<'_> {
     /// Whether every byte has been decoded.
     pub fn is_exhausted(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Returns the next event without consuming it.
+    #[inline]
+    pub(crate) fn peek_event(&self) -> Option<Event> {
+        { *self }.next()
+    }
+
+    /// Skips the next events while they are `order_placed`, `order_cancelled` or `fill`.
+    pub(crate) fn skip_order_events(&mut self) {
+        while let [7 | 8, rest @ ..] | [9, _, _, _, _, _, _, _, _, rest @ ..] = self.0
+            && let Some(rest) = rest.get(ORDER_BYTES..)
+        {
+            self.0 = rest;
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 /// A bug in the auditor's programs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
-    /// Takes one unit less than the fee. It breaks no invariant.
+    /// Takes one unit less than the fee, and makes the invariants expect that, so that only the result differs.
     WrongFee,
     /// The `transfer` instruction credits `amount + 1`.
     TransferCreatesValue,

@@ -1,9 +1,7 @@
-//! Lookup structures over holds, seats and orders. Maps keyed by client-chosen values are ordered, so that no
-//! input can degrade them with hash collisions.
+//! Lookup structures over holds, seats and orders. The maps are B-trees, which no input can degrade with hash
+//! collisions and which never rehash to grow.
 
 use std::collections::{BTreeMap, BTreeSet};
-
-use rustc_hash::FxHashMap;
 
 use crate::order_heap::OrderHeap;
 use crate::records::{BUY, Hold, Order, Seat, is_vacant};
@@ -49,7 +47,7 @@ impl Index<Hold> for HoldIndex {
 
 #[derive(Default)]
 pub struct SeatIndex {
-    pub by_wallet: FxHashMap<u32, u32>,
+    pub by_wallet: BTreeMap<u32, u32>,
     /// (`cancel_at_slot`, seat index) of the seats that have scheduled a cancellation.
     pub by_cancel_slot: BTreeSet<(u64, u32)>,
 }
@@ -72,11 +70,14 @@ impl Index<Seat> for SeatIndex {
     }
 }
 
+const PAGE_SEAT_COUNT: usize = 256;
+type SeatPage = [BTreeMap<u64, u32>; PAGE_SEAT_COUNT];
+
 #[derive(Default)]
 pub struct OrderIndex {
     by_priority: [OrderHeap; 2],
-    /// For each seat, its orders keyed by `client_order_id`.
-    by_seat: Vec<BTreeMap<u64, u32>>,
+    /// For each seat, its orders keyed by `client_order_id`. A page is allocated when a seat in it has an order.
+    by_seat: Vec<Option<Box<SeatPage>>>,
     pub vacant: VacancySet,
 }
 
@@ -95,12 +96,27 @@ impl OrderIndex {
         &self.by_priority[usize::from(side)]
     }
 
+    fn find_seat_orders(&self, seat: u32) -> Option<&BTreeMap<u64, u32>> {
+        let page = self.by_seat.get(seat as usize / PAGE_SEAT_COUNT)?.as_ref()?;
+        Some(&page[seat as usize % PAGE_SEAT_COUNT])
+    }
+
+    #[inline]
+    fn get_seat_orders(&mut self, seat: u32) -> &mut BTreeMap<u64, u32> {
+        let page_index = seat as usize / PAGE_SEAT_COUNT;
+        if self.by_seat.len() <= page_index {
+            self.by_seat.resize_with(page_index + 1, || None);
+        }
+        let create_page = || Box::new([const { BTreeMap::new() }; PAGE_SEAT_COUNT]);
+        &mut self.by_seat[page_index].get_or_insert_with(create_page)[seat as usize % PAGE_SEAT_COUNT]
+    }
+
     pub fn find_order(&self, seat: u32, client_order_id: u64) -> Option<u32> {
-        self.by_seat.get(seat as usize)?.get(&client_order_id).copied()
+        self.find_seat_orders(seat)?.get(&client_order_id).copied()
     }
 
     pub fn iter_seat(&self, seat: u32) -> impl Iterator<Item = u32> {
-        self.by_seat.get(seat as usize).into_iter().flat_map(|orders| orders.values().copied())
+        self.find_seat_orders(seat).into_iter().flat_map(|orders| orders.values().copied())
     }
 }
 
@@ -111,10 +127,7 @@ impl Index<Order> for OrderIndex {
             return self.vacant.insert(index);
         }
         self.by_priority[usize::from(order.side)].insert(index, compute_priority(order));
-        if self.by_seat.len() <= order.seat as usize {
-            self.by_seat.resize_with(order.seat as usize + 1, BTreeMap::new);
-        }
-        self.by_seat[order.seat as usize].insert(order.client_order_id, index);
+        self.get_seat_orders(order.seat).insert(order.client_order_id, index);
     }
 
     #[inline]
@@ -123,7 +136,7 @@ impl Index<Order> for OrderIndex {
             return self.vacant.remove(index);
         }
         self.by_priority[usize::from(order.side)].remove(index);
-        self.by_seat[order.seat as usize].remove(&order.client_order_id);
+        self.get_seat_orders(order.seat).remove(&order.client_order_id);
     }
 
     fn has_same_keys(old: &Order, new: &Order) -> bool {

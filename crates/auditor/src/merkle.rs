@@ -115,8 +115,12 @@ pub fn compute_root(nodes: &[Hash], level_count: usize) -> Hash {
 }
 
 /// Fills a new column on the rayon pool. `fill` receives the index of a chunk's first item, and the chunk.
-pub fn build_column(length: usize, fill: impl Fn(usize, &mut [Hash]) + Sync) -> Column<Hash> {
-    let mut column = Column::default();
+pub fn build_column(
+    length: usize,
+    max_length: usize,
+    fill: impl Fn(usize, &mut [Hash]) + Sync,
+) -> Column<Hash> {
+    let mut column = Column::new(max_length);
     column.resize(length);
     column.par_chunks_mut(TASK_LENGTH).enumerate().for_each(|(task, chunk)| fill(task * TASK_LENGTH, chunk));
     column
@@ -142,13 +146,17 @@ pub struct Tree {
 }
 
 impl Tree {
-    pub fn from_leaves(leaves: &[Hash]) -> Self {
+    pub fn from_leaves(leaves: &[Hash], max_leaf_count: usize) -> Self {
         let mut levels: Vec<Column<Hash>> = Vec::with_capacity(DEPTH);
-        for _ in 0..DEPTH {
+        for height in 1..=DEPTH {
             let children = levels.last().map_or(leaves, |level| level);
-            levels.push(build_column(children.len().div_ceil(4), |start, nodes| {
-                hash_nodes(nodes, &children[4 * start..], nodes.len(), |index| index);
-            }));
+            levels.push(build_column(
+                children.len().div_ceil(4),
+                max_leaf_count.div_ceil(1 << (2 * height)),
+                |start, nodes| {
+                    hash_nodes(nodes, &children[4 * start..], nodes.len(), |index| index);
+                },
+            ));
         }
         Self { levels }
     }
@@ -192,7 +200,7 @@ mod tests {
     #[test]
     fn incremental_root_matches_the_definition() {
         let mut leaves: Vec<Hash> = Vec::new();
-        let mut tree = Tree::from_leaves(&leaves);
+        let mut tree = Tree::from_leaves(&leaves, 1025);
         for (round, length) in [1, 4, 5, 300, 17, 16, 1025, 1024, 3, 0, 70].into_iter().enumerate() {
             let (shorter, longer) = (length.min(leaves.len()), length.max(leaves.len()));
             let changed: Vec<u32> =
@@ -206,7 +214,7 @@ mod tests {
             tree.update_paths(&leaves, &changed);
             let expected = compute_reference_root(&leaves, DEPTH as u32);
             assert_eq!(tree.get_root(), expected, "length {length}");
-            assert_eq!(Tree::from_leaves(&leaves).get_root(), expected);
+            assert_eq!(Tree::from_leaves(&leaves, 1025).get_root(), expected);
             assert_eq!(compute_root(&leaves, DEPTH), expected);
         }
     }

@@ -7,8 +7,12 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
+use crate::records::MAX_MARKET_ORDERS;
+
 /// Children per node. With more children, more nodes are leaves, whose removal moves the fewest others.
 const ARITY: usize = 8;
+/// A heap that outgrows this many table indexes allocates for a full book, so that it is never copied again.
+const MAX_SMALL_LENGTH: usize = 8192;
 
 #[derive(Clone, Copy)]
 #[repr(C, packed(4))]
@@ -67,6 +71,10 @@ impl OrderHeap {
     /// Adds `index`, which the heap must not hold.
     pub fn insert(&mut self, index: u32, priority: u128) {
         if self.positions.len() <= index as usize {
+            if (MAX_SMALL_LENGTH..MAX_MARKET_ORDERS).contains(&(index as usize)) {
+                self.nodes.reserve_exact(MAX_MARKET_ORDERS - self.nodes.len());
+                self.positions.reserve_exact(MAX_MARKET_ORDERS - self.positions.len());
+            }
             self.positions.resize(index as usize + 1, 0);
         }
         let node = Node { priority, index };

@@ -61,12 +61,6 @@ define_codes! {
     HoldExpired = 122 "hold_expired",
 }
 
-impl Code {
-    pub fn is_rejection(self) -> bool {
-        (1..100).contains(&(self as u16))
-    }
-}
-
 #[derive(Clone, Copy)]
 pub enum EventTag {
     Fee = 0,
@@ -102,7 +96,6 @@ pub struct Receipts {
     pub bytes: Vec<u8>,
     /// The offset of each receipt in `bytes`, followed by the end of the last one.
     pub offsets: Vec<usize>,
-    pub codes: Vec<Code>,
     pub event_count: u32,
 }
 
@@ -110,12 +103,7 @@ impl Receipts {
     pub fn new(receipt_count: usize) -> Self {
         let mut offsets = Vec::with_capacity(receipt_count + 1);
         offsets.push(0);
-        Self {
-            bytes: Vec::with_capacity(receipt_count * TYPICAL_RECEIPT_BYTES),
-            offsets,
-            codes: Vec::with_capacity(receipt_count),
-            event_count: 0,
-        }
+        Self { bytes: Vec::with_capacity(receipt_count * TYPICAL_RECEIPT_BYTES), offsets, event_count: 0 }
     }
 
     pub fn open_receipt(&mut self) {
@@ -124,13 +112,12 @@ impl Receipts {
     }
 
     pub fn close_receipt(&mut self, id: &Hash, code: Code, index: u16) {
-        let header = &mut self.bytes[self.offsets[self.codes.len()]..][..RECEIPT_HEADER_BYTES];
+        let header = &mut self.bytes[self.offsets[self.offsets.len() - 1]..][..RECEIPT_HEADER_BYTES];
         header[..32].copy_from_slice(id);
         header[32..34].copy_from_slice(&(code as u16).to_le_bytes());
         header[34..36].copy_from_slice(&index.to_le_bytes());
         header[36..].copy_from_slice(&self.event_count.to_le_bytes());
         self.offsets.push(self.bytes.len());
-        self.codes.push(code);
     }
 
     pub fn get_savepoint(&self) -> Savepoint {
@@ -180,9 +167,14 @@ impl Receipts {
         self.bytes.push(reason as u8);
     }
 
+    #[inline]
+    pub fn find_receipt(&self, index: usize) -> Option<&[u8]> {
+        self.bytes.get(*self.offsets.get(index)?..*self.offsets.get(index + 1)?)
+    }
+
     pub fn compute_hash(&self) -> Hash {
         let get_receipt = |index: usize| &self.bytes[self.offsets[index]..self.offsets[index + 1]];
-        compute_root(&hash_messages(None, self.codes.len(), get_receipt), DEPTH)
+        compute_root(&hash_messages(None, self.offsets.len() - 1, get_receipt), DEPTH)
     }
 }
 

@@ -11,6 +11,33 @@ pub const SELL: u8 = 1;
 pub const MAX_TABLE_LENGTH: usize = 1 << 31;
 pub const MAX_ASSETS: usize = 1024;
 pub const MAX_MARKETS: usize = 1024;
+pub const MAX_LIVE_HOLDS: usize = 4_194_304;
+pub const MAX_MARKET_ORDERS: usize = 250_000;
+
+/// The item of a table.
+pub(crate) trait Record: Pod + Sync {
+    /// The length up to which the table and the structures derived from it grow in place.
+    const MAX_COUNT: usize;
+}
+
+macro_rules! implement_record {
+    ($($record:ty: $max_count:expr,)+) => {
+        $(impl Record for $record {
+            const MAX_COUNT: usize = $max_count;
+        })+
+    };
+}
+
+implement_record! {
+    Wallet: MAX_TABLE_LENGTH,
+    Account: MAX_TABLE_LENGTH,
+    Asset: MAX_ASSETS,
+    Hold: MAX_LIVE_HOLDS,
+    Market: MAX_MARKETS,
+    // A seat for every possible wallet in every market would exceed the address space.
+    Seat: 1 << 28,
+    Order: MAX_MARKET_ORDERS,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]

@@ -4,7 +4,7 @@ use bytemuck::Pod;
 
 use crate::column::Column;
 use crate::indexes::{HoldIndex, OrderIndex, SeatIndex};
-use crate::records::{Account, Asset, Global, Hold, Market, Order, Seat, Wallet};
+use crate::records::{Account, Asset, Global, Hold, Market, Order, Record, Seat, Wallet};
 use crate::table::{Changes, LoggedTable};
 
 /// Names one of the state's tables.
@@ -97,6 +97,10 @@ pub struct Book {
 }
 
 impl Book {
+    pub fn create_empty() -> Self {
+        Self::new(Column::new(Seat::MAX_COUNT), Column::new(Order::MAX_COUNT))
+    }
+
     pub fn new(seats: Column<Seat>, orders: Column<Order>) -> Self {
         Self { seats: LoggedTable::new(seats), orders: LoggedTable::new(orders) }
     }
@@ -197,21 +201,22 @@ impl StateChanges {
         changes.filter(|changes| !changes.indexes.is_empty())
     }
 
+    pub fn find_book(&self, market: u32) -> Option<&BookChanges> {
+        self.books
+            .binary_search_by_key(&market, |book| book.market)
+            .ok()
+            .map(|position| &self.books[position])
+    }
+
     pub fn find_table(&self, table: Table) -> Option<TableChanges<'_>> {
-        let find_book = |market: u32| {
-            self.books
-                .binary_search_by_key(&market, |book| book.market)
-                .ok()
-                .map(|position| &self.books[position])
-        };
         Some(match table {
             Table::Wallets => TableChanges::new(table, &self.wallets),
             Table::Accounts => TableChanges::new(table, &self.accounts),
             Table::Assets => TableChanges::new(table, &self.assets),
             Table::Holds => TableChanges::new(table, &self.holds),
             Table::Markets => TableChanges::new(table, &self.markets),
-            Table::Seats(market) => TableChanges::new(table, &find_book(market)?.seats),
-            Table::Orders(market) => TableChanges::new(table, &find_book(market)?.orders),
+            Table::Seats(market) => TableChanges::new(table, &self.find_book(market)?.seats),
+            Table::Orders(market) => TableChanges::new(table, &self.find_book(market)?.orders),
         })
     }
 }

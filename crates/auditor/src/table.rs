@@ -68,6 +68,11 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
         &self.lookup
     }
 
+    #[cfg(test)]
+    pub fn get_lookup_mut(&mut self) -> &mut I {
+        &mut self.lookup
+    }
+
     #[inline]
     pub fn find_record(&self, index: u32) -> Option<&T> {
         self.records.get(index as usize)

@@ -1,22 +1,16 @@
-//! Invariants 1 to 4: totals that must agree, and an uncrossed book.
+//! Invariants 1 to 3: totals that must agree.
 
-use rustc_hash::FxHashMap;
+use foldhash::HashMap;
 
-use super::{Violation, ensure_invariant, subtract_amount};
-use crate::records::{BUY, Funds, MAX_ASSETS, SELL, is_vacant};
+use super::{Verdict, ensure_invariant, subtract_amount};
+use crate::records::{BUY, Funds, MAX_ASSETS, is_vacant};
 use crate::state::{BookChanges, State, StateChanges};
-use crate::transaction::{Instruction, Transaction};
 
-pub fn check_supplies(
-    state: &State,
-    changes: &StateChanges,
-    issuances: &[(u16, &Transaction)],
-) -> Result<(), Violation> {
+pub fn check_supplies(state: &State, changes: &StateChanges) -> Verdict {
     #[derive(Clone, Copy, Default)]
     struct Deltas {
         funds: i128,
         supply: i128,
-        issued: i128,
     }
     let mut deltas = vec![Deltas::default(); state.assets.len().min(MAX_ASSETS)];
     for (id, before, after) in changes.accounts.iter_pairs() {
@@ -62,34 +56,19 @@ pub fn check_supplies(
         );
         deltas[id as usize].supply = subtract_amount(after.supply, before.supply);
     }
-    for (entry_index, transaction) in issuances {
-        let (id, issued) = match transaction.instruction {
-            Instruction::Mint { asset, amount, .. } => (asset, i128::from(amount)),
-            Instruction::Burn { asset, amount, .. } => (asset, -i128::from(amount)),
-            _ => continue,
-        };
-        let is_signed =
-            state.assets.find_record(id).is_some_and(|asset| transaction.has_signer(asset.issuer));
+    for (id, Deltas { funds, supply }) in deltas.into_iter().enumerate() {
         ensure_invariant!(
             1,
-            is_signed,
-            "entry {entry_index} changed the supply of asset {id} without its issuer's signature"
-        );
-        deltas[id as usize].issued += issued;
-    }
-    for (id, Deltas { funds, supply, issued }) in deltas.into_iter().enumerate() {
-        ensure_invariant!(
-            1,
-            funds == supply && supply == issued,
-            "the funds of asset {id} changed by {funds} and its supply by {supply}, expected {issued} from mints and burns"
+            funds == supply,
+            "the funds of asset {id} changed by {funds}, and its supply by {supply}"
         );
     }
     Ok(())
 }
 
-pub fn check_holds(changes: &StateChanges) -> Result<(), Violation> {
+pub fn check_holds(changes: &StateChanges) -> Verdict {
     // For each account, the change of `held` less the change of its holds.
-    let mut differences: FxHashMap<u32, i128> = FxHashMap::default();
+    let mut differences: HashMap<u32, i128> = HashMap::default();
     for (id, before, after) in changes.accounts.iter_pairs() {
         ensure_invariant!(
             2,
@@ -116,11 +95,11 @@ pub fn check_holds(changes: &StateChanges) -> Result<(), Violation> {
     Ok(())
 }
 
-pub fn check_book(state: &State, changes: &BookChanges) -> Result<(), Violation> {
+pub fn check_book(state: &State, changes: &BookChanges) -> Verdict {
     let market = changes.market;
     let (book, lot_size) = (&state.books[market as usize], state.markets[market as usize].lot_size);
     // For each seat, the change of (order count, locked base, locked quote) less that of its orders.
-    let mut differences: FxHashMap<u32, [i128; 3]> = FxHashMap::default();
+    let mut differences: HashMap<u32, [i128; 3]> = HashMap::default();
     for (index, before, after) in changes.seats.iter_pairs() {
         let count_delta = subtract_amount(after.order_count.into(), before.order_count.into());
         let base_delta = subtract_amount(after.base.locked, before.base.locked);
@@ -149,16 +128,6 @@ pub fn check_book(state: &State, changes: &BookChanges) -> Result<(), Violation>
             3,
             [count, base, quote] == [0; 3],
             "seat {index} of market {market} differs from its orders by order_count {count}, base_locked {base}, quote_locked {quote}"
-        );
-    }
-    let find_best_price = |side| {
-        book.orders.get_lookup().get_side(side).find_best().map(|index| book.orders[index as usize].price)
-    };
-    if let (Some(buy_price), Some(sell_price)) = (find_best_price(BUY), find_best_price(SELL)) {
-        ensure_invariant!(
-            4,
-            buy_price < sell_price,
-            "market {market} has a buy at {buy_price} and a sell at {sell_price}"
         );
     }
     Ok(())

@@ -1,18 +1,24 @@
 //! Per-block checks of the invariants in section 2 of the specification.
 //!
-//! They call no program code. Their inputs are the changed records before and after the block, the signed
-//! transactions and each entry's code, so they hold against a bug that both executors share. They check
-//! differences only: the snapshot scan establishes the base case.
+//! They call no program code, and use neither the order heaps nor the expiry indexes. Their inputs are the changed
+//! records before and after the block, the signed transactions and the receipts' bytes, so they hold against a bug
+//! that both executors share. They check differences only: the snapshot scan establishes the base case.
 
-mod authorization;
-mod claims;
+mod book;
 mod conservation;
+mod expected_records;
+mod markets;
+mod payments;
+mod priority;
 mod signers;
+mod summaries;
 
-use crate::block::CheckedBlock;
-use crate::receipts::Code;
+use crate::block::{CheckedBlock, Entry};
+use crate::events::{Event, Events, Receipt};
+use crate::fault::Fault;
+use crate::receipts::Receipts;
 use crate::state::{State, StateChanges};
-use claims::Claims;
+pub use summaries::Summaries;
 
 /// A broken invariant.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,37 +30,117 @@ pub struct Violation {
     pub detail: String,
 }
 
+impl Violation {
+    #[cold]
+    pub(crate) fn new(invariant: u8, detail: std::fmt::Arguments) -> Box<Self> {
+        Box::new(Self { invariant, detail: detail.to_string() })
+    }
+}
+
+/// The error is boxed so that a passed check returns in a register.
+pub type Verdict<T = ()> = Result<T, Box<Violation>>;
+
+/// Returns a [`Violation`] of the numbered invariant.
+macro_rules! violate_invariant {
+    ($invariant:expr, $($message:tt)+) => {
+        return Err($crate::invariants::Violation::new($invariant, format_args!($($message)+)).into())
+    };
+}
+
 /// Returns a [`Violation`] of the numbered invariant unless the condition holds.
 macro_rules! ensure_invariant {
-    ($invariant:literal, $condition:expr, $($message:tt)+) => {
+    ($invariant:expr, $condition:expr, $($message:tt)+) => {
         if !$condition {
-            return Err($crate::invariants::Violation { invariant: $invariant, detail: format!($($message)+) }.into());
+            $crate::invariants::violate_invariant!($invariant, $($message)+);
         }
     };
 }
-pub(crate) use ensure_invariant;
+pub(crate) use {ensure_invariant, violate_invariant};
 
-/// Checks `state` after `block` made `changes` and yielded `codes`.
-pub fn check_block(
-    state: &State,
-    changes: &StateChanges,
-    block: &CheckedBlock,
-    codes: &[Code],
-) -> Result<(), Violation> {
-    let claims = Claims::collect_claims(state, block, codes)?;
-    conservation::check_supplies(state, changes, &claims.issuances)?;
-    conservation::check_holds(changes)?;
-    for book_changes in &changes.books {
-        conservation::check_book(state, book_changes)?;
+/// A block that the programs have run. Its two checks are independent and may run concurrently.
+#[derive(Clone, Copy)]
+pub struct Execution<'a> {
+    /// The state after the block.
+    pub state: &'a State,
+    pub changes: &'a StateChanges,
+    pub block: &'a CheckedBlock,
+    pub receipts: &'a Receipts,
+    pub fault: Option<Fault>,
+}
+
+impl<'a> Execution<'a> {
+    /// Checks signers, nonces, fees, postings, holds and the registry against the signed transactions.
+    pub fn check_payments(self) -> Verdict {
+        payments::check_payments(self)
     }
-    signers::check_wallets(state, &changes.wallets, block, &claims)?;
-    authorization::check_accounts(state, &changes.accounts, &claims.allowances)?;
-    authorization::check_seats(changes, &claims.seat_spenders)
+
+    /// Checks totals, books and deadlines. It updates `summaries` whatever the verdict.
+    pub fn check_totals_and_markets(self, summaries: &mut Summaries) -> Verdict {
+        summaries.update_tables(self.state, self.changes);
+        conservation::check_supplies(self.state, self.changes)?;
+        conservation::check_holds(self.changes)?;
+        for book_changes in &self.changes.books {
+            conservation::check_book(self.state, book_changes)?;
+            summaries.check_spread(book_changes.market)?;
+        }
+        markets::check_markets(self, summaries)?;
+        summaries.check_deadlines(self.state, self.block.header.slot, self.get_block_receipt()?)
+    }
+
+    fn get_receipt(self, index: usize) -> Verdict<Receipt<'a>> {
+        match self.receipts.find_receipt(index).and_then(Receipt::decode) {
+            Some(receipt) => Ok(receipt),
+            None => violate_invariant!(7, "receipt {index} is missing"),
+        }
+    }
+
+    fn get_block_receipt(self) -> Verdict<Receipt<'a>> {
+        self.get_receipt(self.block.entry_count)
+    }
+
+    /// Calls `check` with each entry that `is_selected`, and names the entry in a violation.
+    #[inline]
+    fn check_entries(
+        self,
+        is_selected: impl Fn(&Entry) -> bool,
+        mut check: impl FnMut(&'a Entry, Receipt<'a>) -> Verdict,
+    ) -> Verdict {
+        for (index, entry) in self.block.entries.iter().enumerate().filter(|(_, entry)| is_selected(entry)) {
+            check(entry, self.get_receipt(index)?).map_err(|violation| {
+                Violation::new(violation.invariant, format_args!("in entry {index}, {}", violation.detail))
+            })?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the violation with the lowest number, so that the report does not depend on the order of the checks.
+pub fn merge_verdicts(verdicts: impl IntoIterator<Item = Verdict>) -> Verdict {
+    verdicts
+        .into_iter()
+        .filter_map(Result::err)
+        .min_by_key(|violation| violation.invariant)
+        .map_or(Ok(()), Err)
+}
+
+#[inline(always)]
+fn expect_event(events: &mut Events, expected: Event) -> Verdict {
+    let actual = events.next();
+    ensure_invariant!(7, actual == Some(expected), "the next event is {actual:?}, expected {expected:?}");
+    Ok(())
+}
+
+#[inline]
+fn expect_no_event(mut events: Events) -> Verdict {
+    ensure_invariant!(7, events.is_exhausted(), "the next event is {:?}, expected none", events.next());
+    Ok(())
 }
 
 fn subtract_amount(after: u64, before: u64) -> i128 {
     i128::from(after) - i128::from(before)
 }
 
+#[cfg(test)]
+mod planted_bug_tests;
 #[cfg(test)]
 mod tests;

@@ -2,9 +2,10 @@
 
 use bytemuck::Zeroable;
 
-use super::check_block;
+use super::{Execution, Summaries, merge_verdicts};
+use crate::block::CheckedBlock;
 use crate::programs::run_block;
-use crate::receipts::Code;
+use crate::receipts::Receipts;
 use crate::records::{Hold, Order};
 use crate::snapshot::load_state;
 use crate::state::State;
@@ -19,7 +20,7 @@ const TRADE_KEY_SEED: u32 = 50;
 fn find_violation(
     extra_instruction: Vec<u8>,
     key_seed: u32,
-    corrupt: impl FnOnce(&mut State, &mut [Code]),
+    corrupt: impl FnOnce(&mut State, &mut Receipts),
 ) -> Option<u8> {
     let mut chain = Chain::new();
     let quotes = encode_replace_quotes(&[(1, BUY, 5, 1), (2, SELL, 10, 1)]);
@@ -34,10 +35,27 @@ fn find_violation(
     ];
     let block = chain.check_entries(&drafts.map(|draft| chain.sign_draft(&draft)));
     let (_, mut state, _) = load_state(&chain.write_snapshot()[..]).unwrap();
-    let mut codes = run_block(&mut state, &block, None).codes;
-    corrupt(&mut state, &mut codes);
-    let changes = state.take_changes();
-    check_block(&state, &changes, &block, &codes).err().map(|violation| violation.invariant)
+    let mut summaries = Summaries::from_state(&state);
+    let mut receipts = run_block(&mut state, &block, None);
+    corrupt(&mut state, &mut receipts);
+    check_block(&mut state, &mut summaries, &block, &receipts)
+}
+
+/// Returns the number of the violated invariant.
+pub(super) fn check_block(
+    state: &mut State,
+    summaries: &mut Summaries,
+    block: &CheckedBlock,
+    receipts: &Receipts,
+) -> Option<u8> {
+    let changes = &state.take_changes();
+    let execution = Execution { state, changes, block, receipts, fault: None };
+    let verdicts = [execution.check_totals_and_markets(summaries), execution.check_payments()];
+    merge_verdicts(verdicts).err().map(|violation| violation.invariant)
+}
+
+fn mark_extra_entry_applied(receipts: &mut Receipts) {
+    receipts.bytes[receipts.offsets[1] + 32] = 0;
 }
 
 #[track_caller]
@@ -66,9 +84,9 @@ fn value_is_conserved_per_asset() {
         state.accounts.update_record(10, |account| account.balance += 1);
     };
     assert_violation(1, raise_supply);
-    let mint_without_issuer = |state: &mut State, codes: &mut [Code]| {
+    let mint_without_issuer = |state: &mut State, receipts: &mut Receipts| {
         raise_supply(state);
-        codes[1] = Code::Applied;
+        mark_extra_entry_applied(receipts);
     };
     assert_eq!(find_violation(encode_mint(1, 10, 1), 3, mint_without_issuer), Some(1));
 }
@@ -107,7 +125,7 @@ fn funds_leave_only_with_authorization() {
         state.holds.update_record(0, |hold| hold.amount += 1);
         state.accounts.update_record(7, |account| account.held += 1);
     });
-    let apply_extra_entry = |_: &mut State, codes: &mut [Code]| codes[1] = Code::Applied;
+    let apply_extra_entry = |_: &mut State, receipts: &mut Receipts| mark_extra_entry_applied(receipts);
     assert_eq!(find_violation(encode_transfer(7, 10, 1), 3, apply_extra_entry), Some(5));
     // The owner is checked whether the account changed (4) or not (7, and 99, which is above every changed one).
     assert_eq!(find_violation(encode_transfer(4, 10, 1), 3, apply_extra_entry), Some(5));

@@ -4,10 +4,9 @@ use bytemuck::Zeroable;
 
 use super::{Interpreter, Outcome, require_condition};
 use crate::receipts::{CloseReason, Code, EventTag};
-use crate::records::Hold;
+use crate::records::{Hold, MAX_LIVE_HOLDS};
 use crate::transaction::{HoldKey, Leg, Transaction};
 
-const MAX_LIVE_HOLDS: usize = 4_194_304;
 const MAX_EXPIRIES_PER_BLOCK: usize = 4096;
 
 impl Interpreter<'_> {

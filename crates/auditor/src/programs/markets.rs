@@ -5,10 +5,9 @@ use bytemuck::Zeroable;
 use super::book::{MarketContext, crosses_price, get_opposite};
 use super::{EVENT_COST, Interpreter, Outcome, require_condition};
 use crate::receipts::Code;
-use crate::records::{Account, BUY, SELL, Seat};
+use crate::records::{Account, BUY, MAX_MARKET_ORDERS, SELL, Seat};
 use crate::transaction::{NewOrder, Quote, TimeInForce};
 
-const MAX_MARKET_ORDERS: usize = 250_000;
 const MAX_SEAT_ORDERS: u32 = 20_000;
 /// No further scheduled cancellation starts once the block receipt has this many events.
 const MAX_BLOCK_EVENTS: u32 = 50_000;

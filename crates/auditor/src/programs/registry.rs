@@ -2,7 +2,6 @@
 
 use super::{Interpreter, Outcome, require_condition};
 use crate::ZERO;
-use crate::column::Column;
 use crate::receipts::{Code, EventTag};
 use crate::records::{Account, Asset, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, Market, NONE, Wallet};
 use crate::state::Book;
@@ -100,7 +99,7 @@ impl Interpreter<'_> {
         require_condition(self.state.markets.len() < MAX_MARKETS, Code::LimitExceeded)?;
         let record = Market { base_asset, quote_asset, tick_size, lot_size, next_sequence: 0 };
         let market = self.state.markets.append_record(record);
-        self.state.books.push(Book::new(Column::default(), Column::default()));
+        self.state.books.push(Book::create_empty());
         self.receipts.emit_event(EventTag::MarketCreated, &[market], &[]);
         Ok(())
     }

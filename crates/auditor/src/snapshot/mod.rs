@@ -12,7 +12,7 @@ use crate::column::{Column, HUGE_PAGE_BYTES};
 use crate::commitment::{Commit, Commitment, encode_commit, hash_market, hash_state, is_leaf};
 use crate::invariants::Violation;
 use crate::merkle::{DEPTH, compute_root, hash_records};
-use crate::records::{Global, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH};
+use crate::records::{Global, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, Record};
 use crate::state::{Book, State, Table};
 use crate::table::LoggedTable;
 use crate::{Hash, ZERO};
@@ -39,9 +39,9 @@ pub enum SnapshotError {
     Violation(Violation),
 }
 
-impl From<Violation> for SnapshotError {
-    fn from(violation: Violation) -> Self {
-        Self::Violation(violation)
+impl From<Box<Violation>> for SnapshotError {
+    fn from(violation: Box<Violation>) -> Self {
+        Self::Violation(*violation)
     }
 }
 
@@ -94,16 +94,22 @@ impl<R: Read> Source<R> {
         Ok(length)
     }
 
-    fn read_table<T: Pod>(&mut self, max_length: usize) -> Result<Column<T>, SnapshotError> {
-        let mut records = Column::allocate_memory(self.read_length(max_length)?)?;
+    fn allocate_table<T: Record>(&mut self, max_length: usize) -> Result<Column<T>, SnapshotError> {
+        let mut records = Column::new(T::MAX_COUNT);
+        records.try_resize(self.read_length(max_length)?)?;
+        Ok(records)
+    }
+
+    fn read_table<T: Record>(&mut self, max_length: usize) -> Result<Column<T>, SnapshotError> {
+        let mut records = self.allocate_table(max_length)?;
         self.read_records(&mut records)?;
         Ok(records)
     }
 
     /// Like `read_table`, but takes the page faults on the rayon pool, because they cost more than the copy. It
     /// proceeds in steps so that a false length commits little memory.
-    fn read_large_table<T: Pod>(&mut self) -> Result<Column<T>, SnapshotError> {
-        let mut records = Column::allocate_memory(self.read_length(MAX_TABLE_LENGTH)?)?;
+    fn read_large_table<T: Record>(&mut self) -> Result<Column<T>, SnapshotError> {
+        let mut records = self.allocate_table(MAX_TABLE_LENGTH)?;
         for step in bytemuck::cast_slice_mut::<T, u8>(&mut records).chunks_mut(LOAD_STEP_BYTES) {
             step.par_chunks_mut(HUGE_PAGE_BYTES)
                 .for_each(|page| page.iter_mut().step_by(4096).for_each(|byte| *byte = 0));

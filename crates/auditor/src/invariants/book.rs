@@ -1,0 +1,230 @@
+//! The seats and orders of one market that a block touches, as its events describe them. Amounts are exact.
+
+use std::collections::hash_map::Entry;
+
+use foldhash::HashMap;
+
+use super::priority::{Assertions, Rank};
+use super::{Execution, Summaries, Verdict, ensure_invariant, violate_invariant};
+use crate::events::OrderEvent;
+use crate::records::{BUY, Market, Order, SELL, Seat, is_vacant};
+use crate::state::BookChanges;
+
+pub struct ExpectedSeat {
+    index: u32,
+    /// The free funds that each side pays with: quote, then base.
+    free: [i128; 2],
+    pub order_count: u32,
+    pub cancel_at_slot: u64,
+}
+
+impl ExpectedSeat {
+    fn new(index: u32, seat: &Seat) -> Self {
+        let free = [seat.quote.free, seat.base.free].map(i128::from);
+        Self { index, free, order_count: seat.order_count, cancel_at_slot: seat.cancel_at_slot }
+    }
+
+    #[inline]
+    pub fn add_funds(&mut self, side: u8, amount: i128) -> Verdict {
+        let free = &mut self.free[usize::from(side)];
+        *free += amount;
+        ensure_invariant!(
+            5,
+            u64::try_from(*free).is_ok(),
+            "seat {} has {free} free for side {side}",
+            self.index
+        );
+        Ok(())
+    }
+}
+
+struct RestingOrder {
+    order: Order,
+    /// The first assertion about its side that was made while it rested.
+    first_assertion: u32,
+}
+
+pub struct ExpectedBook<'a> {
+    execution: Execution<'a>,
+    changes: Option<&'a BookChanges>,
+    pub id: u32,
+    pub market: Market,
+    seats: HashMap<u32, ExpectedSeat>,
+    /// By wallet and `client_order_id`.
+    orders: HashMap<(u32, u64), RestingOrder>,
+    assertions: [Assertions; 2],
+}
+
+impl<'a> ExpectedBook<'a> {
+    pub fn new(execution: Execution<'a>, id: u32) -> Verdict<Self> {
+        let Some(mut market) = execution.state.markets.find_record(id).copied() else {
+            violate_invariant!(7, "market {id} does not exist");
+        };
+        if let Ok(position) = execution.changes.markets.indexes.binary_search(&id) {
+            let is_new = id >= execution.changes.markets.old_length;
+            market = if is_new {
+                Market { next_sequence: 0, ..market }
+            } else {
+                execution.changes.markets.before[position]
+            };
+        }
+        let changes = execution.changes.find_book(id);
+        let (mut seats, mut orders) = (HashMap::default(), HashMap::default());
+        if let Some(changes) = changes {
+            seats.reserve(changes.seats.indexes.len());
+            for (index, before, after) in changes.seats.iter_pairs() {
+                let keeps_owner = index >= changes.seats.old_length || before.wallet == after.wallet;
+                let is_unique = seats.insert(after.wallet, ExpectedSeat::new(index, before)).is_none();
+                ensure_invariant!(5, keeps_owner && is_unique, "a seat changed from {before:?} to {after:?}");
+            }
+            orders.reserve(2 * changes.orders.indexes.len());
+            for &order in changes.orders.before.iter().filter(|order| !is_vacant(*order)) {
+                orders.insert(
+                    (order.wallet, order.client_order_id),
+                    RestingOrder { order, first_assertion: 0 },
+                );
+            }
+        }
+        Ok(Self { execution, changes, id, market, seats, orders, assertions: Default::default() })
+    }
+
+    #[inline]
+    pub fn find_seat(&mut self, wallet: u32) -> Option<&mut ExpectedSeat> {
+        Some(match self.seats.entry(wallet) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let seats = &self.execution.state.books[self.id as usize].seats;
+                let index = *seats.get_lookup().by_wallet.get(&wallet)?;
+                entry.insert(ExpectedSeat::new(index, seats.find_record(index)?))
+            }
+        })
+    }
+
+    #[inline]
+    pub fn get_seat(&mut self, wallet: u32) -> Verdict<&mut ExpectedSeat> {
+        let id = self.id;
+        match self.find_seat(wallet) {
+            Some(seat) => Ok(seat),
+            None => violate_invariant!(8, "wallet {wallet} has no seat in market {id}"),
+        }
+    }
+
+    /// Returns what a buyer and what a seller pays for `quantity` lots at `price`, if both products fit in 64 bits.
+    #[inline]
+    pub fn compute_amounts(&self, price: u64, quantity: u64) -> Option<[i128; 2]> {
+        let [quote, base] = [price, self.market.lot_size].map(|unit| u128::from(unit) * u128::from(quantity));
+        ((quote | base) >> 64 == 0).then_some([quote as i128, base as i128])
+    }
+
+    #[inline]
+    pub fn get_amounts(&self, price: u64, quantity: u64) -> Verdict<[i128; 2]> {
+        match self.compute_amounts(price, quantity) {
+            Some(amounts) if price.min(quantity) > 0 => Ok(amounts),
+            _ => violate_invariant!(7, "{quantity} lots at price {price} are 0 or overflow 64 bits"),
+        }
+    }
+
+    /// Asserts that no order that rests on `side` now outranks `rank`.
+    #[inline]
+    pub fn assert_best(&mut self, side: u8, rank: Rank) {
+        self.assertions[usize::from(side)].assert_best(side, rank);
+    }
+
+    /// Follows `order_placed`.
+    #[inline]
+    pub fn add_order(&mut self, event: OrderEvent) -> Verdict {
+        let OrderEvent { wallet, client_order_id, side, price, quantity, .. } = event;
+        let requirement = self.get_amounts(price, quantity)?[usize::from(side)];
+        let seat = self.get_seat(wallet)?;
+        seat.add_funds(side, -requirement)?;
+        seat.order_count += 1;
+        let (seat, sequence) = (seat.index, self.market.next_sequence);
+        self.market.next_sequence = sequence.wrapping_add(1);
+        self.assert_best(side ^ 1, Rank::from_limit(price));
+        let order = Order { price, quantity, sequence, client_order_id, seat, wallet, side, pad: [0; 7] };
+        let resting = RestingOrder { order, first_assertion: self.assertions[usize::from(side)].get_count() };
+        let is_unique = self.orders.insert((wallet, client_order_id), resting).is_none();
+        ensure_invariant!(8, is_unique, "{event:?} repeats the id of a resting order");
+        Ok(())
+    }
+
+    /// Lowers the order that `event` names to `remaining` lots, and returns its rank. Its owner's free funds gain what
+    /// `funds_side` would pay for the event's lots.
+    #[inline]
+    pub fn reduce_order(&mut self, event: OrderEvent, remaining: u64, funds_side: u8) -> Verdict<Rank> {
+        let Entry::Occupied(mut entry) = self.orders.entry((event.wallet, event.client_order_id)) else {
+            violate_invariant!(8, "{event:?} names no order that the block changed");
+        };
+        let RestingOrder { order, first_assertion } = entry.get_mut();
+        ensure_invariant!(
+            8,
+            (event.market, event.side, event.price) == (self.id, order.side, order.price)
+                && event.quantity.checked_add(remaining) == Some(order.quantity),
+            "{event:?} with {remaining} lots remaining differs from {order:?}"
+        );
+        let rank = Rank::from_order(order);
+        order.quantity = remaining;
+        if remaining == 0 {
+            self.assertions[usize::from(event.side)].check_order(order, *first_assertion)?;
+            entry.remove();
+        }
+        let amount = self.get_amounts(event.price, event.quantity)?[usize::from(funds_side)];
+        let seat = self.get_seat(event.wallet)?;
+        seat.order_count = seat.order_count.wrapping_sub((remaining == 0).into());
+        seat.add_funds(funds_side, amount).map(|()| rank)
+    }
+
+    /// Ends the block: the records equal what the events imply, and no order that is left was passed over.
+    pub fn compare_records(&self, summaries: &Summaries) -> Verdict {
+        let (state, slot, id) = (self.execution.state, self.execution.block.header.slot, self.id);
+        let market = state.markets[id as usize];
+        ensure_invariant!(8, market == self.market, "market {id} is {market:?}, expected {:?}", self.market);
+        for expected in self.seats.values() {
+            let seat = &state.books[id as usize].seats[expected.index as usize];
+            let free = ExpectedSeat::new(expected.index, seat).free;
+            ensure_invariant!(
+                if free[0] < expected.free[0] || free[1] < expected.free[1] { 5 } else { 8 },
+                free == expected.free,
+                "{seat:?} of market {id} differs from the free quote and base funds {:?} of its events",
+                expected.free
+            );
+            let has_fired = (1..=slot).contains(&expected.cancel_at_slot) && seat.order_count == 0;
+            ensure_invariant!(
+                10,
+                seat.cancel_at_slot == expected.cancel_at_slot || (seat.cancel_at_slot == 0 && has_fired),
+                "market {id} has {seat:?} after slot {slot}, and its cancel_at_slot was {}",
+                expected.cancel_at_slot
+            );
+        }
+        let (indexes, orders) = self
+            .changes
+            .map_or((&[][..], &[][..]), |changes| (&changes.orders.indexes, &changes.orders.after));
+        let mut order_count = 0;
+        for order in orders.iter().filter(|order| !is_vacant(*order)) {
+            let resting = self.orders.get(&(order.wallet, order.client_order_id));
+            let Some(resting) = resting.filter(|resting| resting.order == *order) else {
+                violate_invariant!(
+                    5,
+                    "market {id} has {order:?}, expected {:?}",
+                    resting.map(|resting| resting.order)
+                );
+            };
+            self.assertions[usize::from(order.side)].check_order(order, resting.first_assertion)?;
+            order_count += 1;
+        }
+        let expected = self.orders.len();
+        ensure_invariant!(
+            8,
+            order_count == expected,
+            "market {id} has {order_count} written orders, expected {expected}"
+        );
+        for side in [BUY, SELL] {
+            let assertions = &self.assertions[usize::from(side)];
+            let find_better = |rank| summaries.find_better_order(state, id, (side, rank), indexes);
+            if let Some(order) = assertions.find_worst().and_then(find_better) {
+                assertions.check_order(order, 0)?;
+            }
+        }
+        Ok(())
+    }
+}

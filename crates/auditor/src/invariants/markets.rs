@@ -1,0 +1,218 @@
+//! Invariants 7 to 10 within the markets: each order event is one that a transaction or a deadline accounts for, and
+//! the events explain every change to a seat or order.
+
+use std::collections::btree_map::{BTreeMap, Entry};
+
+use super::book::ExpectedBook;
+use super::priority::Rank;
+use super::{
+    Execution, Summaries, Verdict, ensure_invariant, expect_event, expect_no_event, violate_invariant,
+};
+use crate::block;
+use crate::events::{Event, Events, OrderEvent, Receipt};
+use crate::receipts::Code;
+use crate::records::{BUY, SELL};
+use crate::transaction::{Instruction, NewOrder, Quote, TimeInForce, Transaction};
+
+/// The fills and cancellations after which a taker may stop early.
+const MATCH_QUOTA: usize = 4096;
+
+struct Books<'a> {
+    execution: Execution<'a>,
+    books: BTreeMap<u32, ExpectedBook<'a>>,
+}
+
+impl<'a> Books<'a> {
+    fn get_book(&mut self, market: u32) -> Verdict<&mut ExpectedBook<'a>> {
+        Ok(match self.books.entry(market) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(ExpectedBook::new(self.execution, market)?),
+        })
+    }
+}
+
+fn find_market(entry: &block::Entry) -> Option<(u32, &Transaction)> {
+    use Instruction::*;
+    let transaction = entry.transaction.as_ref()?;
+    match transaction.instruction {
+        Deposit { market, .. }
+        | Withdraw { market, .. }
+        | PlaceOrder(NewOrder { market, .. })
+        | CancelOrder { market, .. }
+        | ReplaceQuotes { market, .. }
+        | ScheduleCancel { market, .. } => Some((market, transaction)),
+        _ => None,
+    }
+}
+
+pub fn check_markets(execution: Execution, summaries: &Summaries) -> Verdict {
+    let mut books = Books { execution, books: BTreeMap::new() };
+    execution.check_entries(
+        |entry| find_market(entry).is_some(),
+        |entry, receipt| {
+            let (market, transaction) = find_market(entry).expect("the entry is a market instruction");
+            if receipt.code == Code::Applied as u16 {
+                follow_instruction(execution, books.get_book(market)?, transaction, receipt)?;
+            } else if receipt.code == Code::Overflow as u16 {
+                check_overflow(books.get_book(market)?, &transaction.instruction, receipt.index)?;
+            }
+            Ok(())
+        },
+    )?;
+    let slot = execution.block.header.slot;
+    for event in execution.get_block_receipt()?.iter_events() {
+        match event {
+            Event::OrderCancelled(order) => {
+                let book = books.get_book(order.market)?;
+                let deadline = book.get_seat(order.wallet)?.cancel_at_slot;
+                ensure_invariant!(
+                    10,
+                    (1..=slot).contains(&deadline),
+                    "{event:?} precedes cancel_at_slot {deadline}"
+                );
+                book.reduce_order(order, 0, order.side)?;
+            }
+            Event::OrderPlaced(_) | Event::Fill { .. } => {
+                violate_invariant!(7, "the block receipt has {event:?}")
+            }
+            _ => {}
+        }
+    }
+    for changes in &execution.changes.books {
+        books.get_book(changes.market)?;
+    }
+    books.books.values().try_for_each(|book| book.compare_records(summaries))
+}
+
+/// The code `overflow` names a quote whose exact amounts do overflow.
+fn check_overflow(book: &ExpectedBook, instruction: &Instruction, index: u16) -> Verdict {
+    let quote = match instruction {
+        Instruction::PlaceOrder(order) => Some(&order.quote),
+        Instruction::ReplaceQuotes { quotes, .. } => quotes.get(usize::from(index)),
+        _ => None,
+    };
+    let overflows = quote.is_some_and(|quote| book.compute_amounts(quote.price, quote.quantity).is_none());
+    ensure_invariant!(7, overflows, "{quote:?} failed with overflow, but its amounts fit in 64 bits");
+    Ok(())
+}
+
+fn follow_instruction(
+    execution: Execution,
+    book: &mut ExpectedBook,
+    transaction: &Transaction,
+    receipt: Receipt,
+) -> Verdict {
+    let (sender, mut events) = (transaction.sender.wallet, receipt.iter_events());
+    if let Some(Event::Fee(_)) = events.peek_event() {
+        events.next();
+    }
+    let mut move_funds = |account: u32, amount: i128| {
+        let asset = execution.state.accounts.find_record(account).map(|account| account.asset);
+        let side = if asset == Some(book.market.base_asset) { SELL } else { BUY };
+        book.get_seat(sender)?.add_funds(side, amount)
+    };
+    match transaction.instruction {
+        // `payments` checks the posting, and invariant 1 its asset.
+        Instruction::Deposit { account, amount, .. } => return move_funds(account, amount.into()),
+        Instruction::Withdraw { account, amount, .. } => return move_funds(account, -i128::from(amount)),
+        Instruction::PlaceOrder(ref order) => follow_taker(book, sender, order, &mut events)?,
+        Instruction::CancelOrder { client_order_id, .. } => match events.next() {
+            Some(Event::OrderCancelled(order))
+                if (order.wallet, order.client_order_id) == (sender, client_order_id) =>
+            {
+                book.reduce_order(order, 0, order.side)?;
+            }
+            event => violate_invariant!(
+                7,
+                "the next event is {event:?}, expected to cancel order {client_order_id}"
+            ),
+        },
+        Instruction::ReplaceQuotes { ref quotes, .. } => {
+            for _ in 0..book.get_seat(sender)?.order_count {
+                match events.next() {
+                    Some(Event::OrderCancelled(order)) if order.wallet == sender => {
+                        book.reduce_order(order, 0, order.side)?
+                    }
+                    event => violate_invariant!(
+                        7,
+                        "the next event is {event:?}, expected to cancel an order of {sender}"
+                    ),
+                };
+            }
+            quotes.iter().try_for_each(|quote| follow_placement(book, sender, *quote, &mut events))?;
+        }
+        Instruction::ScheduleCancel { cancel_at_slot, .. } => {
+            book.get_seat(sender)?.cancel_at_slot = cancel_at_slot
+        }
+        _ => {}
+    }
+    expect_no_event(events)
+}
+
+#[inline]
+fn follow_placement(book: &mut ExpectedBook, wallet: u32, quote: Quote, events: &mut Events) -> Verdict {
+    let Quote { client_order_id, side, price, quantity } = quote;
+    let tick_size = book.market.tick_size;
+    ensure_invariant!(7, price.is_multiple_of(tick_size), "price {price} is off tick_size {tick_size}");
+    let event = OrderEvent { market: book.id, wallet, client_order_id, side, price, quantity };
+    expect_event(events, Event::OrderPlaced(event))?;
+    book.add_order(event)
+}
+
+fn follow_taker(book: &mut ExpectedBook, sender: u32, taker: &NewOrder, events: &mut Events) -> Verdict {
+    let (quote, maker_side) = (taker.quote, taker.quote.side ^ 1);
+    let limit = Rank::from_limit(quote.price);
+    book.get_amounts(quote.price, quote.quantity)?;
+    // What each side has paid: the buyer in the quote asset and the seller in the base asset.
+    let (mut totals, mut unfilled, mut step_count) = ([0i128; 2], quote.quantity, 0);
+    while let Some(event @ (Event::Fill { order, .. } | Event::OrderCancelled(order))) = events.peek_event() {
+        events.next();
+        let rank = if let Event::Fill { remaining, .. } = event {
+            let is_largest = order.quantity == unfilled || (order.quantity < unfilled && remaining == 0);
+            ensure_invariant!(
+                9,
+                is_largest && order.wallet != sender,
+                "{event:?} does not fit {unfilled} lots of {sender}"
+            );
+            unfilled -= order.quantity;
+            let amounts = book.get_amounts(order.price, order.quantity)?;
+            totals = [totals[0] + amounts[0], totals[1] + amounts[1]];
+            book.reduce_order(order, remaining, quote.side)?
+        } else {
+            let is_permitted = order.wallet == sender && !taker.cancels_taking && unfilled > 0;
+            ensure_invariant!(7, is_permitted, "{event:?} is no self-trade of {taker:?}");
+            book.reduce_order(order, 0, order.side)?
+        };
+        let is_within_limit = order.side == maker_side && !limit.outranks(rank, maker_side);
+        let may_take = taker.time_in_force != TimeInForce::PostOnly;
+        ensure_invariant!(9, is_within_limit && may_take, "{event:?} is outside the limits of {taker:?}");
+        book.assert_best(maker_side, rank);
+        step_count += 1;
+    }
+    let [paid, received] = [quote.side, maker_side].map(|side| totals[usize::from(side)]);
+    match taker.funding_accounts {
+        None => {
+            book.get_seat(sender)?.add_funds(quote.side, -paid)?;
+            book.get_seat(sender)?.add_funds(maker_side, received)?;
+        }
+        Some([base_account, quote_account]) if paid > 0 => {
+            let get_account = |side| if side == BUY { quote_account } else { base_account };
+            let expected = [(get_account(quote.side), paid), (get_account(maker_side), received)];
+            let actual = (events.next(), events.next());
+            let is_settled = matches!(actual, (Some(Event::Debit(debit)), Some(Event::Credit(credit)))
+                if [debit, credit].map(|posting| (posting.account, posting.amount.into())) == expected);
+            ensure_invariant!(7, is_settled, "the taker's postings are {actual:?}, expected {expected:?}");
+        }
+        Some(_) => {}
+    }
+    let has_own_order = book.find_seat(sender).is_some_and(|seat| seat.order_count > 0);
+    let may_discard = step_count >= MATCH_QUOTA || (taker.cancels_taking && has_own_order);
+    if unfilled == 0 || (may_discard && events.is_exhausted()) {
+        Ok(())
+    } else if taker.time_in_force == TimeInForce::ImmediateOrCancel {
+        book.assert_best(maker_side, limit);
+        Ok(())
+    } else {
+        follow_placement(book, sender, Quote { quantity: unfilled, ..quote }, events)
+    }
+}

@@ -1,0 +1,344 @@
+//! Invariants 5 to 8 outside the markets: each event is one that a transaction was signed for, and the events
+//! explain every change to a wallet, account, asset or hold.
+
+use std::collections::HashMap;
+
+use super::expected_records::ExpectedRecords;
+use super::signers::{compare_wallets, follow_signers};
+use super::{Execution, Verdict, ensure_invariant, expect_event, expect_no_event, violate_invariant};
+use crate::ZERO;
+use crate::block::Entry;
+use crate::events::{Event, Events, Posting, Receipt};
+use crate::fault::Fault;
+use crate::receipts::{CloseReason, Code};
+use crate::records::{Account, Asset, Hold, Market, NONE, Wallet, is_vacant};
+use crate::transaction::{HoldKey, Instruction, Leg, NewOrder, Transaction};
+
+struct PaymentCheck<'a> {
+    execution: Execution<'a>,
+    wallets: ExpectedRecords<'a, Wallet>,
+    accounts: ExpectedRecords<'a, Account>,
+    assets: ExpectedRecords<'a, Asset>,
+    market_count: u32,
+    /// The live holds among those that the block places or closes.
+    holds: HashMap<(u32, u32, u64), Hold>,
+    fee_total: u128,
+}
+
+fn collect_live_holds(holds: &[Hold]) -> HashMap<(u32, u32, u64), Hold> {
+    let live_holds = holds.iter().filter(|hold| !is_vacant(*hold));
+    live_holds.map(|hold| ((hold.from, hold.to, hold.hold_id), *hold)).collect()
+}
+
+pub fn check_payments(execution: Execution) -> Verdict {
+    let Execution { state, changes, .. } = execution;
+    let mut check = PaymentCheck {
+        execution,
+        wallets: ExpectedRecords::new("wallet", &state.wallets, &changes.wallets),
+        accounts: ExpectedRecords::new("account", &state.accounts, &changes.accounts),
+        assets: ExpectedRecords::new("asset", &state.assets, &changes.assets),
+        market_count: changes.markets.old_length,
+        holds: collect_live_holds(&changes.holds.before),
+        fee_total: 0,
+    };
+    execution.check_entries(|_| true, |entry, receipt| check.follow_entry(entry, receipt))?;
+    check.follow_block_receipt(execution.get_block_receipt()?.iter_events())?;
+    compare_wallets(&check.wallets)?;
+    check.assets.compare_records(|_, _| 1)?;
+    check.accounts.compare_records(|actual, expected| {
+        let is_loss = actual.balance < expected.balance || actual.held > expected.held;
+        if is_loss || actual.wallet != expected.wallet { 5 } else { 8 }
+    })?;
+    let holds = collect_live_holds(&changes.holds.after);
+    for key in holds.keys().chain(check.holds.keys()) {
+        let (actual, expected) = (holds.get(key), check.holds.get(key));
+        ensure_invariant!(8, actual == expected, "a hold is {actual:?}, expected {expected:?}");
+    }
+    let (actual, expected) = (state.markets.len(), check.market_count as usize);
+    ensure_invariant!(8, actual == expected, "the market table has {actual} records, expected {expected}");
+    Ok(())
+}
+
+impl PaymentCheck<'_> {
+    #[inline]
+    fn follow_entry(&mut self, entry: &Entry, receipt: Receipt) -> Verdict {
+        let mut events = receipt.iter_events();
+        if receipt.is_rejected() {
+            return expect_no_event(events);
+        }
+        let Some(transaction) = entry.transaction.as_ref().filter(|_| entry.has_valid_signatures) else {
+            violate_invariant!(5, "the transaction ran without valid signatures");
+        };
+        let (slot, expiry_slot) = (self.execution.block.header.slot, transaction.expiry_slot);
+        ensure_invariant!(10, slot <= expiry_slot, "expiry_slot {expiry_slot} is below slot {slot}");
+        ensure_invariant!(7, *receipt.id == entry.id, "the receipt has another id than the transaction");
+        follow_signers(&mut self.wallets, transaction, self.execution.state.global.min_fee)?;
+        self.follow_fee(transaction, receipt.code, &mut events)?;
+        if receipt.code == Code::Applied as u16 {
+            self.follow_instruction(transaction, &mut events)?;
+        }
+        expect_no_event(events)
+    }
+
+    /// The whole signed fee is taken, unless the code reports an unusable account or one that had less available.
+    #[inline]
+    fn follow_fee(&mut self, transaction: &Transaction, code: u16, events: &mut Events) -> Verdict {
+        let id = transaction.fee_account;
+        let fee = transaction.fee.saturating_sub(Fault::WrongFee.is_enabled(self.execution.fault).into());
+        let amount = if [Code::InvalidFeeAccount as u16, Code::InsufficientFeeFunds as u16].contains(&code) {
+            let account = self.accounts.find_record(id);
+            let account =
+                account.filter(|account| (account.wallet, account.asset) == (transaction.sender.wallet, 0));
+            let available = account.map(Account::get_available);
+            let is_true = available.is_none_or(|available| available < fee)
+                && available.is_none() == (code == Code::InvalidFeeAccount as u16);
+            ensure_invariant!(
+                7,
+                is_true,
+                "fee {fee} failed with code {code}, but its account is {account:?}"
+            );
+            available.unwrap_or(0)
+        } else {
+            fee
+        };
+        if amount > 0 {
+            let (posting, asset) =
+                self.lower_balance(id, amount, |owner| owner == transaction.sender.wallet)?;
+            ensure_invariant!(7, asset == 0, "the fee was paid in asset {asset}, expected 0");
+            self.fee_total += u128::from(amount);
+            expect_event(events, Event::Fee(posting))?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn follow_instruction(&mut self, transaction: &Transaction, events: &mut Events) -> Verdict {
+        match transaction.instruction {
+            Instruction::Transfer(leg) => self.follow_leg(leg, |owner| transaction.has_signer(owner), events),
+            _ => self.follow_other_instruction(transaction, events),
+        }
+    }
+
+    fn follow_other_instruction(&mut self, transaction: &Transaction, events: &mut Events) -> Verdict {
+        use Instruction::*;
+        let sender = transaction.sender.wallet;
+        let (is_signer, is_sender) = (|owner| transaction.has_signer(owner), |owner| owner == sender);
+        match transaction.instruction {
+            Noop => {}
+            Transfer(leg) => self.follow_leg(leg, is_signer, events)?,
+            Settle(ref legs) => legs.iter().try_for_each(|leg| self.follow_leg(*leg, is_signer, events))?,
+            Mint { asset, account, amount } => {
+                self.follow_supply(transaction, asset, amount.into())?;
+                self.follow_credit(account, amount, events)?;
+            }
+            Burn { asset, account, amount } => {
+                self.follow_supply(transaction, asset, -i128::from(amount))?;
+                self.follow_debit(account, amount, is_signer, events)?;
+            }
+            OpenWallet { key } => {
+                let record = Wallet { key, trade_key: ZERO, nonce: 0, last_account: NONE, pad: [0; 4] };
+                let wallet = self.wallets.append_record(record)?;
+                expect_event(events, Event::WalletOpened { wallet })?;
+                self.follow_new_account(wallet, 0, events)?;
+            }
+            OpenAccount { wallet, asset } => self.follow_new_account(wallet, asset, events)?,
+            CreateAsset { issuer, decimals, symbol } => {
+                self.check_operator(transaction)?;
+                let asset =
+                    self.assets.append_record(Asset { issuer, decimals, pad: [0; 3], supply: 0, symbol })?;
+                expect_event(events, Event::AssetCreated { asset })?;
+            }
+            CreateMarket { base_asset, quote_asset, tick_size, lot_size } => {
+                self.check_operator(transaction)?;
+                let (market, terms) = (
+                    self.market_count,
+                    Market { base_asset, quote_asset, tick_size, lot_size, next_sequence: 0 },
+                );
+                let record = self.execution.state.markets.find_record(market);
+                let has_terms = record.is_some_and(|record| Market { next_sequence: 0, ..*record } == terms);
+                ensure_invariant!(8, has_terms, "market {market} is {record:?}, expected {terms:?}");
+                self.market_count += 1;
+                expect_event(events, Event::MarketCreated { market })?;
+            }
+            Deposit { account, amount, .. } => drop(self.follow_debit(account, amount, is_sender, events)?),
+            Withdraw { account, amount, .. } => {
+                self.check_owner(account, is_sender)?;
+                self.follow_credit(account, amount, events)?;
+            }
+            PlaceOrder(NewOrder { funding_accounts: Some(_), .. }) => {
+                // `markets` checks these postings' accounts and amounts against the fills.
+                events.skip_order_events();
+                if let Some(Event::Debit(Posting { account, amount, .. })) = events.peek_event() {
+                    self.follow_debit(account, amount, is_sender, events)?;
+                }
+                if let Some(Event::Credit(Posting { account, amount, .. })) = events.peek_event() {
+                    self.check_owner(account, is_sender)?;
+                    self.follow_credit(account, amount, events)?;
+                }
+            }
+            PlaceOrder(_) | CancelOrder { .. } | ReplaceQuotes { .. } | ScheduleCancel { .. } => {
+                events.skip_order_events()
+            }
+            PlaceHold { leg: Leg { from, to, amount }, expiry_slot } => {
+                self.check_owner(from, is_sender)?;
+                let account = self.accounts.get_written_record(from)?;
+                ensure_invariant!(
+                    2,
+                    amount <= account.get_available(),
+                    "a hold of {amount} exceeds {account:?}"
+                );
+                account.held += amount;
+                let hold = Hold { from, to, hold_id: transaction.nonce, amount, expiry_slot };
+                self.holds.insert((from, to, hold.hold_id), hold);
+                expect_event(events, Event::HoldPlaced(hold))?;
+            }
+            CaptureHold { hold: key, amount } => {
+                self.check_owner(key.to, is_signer)?;
+                let hold = self.follow_closed_hold(key, CloseReason::Captured, events)?;
+                ensure_invariant!(5, amount <= hold.amount, "{amount} was captured from {hold:?}");
+                let slot = self.execution.block.header.slot;
+                ensure_invariant!(10, slot <= hold.expiry_slot, "{hold:?} was captured in slot {slot}");
+                self.follow_leg(Leg { from: key.from, to: key.to, amount }, |_| true, events)?;
+            }
+            VoidHold { hold: key } => {
+                self.check_owner(key.to, is_signer)?;
+                self.follow_closed_hold(key, CloseReason::Voided, events)?;
+            }
+            RotateKey { key } => {
+                let wallet = self.wallets.get_written_record(sender)?;
+                (wallet.key, wallet.trade_key) = (key, ZERO);
+            }
+            SetTradeKey { key } => self.wallets.get_written_record(sender)?.trade_key = key,
+        }
+        Ok(())
+    }
+
+    fn follow_block_receipt(&mut self, mut events: Events) -> Verdict {
+        if self.fee_total > 0 {
+            let Ok(fee_total) = u64::try_from(self.fee_total) else {
+                violate_invariant!(1, "the fees sum to {}", self.fee_total);
+            };
+            self.follow_credit(self.execution.state.global.treasury, fee_total, &mut events)?;
+        }
+        let slot = self.execution.block.header.slot;
+        while let Some(Event::HoldClosed { from, to, hold_id, .. }) = events.peek_event() {
+            let hold =
+                self.follow_closed_hold(HoldKey { from, to, hold_id }, CloseReason::Expired, &mut events)?;
+            ensure_invariant!(10, hold.expiry_slot <= slot, "{hold:?} expired in slot {slot}");
+        }
+        events.skip_order_events();
+        expect_no_event(events)
+    }
+
+    fn check_operator(&self, transaction: &Transaction) -> Verdict {
+        let operator = self.execution.state.global.operator;
+        ensure_invariant!(7, transaction.has_signer(operator), "operator {operator} did not sign");
+        Ok(())
+    }
+
+    fn check_owner(&self, id: u32, is_authorized: impl Fn(u32) -> bool) -> Verdict {
+        let is_signed = self.accounts.find_record(id).is_some_and(|account| is_authorized(account.wallet));
+        ensure_invariant!(5, is_signed, "account {id} was used without its owner's signature");
+        Ok(())
+    }
+
+    /// Returns the posting and the account's asset.
+    #[inline(always)]
+    fn lower_balance(
+        &mut self,
+        id: u32,
+        amount: u64,
+        is_authorized: impl Fn(u32) -> bool,
+    ) -> Verdict<(Posting, u32)> {
+        let account = self.accounts.get_written_record(id)?;
+        ensure_invariant!(
+            5,
+            is_authorized(account.wallet),
+            "account {id} paid without its owner's signature"
+        );
+        ensure_invariant!(
+            2,
+            amount <= account.get_available(),
+            "account {id} paid {amount} from {account:?}"
+        );
+        account.balance -= amount;
+        Ok((Posting { account: id, amount, balance: account.balance }, account.asset))
+    }
+
+    /// Returns the account's asset.
+    #[inline(always)]
+    fn follow_debit(
+        &mut self,
+        id: u32,
+        amount: u64,
+        is_authorized: impl Fn(u32) -> bool,
+        events: &mut Events,
+    ) -> Verdict<u32> {
+        let (posting, asset) = self.lower_balance(id, amount, is_authorized)?;
+        expect_event(events, Event::Debit(posting)).map(|()| asset)
+    }
+
+    /// Returns the account's asset.
+    #[inline(always)]
+    fn follow_credit(&mut self, id: u32, amount: u64, events: &mut Events) -> Verdict<u32> {
+        let account = self.accounts.get_written_record(id)?;
+        let Some(balance) = account.balance.checked_add(amount) else {
+            violate_invariant!(1, "a credit of {amount} overflows the balance of account {id}");
+        };
+        account.balance = balance;
+        expect_event(events, Event::Credit(Posting { account: id, amount, balance })).map(|()| account.asset)
+    }
+
+    #[inline(always)]
+    fn follow_leg(&mut self, leg: Leg, is_authorized: impl Fn(u32) -> bool, events: &mut Events) -> Verdict {
+        let paid_asset = self.follow_debit(leg.from, leg.amount, is_authorized, events)?;
+        let received_asset = self.follow_credit(leg.to, leg.amount, events)?;
+        ensure_invariant!(
+            1,
+            paid_asset == received_asset,
+            "{leg:?} turned asset {paid_asset} into {received_asset}"
+        );
+        Ok(())
+    }
+
+    fn follow_supply(&mut self, transaction: &Transaction, id: u32, difference: i128) -> Verdict {
+        let asset = self.assets.get_written_record(id)?;
+        let supply = u64::try_from(i128::from(asset.supply) + difference).ok();
+        let Some(supply) = supply.filter(|_| transaction.has_signer(asset.issuer)) else {
+            violate_invariant!(
+                1,
+                "a change of {difference} to {asset:?} overflows or lacks the issuer's signature"
+            );
+        };
+        asset.supply = supply;
+        Ok(())
+    }
+
+    fn follow_new_account(&mut self, wallet: u32, asset: u32, events: &mut Events) -> Verdict {
+        let owner = self.wallets.get_written_record(wallet)?;
+        let record =
+            Account { wallet, asset, balance: 0, held: 0, previous_account: owner.last_account, marker: 1 };
+        owner.last_account = self.accounts.append_record(record)?;
+        expect_event(events, Event::AccountOpened { account: owner.last_account, wallet, asset })
+    }
+
+    fn follow_closed_hold(
+        &mut self,
+        key: HoldKey,
+        reason: CloseReason,
+        events: &mut Events,
+    ) -> Verdict<Hold> {
+        let HoldKey { from, to, hold_id } = key;
+        let Some(hold) = self.holds.remove(&(from, to, hold_id)) else {
+            violate_invariant!(8, "{key:?} was closed, but the block removed no such hold");
+        };
+        let account = self.accounts.get_written_record(from)?;
+        ensure_invariant!(2, hold.amount <= account.held, "{hold:?} exceeds held of {account:?}");
+        account.held -= hold.amount;
+        expect_event(
+            events,
+            Event::HoldClosed { from, to, hold_id, amount: hold.amount, reason: reason as u8 },
+        )?;
+        Ok(hold)
+    }
+}

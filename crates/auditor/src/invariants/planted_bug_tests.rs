@@ -1,0 +1,245 @@
+//! Bugs that leave every total intact, and that the guard would miss if both executors had them.
+//!
+//! A bug is planted by giving the programs another input than the signed one, or a wrongly keyed index. Their records
+//! and receipts are then consistent with each other, as those of a program with that bug would be.
+
+use super::Summaries;
+use super::tests::check_block;
+use crate::block::CheckedBlock;
+use crate::programs::run_block;
+use crate::receipts::Receipts;
+use crate::records::Order;
+use crate::snapshot::load_state;
+use crate::state::State;
+use crate::table::Index;
+use crate::test_support::instructions::*;
+use crate::test_support::{Chain, Draft};
+use crate::transaction::{Instruction, NewOrder, TimeInForce, Transaction};
+
+const DEADLINE_SLOT: u64 = 100;
+const TAKER_ACCOUNTS: Option<[u32; 2]> = Some([10, 11]);
+
+/// Wallets 1 to 3 have funded seats. The sells at indexes 0 to 2 are 4 lots at 10 of wallet 1, 4 lots at 10 of
+/// wallet 2, and 4 lots at 15 of wallet 1. A hold is due in `DEADLINE_SLOT`, and the seat of wallet 2 ten slots later.
+fn create_chain() -> Chain {
+    let mut chain = Chain::new();
+    for wallet in 1..4 {
+        chain.apply_instruction(wallet, encode_deposit(3 * wallet + 1, 1000));
+        chain.apply_instruction(wallet, encode_deposit(3 * wallet + 2, 1000));
+    }
+    for (wallet, id, price) in [(1, 1, 10), (2, 2, 10), (1, 3, 15)] {
+        chain.apply_instruction(wallet, encode_order((id, SELL, price, 4), GTC));
+    }
+    chain.apply_instruction(1, encode_place_hold(4, 7, 9, DEADLINE_SLOT));
+    chain.apply_instruction(2, encode_schedule_cancel(DEADLINE_SLOT + 10));
+    chain
+}
+
+struct Case {
+    chain: Chain,
+    entries: Vec<Vec<u8>>,
+}
+
+impl Case {
+    /// A block in `slot` with `instructions` of distinct wallets, each with a fee of 7.
+    fn new(slot: u64, instructions: &[(u32, Vec<u8>)]) -> Self {
+        let chain = Chain { slot, ..create_chain() };
+        let sign_instruction = |(wallet, instruction): &(u32, Vec<u8>)| {
+            chain.sign_draft(&Draft { fee: 7, ..chain.draft_transaction(*wallet, instruction.clone()) })
+        };
+        Self { entries: instructions.iter().map(sign_instruction).collect(), chain }
+    }
+
+    /// A block in which wallet 3 sends `instruction`.
+    fn from_instruction(instruction: Vec<u8>) -> Self {
+        Self::new(50, &[(3, instruction)])
+    }
+
+    fn find_violation(&self, run: impl FnOnce(&mut State, &mut CheckedBlock) -> Receipts) -> Option<u8> {
+        let (_, mut state, _) = load_state(&self.chain.write_snapshot()[..]).unwrap();
+        let mut summaries = Summaries::from_state(&state);
+        let receipts = run(&mut state, &mut self.chain.check_entries(&self.entries));
+        check_block(&mut state, &mut summaries, &self.chain.check_entries(&self.entries), &receipts)
+    }
+
+    #[track_caller]
+    fn assert_run_violates(
+        &self,
+        invariant: u8,
+        run: impl FnOnce(&mut State, &mut CheckedBlock) -> Receipts,
+    ) {
+        assert_eq!(
+            self.find_violation(|state, block| run_block(state, block, None)),
+            None,
+            "without the bug"
+        );
+        assert_eq!(self.find_violation(run), Some(invariant));
+    }
+
+    #[track_caller]
+    fn assert_bug_violates(&self, invariant: u8, plant_bug: impl FnOnce(&mut State, &mut CheckedBlock)) {
+        self.assert_run_violates(invariant, |state, block| {
+            plant_bug(state, block);
+            run_block(state, block, None)
+        });
+    }
+
+    #[track_caller]
+    fn assert_transaction_bug_violates(&self, invariant: u8, plant_bug: impl FnOnce(&mut Transaction)) {
+        self.assert_bug_violates(invariant, |_, block| {
+            plant_bug(block.entries.last_mut().unwrap().transaction.as_mut().unwrap())
+        });
+    }
+
+    #[track_caller]
+    fn assert_order_bug_violates(&self, invariant: u8, plant_bug: impl FnOnce(&mut NewOrder)) {
+        self.assert_transaction_bug_violates(invariant, |transaction| match &mut transaction.instruction {
+            Instruction::PlaceOrder(order) => plant_bug(order),
+            instruction => panic!("{instruction:?} is no order"),
+        });
+    }
+}
+
+/// Enters the order at `index` into the heap under the key of `change(order)`.
+fn change_priority_key(state: &mut State, index: u32, change: impl Fn(Order) -> Order) {
+    let orders = &mut state.books[0].orders;
+    let order = orders[index as usize];
+    orders.get_lookup_mut().remove(index, &order);
+    orders.get_lookup_mut().insert(index, &change(order));
+}
+
+fn create_taker_case(price: u64, quantity: u64) -> Case {
+    Case::from_instruction(encode_full_order((9, BUY, price, quantity), IOC, 0, TAKER_ACCOUNTS))
+}
+
+#[test]
+fn newest_order_first_violates_priority() {
+    // The older order is left untouched, filled in part afterwards, or filled in whole afterwards.
+    for quantity in [1, 4, 6, 8] {
+        create_taker_case(10, quantity).assert_bug_violates(9, |state, _| {
+            (0..3).for_each(|index| {
+                change_priority_key(state, index, |order| Order { sequence: !order.sequence, ..order })
+            })
+        });
+    }
+}
+
+#[test]
+fn worse_price_first_violates_priority() {
+    let plant_bug = |state: &mut State, _: &mut CheckedBlock| {
+        change_priority_key(state, 2, |order| Order { price: 5, ..order })
+    };
+    create_taker_case(15, 1).assert_bug_violates(9, plant_bug);
+    create_taker_case(15, 12).assert_bug_violates(9, plant_bug);
+    // The wrong best order is above the limit, so the taker gets no fill at all.
+    create_taker_case(10, 1).assert_bug_violates(9, plant_bug);
+}
+
+#[test]
+fn order_that_is_passed_over_and_then_cancelled_violates_priority() {
+    let instructions = [(3, encode_order((9, BUY, 10, 1), IOC)), (1, encode_replace_quotes(&[]))];
+    Case::new(50, &instructions).assert_bug_violates(9, |state, _| {
+        change_priority_key(state, 0, |order| Order { sequence: 99, ..order })
+    });
+}
+
+#[test]
+fn taker_trades_within_its_limit_and_as_much_as_possible() {
+    create_taker_case(10, 9).assert_order_bug_violates(9, |order| order.quote.price = 15);
+    create_taker_case(15, 9).assert_order_bug_violates(9, |order| order.quote.price = 10);
+    create_taker_case(10, 3).assert_order_bug_violates(9, |order| order.quote.quantity = 2);
+    create_taker_case(10, 3).assert_order_bug_violates(9, |order| order.quote.quantity = 4);
+    Case::from_instruction(encode_order((9, BUY, 10, 1), POST_ONLY))
+        .assert_order_bug_violates(9, |order| order.time_in_force = TimeInForce::GoodTillCancelled);
+    Case::from_instruction(encode_order((9, BUY, 10, 9), GTC))
+        .assert_order_bug_violates(7, |order| order.time_in_force = TimeInForce::ImmediateOrCancel);
+}
+
+#[test]
+fn fill_has_the_resting_price() {
+    create_taker_case(15, 4).assert_bug_violates(8, |state, _| {
+        state.books[0].orders.update_record(0, |order| order.price = 5);
+    });
+}
+
+#[test]
+fn unchecked_product_violates_exact_amounts() {
+    // 10 lots per unit and a price of 10 both wrap this quantity to 4 lots.
+    create_taker_case(10, (1 << 63) + 4).assert_order_bug_violates(7, |order| order.quote.quantity = 4);
+    // The reverse: a product that fits is reported as an overflow.
+    create_taker_case(10, 4).assert_order_bug_violates(7, |order| order.quote.quantity = 1 << 63);
+}
+
+#[test]
+fn postings_equal_the_signed_legs() {
+    let case = Case::from_instruction(encode_transfer(10, 4, 5));
+    for (invariant, instruction) in
+        [(7, encode_transfer(10, 4, 4)), (8, encode_transfer(10, 7, 5)), (8, encode_noop())]
+    {
+        let other_block = &Case::from_instruction(instruction);
+        let other_block = other_block.chain.check_entries(&other_block.entries);
+        let instruction = other_block.entries[0].transaction.as_ref().unwrap().instruction.clone();
+        case.assert_transaction_bug_violates(invariant, |transaction| transaction.instruction = instruction);
+    }
+    Case::from_instruction(encode_settle(&[(10, 4, 5), (10, 7, 6)])).assert_transaction_bug_violates(
+        7,
+        |transaction| {
+            let Instruction::Settle(legs) = &mut transaction.instruction else { unreachable!() };
+            (legs[0].to, legs[1].to) = (7, 4);
+        },
+    );
+}
+
+#[test]
+fn signed_fee_is_taken_and_reaches_the_treasury() {
+    let case = Case::from_instruction(encode_noop());
+    case.assert_transaction_bug_violates(7, |transaction| transaction.fee = 1);
+    case.assert_transaction_bug_violates(7, |transaction| transaction.fee_account = 10);
+    case.assert_run_violates(8, |state, block| {
+        state.global.treasury = 3;
+        let receipts = run_block(state, block, None);
+        state.global.treasury = 0;
+        receipts
+    });
+}
+
+#[test]
+fn deadlines_fire_in_their_slot() {
+    for slot in [DEADLINE_SLOT, DEADLINE_SLOT + 10] {
+        Case::new(slot, &[]).assert_bug_violates(10, |_, block| block.header.slot -= 1);
+        Case::new(slot - 1, &[]).assert_bug_violates(10, |_, block| block.header.slot += 1);
+    }
+}
+
+#[test]
+fn replacement_cancels_every_order() {
+    Case::new(50, &[(1, encode_replace_quotes(&[]))]).assert_transaction_bug_violates(7, |transaction| {
+        transaction.instruction = Instruction::CancelOrder { market: 0, client_order_id: 1 }
+    });
+}
+
+#[test]
+fn every_byte_of_every_event_is_checked() {
+    let instructions = [
+        (0, encode_open_wallet([9; 32])),
+        (1, encode_replace_quotes(&[(5, SELL, 5, 1), (6, SELL, 20, 1)])),
+        (2, encode_place_hold(7, 4, 3, 999)),
+        (3, encode_full_order((9, BUY, 10, 3), IOC, 0, TAKER_ACCOUNTS)),
+    ];
+    let case = Case::new(DEADLINE_SLOT + 10, &instructions);
+    let mut offsets = Vec::new();
+    let run_correctly = |state: &mut State, block: &mut CheckedBlock| {
+        let receipts = run_block(state, block, None);
+        offsets = receipts.offsets.clone();
+        receipts
+    };
+    assert_eq!(case.find_violation(run_correctly), None);
+    for offset in offsets.windows(2).flat_map(|range| range[0] + 40..range[1]) {
+        let violation = case.find_violation(|state, block| {
+            let mut receipts = run_block(state, block, None);
+            receipts.bytes[offset] ^= 1;
+            receipts
+        });
+        assert!(violation.is_some(), "offset {offset} of the receipts at {offsets:?}");
+    }
+}
