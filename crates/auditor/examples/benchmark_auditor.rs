@@ -9,14 +9,14 @@ mod support;
 
 use std::time::Instant;
 
-use mesa_auditor::{Auditor, verify_snapshot};
+use mesa_auditor::{Auditor, LATEST_RULES_VERSION, verify_snapshot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use support::instructions::*;
-use support::{Draft, ZERO, build_block, build_snapshot, decode_receipts, derive_key, encode};
+use support::{Draft, ZERO, build_snapshot, build_versioned_block, decode_receipts, derive_key, encode};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -121,7 +121,7 @@ impl Workload {
         let entries: Vec<_> =
             drafts.iter().map(|draft| [&draft.encode_body(), &signer[..]].concat()).collect();
         let head = self.auditor.get_head();
-        let (header, payload) = build_block(&head, head.slot + 1, &entries);
+        let (header, payload) = build_versioned_block(LATEST_RULES_VERSION, &head, head.slot + 1, &entries);
         let (checker, verdicts) = (self.auditor.get_checker(), vec![true; entries.len()]);
         let (block, decoding) =
             measure_action(|| checker.check_block_with_verdicts(&header, &payload, &verdicts).unwrap());
@@ -166,7 +166,7 @@ impl Workload {
             })
         };
         let entries: Vec<_> = self.draw_block(entry_count).par_iter().enumerate().map(sign_draft).collect();
-        let (header, payload) = build_block(&head, head.slot + 1, &entries);
+        let (header, payload) = build_versioned_block(LATEST_RULES_VERSION, &head, head.slot + 1, &entries);
         let measure_block = |_| {
             let (block, sample) = measure_action(|| checker.check_block(&header, &payload).unwrap());
             assert_eq!(block.has_only_valid_signatures(), invalid_interval > entry_count);

@@ -6,6 +6,9 @@ use crate::signatures::{BlockSignature, select_valid_signatures};
 use crate::transaction::{Instruction, SIGNER_BYTES, Transaction, TransactionView};
 use crate::{Hash, ZERO};
 
+/// The highest rules version that this crate implements. It implements every one from 1.
+pub const LATEST_RULES_VERSION: u8 = 2;
+
 const HEADER_BYTES: usize = 121;
 const MAX_PAYLOAD_BYTES: usize = 4_194_304;
 const MAX_ENTRIES: usize = 32_768;
@@ -20,7 +23,7 @@ const OPEN_ACCOUNT_COST: u64 = 2000;
 pub enum BlockError {
     #[error("block header has {0} bytes, expected {HEADER_BYTES}")]
     HeaderLength(usize),
-    #[error("block header has version {0}, expected 1")]
+    #[error("block has rules version {0}, but this build supports only 1 to {LATEST_RULES_VERSION}")]
     Version(u8),
     #[error("payload has {0} bytes, expected at most {MAX_PAYLOAD_BYTES}")]
     PayloadLength(usize),
@@ -64,7 +67,9 @@ impl BlockHeader {
             cursor.0.is_empty().then_some(header)
         };
         match bytes {
-            [1, ..] => read_fields(&mut Cursor(bytes)).ok_or(BlockError::HeaderLength(bytes.len())),
+            [1..=LATEST_RULES_VERSION, ..] => {
+                read_fields(&mut Cursor(bytes)).ok_or(BlockError::HeaderLength(bytes.len()))
+            }
             [version, ..] => Err(BlockError::Version(*version)),
             [] => Err(BlockError::HeaderLength(0)),
         }
@@ -78,6 +83,8 @@ pub(crate) struct Entry {
     pub has_valid_signatures: bool,
     /// The part of the entry's cost that does not depend on the state.
     pub static_cost: u64,
+    /// The required fee of version 2, in multiples of `min_fee`.
+    pub fee_units: u8,
 }
 
 impl Entry {
@@ -87,7 +94,12 @@ impl Entry {
             let opens_account = matches!(transaction.instruction, Instruction::OpenAccount { .. });
             transaction.count_signers() as u64 * SIGNATURE_COST + u64::from(opens_account) * OPEN_ACCOUNT_COST
         });
+        let extra_fee_units = transaction.as_ref().map_or(0, |transaction| {
+            let opens_wallet = matches!(transaction.instruction, Instruction::OpenWallet { .. });
+            bytes.len() / 1024 + transaction.cosigners.len() / 4 + 3 * usize::from(opens_wallet)
+        });
         Self {
+            fee_units: 1 + extra_fee_units as u8,
             transaction,
             id: ZERO,
             has_valid_signatures: false,

@@ -12,6 +12,8 @@ use crate::vacancy_set::VacancySet;
 pub struct HoldIndex {
     /// Keyed by (`from`, `to`, `hold_id`).
     pub by_id: BTreeMap<(u32, u32, u64), u32>,
+    /// The number of live holds of each `from` account that has any.
+    pub count_by_payer: BTreeMap<u32, u32>,
     /// (`to`, table index).
     pub by_payee: BTreeSet<(u32, u32)>,
     /// (`expiry_slot`, table index).
@@ -25,6 +27,7 @@ impl Index<Hold> for HoldIndex {
             self.vacant.insert(index);
         } else {
             self.by_id.insert((hold.from, hold.to, hold.hold_id), index);
+            *self.count_by_payer.entry(hold.from).or_default() += 1;
             self.by_payee.insert((hold.to, index));
             self.by_expiry.insert((hold.expiry_slot, index));
         }
@@ -35,6 +38,10 @@ impl Index<Hold> for HoldIndex {
             self.vacant.remove(index);
         } else {
             self.by_id.remove(&(hold.from, hold.to, hold.hold_id));
+            match self.count_by_payer.get_mut(&hold.from) {
+                Some(count) if *count > 1 => *count -= 1,
+                _ => drop(self.count_by_payer.remove(&hold.from)),
+            }
             self.by_payee.remove(&(hold.to, index));
             self.by_expiry.remove(&(hold.expiry_slot, index));
         }
@@ -50,6 +57,8 @@ pub struct SeatIndex {
     pub by_wallet: BTreeMap<u32, u32>,
     /// (`cancel_at_slot`, seat index) of the seats that have scheduled a cancellation.
     pub by_cancel_slot: BTreeSet<(u64, u32)>,
+    /// The part of `by_cancel_slot` that has resting orders.
+    pub with_orders_by_cancel_slot: BTreeSet<(u64, u32)>,
 }
 
 impl Index<Seat> for SeatIndex {
@@ -57,25 +66,34 @@ impl Index<Seat> for SeatIndex {
         self.by_wallet.insert(seat.wallet, index);
         if seat.cancel_at_slot != 0 {
             self.by_cancel_slot.insert((seat.cancel_at_slot, index));
+            if seat.order_count > 0 {
+                self.with_orders_by_cancel_slot.insert((seat.cancel_at_slot, index));
+            }
         }
     }
 
     fn remove(&mut self, index: u32, seat: &Seat) {
         self.by_wallet.remove(&seat.wallet);
         self.by_cancel_slot.remove(&(seat.cancel_at_slot, index));
+        self.with_orders_by_cancel_slot.remove(&(seat.cancel_at_slot, index));
     }
 
     fn has_same_keys(old: &Seat, new: &Seat) -> bool {
         (old.wallet, old.cancel_at_slot) == (new.wallet, new.cancel_at_slot)
+            && (new.cancel_at_slot == 0 || (old.order_count == 0) == (new.order_count == 0))
     }
 }
 
+/// Only the longer side of a full market needs its worst order, so a side shorter than this does not track it.
+const MIN_LONG_SIDE_ORDERS: usize = 2048;
 const PAGE_SEAT_COUNT: usize = 256;
 type SeatPage = [BTreeMap<u64, u32>; PAGE_SEAT_COUNT];
 
 #[derive(Default)]
 pub struct OrderIndex {
     by_priority: [OrderHeap; 2],
+    /// The worst order first, for each side that has been long since it was last empty.
+    by_reverse_priority: [OrderHeap; 2],
     /// For each seat, its orders keyed by `client_order_id`. A page is allocated when a seat in it has an order.
     by_seat: Vec<Option<Box<SeatPage>>>,
     pub vacant: VacancySet,
@@ -94,6 +112,11 @@ impl OrderIndex {
 
     pub fn get_side(&self, side: u8) -> &OrderHeap {
         &self.by_priority[usize::from(side)]
+    }
+
+    /// Returns the worst order of a side that has at least `MIN_LONG_SIDE_ORDERS`.
+    pub fn find_worst_order(&self, side: u8) -> Option<u32> {
+        self.by_reverse_priority[usize::from(side)].find_best()
     }
 
     fn find_seat_orders(&self, seat: u32) -> Option<&BTreeMap<u64, u32>> {
@@ -126,7 +149,14 @@ impl Index<Order> for OrderIndex {
         if is_vacant(order) {
             return self.vacant.insert(index);
         }
-        self.by_priority[usize::from(order.side)].insert(index, compute_priority(order));
+        let (side, priority) = (usize::from(order.side), compute_priority(order));
+        let (heap, reverse_heap) = (&mut self.by_priority[side], &mut self.by_reverse_priority[side]);
+        heap.insert(index, priority);
+        if reverse_heap.count_orders() > 0 {
+            reverse_heap.insert(index, !priority);
+        } else if heap.count_orders() >= MIN_LONG_SIDE_ORDERS {
+            heap.iter_nodes().for_each(|(index, priority)| reverse_heap.insert(index, !priority));
+        }
         self.get_seat_orders(order.seat).insert(order.client_order_id, index);
     }
 
@@ -136,6 +166,10 @@ impl Index<Order> for OrderIndex {
             return self.vacant.remove(index);
         }
         self.by_priority[usize::from(order.side)].remove(index);
+        let reverse_heap = &mut self.by_reverse_priority[usize::from(order.side)];
+        if reverse_heap.count_orders() > 0 {
+            reverse_heap.remove(index);
+        }
         self.get_seat_orders(order.seat).remove(&order.client_order_id);
     }
 

@@ -43,7 +43,7 @@ extern crate self as mesa_auditor;
 mod test_support;
 
 pub use auditor::{Auditor, BlockResult, ExecuteError, Head, UnknownBlock};
-pub use block::{BlockChecker, BlockError, BlockHeader, CheckedBlock};
+pub use block::{BlockChecker, BlockError, BlockHeader, CheckedBlock, LATEST_RULES_VERSION};
 pub use events::{Event, Events, OrderEvent, Posting, Receipt};
 #[cfg(feature = "fault-injection")]
 pub use fault::Fault;

@@ -38,6 +38,11 @@ impl OrderHeap {
         self.nodes.first().map(|node| node.index)
     }
 
+    /// Yields each index with its priority, in no particular order.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = (u32, u128)> {
+        self.nodes.iter().map(|node| (node.index, node.priority))
+    }
+
     /// Yields the indexes, the best first, in logarithmic time each.
     pub fn iter_by_priority(&self) -> impl Iterator<Item = u32> {
         let rank_node = |position: usize| Some(Reverse((self.nodes.get(position)?.priority, position)));

@@ -59,6 +59,7 @@ define_codes! {
     AccountExists = 120 "account_exists",
     UnknownHold = 121 "unknown_hold",
     HoldExpired = 122 "hold_expired",
+    SeatSuspended = 123 "seat_suspended",
 }
 
 #[derive(Clone, Copy)]

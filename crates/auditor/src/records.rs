@@ -123,6 +123,11 @@ pub struct Seat {
 }
 
 impl Seat {
+    /// Whether `cancel_at_slot` is from 1 to `slot`.
+    pub fn is_cancel_due(&self, slot: u64) -> bool {
+        self.cancel_at_slot != 0 && self.cancel_at_slot <= slot
+    }
+
     /// Returns the funds that an order of `side` pays with.
     pub fn get_funds_mut(&mut self, side: u8) -> &mut Funds {
         if side == BUY { &mut self.quote } else { &mut self.base }

@@ -9,6 +9,7 @@ use super::{Execution, Summaries, Verdict, ensure_invariant, violate_invariant};
 use crate::events::OrderEvent;
 use crate::records::{BUY, Market, Order, SELL, Seat, is_vacant};
 use crate::state::BookChanges;
+use crate::transaction::Quote;
 
 pub struct ExpectedSeat {
     index: u32,
@@ -52,6 +53,7 @@ pub struct ExpectedBook<'a> {
     seats: HashMap<u32, ExpectedSeat>,
     /// By wallet and `client_order_id`.
     orders: HashMap<(u32, u64), RestingOrder>,
+    unwritten_order_count: usize,
     assertions: [Assertions; 2],
 }
 
@@ -85,7 +87,20 @@ impl<'a> ExpectedBook<'a> {
                 );
             }
         }
-        Ok(Self { execution, changes, id, market, seats, orders, assertions: Default::default() })
+        let written_orders =
+            changes.iter().flat_map(|changes| &changes.orders.after).filter(|order| !is_vacant(*order));
+        let order_count = execution.state.books[id as usize].orders.get_lookup().count_orders();
+        let unwritten_order_count = order_count.saturating_sub(written_orders.count());
+        Ok(Self {
+            execution,
+            changes,
+            id,
+            market,
+            seats,
+            orders,
+            unwritten_order_count,
+            assertions: Default::default(),
+        })
     }
 
     #[inline]
@@ -107,6 +122,39 @@ impl<'a> ExpectedBook<'a> {
             Some(seat) => Ok(seat),
             None => violate_invariant!(8, "wallet {wallet} has no seat in market {id}"),
         }
+    }
+
+    pub fn get_version(&self) -> u8 {
+        self.execution.block.header.version
+    }
+
+    #[inline]
+    pub fn is_suspended(&mut self, wallet: u32) -> Verdict<bool> {
+        let cancel_at_slot = self.get_seat(wallet)?.cancel_at_slot;
+        Ok(self.get_version() > 1 && (1..=self.execution.block.header.slot).contains(&cancel_at_slot))
+    }
+
+    /// Returns the number of orders that rest now.
+    pub fn count_orders(&self) -> usize {
+        self.unwritten_order_count + self.orders.len()
+    }
+
+    /// Whether an order of `wallet` that equals `quote` rests now.
+    #[inline]
+    pub fn has_order(&mut self, wallet: u32, quote: &Quote) -> bool {
+        let is_equal = |order: &Order| {
+            (order.side, order.price, order.quantity) == (quote.side, quote.price, quote.quantity)
+        };
+        if let Some(resting) = self.orders.get(&(wallet, quote.client_order_id)) {
+            return is_equal(&resting.order);
+        }
+        let orders = &self.execution.state.books[self.id as usize].orders;
+        let index = self
+            .find_seat(wallet)
+            .and_then(|seat| orders.get_lookup().find_order(seat.index, quote.client_order_id));
+        let is_written =
+            |index| self.changes.is_some_and(|changes| changes.orders.indexes.binary_search(&index).is_ok());
+        index.is_some_and(|index| is_equal(&orders[index as usize]) && !is_written(index))
     }
 
     /// Returns what a buyer and what a seller pays for `quantity` lots at `price`, if both products fit in 64 bits.
@@ -188,7 +236,9 @@ impl<'a> ExpectedBook<'a> {
                 "{seat:?} of market {id} differs from the free quote and base funds {:?} of its events",
                 expected.free
             );
-            let has_fired = (1..=slot).contains(&expected.cancel_at_slot) && seat.order_count == 0;
+            let has_fired = (1..=slot).contains(&expected.cancel_at_slot)
+                && seat.order_count == 0
+                && self.get_version() == 1;
             ensure_invariant!(
                 10,
                 seat.cancel_at_slot == expected.cancel_at_slot || (seat.cancel_at_slot == 0 && has_fired),

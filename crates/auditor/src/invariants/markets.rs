@@ -11,7 +11,7 @@ use super::{
 use crate::block;
 use crate::events::{Event, Events, OrderEvent, Receipt};
 use crate::receipts::Code;
-use crate::records::{BUY, SELL};
+use crate::records::{BUY, MAX_MARKET_ORDERS, SELL};
 use crate::transaction::{Instruction, NewOrder, Quote, TimeInForce, Transaction};
 
 /// The fills and cancellations after which a taker may stop early.
@@ -128,18 +128,13 @@ fn follow_instruction(
             ),
         },
         Instruction::ReplaceQuotes { ref quotes, .. } => {
-            for _ in 0..book.get_seat(sender)?.order_count {
-                match events.next() {
-                    Some(Event::OrderCancelled(order)) if order.wallet == sender => {
-                        book.reduce_order(order, 0, order.side)?
-                    }
-                    event => violate_invariant!(
-                        7,
-                        "the next event is {event:?}, expected to cancel an order of {sender}"
-                    ),
-                };
-            }
-            quotes.iter().try_for_each(|quote| follow_placement(book, sender, *quote, &mut events))?;
+            let has_skipped = follow_replacement(book, sender, quotes, &mut events)?;
+            let index = receipt.index;
+            ensure_invariant!(
+                7,
+                has_skipped == (index != 0),
+                "index {index} disagrees with the skipped quotes"
+            );
         }
         Instruction::ScheduleCancel { cancel_at_slot, .. } => {
             book.get_seat(sender)?.cancel_at_slot = cancel_at_slot
@@ -149,12 +144,77 @@ fn follow_instruction(
     expect_no_event(events)
 }
 
-#[inline]
-fn follow_placement(book: &mut ExpectedBook, wallet: u32, quote: Quote, events: &mut Events) -> Verdict {
+/// The seat is left with no order that differs from its quotes. Returns whether a quote was skipped.
+fn follow_replacement(
+    book: &mut ExpectedBook,
+    sender: u32,
+    quotes: &[Quote],
+    events: &mut Events,
+) -> Verdict<bool> {
+    let (is_atomic, is_suspended) = (book.get_version() == 1, book.is_suspended(sender)?);
+    // Bit `i` is set if quote `i` rests already. There are at most 32.
+    let mut resting_mask = 0u32;
+    if !is_atomic && !is_suspended {
+        for (position, quote) in quotes.iter().enumerate() {
+            resting_mask |= u32::from(book.has_order(sender, quote)) << position;
+        }
+    }
+    let iter_quotes = |is_resting: bool| {
+        let positions =
+            (0..quotes.len()).filter(move |position| (resting_mask >> position & 1 == 1) == is_resting);
+        positions.map(|position| quotes[position])
+    };
+    let is_kept = |id: u64| resting_mask != 0 && iter_quotes(true).any(|quote| quote.client_order_id == id);
+    for _ in resting_mask.count_ones()..book.get_seat(sender)?.order_count {
+        match events.next() {
+            Some(Event::OrderCancelled(order))
+                if order.wallet == sender && !is_kept(order.client_order_id) =>
+            {
+                book.reduce_order(order, 0, order.side)?
+            }
+            event => {
+                violate_invariant!(7, "the next event is {event:?}, expected to cancel an order of {sender}")
+            }
+        };
+    }
+    let mut has_skipped = false;
+    for quote in iter_quotes(false) {
+        let skipped = Event::OrderCancelled(describe_quote(book, sender, Quote { quantity: 0, ..quote }));
+        if !is_atomic && events.peek_event() == Some(skipped) {
+            events.next();
+            has_skipped = true;
+        } else {
+            follow_placement(book, sender, quote, is_suspended, events)?;
+        }
+    }
+    Ok(has_skipped)
+}
+
+fn describe_quote(book: &ExpectedBook, wallet: u32, quote: Quote) -> OrderEvent {
     let Quote { client_order_id, side, price, quantity } = quote;
+    OrderEvent { market: book.id, wallet, client_order_id, side, price, quantity }
+}
+
+#[inline]
+fn follow_placement(
+    book: &mut ExpectedBook,
+    wallet: u32,
+    quote: Quote,
+    is_suspended: bool,
+    events: &mut Events,
+) -> Verdict {
     let tick_size = book.market.tick_size;
-    ensure_invariant!(7, price.is_multiple_of(tick_size), "price {price} is off tick_size {tick_size}");
-    let event = OrderEvent { market: book.id, wallet, client_order_id, side, price, quantity };
+    ensure_invariant!(7, quote.price.is_multiple_of(tick_size), "{quote:?} is off tick_size {tick_size}");
+    ensure_invariant!(10, !is_suspended, "{quote:?} rested on the suspended seat of wallet {wallet}");
+    if book.count_orders() >= MAX_MARKET_ORDERS && book.get_version() > 1 {
+        let Some(Event::OrderCancelled(order)) = events.next() else {
+            violate_invariant!(7, "{quote:?} rested in a full market without an eviction");
+        };
+        let rank = book.reduce_order(order, 0, order.side)?;
+        let is_worse = order.side != quote.side || Rank::from_limit(quote.price).outranks(rank, order.side);
+        ensure_invariant!(9, is_worse, "{quote:?} evicted {order:?}, which outranks it");
+    }
+    let event = describe_quote(book, wallet, quote);
     expect_event(events, Event::OrderPlaced(event))?;
     book.add_order(event)
 }
@@ -166,6 +226,12 @@ fn follow_taker(book: &mut ExpectedBook, sender: u32, taker: &NewOrder, events: 
     // What each side has paid: the buyer in the quote asset and the seller in the base asset.
     let (mut totals, mut unfilled, mut step_count) = ([0i128; 2], quote.quantity, 0);
     while let Some(event @ (Event::Fill { order, .. } | Event::OrderCancelled(order))) = events.peek_event() {
+        let is_within_limit =
+            order.side == maker_side && !limit.outranks(Rank::from_limit(order.price), maker_side);
+        if !is_within_limit && matches!(event, Event::OrderCancelled(_)) {
+            // It can only be an eviction.
+            break;
+        }
         events.next();
         let rank = if let Event::Fill { remaining, .. } = event {
             let is_largest = order.quantity == unfilled || (order.quantity < unfilled && remaining == 0);
@@ -183,7 +249,7 @@ fn follow_taker(book: &mut ExpectedBook, sender: u32, taker: &NewOrder, events: 
             ensure_invariant!(7, is_permitted, "{event:?} is no self-trade of {taker:?}");
             book.reduce_order(order, 0, order.side)?
         };
-        let is_within_limit = order.side == maker_side && !limit.outranks(rank, maker_side);
+
         let may_take = taker.time_in_force != TimeInForce::PostOnly;
         ensure_invariant!(9, is_within_limit && may_take, "{event:?} is outside the limits of {taker:?}");
         book.assert_best(maker_side, rank);
@@ -213,6 +279,7 @@ fn follow_taker(book: &mut ExpectedBook, sender: u32, taker: &NewOrder, events: 
         book.assert_best(maker_side, limit);
         Ok(())
     } else {
-        follow_placement(book, sender, Quote { quantity: unfilled, ..quote }, events)
+        let is_suspended = book.is_suspended(sender)?;
+        follow_placement(book, sender, Quote { quantity: unfilled, ..quote }, is_suspended, events)
     }
 }

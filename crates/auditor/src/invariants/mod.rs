@@ -84,7 +84,7 @@ impl<'a> Execution<'a> {
             summaries.check_spread(book_changes.market)?;
         }
         markets::check_markets(self, summaries)?;
-        summaries.check_deadlines(self.state, self.block.header.slot, self.get_block_receipt()?)
+        summaries.check_deadlines(self.state, &self.block.header, self.get_block_receipt()?)
     }
 
     fn get_receipt(self, index: usize) -> Verdict<Receipt<'a>> {

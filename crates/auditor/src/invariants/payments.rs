@@ -80,27 +80,33 @@ impl PaymentCheck<'_> {
         expect_no_event(events)
     }
 
-    /// The whole signed fee is taken, unless the code reports an unusable account or one that had less available.
+    /// The whole signed fee is taken, unless its account is unusable or has less available. The transaction then
+    /// fails with the code that says so, except for an exit.
     #[inline]
     fn follow_fee(&mut self, transaction: &Transaction, code: u16, events: &mut Events) -> Verdict {
         let id = transaction.fee_account;
         let fee = transaction.fee.saturating_sub(Fault::WrongFee.is_enabled(self.execution.fault).into());
-        let amount = if [Code::InvalidFeeAccount as u16, Code::InsufficientFeeFunds as u16].contains(&code) {
+        let is_exit = match &transaction.instruction {
+            Instruction::Withdraw { .. } | Instruction::CancelOrder { .. } => true,
+            Instruction::ReplaceQuotes { quotes, .. } => quotes.is_empty(),
+            _ => false,
+        } && transaction.fee == self.execution.state.global.min_fee
+            && self.execution.block.header.version > 1;
+        let is_fee_failure =
+            [Code::InvalidFeeAccount as u16, Code::InsufficientFeeFunds as u16].contains(&code);
+        let mut amount = fee;
+        if is_fee_failure || is_exit {
             let account = self.accounts.find_record(id);
             let account =
                 account.filter(|account| (account.wallet, account.asset) == (transaction.sender.wallet, 0));
-            let available = account.map(Account::get_available);
-            let is_true = available.is_none_or(|available| available < fee)
-                && available.is_none() == (code == Code::InvalidFeeAccount as u16);
-            ensure_invariant!(
-                7,
-                is_true,
-                "fee {fee} failed with code {code}, but its account is {account:?}"
-            );
-            available.unwrap_or(0)
-        } else {
-            fee
-        };
+            let is_true = match account {
+                None => code == Code::InvalidFeeAccount as u16,
+                Some(_) if is_exit => !is_fee_failure,
+                Some(account) => code == Code::InsufficientFeeFunds as u16 && account.get_available() < fee,
+            };
+            ensure_invariant!(7, is_true, "fee {fee} yielded code {code}, but its account is {account:?}");
+            amount = account.map_or(0, Account::get_available).min(fee);
+        }
         if amount > 0 {
             let (posting, asset) =
                 self.lower_balance(id, amount, |owner| owner == transaction.sender.wallet)?;

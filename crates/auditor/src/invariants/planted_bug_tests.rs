@@ -43,7 +43,7 @@ struct Case {
 impl Case {
     /// A block in `slot` with `instructions` of distinct wallets, each with a fee of 7.
     fn new(slot: u64, instructions: &[(u32, Vec<u8>)]) -> Self {
-        let chain = Chain { slot, ..create_chain() };
+        let chain = Chain { slot, version: 2, ..create_chain() };
         let sign_instruction = |(wallet, instruction): &(u32, Vec<u8>)| {
             chain.sign_draft(&Draft { fee: 7, ..chain.draft_transaction(*wallet, instruction.clone()) })
         };
@@ -209,6 +209,20 @@ fn deadlines_fire_in_their_slot() {
         Case::new(slot, &[]).assert_bug_violates(10, |_, block| block.header.slot -= 1);
         Case::new(slot - 1, &[]).assert_bug_violates(10, |_, block| block.header.slot += 1);
     }
+}
+
+#[test]
+fn suspended_seat_rests_no_quote() {
+    for instruction in [encode_order((7, SELL, 20, 1), GTC), encode_replace_quotes(&[(7, SELL, 20, 1)])] {
+        Case::new(DEADLINE_SLOT + 10, &[(2, instruction)])
+            .assert_bug_violates(10, |_, block| block.header.version = 1);
+    }
+}
+
+#[test]
+fn identical_quote_keeps_its_priority() {
+    Case::new(50, &[(1, encode_replace_quotes(&[(1, SELL, 10, 4)]))])
+        .assert_bug_violates(7, |_, block| block.header.version = 1);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use bytemuck::{Pod, Zeroable};
 
 use super::priority::Rank;
 use super::{Verdict, ensure_invariant};
+use crate::block::BlockHeader;
 use crate::column::Column;
 use crate::events::{Event, Receipt};
 use crate::records::{BUY, Hold, Order, Record, SELL, Seat, is_vacant};
@@ -36,16 +37,17 @@ impl Summarized for Hold {
     }
 }
 
-/// The earliest `cancel_at_slot`.
+/// The earliest `cancel_at_slot` of any seat, and of a seat with resting orders.
 impl Summarized for Seat {
-    type Summary = u64;
+    type Summary = [u64; 2];
 
-    fn summarize_record(&self) -> u64 {
-        if self.cancel_at_slot == 0 { u64::MAX } else { self.cancel_at_slot }
+    fn summarize_record(&self) -> [u64; 2] {
+        let deadline = if self.cancel_at_slot == 0 { u64::MAX } else { self.cancel_at_slot };
+        [deadline, if self.order_count == 0 { u64::MAX } else { deadline }]
     }
 
-    fn merge_summaries(left: u64, right: u64) -> u64 {
-        left.min(right)
+    fn merge_summaries(left: [u64; 2], right: [u64; 2]) -> [u64; 2] {
+        [left[0].min(right[0]), left[1].min(right[1])]
     }
 }
 
@@ -201,7 +203,13 @@ impl Summaries {
     }
 
     /// No deadline up to `slot` remains, unless the block receipt has used its quota.
-    pub(super) fn check_deadlines(&self, state: &State, slot: u64, block_receipt: Receipt) -> Verdict {
+    pub(super) fn check_deadlines(
+        &self,
+        state: &State,
+        header: &BlockHeader,
+        block_receipt: Receipt,
+    ) -> Verdict {
+        let (slot, keeps_deadline) = (header.slot, header.version > 1);
         let is_due = |deadline: &u64| *deadline <= slot;
         let expiries = block_receipt.iter_events().filter(|event| matches!(event, Event::HoldClosed { .. }));
         if expiries.count() < EXPIRY_QUOTA {
@@ -211,8 +219,11 @@ impl Summaries {
         }
         if block_receipt.event_count < BLOCK_EVENT_QUOTA {
             for (market, (summaries, book)) in self.books.iter().zip(&state.books).enumerate() {
-                let is_scheduled = |_, seat: &Seat| (1..=slot).contains(&seat.cancel_at_slot);
-                let seat = summaries.seats.find_record(&book.seats, is_due, is_scheduled);
+                let is_scheduled = |_, seat: &Seat| {
+                    (1..=slot).contains(&seat.cancel_at_slot) && (seat.order_count > 0 || !keeps_deadline)
+                };
+                let has_due_seat = |deadlines: &[u64; 2]| is_due(&deadlines[usize::from(keeps_deadline)]);
+                let seat = summaries.seats.find_record(&book.seats, has_due_seat, is_scheduled);
                 ensure_invariant!(
                     10,
                     seat.is_none(),

@@ -126,12 +126,16 @@ fn funds_leave_only_with_authorization() {
         state.accounts.update_record(7, |account| account.held += 1);
     });
     let apply_extra_entry = |_: &mut State, receipts: &mut Receipts| mark_extra_entry_applied(receipts);
-    assert_eq!(find_violation(encode_transfer(7, 10, 1), 3, apply_extra_entry), Some(5));
-    // The owner is checked whether the account changed (4) or not (7, and 99, which is above every changed one).
+    // A debit of an account that did not change (7, and 99, which does not exist) contradicts the records.
+    assert_eq!(find_violation(encode_transfer(7, 10, 1), 3, apply_extra_entry), Some(8));
     assert_eq!(find_violation(encode_transfer(4, 10, 1), 3, apply_extra_entry), Some(5));
-    assert_eq!(find_violation(encode_transfer(99, 10, 1), 3, apply_extra_entry), Some(5));
+    assert_eq!(find_violation(encode_transfer(99, 10, 1), 3, apply_extra_entry), Some(8));
     assert_eq!(find_violation(encode_capture_hold(7, 4, 3, 1), 3, apply_extra_entry), Some(5));
-    assert_eq!(find_violation(encode_noop(), 99, apply_extra_entry), Some(5));
+    let accept_wrong_key = |state: &mut State, receipts: &mut Receipts| {
+        state.wallets.update_record(3, |wallet| wallet.nonce += 1);
+        mark_extra_entry_applied(receipts);
+    };
+    assert_eq!(find_violation(encode_noop(), 99, accept_wrong_key), Some(5));
 }
 
 #[test]

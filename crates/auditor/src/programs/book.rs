@@ -4,7 +4,7 @@ use bytemuck::Zeroable;
 
 use super::{Outcome, require_condition};
 use crate::receipts::{Code, EventTag, Receipts};
-use crate::records::{BUY, Market, Order, Seat};
+use crate::records::{BUY, MAX_MARKET_ORDERS, Market, Order, Seat};
 use crate::state::Book;
 use crate::table::LoggedTable;
 use crate::transaction::{NewOrder, Quote};
@@ -30,6 +30,8 @@ pub struct MatchResult {
 }
 
 pub struct MarketContext<'a> {
+    pub version: u8,
+    pub slot: u64,
     pub market_id: u32,
     /// The record as of the start of the instruction; only `next_sequence` can be stale.
     pub market: Market,
@@ -49,15 +51,15 @@ impl MarketContext<'_> {
     }
 
     /// Returns the best price of `side` among the orders that do not belong to `excluded_wallet`.
-    pub fn find_best_price(&self, side: u8, excluded_wallet: Option<u32>) -> Option<u64> {
+    pub fn find_best_price(&self, side: u8, excluded_wallet: u32) -> Option<u64> {
         let orders = &self.book.orders;
-        let is_eligible = |index: u32| Some(orders[index as usize].wallet) != excluded_wallet;
+        let is_eligible = |index: u32| orders[index as usize].wallet != excluded_wallet;
         let index = orders.get_lookup().get_side(side).find_best_eligible(&is_eligible)?;
         Some(orders[index as usize].price)
     }
 
     /// Returns what `side` pays for `quantity` lots at `price`.
-    fn compute_payment(&self, side: u8, price: u64, quantity: u64) -> u64 {
+    pub fn compute_payment(&self, side: u8, price: u64, quantity: u64) -> u64 {
         quantity * if side == BUY { price } else { self.market.lot_size }
     }
 
@@ -72,7 +74,38 @@ impl MarketContext<'_> {
         Ok(self.compute_payment(quote.side, quote.price, quote.quantity))
     }
 
+    pub fn is_suspended(&self, seat: &Seat) -> bool {
+        self.version > 1 && seat.is_cancel_due(self.slot)
+    }
+
+    /// Returns `None` unless the market is full.
+    fn find_eviction_candidate(&self, quote: &Quote) -> Option<u32> {
+        let lookup = self.book.orders.get_lookup();
+        let [own_count, other_count] =
+            [quote.side, get_opposite(quote.side)].map(|side| lookup.get_side(side).count_orders());
+        let side = if other_count > own_count { get_opposite(quote.side) } else { quote.side };
+        let find_worst = || lookup.find_worst_order(side).expect("the longer side of a full market is long");
+        (own_count + other_count >= MAX_MARKET_ORDERS).then(find_worst)
+    }
+
+    pub fn can_fit(&self, quote: &Quote) -> bool {
+        self.find_eviction_candidate(quote).is_none_or(|index| {
+            let candidate = &self.book.orders[index as usize];
+            let is_better = candidate.price != quote.price && crosses_price(quote, candidate.price);
+            self.version > 1 && (candidate.side != quote.side || is_better)
+        })
+    }
+
+    /// Whether `quote` crosses an order, whoever owns it.
+    pub fn would_cross(&self, quote: &Quote) -> bool {
+        let best_index = self.book.orders.get_lookup().get_side(get_opposite(quote.side)).find_best();
+        best_index.is_some_and(|index| crosses_price(quote, self.book.orders[index as usize].price))
+    }
+
     pub fn rest_quote(&mut self, seat: u32, quote: Quote) {
+        if let Some(index) = self.find_eviction_candidate(&quote).filter(|_| self.version > 1) {
+            self.cancel_order(index);
+        }
         let Quote { client_order_id, side, price, quantity } = quote;
         let requirement = self.compute_payment(side, price, quantity);
         let wallet = self.book.seats.update_record(seat, |seat| {
@@ -105,13 +138,16 @@ impl MarketContext<'_> {
         self.receipts.emit_order(EventTag::OrderCancelled, self.market_id, &order, &[order.quantity]);
     }
 
-    pub fn cancel_all_orders(&mut self, seat: u32) {
+    /// Cancels the orders of `seat` that `is_selected`, by ascending `sequence`.
+    pub fn cancel_seat_orders(&mut self, seat: u32, mut is_selected: impl FnMut(&Order) -> bool) {
         let orders = &self.book.orders;
-        let mut queue: Vec<(u64, u32)> = orders
-            .get_lookup()
-            .iter_seat(seat)
-            .map(|index| (orders[index as usize].sequence, index))
-            .collect();
+        let mut queue = Vec::with_capacity(self.book.seats[seat as usize].order_count as usize);
+        for index in orders.get_lookup().iter_seat(seat) {
+            let order = &orders[index as usize];
+            if is_selected(order) {
+                queue.push((order.sequence, index));
+            }
+        }
         queue.sort_unstable();
         for (_, index) in queue {
             self.cancel_order(index);

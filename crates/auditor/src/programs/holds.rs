@@ -8,6 +8,9 @@ use crate::records::{Hold, MAX_LIVE_HOLDS};
 use crate::transaction::{HoldKey, Leg, Transaction};
 
 const MAX_EXPIRIES_PER_BLOCK: usize = 4096;
+const MAX_HOLD_SLOTS: u64 = 1 << 28;
+/// The live holds per `from` account while the table is less than half full, and afterwards.
+const ACCOUNT_HOLD_LIMITS: [u32; 2] = [16_384, 16];
 
 impl Interpreter<'_> {
     pub(super) fn place_hold(&mut self, transaction: &Transaction, leg: Leg, expiry_slot: u64) -> Outcome {
@@ -15,6 +18,12 @@ impl Interpreter<'_> {
         require_condition(expiry_slot >= self.slot, Code::HoldExpired)?;
         require_condition(account.wallet == transaction.sender.wallet, Code::NotAuthorized)?;
         let lookup = self.state.holds.get_lookup();
+        if self.version > 1 {
+            require_condition(expiry_slot - self.slot <= MAX_HOLD_SLOTS, Code::InvalidParameter)?;
+            let limit = ACCOUNT_HOLD_LIMITS[usize::from(lookup.by_id.len() >= MAX_LIVE_HOLDS / 2)];
+            let hold_count = lookup.count_by_payer.get(&leg.from).copied().unwrap_or(0);
+            require_condition(hold_count < limit, Code::LimitExceeded)?;
+        }
         require_condition(lookup.by_id.len() < MAX_LIVE_HOLDS, Code::LimitExceeded)?;
         let vacant_index = lookup.vacant.find_lowest();
         let (Leg { from, to, amount }, hold_id) = (leg, transaction.nonce);

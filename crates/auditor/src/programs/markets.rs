@@ -1,11 +1,11 @@
-//! The market instructions and scheduled cancellations.
+//! The market instructions other than `replace_quotes`, and scheduled cancellations.
 
 use bytemuck::Zeroable;
 
-use super::book::{MarketContext, crosses_price, get_opposite};
-use super::{EVENT_COST, Interpreter, Outcome, require_condition};
+use super::book::{MarketContext, get_opposite};
+use super::{Interpreter, Outcome, require_condition};
 use crate::receipts::Code;
-use crate::records::{Account, BUY, MAX_MARKET_ORDERS, SELL, Seat};
+use crate::records::{Account, BUY, SELL, Seat};
 use crate::transaction::{NewOrder, Quote, TimeInForce};
 
 const MAX_SEAT_ORDERS: u32 = 20_000;
@@ -13,8 +13,10 @@ const MAX_SEAT_ORDERS: u32 = 20_000;
 const MAX_BLOCK_EVENTS: u32 = 50_000;
 
 impl Interpreter<'_> {
-    fn get_market_context(&mut self, market_id: u32) -> Outcome<MarketContext<'_>> {
+    pub(super) fn get_market_context(&mut self, market_id: u32) -> Outcome<MarketContext<'_>> {
         Ok(MarketContext {
+            version: self.version,
+            slot: self.slot,
             market_id,
             market: *self.state.markets.find_record(market_id).ok_or(Code::UnknownMarket)?,
             markets: &mut self.state.markets,
@@ -91,23 +93,19 @@ impl Interpreter<'_> {
         let (seat_index, mut seat) = context.find_seat(sender)?;
         let can_rest = order.time_in_force != TimeInForce::ImmediateOrCancel;
         if can_rest {
+            require_condition(!context.is_suspended(&seat), Code::SeatSuspended)?;
             require_condition(
                 context.find_order(sender, quote.client_order_id).is_none(),
                 Code::DuplicateOrderId,
             )?;
-            let order_count = context.book.orders.get_lookup().count_orders();
             require_condition(
-                order_count < MAX_MARKET_ORDERS && seat.order_count < MAX_SEAT_ORDERS,
+                context.can_fit(&quote) && seat.order_count < MAX_SEAT_ORDERS,
                 Code::LimitExceeded,
             )?;
         }
         require_condition(seat.get_funds_mut(quote.side).free >= requirement, Code::InsufficientFunds)?;
         if order.time_in_force == TimeInForce::PostOnly {
-            let best_price = context.find_best_price(get_opposite(quote.side), None);
-            require_condition(
-                best_price.is_none_or(|price| !crosses_price(&quote, price)),
-                Code::WouldCross,
-            )?;
+            require_condition(!context.would_cross(&quote), Code::WouldCross)?;
         }
         let result = context.match_order(sender, order);
         if result.paid > 0 {
@@ -155,23 +153,6 @@ impl Interpreter<'_> {
         Ok(())
     }
 
-    pub(super) fn replace_quotes(&mut self, sender: u32, market_id: u32, quotes: &[Quote]) -> Outcome {
-        let mut context = self.get_market_context(market_id)?;
-        let (seat_index, seat) = context.find_seat(sender)?;
-        if let Err((position, code)) = check_replacement(&context, seat, quotes) {
-            self.failing_index = position as u16;
-            if code == Code::WouldCross {
-                self.block_cost += EVENT_COST * u64::from(seat.order_count);
-            }
-            return Err(code);
-        }
-        context.cancel_all_orders(seat_index);
-        for quote in quotes {
-            context.rest_quote(seat_index, *quote);
-        }
-        Ok(())
-    }
-
     pub(super) fn schedule_cancel(&mut self, sender: u32, market_id: u32, cancel_at_slot: u64) -> Outcome {
         let context = self.get_market_context(market_id)?;
         let (seat_index, _) = context.find_seat(sender)?;
@@ -180,49 +161,24 @@ impl Interpreter<'_> {
     }
 
     pub(super) fn run_scheduled_cancels(&mut self) {
-        let (slot, mut market_id) = (self.slot, 0);
+        let mut market_id = 0;
         while let Ok(mut context) = self.get_market_context(market_id) {
-            while let Some(&(cancel_at_slot, seat_index)) =
-                context.book.seats.get_lookup().by_cancel_slot.first()
-                && cancel_at_slot <= slot
-                && context.receipts.event_count < MAX_BLOCK_EVENTS
+            while context.receipts.event_count < MAX_BLOCK_EVENTS
+                && let Some(seat_index) = find_due_seat(&context)
             {
-                context.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = 0);
-                context.cancel_all_orders(seat_index);
+                if context.version == 1 {
+                    context.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = 0);
+                }
+                context.cancel_seat_orders(seat_index, |_| true);
             }
             market_id += 1;
         }
     }
 }
 
-/// Runs both passes of `replace_quotes`. An error carries the position of the failing quote.
-fn check_replacement(context: &MarketContext, mut seat: Seat, quotes: &[Quote]) -> Result<(), (usize, Code)> {
-    seat.base.free += seat.base.locked;
-    seat.quote.free += seat.quote.locked;
-    let other_order_count = context.book.orders.get_lookup().count_orders() - seat.order_count as usize;
-    let mut reserve_funds = |position: usize, quote: &Quote| {
-        let requirement = context.check_quote(quote)?;
-        let is_unique =
-            quotes[..position].iter().all(|earlier| earlier.client_order_id != quote.client_order_id);
-        require_condition(is_unique, Code::DuplicateOrderId)?;
-        require_condition(other_order_count + position < MAX_MARKET_ORDERS, Code::LimitExceeded)?;
-        let funds = seat.get_funds_mut(quote.side);
-        funds.free = funds.free.checked_sub(requirement).ok_or(Code::InsufficientFunds)?;
-        Ok(())
-    };
-    for (position, quote) in quotes.iter().enumerate() {
-        reserve_funds(position, quote).map_err(|code| (position, code))?;
-    }
-
-    let mut best_prices = [BUY, SELL].map(|side| context.find_best_price(side, Some(seat.wallet)));
-    for (position, quote) in quotes.iter().enumerate() {
-        if best_prices[usize::from(get_opposite(quote.side))].is_some_and(|price| crosses_price(quote, price))
-        {
-            return Err((position, Code::WouldCross));
-        }
-        let best_price = best_prices[usize::from(quote.side)].get_or_insert(quote.price);
-        *best_price =
-            if quote.side == BUY { quote.price.max(*best_price) } else { quote.price.min(*best_price) };
-    }
-    Ok(())
+fn find_due_seat(context: &MarketContext) -> Option<u32> {
+    let lookup = context.book.seats.get_lookup();
+    let seats =
+        if context.version == 1 { &lookup.by_cancel_slot } else { &lookup.with_orders_by_cancel_slot };
+    seats.first().filter(|(cancel_at_slot, _)| *cancel_at_slot <= context.slot).map(|(_, index)| *index)
 }

@@ -6,6 +6,7 @@ mod book;
 mod holds;
 mod markets;
 mod payments;
+mod quotes;
 mod registry;
 
 use crate::ZERO;
@@ -31,19 +32,31 @@ struct Interpreter<'a> {
     state: &'a mut State,
     receipts: Receipts,
     slot: u64,
+    version: u8,
     fault: Option<Fault>,
     block_cost: u64,
     collected_fees: u64,
-    /// The `index` of the open receipt if its instruction fails.
-    failing_index: u16,
+    /// Whether an invalid signature has ended the block's work.
+    is_ended: bool,
+    /// The `index` of the open receipt.
+    receipt_index: u16,
 }
 
 /// Applies `block` to `state`, whose tables log the writes.
 pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) -> Receipts {
     let receipts = Receipts::new(block.entry_count + 1);
     let slot = block.header.slot;
-    let mut interpreter =
-        Interpreter { state, receipts, slot, fault, block_cost: 0, collected_fees: 0, failing_index: 0 };
+    let mut interpreter = Interpreter {
+        state,
+        receipts,
+        slot,
+        version: block.header.version,
+        fault,
+        block_cost: 0,
+        collected_fees: 0,
+        is_ended: false,
+        receipt_index: 0,
+    };
     for entries in block.entries.chunks(PREFETCH_ENTRY_COUNT) {
         interpreter.prefetch_records(entries);
         for entry in entries {
@@ -92,32 +105,32 @@ impl Interpreter<'_> {
     }
 
     fn run_entry(&mut self, entry: &Entry) {
-        if self.block_cost >= self.state.global.block_cost_limit {
+        if self.is_ended || self.block_cost >= self.state.global.block_cost_limit {
             return self.reject_excess_entry();
         }
         self.receipts.open_receipt();
-        self.failing_index = 0;
-        match self.run_transaction(entry) {
-            Ok(()) => self.receipts.close_receipt(&entry.id, Code::Applied, 0),
-            Err(code) => self.receipts.close_receipt(&entry.id, code, self.failing_index),
-        }
+        self.receipt_index = 0;
+        let code = self.run_transaction(entry).err().unwrap_or(Code::Applied);
+        self.receipts.close_receipt(&entry.id, code, self.receipt_index);
+        self.is_ended = code == Code::InvalidSignature && self.version > 1;
         self.block_cost += entry.static_cost + EVENT_COST * u64::from(self.receipts.event_count);
     }
 
     fn run_transaction(&mut self, entry: &Entry) -> Outcome {
         let transaction = entry.transaction.as_ref().ok_or(Code::Malformed)?;
         require_condition(entry.has_valid_signatures, Code::InvalidSignature)?;
-        self.check_admission(transaction)?;
+        self.check_admission(transaction, entry.fee_units)?;
         self.state.wallets.update_record(transaction.sender.wallet, |wallet| wallet.nonce += 1);
         self.take_fee(transaction)?;
         require_condition(transaction.is_declared, Code::UndeclaredResource)?;
         self.run_instruction(transaction)
     }
 
-    fn check_admission(&self, transaction: &Transaction) -> Outcome {
+    fn check_admission(&self, transaction: &Transaction, fee_units: u8) -> Outcome {
         let (wallets, min_fee) = (&self.state.wallets, self.state.global.min_fee);
         require_condition(self.slot <= transaction.expiry_slot, Code::Expired)?;
-        require_condition(transaction.fee >= min_fee, Code::FeeTooLow)?;
+        let required_fee = if self.version == 1 { min_fee } else { min_fee.saturating_mul(fee_units.into()) };
+        require_condition(transaction.fee >= required_fee, Code::FeeTooLow)?;
         let sender = wallets.find_record(transaction.sender.wallet).ok_or(Code::UnknownSigner)?;
         let mut cosigner_keys_match = true;
         for cosigner in &transaction.cosigners {
@@ -149,7 +162,15 @@ impl Interpreter<'_> {
             self.lower_balance(EventTag::Fee, transaction.fee_account, amount);
             self.collected_fees += amount;
         }
-        require_condition(amount == fee, Code::InsufficientFeeFunds)
+        require_condition(amount == fee || self.is_exit(transaction), Code::InsufficientFeeFunds)
+    }
+
+    fn is_exit(&self, transaction: &Transaction) -> bool {
+        let leaves_market = match &transaction.instruction {
+            Instruction::ReplaceQuotes { quotes, .. } => quotes.is_empty(),
+            other => matches!(other, Instruction::Withdraw { .. } | Instruction::CancelOrder { .. }),
+        };
+        self.version > 1 && leaves_market && transaction.fee == self.state.global.min_fee
     }
 
     fn run_instruction(&mut self, transaction: &Transaction) -> Outcome {

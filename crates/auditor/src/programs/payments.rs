@@ -37,7 +37,7 @@ impl Interpreter<'_> {
             if let Err(code) = self.check_route(transaction, *leg) {
                 self.state.accounts.revert_to_savepoint();
                 self.receipts.discard_events(savepoint);
-                self.failing_index = index;
+                self.receipt_index = index;
                 return Err(code);
             }
             self.debit_account(leg.from, leg.amount);

@@ -11,3 +11,4 @@ mod payments;
 mod queries;
 mod signatures;
 mod snapshots;
+mod version_2;

@@ -100,11 +100,20 @@ pub fn build_snapshot(keys: &[[u8; 32]], asset_count: u32, block_cost_limit: u64
     bytes
 }
 
-/// Returns the header and the payload of a child of `parent`.
+/// Returns the header and the payload of a child of `parent` with rules version 1.
 pub fn build_block(parent: &Head, slot: u64, entries: &[Vec<u8>]) -> (Vec<u8>, Vec<u8>) {
+    build_versioned_block(1, parent, slot, entries)
+}
+
+pub fn build_versioned_block(
+    version: u8,
+    parent: &Head,
+    slot: u64,
+    entries: &[Vec<u8>],
+) -> (Vec<u8>, Vec<u8>) {
     let payload: Vec<u8> =
         entries.iter().flat_map(|entry| [&encode![entry.len() as u16], &entry[..]].concat()).collect();
-    (encode![1u8, slot, parent.height + 1, parent.block_id, ZERO, 0u64, hash_bytes(&payload)], payload)
+    (encode![version, slot, parent.height + 1, parent.block_id, ZERO, 0u64, hash_bytes(&payload)], payload)
 }
 
 fn derive_signing_key(seed: u32) -> SigningKey {
@@ -178,6 +187,8 @@ pub fn decode_receipts(result: &BlockResult) -> Vec<Receipt> {
 /// A chain of four wallets and three assets, laid out by [`build_snapshot`].
 pub struct Chain {
     pub auditor: Auditor,
+    /// The rules version of the next block.
+    pub version: u8,
     /// The slot of the next block.
     pub slot: u64,
     /// The block receipt of the last block.
@@ -191,7 +202,12 @@ impl Chain {
 
     pub fn with_cost_limit(block_cost_limit: u64) -> Self {
         let snapshot = build_snapshot(&[0, 1, 2, 3].map(derive_key), 3, block_cost_limit);
-        Self { auditor: Auditor::load_snapshot(&snapshot[..]).unwrap(), slot: 10, block_receipt: None }
+        Self {
+            auditor: Auditor::load_snapshot(&snapshot[..]).unwrap(),
+            version: 1,
+            slot: 10,
+            block_receipt: None,
+        }
     }
 
     /// Returns a valid transaction that declares every resource with a small id.
@@ -217,7 +233,8 @@ impl Chain {
     }
 
     pub fn check_entries(&self, entries: &[Vec<u8>]) -> CheckedBlock {
-        let (header, payload) = build_block(&self.auditor.get_head(), self.slot, entries);
+        let (header, payload) =
+            build_versioned_block(self.version, &self.auditor.get_head(), self.slot, entries);
         self.auditor.get_checker().check_block(&header, &payload).unwrap()
     }
 
@@ -270,7 +287,8 @@ impl Chain {
             entries.push([&draft.encode_body(), &signer[..]].concat());
             draft.nonce += 1;
         }
-        let (header, payload) = build_block(&self.auditor.get_head(), self.slot, &entries);
+        let (header, payload) =
+            build_versioned_block(self.version, &self.auditor.get_head(), self.slot, &entries);
         let verdicts = vec![true; entries.len()];
         self.run_block(
             &self.auditor.get_checker().check_block_with_verdicts(&header, &payload, &verdicts).unwrap(),
