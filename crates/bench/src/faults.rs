@@ -57,8 +57,12 @@ impl FromStr for Fault {
             "kill" => (FaultKind::Kill, Some(parse_number(value)?)),
             "restart" => (FaultKind::Restart, Some(parse_number(value)?)),
             "wipe" => (FaultKind::Wipe, Some(parse_number(value)?)),
-            "equivocate" | "wrong-hash" | "false-veto" => {
+            "equivocate" | "wrong-hash" | "false-veto" | "deep-veto" | "invalid-proofs" => {
                 (FaultKind::InProcess(name.to_owned()), Some(parse_number(value)?))
+            }
+            "slow-leader" => {
+                parse_number(value)?;
+                (FaultKind::InProcess(text.to_owned()), validator_count.or(Some(1)))
             }
             "power-loss" => (FaultKind::Restart, validator_count),
             "pause" => {
@@ -234,6 +238,9 @@ mod tests {
             ("kill:1", FaultKind::Kill, 6..7),
             ("power-loss", FaultKind::Restart, 0..7),
             ("wrong-hash:2", in_process("wrong-hash"), 5..7),
+            ("deep-veto:2", in_process("deep-veto"), 5..7),
+            ("slow-leader:150", in_process("slow-leader:150"), 6..7),
+            ("slow-leader:150@2", in_process("slow-leader:150"), 5..7),
             ("stall:100", in_process("stall:100"), 0..7),
             ("stale-read@1", in_process("stale-read"), 6..7),
         ] {

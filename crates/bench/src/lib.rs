@@ -7,6 +7,7 @@ mod checker;
 mod endpoints;
 #[cfg(feature = "fault-injection")]
 pub mod faults;
+mod heavy;
 mod histogram;
 mod history;
 mod load;
@@ -20,6 +21,7 @@ mod trace;
 mod workload;
 
 pub use checker::{CheckReport, Violation, ViolationKind, check_history_files};
+pub use heavy::{HeavyClient, HeavyClientReport};
 pub use load::LoadSettings;
 pub use operation::Operation;
 pub use report::{Report, merge_reports};

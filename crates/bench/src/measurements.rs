@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::histogram::LatencyHistogram;
 use crate::load::{LoadRecord, SenderRecord, Timeouts, ValidatorUsage};
 use crate::operation::Class;
+use crate::routing::{Purpose, select_index};
 
 const SECOND_US: u64 = 1_000_000;
 
@@ -17,7 +18,7 @@ macro_rules! define_counts {
         /// The counters of a report. `docs/benchmarking.md` defines them.
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
         pub struct Counts {
-            $(pub $field: u64,)*
+            $(#[serde(default)] pub $field: u64,)*
         }
 
         impl Counts {
@@ -37,6 +38,7 @@ define_counts!(
     timed_out,
     confirmed_after_refusal,
     confirmed_after_timeout,
+    repeated_outcomes,
     failovers,
     resubmitted_after_failover,
     resubmitted_after_timeout,
@@ -78,6 +80,9 @@ pub(crate) struct Measurements {
     pub payment: Latencies,
     pub market: Latencies,
     pub unaffected: Latencies,
+    /// By the address of the validator that is the sender's first choice.
+    #[serde(default)]
+    pub confirm_by_validator: BTreeMap<String, LatencyHistogram>,
     pub scheduling_lag: LatencyHistogram,
     pub reads: LatencyHistogram,
     #[serde(default)]
@@ -100,11 +105,14 @@ impl Measurements {
         // Confirmations that stop before the schedule ends leave a last gap.
         times_us.push(times_us.last().map_or(0, |last_us| duration_us.max(*last_us)));
         total.longest_confirmation_gap_us = find_longest_gap(&times_us, 0);
-        let parts: Vec<_> = record
-            .senders
-            .par_iter()
-            .map(|sender| Self::from_sender(sender, timeouts, warmup_seconds))
-            .collect();
+        let addresses: Vec<_> = record.validators.iter().map(|validator| &validator.usage.address).collect();
+        let measure_sender = |sender| {
+            let (mut part, histograms) = Self::from_sender(sender, timeouts, warmup_seconds);
+            part.confirm_by_validator =
+                addresses.iter().map(|address| (*address).clone()).zip(histograms).collect();
+            part
+        };
+        let parts: Vec<_> = record.senders.par_iter().map(measure_sender).collect();
         parts.iter().for_each(|part| total.merge_measurements(part));
         for reads in &record.reads {
             total.reads.merge_histogram(&reads.latency);
@@ -121,21 +129,35 @@ impl Measurements {
         total
     }
 
-    pub fn from_sender(sender: &SenderRecord, timeouts: Timeouts, warmup_seconds: u64) -> Self {
+    /// Also returns the confirmation latencies by home endpoint.
+    pub fn from_sender(
+        sender: &SenderRecord,
+        timeouts: Timeouts,
+        warmup_seconds: u64,
+    ) -> (Self, Vec<LatencyHistogram>) {
         let mut total = Self {
             warmup_seconds,
             refusals_by_reason: sender.refusals_by_reason.clone(),
             scheduling_lag: sender.scheduling_lag.clone(),
             ..Self::default()
         };
+        total.counts.repeated_outcomes = sender.repeated_outcome_count;
         total.counts.failovers = sender.failover_count;
         total.counts.resubmitted_after_failover = sender.resubmitted_after_failover;
         total.counts.resubmitted_after_timeout = sender.resubmitted_after_timeout;
-        (0..sender.observations.len()).for_each(|index| total.add_transaction(sender, index, timeouts));
-        total
+        let mut histograms = vec![LatencyHistogram::default(); sender.finality_logs.len()];
+        (0..sender.observations.len())
+            .for_each(|index| total.add_transaction(sender, index, timeouts, &mut histograms));
+        (total, histograms)
     }
 
-    fn add_transaction(&mut self, sender: &SenderRecord, index: usize, timeouts: Timeouts) {
+    fn add_transaction(
+        &mut self,
+        sender: &SenderRecord,
+        index: usize,
+        timeouts: Timeouts,
+        home_histograms: &mut [LatencyHistogram],
+    ) {
         let (entry, observation) = (sender.schedule.get_entry(index), &sender.observations[index]);
         let timeout_us = timeouts.transaction_us;
         let compute_latency =
@@ -154,9 +176,13 @@ impl Measurements {
         counts.confirmed_after_timeout += u64::from(!is_confirmed && outcome.is_some());
         let class = if entry.class == Class::Payment { &mut self.payment } else { &mut self.market };
         let groups = std::iter::once(class).chain(entry.unaffected.then_some(&mut self.unaffected));
-        for latencies in groups.filter(|_| entry.time_us / SECOND_US >= self.warmup_seconds) {
-            latencies.confirm.record_duration(confirm_us.unwrap_or(timeout_us));
-            latencies.finalize.record_duration(finalize_us.unwrap_or(timeout_us));
+        if entry.time_us / SECOND_US >= self.warmup_seconds {
+            for latencies in groups {
+                latencies.confirm.record_duration(confirm_us.unwrap_or(timeout_us));
+                latencies.finalize.record_duration(finalize_us.unwrap_or(timeout_us));
+            }
+            let home = select_index(entry.wallet, Purpose::Home, home_histograms.len());
+            home_histograms[home].record_duration(confirm_us.unwrap_or(timeout_us));
         }
         let second = self.get_second((entry.time_us / SECOND_US) as usize);
         second.confirm.record_duration(confirm_us.unwrap_or(timeout_us));
@@ -185,6 +211,9 @@ impl Measurements {
         self.payment.merge_latencies(&other.payment);
         self.market.merge_latencies(&other.market);
         self.unaffected.merge_latencies(&other.unaffected);
+        for (address, histogram) in &other.confirm_by_validator {
+            self.confirm_by_validator.entry(address.clone()).or_default().merge_histogram(histogram);
+        }
         self.scheduling_lag.merge_histogram(&other.scheduling_lag);
         self.reads.merge_histogram(&other.reads);
         self.read_scheduling_lag.merge_histogram(&other.read_scheduling_lag);

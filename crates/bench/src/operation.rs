@@ -1,17 +1,23 @@
 //! Operations: the lines of a trace, and their translation into instructions.
 #![allow(missing_docs, reason = "docs/benchmarking.md defines each variant and field under the same name")]
 
+use std::sync::LazyLock;
+
 use anyhow::{Context, ensure};
-use mesa_testnet::StateLayout;
+use mesa_testnet::{StateLayout, derive_wallet_key};
 use mesa_types::transaction::MAX_SIGNERS;
 use mesa_types::{
-    AssetId, Funding, Instruction, Leg, MarketId, Quote, Reference, SelfTrade, ShortList, Side, TimeInForce,
-    WalletId,
+    AssetId, Funding, Instruction, Leg, MarketId, PublicKey, Quote, Reference, SelfTrade, ShortList, Side,
+    Slot, TimeInForce, WalletId,
 };
 use serde::{Deserialize, Serialize};
 
 /// The wallets that sign besides the sender.
 pub type Cosigners = ShortList<WalletId, { MAX_SIGNERS - 1 }>;
+
+/// The key of every wallet that a workload opens.
+static NEW_WALLET_KEY: LazyLock<PublicKey> =
+    LazyLock::new(|| derive_wallet_key(WalletId(0)).get_public_key());
 
 /// One transaction of a workload, in terms of wallets instead of accounts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +29,9 @@ pub struct Operation {
     /// Whether the sender takes no part in the workload's stress pattern.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unaffected: bool,
+    /// Whether it is sent again once it is confirmed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub retry: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +44,17 @@ pub enum Action {
     },
     Settle {
         legs: Vec<SettlementLeg>,
+    },
+    OpenWallet,
+    OpenAccount {
+        owner: WalletId,
+        asset: AssetId,
+    },
+    PlaceHold {
+        to: WalletId,
+        asset: AssetId,
+        amount: u64,
+        lifetime_slots: u32,
     },
     PlaceOrder {
         market: MarketId,
@@ -81,14 +101,20 @@ pub enum Class {
 impl Operation {
     pub fn get_class(&self) -> Class {
         match self.action {
-            Action::Transfer { .. } | Action::Settle { .. } => Class::Payment,
-            _ => Class::Market,
+            Action::PlaceOrder { .. } | Action::CancelOrder { .. } | Action::ReplaceQuotes { .. } => {
+                Class::Market
+            }
+            _ => Class::Payment,
         }
     }
 
     /// Resolves wallets to accounts. Fails if the operation names something that `layout` lacks, or
-    /// exceeds a limit of the transaction format.
-    pub fn build_instruction(&self, layout: &StateLayout) -> anyhow::Result<(Instruction, Cosigners)> {
+    /// exceeds a limit of the transaction format. A hold's lifetime starts at `slot`.
+    pub fn build_instruction(
+        &self,
+        layout: &StateLayout,
+        slot: Slot,
+    ) -> anyhow::Result<(Instruction, Cosigners)> {
         let check_wallet = |wallet: WalletId| {
             let count = layout.wallet_count;
             ensure!(wallet.0 < count, "wallet is {wallet}, expected less than wallet_count {count}");
@@ -123,6 +149,16 @@ impl Operation {
                 let legs = ShortList::try_from_iter(resolved_legs).context("legs")?;
                 Instruction::Settle { legs, reference: Reference::default() }
             }
+            Action::OpenWallet => Instruction::OpenWallet { key: *NEW_WALLET_KEY },
+            Action::OpenAccount { owner, asset } => {
+                check_wallet(owner)?;
+                Instruction::OpenAccount { wallet: owner, asset }
+            }
+            Action::PlaceHold { to, asset, amount, lifetime_slots } => Instruction::PlaceHold {
+                leg: build_leg(&SettlementLeg { from: wallet, to, asset, amount })?,
+                expiry_slot: Slot(slot.0 + u64::from(lifetime_slots)),
+                reference: Reference::default(),
+            },
             Action::PlaceOrder { market, client_order_id, side, price, quantity, time_in_force } => {
                 let market = check_market(market)?;
                 let funding = if layout.is_market_maker(wallet) {

@@ -8,6 +8,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::checker::{CheckReport, Violation};
+use crate::heavy::HeavyClientReport;
 use crate::histogram::Percentiles;
 use crate::load::ValidatorUsage;
 use crate::measurements::{Counts, Latencies, Measurements};
@@ -28,6 +29,10 @@ pub struct Report {
     pub latency: LatencyReport,
     pub by_class: ClassReport,
     pub unaffected: Option<LatencyReport>,
+    #[serde(default)]
+    pub confirm_ms_by_validator: BTreeMap<String, Percentiles>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heavy_client: Option<HeavyClientReport>,
     pub worst_second_p99_ms: f64,
     pub longest_confirmation_gap_ms: f64,
     pub scheduling_lag_ms: Percentiles,
@@ -140,6 +145,10 @@ impl Report {
             latency: (&all_classes).into(),
             by_class: ClassReport { payment: payment.into(), market: market.into() },
             unaffected: (unaffected.confirm.count_samples() > 0).then(|| unaffected.into()),
+            confirm_ms_by_validator: (measurements.confirm_by_validator.iter())
+                .map(|(address, histogram)| (address.clone(), histogram.compute_percentiles()))
+                .collect(),
+            heavy_client: None,
             worst_second_p99_ms: timeline
                 .iter()
                 .skip(measurements.warmup_seconds as usize)
@@ -204,6 +213,7 @@ pub fn merge_reports(reports: &[Report]) -> anyhow::Result<Report> {
     let checks: Option<Vec<_>> = reports.iter().map(|report| report.check).collect();
     Ok(Report {
         check: checks.and_then(|checks| checks.into_iter().reduce(CheckReport::merge_reports)),
+        heavy_client: reports.iter().find_map(|report| report.heavy_client),
         violations: reports.iter().flat_map(|report| report.violations.clone()).collect(),
         ..Report::new(first.workload.clone(), measurements, None)
     })
@@ -229,6 +239,27 @@ impl fmt::Display for Report {
         write_row("  markets", &self.by_class.market.confirm_ms)?;
         if let Some(unaffected) = self.unaffected {
             write_row("  unaffected wallets", &unaffected.confirm_ms)?;
+        }
+        let slowest =
+            self.confirm_ms_by_validator.iter().max_by(|left, right| left.1.p99.total_cmp(&right.1.p99));
+        if let Some((address, percentiles)) = slowest {
+            write_row("  slowest validator", &format!("{percentiles}   ({address})"))?;
+        }
+        if let Some(client) = self.heavy_client {
+            let HeavyClientReport {
+                requests,
+                failed_requests,
+                submitted_transactions,
+                executed_transactions,
+                ..
+            } = client;
+            let transactions = format!(
+                "{executed_transactions} of {submitted_transactions} submitted transactions executed"
+            );
+            write_row(
+                "heavy client",
+                &format!("{requests} requests ({failed_requests} failed), {transactions}"),
+            )?;
         }
         write_row("finalize, ms", &self.latency.finalize_ms)?;
         if let Some(ReadReport { submitted, missed, latency_ms, scheduling_lag_ms }) = self.reads {

@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use mesa_client::api::methods::{GetGenesis, GetWallet};
 use mesa_client::api::{GenesisInfo, ReadOptions};
 use mesa_testnet::{InitialState, LocalCluster, StateLayout, TestNetwork, derive_wallet_key};
-use mesa_types::{AssetId, WalletId};
+use mesa_types::{AssetId, Slot, WalletId};
 use tokio::runtime::Runtime;
 
 use crate::checker::{Checker, ViolationKind, Violations};
@@ -20,7 +20,7 @@ use crate::measurements::Measurements;
 use crate::report::FaultReport;
 use crate::routing::{Purpose, select_index};
 use crate::schedule::{Schedule, SigningContext};
-use crate::{Operation, Report, Shard, write_json_lines};
+use crate::{HeavyClient, Operation, Report, Shard, write_json_lines};
 
 /// The senders connect this long before the first transaction is due.
 const CONNECT_LEAD_TIME: Duration = Duration::from_millis(500);
@@ -76,6 +76,8 @@ pub struct Benchmark {
     pub start_time: Option<SystemTime>,
     /// How the load is sent.
     pub settings: LoadSettings,
+    /// Runs beside the workload, against the first validator.
+    pub heavy_client: Option<HeavyClient>,
     /// When the history is checked.
     pub check_mode: CheckMode,
     /// Receives the history.
@@ -92,6 +94,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         shard,
         start_time,
         settings,
+        heavy_client,
         check_mode,
         history_path,
     } = benchmark;
@@ -103,8 +106,8 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     }
     let runtime = Runtime::new()?;
     let (mut cluster, addresses, snapshot_path) = open_target(&target, state)?;
-    let genesis = runtime.block_on(fetch_genesis(&addresses, &layout))?;
-    let context = SigningContext { chain_id: genesis.chain_id, layout, fee: genesis.min_fee };
+    let (genesis, slot) = runtime.block_on(fetch_genesis(&addresses, &layout))?;
+    let context = SigningContext::new(&genesis, layout, slot);
     let (records, duration_us) = sign_workload(&runtime, &addresses, &context, operations, shard, settings)?;
     ensure!(
         settings.warmup_seconds == 0 || settings.warmup_seconds * 1_000_000 < duration_us,
@@ -118,6 +121,10 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         })
     };
     let mut checker = (check_mode == CheckMode::Live).then(create_checker).transpose()?;
+    let prepare_client = |client: HeavyClient| {
+        run_step("Preparing the heavy client", || client.prepare_load(&addresses[0], layout))
+    };
+    let heavy_client = heavy_client.map(prepare_client).transpose()?;
     let timeouts = settings.get_timeouts(genesis.genesis.slot_duration_ms);
     let load_context = Arc::new(LoadContext {
         settings,
@@ -129,9 +136,12 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         progress: Arc::default(),
         finalized_slot: 0.into(),
     });
+    let time_range = load_context.start_time..load_context.start_time + Duration::from_micros(duration_us);
+    let finish_heavy_client = heavy_client.map(|client| client.start_load(time_range));
     let (record, faults) = run_step(&format!("Sending for {:.0} s", duration_us as f64 / 1e6), || {
         run_timed_phase(&runtime, load_context, records, checker.as_mut(), &target, cluster.as_mut())
     })?;
+    let heavy_client = finish_heavy_client.map(|finish_client| finish_client()).transpose()?;
     let mut violations = Violations::default();
     record.reads.iter().for_each(|reads| violations.merge_violations(&reads.violations));
     if let Some(cluster) = &mut cluster {
@@ -139,7 +149,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     }
     let measurements = Measurements::from_record(&record, duration_us, timeouts, settings.warmup_seconds);
     let mut report = Report::new(description, measurements, shard);
-    report.faults = faults;
+    (report.faults, report.heavy_client) = (faults, heavy_client);
     let iter_history = || record.senders.iter().flat_map(|sender| sender.iter_history(timeouts));
     if let Some(path) = &history_path {
         let header = HistoryHeader { history_version: HISTORY_VERSION, chain_id: genesis.chain_id, layout };
@@ -193,8 +203,8 @@ fn open_target(
     }
 }
 
-/// Fetches the chain's parameters, and compares its last benchmark wallet with `layout`.
-async fn fetch_genesis(addresses: &[String], layout: &StateLayout) -> anyhow::Result<GenesisInfo> {
+/// Fetches the chain's parameters and its confirmed slot, and compares its last benchmark wallet with `layout`.
+async fn fetch_genesis(addresses: &[String], layout: &StateLayout) -> anyhow::Result<(GenesisInfo, Slot)> {
     let endpoints = Endpoints::open_connections(addresses).await?;
     let genesis = endpoints.0[0].connection.call(&GetGenesis {}).await?.value;
     for endpoint in &endpoints.0 {
@@ -217,7 +227,7 @@ async fn fetch_genesis(addresses: &[String], layout: &StateLayout) -> anyhow::Re
             && fee_account == Some(layout.get_fee_account(wallet)),
         advice()
     );
-    Ok(genesis)
+    Ok((genesis, endpoints.find_highest_status(|status| status.confirmed_slot.0).confirmed_slot))
 }
 
 /// Returns each sender thread's schedule in a record whose memory is already touched, and the length of the whole workload.

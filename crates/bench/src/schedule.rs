@@ -1,13 +1,15 @@
 //! Signed transactions with their send times. All signing happens here, before the timed phase.
 
+use mesa_client::api::GenesisInfo;
 use mesa_crypto::SigningKey;
 use mesa_testnet::{StateLayout, derive_wallet_key};
+use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::transaction::Authorization;
-use mesa_types::{ChainId, Envelope, Slot, TransactionBody, TransactionId, WalletId};
+use mesa_types::{ChainId, Envelope, Instruction, Slot, TransactionBody, TransactionId, WalletId};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use crate::operation::{Class, Operation};
+use crate::operation::{Class, Cosigners, Operation};
 
 /// The unit of parallel signing. Within a chunk, each wallet's key is derived once.
 const CHUNK_LENGTH: usize = 1 << 14;
@@ -20,6 +22,7 @@ pub(crate) struct Entry {
     pub wallet: WalletId,
     pub class: Class,
     pub unaffected: bool,
+    pub retry: bool,
     offset: u32,
     length: u16,
     signer_count: u8,
@@ -35,7 +38,35 @@ struct Chunk {
 pub(crate) struct SigningContext {
     pub chain_id: ChainId,
     pub layout: StateLayout,
-    pub fee: u64,
+    pub min_fee: u64,
+    pub slot_duration_ms: u64,
+    /// A slot from before the timed phase.
+    pub first_slot: Slot,
+}
+
+impl SigningContext {
+    pub fn new(genesis: &GenesisInfo, layout: StateLayout, first_slot: Slot) -> Self {
+        let (chain_id, min_fee, slot_duration_ms) =
+            (genesis.chain_id, genesis.min_fee, genesis.genesis.slot_duration_ms);
+        Self { chain_id, layout, min_fee, slot_duration_ms, first_slot }
+    }
+
+    #[cfg(test)]
+    pub fn new_for_test(chain_id: ChainId, layout: StateLayout, min_fee: u64) -> Self {
+        Self { chain_id, layout, min_fee, slot_duration_ms: 16, first_slot: Slot::GENESIS }
+    }
+
+    /// Builds a body whose fee is the required one instead of `envelope.fee`.
+    pub fn build_body(
+        &self,
+        envelope: Envelope,
+        cosigners: Cosigners,
+        instruction: Instruction,
+    ) -> TransactionBody {
+        let mut body = TransactionBody::new(envelope, cosigners, instruction);
+        body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, self.min_fee);
+        body
+    }
 }
 
 /// Signed transactions in order of send time.
@@ -89,17 +120,28 @@ fn sign_chunk(context: &SigningContext, operations: &[Operation], nonces: &[u64]
     let mut keys: FxHashMap<WalletId, SigningKey> = FxHashMap::default();
     let mut chunk = Chunk { entries: Vec::with_capacity(operations.len()), bytes: Vec::new() };
     for (operation, &nonce) in operations.iter().zip(nonces) {
-        let Operation { time_us, wallet, unaffected, .. } = *operation;
-        let (instruction, cosigners) = operation.build_instruction(&context.layout)?;
+        let Operation { time_us, wallet, unaffected, retry, .. } = *operation;
+        let slot = Slot(context.first_slot.0 + time_us / 1_000 / context.slot_duration_ms);
+        let (instruction, cosigners) = operation.build_instruction(&context.layout, slot)?;
         let fee_account = context.layout.get_fee_account(wallet);
-        let envelope = Envelope { wallet, nonce, expiry_slot: Slot(u64::MAX), fee: context.fee, fee_account };
+        let envelope = Envelope { wallet, nonce, expiry_slot: Slot(u64::MAX), fee: 0, fee_account };
         let signer_count = 1 + cosigners.len() as u8;
-        let body = TransactionBody::new(envelope, cosigners, instruction);
+        let body = context.build_body(envelope, cosigners, instruction);
         let (_, bytes) = body.encode_signed(&context.chain_id, |signer, id| {
             keys.entry(signer).or_insert_with(|| derive_wallet_key(signer)).authorize_transaction(id)
         });
         let (offset, length, class) = (chunk.bytes.len() as u32, bytes.len() as u16, operation.get_class());
-        chunk.entries.push(Entry { time_us, nonce, wallet, class, unaffected, offset, length, signer_count });
+        chunk.entries.push(Entry {
+            time_us,
+            nonce,
+            wallet,
+            class,
+            unaffected,
+            retry,
+            offset,
+            length,
+            signer_count,
+        });
         chunk.bytes.extend_from_slice(&bytes);
     }
     chunk.bytes.shrink_to_fit();

@@ -22,7 +22,7 @@ pub fn read_trace(path: &Path) -> anyhow::Result<(StateLayout, Vec<Operation>)> 
         let (actual, previous) = (operation.time_us, operations.last().map_or(0, |last| last.time_us));
         ensure!(actual >= previous, "time_us is {actual}, expected at least the previous line's {previous}");
         ensure!(actual <= MAX_TIME_US, "time_us is {actual}, expected at most {MAX_TIME_US}");
-        operation.build_instruction(&layout)?;
+        operation.build_instruction(&layout, mesa_types::Slot::GENESIS)?;
         operations.push(operation);
         Ok(())
     })?;
@@ -70,7 +70,10 @@ mod tests {
     fn fixture_parses_with_any_line_ending_and_blank_lines() {
         let (layout, operations) = read_text(FIXTURE).unwrap();
         assert_eq!((layout.wallet_count, operations.len()), (100_000, 5));
-        assert_eq!(*operations[1].build_instruction(&layout).unwrap().1, [mesa_types::WalletId(7)]);
+        assert_eq!(
+            *operations[1].build_instruction(&layout, mesa_types::Slot::GENESIS).unwrap().1,
+            [mesa_types::WalletId(7)]
+        );
         let variant = format!("\u{feff}{}", FIXTURE.replace('\n', "\r\n\r\n"));
         assert_eq!(read_text(&variant).unwrap(), (layout, operations));
     }

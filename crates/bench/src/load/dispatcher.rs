@@ -108,17 +108,19 @@ impl Dispatcher {
     }
 
     pub fn handle_outcome(&mut self, endpoint: usize, index: u32, outcome: Outcome, now_us: u64) {
-        let latency_us = now_us - self.record.schedule.get_entry(index as usize).time_us;
+        let entry = *self.record.schedule.get_entry(index as usize);
+        let latency_us = now_us - entry.time_us;
         if latency_us <= MAX_PROGRESS_LATENCY_FACTOR * self.timeouts.failover_us {
             self.progress.record_confirmation(now_us);
         }
         let observation = &mut self.record.observations[index as usize];
         match observation.get_confirmation() {
-            Some((first_outcome, _)) if first_outcome == outcome => {}
+            Some((first_outcome, _)) if first_outcome == outcome => self.record.repeated_outcome_count += 1,
             Some(_) => self.record.conflicting_outcomes.push((index, outcome)),
             None => {
                 self.unresolved_count -= usize::from(observation.status != Status::Abandoned);
                 observation.set_confirmation(outcome, endpoint, now_us);
+                self.endpoints[endpoint].outbox.extend(entry.retry.then_some(index));
             }
         }
         let (progress_us, failover_us) = (self.progress.get_time_us(), self.timeouts.failover_us);

@@ -81,6 +81,8 @@ pub(crate) struct SenderRecord {
     pub earliest_finality_log: FinalityLog,
     pub scheduling_lag: LatencyHistogram,
     pub refusals_by_reason: BTreeMap<String, u64>,
+    /// Outcomes that equal an earlier one for the same transaction.
+    pub repeated_outcome_count: u64,
     pub failover_count: u64,
     pub resubmitted_after_failover: u64,
     pub resubmitted_after_timeout: u64,
@@ -96,6 +98,7 @@ impl SenderRecord {
             earliest_finality_log: FinalityLog::default(),
             scheduling_lag: LatencyHistogram::default(),
             refusals_by_reason: BTreeMap::new(),
+            repeated_outcome_count: 0,
             failover_count: 0,
             resubmitted_after_failover: 0,
             resubmitted_after_timeout: 0,

@@ -20,9 +20,32 @@ const SETTLEMENT_SHARE_OF_PAYMENTS: f64 = 0.02;
 const HOT_ACCOUNT_SHARE: f64 = 0.5;
 const ONE_SENDER_SHARE: f64 = 0.95;
 const MAX_AMOUNT: u64 = 2_000;
-const BURST_PERIOD_US: u64 = 1_000_000;
-const BURST_RANGE_US: std::ops::Range<u64> = 500_000..600_000;
-const BURST_FACTOR: f64 = 3.0;
+const BURSTS: Pulse = Pulse { period_us: 1_000_000, range_us: 500_000..600_000, factor: 3.0 };
+const SPIKES: Pulse = Pulse { period_us: 500_000, range_us: 250_000..260_000, factor: 10.0 };
+const SURGES: Pulse = Pulse { period_us: 10_000_000, range_us: 5_000_000..8_000_000, factor: 3.0 };
+/// Its factor follows from the rate of the large settlements.
+const SETTLEMENT_BURSTS: Pulse = Pulse { period_us: 5_000_000, range_us: 2_000_000..2_500_000, factor: 1.0 };
+const BURST_SENDER_COUNT: u32 = 3;
+/// A settlement of 32 legs and 17 signers has about 2,400 bytes, so this is 10 MB/s for each sender.
+const LARGE_SETTLEMENT_RATE: f64 = 4_200.0 * BURST_SENDER_COUNT as f64;
+const LARGE_SETTLEMENT_SIGNER_COUNT: usize = 17;
+const LARGE_SETTLEMENT_LEG_COUNT: usize = 32;
+const HOLD_LIFETIME_SLOTS: u32 = 10_000;
+const RETRY_SHARE: f64 = 0.01;
+const GROWTH_READ_RATE: u32 = 200;
+
+/// A recurring interval with a higher rate.
+struct Pulse {
+    period_us: u64,
+    range_us: std::ops::Range<u64>,
+    factor: f64,
+}
+
+impl Pulse {
+    fn contains_time(&self, time_us: u64) -> bool {
+        self.range_us.contains(&(time_us % self.period_us))
+    }
+}
 
 /// The traffic pattern.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -39,6 +62,21 @@ pub enum WorkloadName {
     Bursts,
     /// Reference payments beside deep order books, with sweeps and mass cancels.
     DeepBook,
+    /// The reference mix, at ten times the rate for 10 ms twice a second.
+    Spikes,
+    /// The reference mix, at three times the rate for 3 s of every 10.
+    Surges,
+    /// The reference mix, and for 0.5 s of every 5, three wallets that each add 10 MB/s of large settlements.
+    SettlementBursts,
+    /// Half of the transactions open wallets and accounts and 5% place holds, with retries and reads.
+    Growth,
+}
+
+impl WorkloadName {
+    /// Returns the finalized reads per second on each validator that belong to the workload.
+    pub fn get_read_rate(self) -> u32 {
+        if self == Self::Growth { GROWTH_READ_RATE } else { 0 }
+    }
 }
 
 /// The parameters of a built-in workload.
@@ -71,6 +109,7 @@ impl Workload {
             payees: WalletSampler::new(wallets, is_uniform, &mut random),
             markets: MarketModel::new(layout, &mut random),
             random,
+            opened_account_count: 0,
             time_us: 0.0,
         })
     }
@@ -83,6 +122,7 @@ struct Generator {
     payees: WalletSampler,
     markets: MarketModel,
     random: Random,
+    opened_account_count: u64,
     time_us: f64,
 }
 
@@ -91,14 +131,14 @@ impl Generator {
         Action::Transfer { to, asset: AssetId::FEE, amount: self.random.random_range(1..=MAX_AMOUNT) }
     }
 
-    /// Draws a cycle of payments among 2 to 4 wallets, all of which sign.
-    fn draw_settlement(&mut self, sender: WalletId) -> Action {
+    /// Draws a cycle of `leg_count` payments among `party_count` wallets, all of which sign.
+    fn draw_settlement(&mut self, sender: WalletId, party_count: usize, leg_count: usize) -> Action {
         let mut parties = vec![sender];
-        for _ in 0..self.random.random_range(1..=3) {
+        for _ in 1..party_count {
             parties.push(self.payees.draw_wallet(&mut self.random));
         }
-        let legs = (0..parties.len()).map(|index| SettlementLeg {
-            from: parties[index],
+        let legs = (0..leg_count).map(|index| SettlementLeg {
+            from: parties[index % parties.len()],
             to: parties[(index + 1) % parties.len()],
             asset: AssetId::FEE,
             amount: self.random.random_range(1..=MAX_AMOUNT),
@@ -108,14 +148,55 @@ impl Generator {
 
     fn draw_payment(&mut self, payer: WalletId) -> Action {
         if self.random.random_bool(SETTLEMENT_SHARE_OF_PAYMENTS) {
-            return self.draw_settlement(payer);
+            let party_count = 1 + self.random.random_range(1..=3) as usize;
+            return self.draw_settlement(payer, party_count, party_count);
         }
         let payee = self.payees.draw_wallet(&mut self.random);
         self.draw_transfer(payee)
     }
 
+    /// Selects each account that the genesis lacks once, in rounds over the wallets. Opens a wallet instead if
+    /// the next one has an account in every asset.
+    fn select_new_account(&mut self) -> Action {
+        let wallet_count = u64::from(self.layout.wallet_count - self.layout.market_maker_count);
+        let (round, index) =
+            (self.opened_account_count / wallet_count, self.opened_account_count % wallet_count);
+        self.opened_account_count += 1;
+        let owner = WalletId(self.layout.market_maker_count + index as u32);
+        let position = u64::from(self.layout.count_accounts(owner)) + round;
+        if position >= self.layout.asset_count.into() {
+            return Action::OpenWallet;
+        }
+        Action::OpenAccount { owner, asset: self.layout.get_asset(owner, position as u32) }
+    }
+
+    /// Draws an opening or a hold, or `None` for an operation of the reference mix.
+    fn draw_growth_action(&mut self) -> Option<Action> {
+        match self.random.random_range(0..100) {
+            0..12 => Some(Action::OpenWallet),
+            12..50 => Some(self.select_new_account()),
+            50..55 => {
+                let (to, amount) =
+                    (self.payees.draw_wallet(&mut self.random), self.random.random_range(1..=MAX_AMOUNT));
+                Some(Action::PlaceHold {
+                    to,
+                    asset: AssetId::FEE,
+                    amount,
+                    lifetime_slots: HOLD_LIFETIME_SLOTS,
+                })
+            }
+            _ => None,
+        }
+    }
+
+    fn draw_large_settlement(&mut self, time_us: u64) -> Operation {
+        let wallet = WalletId(self.layout.wallet_count - 2 - self.random.random_range(0..BURST_SENDER_COUNT));
+        let action = self.draw_settlement(wallet, LARGE_SETTLEMENT_SIGNER_COUNT, LARGE_SETTLEMENT_LEG_COUNT);
+        Operation { time_us, wallet, action, unaffected: false, retry: false }
+    }
+
     fn draw_operation(&mut self, time_us: u64) -> Operation {
-        use WorkloadName::{DeepBook, HotAccount, OneSender};
+        use WorkloadName::{DeepBook, Growth, HotAccount, OneSender, SettlementBursts};
         let name = self.workload.name;
         let reserved_wallet = WalletId(self.layout.wallet_count - 2);
         let payer = self.payers.draw_wallet(&mut self.random);
@@ -125,14 +206,25 @@ impl Generator {
             } else if name == OneSender && self.random.random_bool(ONE_SENDER_SHARE) {
                 let payee = self.payees.draw_wallet(&mut self.random);
                 ((reserved_wallet, self.draw_transfer(payee)), false)
+            } else if name == Growth
+                && let Some(action) = self.draw_growth_action()
+            {
+                ((payer, action), false)
             } else if !self.random.random_bool(MARKET_SHARE) {
-                ((payer, self.draw_payment(payer)), matches!(name, HotAccount | OneSender | DeepBook))
+                (
+                    (payer, self.draw_payment(payer)),
+                    matches!(name, HotAccount | OneSender | DeepBook | SettlementBursts),
+                )
             } else if name == DeepBook {
                 (self.markets.draw_deep_book_action(&mut self.random), false)
             } else {
-                (self.markets.draw_action(payer, &mut self.random), matches!(name, HotAccount | OneSender))
+                (
+                    self.markets.draw_action(payer, &mut self.random),
+                    matches!(name, HotAccount | OneSender | SettlementBursts),
+                )
             };
-        Operation { time_us, wallet, action, unaffected }
+        let retry = name == Growth && self.random.random_bool(RETRY_SHARE);
+        Operation { time_us, wallet, action, unaffected, retry }
     }
 }
 
@@ -140,12 +232,26 @@ impl Iterator for Generator {
     type Item = Operation;
 
     fn next(&mut self) -> Option<Operation> {
-        let is_burst = self.workload.name == WorkloadName::Bursts
-            && BURST_RANGE_US.contains(&(self.time_us as u64 % BURST_PERIOD_US));
-        let rate = self.workload.rate as f64 * if is_burst { BURST_FACTOR } else { 1.0 };
+        let pulse = match self.workload.name {
+            WorkloadName::Bursts => Some(BURSTS),
+            WorkloadName::Spikes => Some(SPIKES),
+            WorkloadName::Surges => Some(SURGES),
+            WorkloadName::SettlementBursts => Some(SETTLEMENT_BURSTS),
+            _ => None,
+        };
+        let pulse = pulse.filter(|pulse| pulse.contains_time(self.time_us as u64));
+        let has_settlements = pulse.is_some() && self.workload.name == WorkloadName::SettlementBursts;
+        let settlement_rate = if has_settlements { LARGE_SETTLEMENT_RATE } else { 0.0 };
+        let rate = self.workload.rate as f64 * pulse.map_or(1.0, |pulse| pulse.factor) + settlement_rate;
         self.time_us += self.random.sample::<f64, _>(Exp1) * 1e6 / rate;
         let time_us = self.time_us as u64;
-        (time_us < self.workload.duration_us).then(|| self.draw_operation(time_us))
+        (time_us < self.workload.duration_us).then(|| {
+            if has_settlements && self.random.random_bool(settlement_rate / rate) {
+                self.draw_large_settlement(time_us)
+            } else {
+                self.draw_operation(time_us)
+            }
+        })
     }
 }
 
@@ -207,7 +313,24 @@ mod tests {
             operation.wallet.0 == 9_998
         });
         assert_share(&generate_workload(WorkloadName::Bursts, 1), 0.25, |operation| {
-            BURST_RANGE_US.contains(&operation.time_us)
+            BURSTS.contains_time(operation.time_us)
         });
+        let operations = generate_workload(WorkloadName::Spikes, 1);
+        assert_share(&operations, 0.2 / 1.18, |operation| SPIKES.contains_time(operation.time_us));
+    }
+
+    #[test]
+    fn growth_opens_each_missing_account_once() {
+        let (operations, layout) =
+            (generate_workload(WorkloadName::Growth, 1), StateLayout::new(10_000, 66_666).unwrap());
+        assert_share(&operations, 0.12, |operation| operation.action == Action::OpenWallet);
+        assert_share(&operations, 0.05, |operation| matches!(operation.action, Action::PlaceHold { .. }));
+        let mut accounts = std::collections::HashSet::new();
+        for operation in &operations {
+            if let Action::OpenAccount { owner, asset } = operation.action {
+                assert!(layout.find_account(owner, asset).is_none() && accounts.insert((owner, asset)));
+            }
+        }
+        assert!(accounts.len().abs_diff(19_000) < 500 && operations.iter().any(|operation| operation.retry));
     }
 }

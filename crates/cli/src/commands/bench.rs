@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use mesa_bench::{
-    Benchmark, CheckMode, LoadSettings, Operation, Report, Shard, Target, Workload, WorkloadName,
+    Benchmark, CheckMode, HeavyClient, LoadSettings, Operation, Report, Shard, Target, Workload, WorkloadName,
 };
 use mesa_testnet::{InitialState, StateLayout};
 
@@ -53,9 +53,12 @@ pub struct Arguments {
     /// Selects the busy wallets and every random draw.
     #[arg(long, default_value_t = 1, conflicts_with = "trace", help_heading = "Workload")]
     seed: u64,
-    /// Finalized balance reads per second on each validator.
-    #[arg(long, value_name = "RATE", default_value_t = 0, help_heading = "Workload")]
-    read_rate: u32,
+    /// Finalized balance reads per second on each validator [default: 200 for growth, otherwise 0].
+    #[arg(long, value_name = "RATE", help_heading = "Workload")]
+    read_rate: Option<u32>,
+    /// Runs this client against the first validator, beside the workload. It is in no latency.
+    #[arg(long, value_enum, value_name = "NAME", help_heading = "Workload")]
+    heavy_client: Option<HeavyClient>,
     #[command(flatten, next_help_heading = "State [default: 100000 wallets]")]
     state: StateArguments,
 
@@ -98,7 +101,7 @@ pub struct Arguments {
     #[arg(long = "log-dir", value_name = "DIR", conflicts_with = "rpc")]
     log_directory: Option<PathBuf>,
     /// Injects a fault: scheduler-race, program-bug, stall:MS, kill:COUNT, restart:COUNT, wipe:COUNT, pause:MS,
-    /// power-loss, equivocate:COUNT or wrong-hash:COUNT. May be repeated.
+    /// power-loss, equivocate:COUNT, wrong-hash:COUNT, slow-leader:MS, deep-veto:COUNT or invalid-proofs:COUNT. May be repeated.
     #[cfg(feature = "fault-injection")]
     #[arg(long, value_name = "SPEC", conflicts_with = "rpc")]
     fault: Vec<mesa_bench::faults::Fault>,
@@ -144,9 +147,10 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
             sender_thread_count: arguments
                 .sender_threads
                 .unwrap_or(half_core_count.min(MAX_DEFAULT_SENDER_THREADS)),
-            read_rate: arguments.read_rate.into(),
+            read_rate: arguments.read_rate.unwrap_or(arguments.workload.get_read_rate()).into(),
             warmup_seconds: arguments.warmup_seconds.into(),
         },
+        heavy_client: arguments.heavy_client,
         check_mode: arguments.check,
         history_path: arguments.history,
     })?;

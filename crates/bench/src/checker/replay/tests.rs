@@ -44,7 +44,7 @@ impl Evidence {
         let operations: Vec<_> =
             workload.generate_operations(layout).unwrap().take(transaction_count).collect();
         let schedule = Schedule::sign_operations(
-            &SigningContext { chain_id: CHAIN_ID, layout, fee: 1 },
+            &SigningContext::new_for_test(CHAIN_ID, layout, 1),
             &operations,
             &mut [0; 300],
         )

@@ -30,7 +30,7 @@ fn simulate_load(shard: Shard, get_behavior: impl Fn(usize, u64) -> Behavior) ->
     let workload = Workload { name: WorkloadName::Reference, rate: 2000, duration_us: DURATION_US, seed: 1 };
     let operations =
         workload.generate_operations(layout).unwrap().filter(|operation| shard.contains(operation.wallet));
-    let context = SigningContext { chain_id: ChainId::ZERO, layout, fee: 0 };
+    let context = SigningContext::new_for_test(ChainId::ZERO, layout, 0);
     let schedule = Arc::new(
         Schedule::sign_operations(&context, &operations.collect::<Vec<_>>(), &mut [0; 200]).unwrap(),
     );
@@ -81,7 +81,7 @@ fn simulate_load(shard: Shard, get_behavior: impl Fn(usize, u64) -> Behavior) ->
 }
 
 fn build_report(record: &SenderRecord, shard: Option<Shard>) -> Report {
-    Report::new(String::new(), Measurements::from_sender(record, TIMEOUTS, 0), shard)
+    Report::new(String::new(), Measurements::from_sender(record, TIMEOUTS, 0).0, shard)
 }
 
 /// Gives `endpoints` the `behavior` from 500 ms until `end_ms`, and expects no miss.
@@ -153,7 +153,7 @@ fn restart_of_every_validator_strands_no_nonce() {
 #[test]
 fn warmup_is_counted_and_is_in_no_percentile() {
     let (record, whole) = simulate_outage(Behavior::Refusing, 0..ENDPOINT_COUNT, 800);
-    let report = Report::new(String::new(), Measurements::from_sender(&record, TIMEOUTS, 1), None);
+    let report = Report::new(String::new(), Measurements::from_sender(&record, TIMEOUTS, 1).0, None);
     assert_eq!((report.counts, &report.timeline), (whole.counts, &whole.timeline));
     assert!(whole.latency.confirm_ms.p99 > 200.0, "{whole}");
     assert!(report.latency.confirm_ms.max < 25.0 && report.worst_second_p99_ms < 25.0, "{report}");
