@@ -23,6 +23,8 @@ const TRANSACTIONS_PER_TURN: usize = 64;
 const COST_PER_TURN: u64 = 20_000;
 /// How long an origin's batches are dropped after it forwarded a forged transaction.
 const BAN_SLOTS: u64 = 100_000;
+/// For this long after the rules change, an honest origin may forward a fee that only the old rules accept.
+const FEE_GRACE_SLOTS: u64 = 1_000;
 /// Packing pauses while the unconfirmed chain holds this many full blocks, which bounds latency under overload.
 const MAX_UNCONFIRMED_FULL_BLOCKS: usize = 5;
 /// Origins target a window this far ahead only if every leader before it is silent.
@@ -37,7 +39,8 @@ const MAX_PACKED_BLOCKS: usize = 64;
 pub struct PackingLimits {
     /// The maximum payload length.
     pub byte_count: usize,
-    /// Packing stops at this static cost. It should leave room below `block_cost_limit` for event costs.
+    /// Packing stops when the cost bounds sum to this. It should leave room below `block_cost_limit` for the
+    /// removal of older orders.
     pub static_cost: u64,
 }
 
@@ -83,7 +86,8 @@ impl OriginQueue {
 /// Forwarded transactions by origin.
 ///
 /// Origins check signatures, so the leader only checks that the key is the sender's. No honest origin forwards
-/// a bad signature, so one that does is banned; otherwise it could shadow a wallet's nonce forever.
+/// a bad signature, so one that does is banned; otherwise it could shadow a wallet's nonce forever. A forgery
+/// also ends its block, so after one appears anywhere in the chain, every leader checks signatures itself.
 #[derive(Default)]
 pub struct LeaderPool {
     origins: BTreeMap<ValidatorId, OriginQueue>,
@@ -95,12 +99,17 @@ pub struct LeaderPool {
     /// The payload and each entry's origin, by the slot of our block.
     packed_blocks: BTreeMap<Slot, (Bytes, Vec<ValidatorId>)>,
     banned_until: BTreeMap<ValidatorId, Slot>,
+    confirmed_slot: Slot,
+    /// The last confirmed slot with an invalid signature.
+    forgery_slot: Option<Slot>,
+    /// The confirmed rules version, and the first slot in which this pool saw it.
+    rules_activation: (u8, Slot),
 }
 
 impl LeaderPool {
     /// Queues `payload`, unless `origin` is banned or at capacity. An origin sends it again for the next window.
     pub fn insert(&mut self, origin: ValidatorId, window: u64, payload: Bytes) {
-        if self.banned_until.contains_key(&origin) {
+        if self.is_banned(origin) {
             return;
         }
         let queue = self.origins.entry(origin).or_default();
@@ -109,6 +118,24 @@ impl LeaderPool {
             self.byte_count += payload.len();
             queue.batches.push_back((window, payload));
         }
+    }
+
+    /// Whether the batches of `origin` are dropped.
+    pub fn is_banned(&self, origin: ValidatorId) -> bool {
+        self.banned_until.contains_key(&origin)
+    }
+
+    /// Drops the batches of `origin`, the queued ones included, for the next [`BAN_SLOTS`].
+    pub fn ban_origin(&mut self, origin: ValidatorId) {
+        self.banned_until.insert(origin, Slot(self.confirmed_slot.0 + BAN_SLOTS));
+        self.origins.remove(&origin);
+        self.waiting.retain(|_, (waiting_origin, _)| *waiting_origin != origin);
+        self.update_byte_count();
+    }
+
+    /// Whether the caller must verify the signatures of a batch before [`Self::insert`].
+    pub fn requires_verification(&self) -> bool {
+        self.forgery_slot.is_some_and(|slot| self.confirmed_slot.0 < slot.0 + BAN_SLOTS)
     }
 
     /// Drops the batches of windows below `window`, and those that claim to be far above it.
@@ -167,8 +194,8 @@ impl LeaderPool {
         if slot.0.is_multiple_of(Slot::PER_WINDOW) {
             self.waiting.clear();
         }
-        // A transfer's static cost is about 5/3 of its length.
-        let full_block_bytes = limits.byte_count.min(limits.static_cost as usize * 3 / 5);
+        // A transfer's cost bound is about twice its length.
+        let full_block_bytes = limits.byte_count.min(limits.static_cost as usize / 2);
         let unconfirmed_bytes: usize = unconfirmed_blocks.iter().map(|block| block.get_payload().len()).sum();
         let allowed_bytes =
             (MAX_UNCONFIRMED_FULL_BLOCKS * full_block_bytes).saturating_sub(unconfirmed_bytes);
@@ -218,16 +245,32 @@ impl LeaderPool {
         payload
     }
 
-    /// Bans the origins of forged transactions if `executed` is one of our blocks.
+    /// Notes forgeries in `executed`, and bans their origins if it is one of our blocks.
     pub fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
         let header = executed.block.get_header();
+        self.confirmed_slot = header.slot;
         self.banned_until.retain(|_, until| *until > header.slot);
+        if self.rules_activation.0 != header.rules_version {
+            self.rules_activation = (header.rules_version, header.slot);
+        }
+        if executed.receipts.iter().any(|receipt| receipt.get_code() == Code::InvalidSignature) {
+            if !self.requires_verification() {
+                // These batches are unverified. Their origins forward them again for the next window.
+                self.origins.clear();
+                self.waiting.clear();
+                self.update_byte_count();
+            }
+            self.forgery_slot = Some(header.slot);
+        }
         let Some((payload, origins)) = self.packed_blocks.remove(&header.slot) else { return };
         for (origin, receipt) in origins.into_iter().zip(executed.receipts.iter()) {
-            let is_forged =
-                matches!(receipt.get_code(), Code::InvalidSignature | Code::FeeTooLow | Code::UnknownSigner);
-            if is_forged && payload == executed.block.get_payload() {
-                self.banned_until.insert(origin, Slot(header.slot.0 + BAN_SLOTS));
+            let is_forged = match receipt.get_code() {
+                Code::InvalidSignature | Code::UnknownSigner => true,
+                Code::FeeTooLow => header.slot.0 > self.rules_activation.1.0 + FEE_GRACE_SLOTS,
+                _ => false,
+            };
+            if is_forged && !self.is_banned(origin) && payload == executed.block.get_payload() {
+                self.ban_origin(origin);
             }
         }
     }
@@ -279,7 +322,7 @@ impl Packer<'_> {
         {
             return false;
         }
-        self.static_cost += transaction.compute_static_cost();
+        self.static_cost += transaction.compute_cost_bound();
         self.payload.push(entry);
         self.origins.push(origin);
         self.prediction.record_nonce(wallet, nonce);

@@ -48,6 +48,26 @@ impl Mempool {
         }
     }
 
+    /// Queues `frames` like [`Self::receive_frame`]. After a forgery, it first passes the framed transactions of
+    /// each to `verify_payloads`, which returns whether all their signatures are valid, and bans the other origins.
+    pub fn receive_verified_frames(
+        &mut self,
+        frames: impl Iterator<Item = (ValidatorId, Bytes)>,
+        verify_payloads: impl FnOnce(&[&[u8]]) -> Vec<bool>,
+    ) {
+        let frames: Vec<_> = frames.filter(|(origin, _)| !self.pool.is_banned(*origin)).collect();
+        if self.pool.requires_verification() {
+            let payloads: Vec<_> =
+                frames.iter().map(|(_, frame)| frame.get(size_of::<u64>()..).unwrap_or_default()).collect();
+            for ((origin, _), is_valid) in frames.iter().zip(verify_payloads(&payloads)) {
+                if !is_valid {
+                    self.pool.ban_origin(*origin);
+                }
+            }
+        }
+        frames.into_iter().for_each(|(origin, frame)| self.receive_frame(origin, frame));
+    }
+
     /// Forwards to the leaders of `view`, then prepares packing if this validator is one of them.
     pub fn change_view(&mut self, view: LeaderView, send_frame: impl FnMut(ValidatorId, Bytes)) {
         let windows: Vec<u64> = view.leaders.iter().map(|(window, _)| *window).collect();

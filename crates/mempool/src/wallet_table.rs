@@ -2,11 +2,13 @@
 
 use std::hash::BuildHasher;
 
+use bytemuck::Zeroable;
 use foldhash::quality::RandomState;
+use mesa_memory::MappedVec;
 use mesa_types::state::Wallet;
 use mesa_types::{PublicKey, WalletId};
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Zeroable)]
 struct Row {
     nonce: u64,
     /// Secretly seeded hashes of the key and the trade key. A collision only wastes one block entry.
@@ -16,7 +18,7 @@ struct Row {
 /// Each wallet's nonce and keys in the confirmed state.
 #[derive(Default)]
 pub struct WalletTable {
-    rows: Vec<Row>,
+    rows: MappedVec<Row>,
     hasher: RandomState,
 }
 
@@ -29,7 +31,7 @@ impl WalletTable {
     pub fn set_wallet(&mut self, wallet: WalletId, record: &Wallet) {
         let trade_key = if record.trade_key == PublicKey::ZERO { &record.key } else { &record.trade_key };
         let key_fingerprints = [&record.key, trade_key].map(|key| self.compute_fingerprint(key));
-        self.rows.resize(self.rows.len().max(wallet.to_index() + 1), Row::default());
+        self.rows.grow_zeroed(self.rows.len().max(wallet.to_index() + 1));
         self.rows[wallet.to_index()] = Row { nonce: record.nonce, key_fingerprints };
     }
 

@@ -5,13 +5,18 @@ use mesa_crypto::{SignatureCheck, verify_signatures};
 use mesa_mempool::{Outbox, OutboxError, PendingTransaction, SenderState};
 use mesa_rpc::{Admission, Refusal, Unavailable};
 use mesa_storage::{ChainStore, ReadLevel, StateView};
-use mesa_types::{AssetId, ChainId, Envelope, SigningDomain, Slot, Transaction};
+use mesa_types::block::Entries;
+use mesa_types::{
+    AssetId, ChainId, Envelope, SigningDomain, Slot, Transaction, TransactionBody, TransactionId,
+};
 use parking_lot::{Mutex, MutexGuard};
+use rayon::prelude::*;
 
 /// About one leader window, after which a full mempool has room again.
 pub(crate) const OVERLOADED: Unavailable = Unavailable::Overloaded { retry_after_ms: 100 };
 /// The number of insertions after which the outbox is released, so that a large batch does not delay forwarding.
 const INSERTIONS_PER_LOCK: usize = 128;
+const SIGNATURES_PER_TASK: usize = 1_024;
 
 /// Validates `transactions` and inserts the valid ones into `outbox`. Returns one result per transaction.
 pub(crate) fn admit_transactions(
@@ -20,8 +25,10 @@ pub(crate) fn admit_transactions(
     outbox: &Mutex<Outbox>,
     transactions: &[Bytes],
 ) -> Vec<Result<Admission, Refusal>> {
+    let rules_version = outbox.lock().get_rules_version();
     let mut verdicts =
-        validate_transactions(chain_id, store, transactions.iter().map(AsRef::as_ref)).into_iter();
+        validate_transactions(chain_id, store, rules_version, transactions.iter().map(AsRef::as_ref))
+            .into_iter();
     let mut results = Vec::with_capacity(transactions.len());
     while verdicts.len() > 0 {
         // Nonces are read under the outbox lock, so a block confirmed meanwhile cannot leave a stale entry.
@@ -37,16 +44,20 @@ pub(crate) fn admit_transactions(
 fn insert_transaction(
     outbox: &mut Outbox,
     state: &StateView<'_>,
-    transaction: PendingTransaction,
+    (transaction, is_unpaid_exit): (PendingTransaction, bool),
 ) -> Result<Admission, Refusal> {
     let admission = Admission { id: transaction.id, envelope: transaction.envelope };
-    let Envelope { wallet, nonce, fee_account, .. } = transaction.envelope;
+    let Envelope { wallet, nonce, fee, fee_account, .. } = transaction.envelope;
     let next_nonce = state.get_wallet(wallet).ok_or(Refusal::UnknownSigner { wallet })?.nonce;
     let fee_account = state.get_account(fee_account);
     let fee_account = fee_account.filter(|account| account.wallet == wallet && account.asset == AssetId::FEE);
-    let Some(fee_funds) = fee_account.map(|account| account.get_available()) else {
-        return Err(Refusal::FeeUnaffordable { fee: admission.envelope.fee, available: 0 });
+    let Some(mut fee_funds) = fee_account.map(|account| account.get_available()) else {
+        return Err(Refusal::FeeUnaffordable { fee, available: 0 });
     };
+    // Funds for exactly one fee admit one such exit at a time.
+    if is_unpaid_exit && nonce == next_nonce {
+        fee_funds = fee_funds.max(fee);
+    }
     outbox.insert(transaction, SenderState { nonce: next_nonce, fee_funds }).map_err(
         |error| match error {
             OutboxError::NonceConsumed { expected, .. } => {
@@ -63,25 +74,71 @@ fn insert_transaction(
     Ok(admission)
 }
 
-/// Returns one verdict per entry. The outbox checks nonces that are not yet consumed, and fees.
+/// Whether `body` cancels or withdraws something that its sender has, and cannot pay its fee.
+fn is_unpaid_exit(body: &TransactionBody, state: &StateView<'_>, rules_version: u8) -> bool {
+    let wallet = body.envelope.wallet;
+    let Some(id) = body.get_exit_market(rules_version, state.get_global().min_fee) else { return false };
+    if state
+        .get_account(body.envelope.fee_account)
+        .is_none_or(|account| account.get_available() >= body.envelope.fee)
+    {
+        return false;
+    }
+    let Some((market, seat)) = state.get_market(id).zip(state.get_seat(id, wallet)) else { return false };
+    let has_order = |client_order_id| {
+        state.list_orders(id, wallet).iter().any(|order| order.client_order_id == client_order_id)
+    };
+    let get_own_asset =
+        |account| Some(state.get_account(account).filter(|account| account.wallet == wallet)?.asset);
+    body.is_admissible_unpaid_exit(&market, &seat, has_order, get_own_asset)
+}
+
+/// Appends the signatures of `transaction` to `checks`, and returns its id.
+fn append_checks(
+    chain_id: &ChainId,
+    transaction: &Transaction<'_>,
+    checks: &mut Vec<SignatureCheck>,
+) -> TransactionId {
+    let id = transaction.compute_id(chain_id);
+    checks.extend(transaction.authorizations.iter().map(|authorization| SignatureCheck {
+        public_key: authorization.public_key,
+        signature: authorization.signature,
+        domain: SigningDomain::Transaction,
+        digest: id.0,
+    }));
+    id
+}
+
+/// Returns for each of `payloads` whether its well-formed transactions have only valid signatures.
+pub(crate) fn verify_payloads(chain_id: &ChainId, payloads: &[&[u8]]) -> Vec<bool> {
+    let mut checks = Vec::new();
+    let mut append_payload = |payload| {
+        let first_check = checks.len();
+        for transaction in Entries::new(payload).filter_map(|entry| Transaction::decode(entry).ok()) {
+            append_checks(chain_id, &transaction, &mut checks);
+        }
+        first_check..checks.len()
+    };
+    let check_ranges: Vec<_> = payloads.iter().map(|payload| append_payload(payload)).collect();
+    let verdicts: Vec<bool> =
+        checks.par_chunks(SIGNATURES_PER_TASK).flat_map_iter(verify_signatures).collect();
+    check_ranges.into_iter().map(|range| !verdicts[range].contains(&false)).collect()
+}
+
+/// Returns each valid entry, and whether it is an exit without funds for its fee. The outbox checks nonces that are not yet consumed, and fees.
 fn validate_transactions<'a>(
     chain_id: &ChainId,
     store: &ChainStore,
+    rules_version: u8,
     entries: impl Iterator<Item = &'a [u8]>,
-) -> Vec<Result<PendingTransaction, Refusal>> {
+) -> Vec<Result<(PendingTransaction, bool), Refusal>> {
     let mut checks = Vec::new();
     let decoded: Vec<_> = entries
         .map(|entry| {
             let transaction = Transaction::decode(entry)
                 .map_err(|error| Refusal::Malformed { reason: error.to_string() })?;
-            let id = transaction.compute_id(chain_id);
             let first_check = checks.len();
-            checks.extend(transaction.authorizations.iter().map(|authorization| SignatureCheck {
-                public_key: authorization.public_key,
-                signature: authorization.signature,
-                domain: SigningDomain::Transaction,
-                digest: id.0,
-            }));
+            let id = append_checks(chain_id, &transaction, &mut checks);
             Ok((entry, transaction, id, first_check..checks.len()))
         })
         .collect();
@@ -94,19 +151,21 @@ fn validate_transactions<'a>(
             if verdicts[check_range].contains(&false) {
                 return Err(Refusal::InvalidSignature);
             }
-            check_against_state(&transaction, &state)?;
+            check_against_state(&transaction, &state, rules_version)?;
+            let is_unpaid_exit = is_unpaid_exit(&transaction.body, &state, rules_version);
             // A copy, because a slice would keep the whole request in memory.
-            Ok(PendingTransaction {
-                id,
-                envelope: transaction.body.envelope,
-                bytes: Bytes::copy_from_slice(entry),
-            })
+            let (envelope, bytes) = (transaction.body.envelope, Bytes::copy_from_slice(entry));
+            Ok((PendingTransaction { id, envelope, bytes }, is_unpaid_exit))
         })
         .collect()
 }
 
 /// A consumed nonce is reported first, so a retry finds its receipt even after its expiry or a key rotation.
-fn check_against_state(transaction: &Transaction<'_>, state: &StateView<'_>) -> Result<(), Refusal> {
+fn check_against_state(
+    transaction: &Transaction<'_>,
+    state: &StateView<'_>,
+    rules_version: u8,
+) -> Result<(), Refusal> {
     let envelope = transaction.body.envelope;
     let (min_fee, current_slot) = (state.get_global().min_fee, Slot(state.get_position().slot.0 + 1));
     for (signer_index, (wallet, authorization)) in
@@ -129,8 +188,9 @@ fn check_against_state(transaction: &Transaction<'_>, state: &StateView<'_>) -> 
     if envelope.expiry_slot < current_slot {
         return Err(Refusal::Expired { expiry_slot: envelope.expiry_slot, current_slot });
     }
-    if envelope.fee < min_fee {
-        return Err(Refusal::FeeTooLow { fee: envelope.fee, min_fee });
+    let required_fee = transaction.body.compute_required_fee(rules_version, min_fee);
+    if envelope.fee < required_fee {
+        return Err(Refusal::FeeTooLow { fee: envelope.fee, min_fee: required_fee });
     }
     Ok(())
 }

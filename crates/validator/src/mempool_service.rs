@@ -13,6 +13,7 @@ use mesa_types::{Block, ChainId, ExecutedBlock, ValidatorId, WalletId};
 use parking_lot::Mutex;
 
 use crate::Tuning;
+use crate::admission::verify_payloads;
 use crate::forwarded_frames::ForwardedFrames;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
@@ -159,9 +160,8 @@ impl MempoolService {
     }
 
     fn collect_forwarded(&mut self) {
-        for (origin, frame) in self.handle.forwarded_frames.take_frames() {
-            self.mempool.receive_frame(origin, frame);
-        }
+        let frames = self.handle.forwarded_frames.take_frames();
+        self.mempool.receive_verified_frames(frames, |payloads| verify_payloads(&self.chain_id, payloads));
     }
 
     fn build_block(&mut self, template: &BlockTemplate) -> anyhow::Result<()> {

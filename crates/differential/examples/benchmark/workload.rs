@@ -47,7 +47,8 @@ impl WorkloadArguments {
         let operations =
             Workload { name, rate: 400_000, duration_us: u64::MAX, seed: 1 }.generate_operations(layout);
         let bodies = operations.unwrap().filter_map(|operation| {
-            let (instruction, cosigners) = operation.build_instruction(&layout).unwrap();
+            let (instruction, cosigners) =
+                operation.build_instruction(&layout, mesa_types::Slot::GENESIS).unwrap();
             let own_market = Resource::Market(MarketId(operation.wallet.0 % layout.market_count));
             let mut is_own_market = false;
             instruction.visit_required_resources(|resource, _| is_own_market |= resource == own_market);

@@ -8,6 +8,7 @@ use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::state::Wallet;
 use mesa_types::{Block, Code, Envelope, ExecutedBlock, Slot, Transaction, TransactionId, WalletId};
 
@@ -110,6 +111,7 @@ pub struct Outbox {
     capacity: usize,
     base_quota_bytes: usize,
     confirmed_slot: Slot,
+    rules_version: u8,
     /// The bytes of our transactions in each of the latest confirmed blocks, newest first.
     confirmed_byte_counts: [usize; 2 * Slot::PER_WINDOW as usize],
 }
@@ -126,6 +128,7 @@ impl Outbox {
             capacity,
             base_quota_bytes,
             confirmed_slot: Slot::GENESIS,
+            rules_version: LATEST_RULES_VERSION,
             confirmed_byte_counts: Default::default(),
         }
     }
@@ -133,6 +136,11 @@ impl Outbox {
     /// Returns the occupancy in transfer-sized transactions.
     pub fn get_occupancy(&self) -> usize {
         self.totals.unit_count
+    }
+
+    /// Returns the rules version of the last confirmed block, or the latest version before there is one.
+    pub fn get_rules_version(&self) -> u8 {
+        self.rules_version
     }
 
     /// Adds `transaction`; adding it again has no effect. `sender` is from the confirmed state.
@@ -181,10 +189,11 @@ impl Outbox {
         Some(PendingStatus { missing_nonce: (missing_nonce < nonce).then_some(missing_nonce) })
     }
 
-    /// Drops the transactions whose nonce `executed` consumed, those whose key it no longer accepts, and the
+    /// Drops the transactions whose nonce `executed` consumed, those whose key or fee it no longer accepts, and the
     /// backlog of wallets that failed to pay a fee in it.
     pub fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
         self.confirmed_slot = executed.block.get_header().slot;
+        self.rules_version = executed.block.get_header().rules_version;
         self.confirmed_byte_counts.rotate_right(1);
         self.confirmed_byte_counts[0] = 0;
         if !self.wallets.is_empty() {
@@ -194,7 +203,7 @@ impl Outbox {
         }
         for (entry, receipt) in executed.block.iter_entries().zip(executed.receipts.iter()) {
             match receipt.get_code() {
-                Code::UnauthorizedKey => self.remove_entry(entry),
+                Code::UnauthorizedKey | Code::FeeTooLow => self.remove_entry(entry),
                 Code::InsufficientFeeFunds => self.record_unpaid_fee(entry),
                 _ => {}
             }

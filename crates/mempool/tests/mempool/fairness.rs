@@ -1,9 +1,10 @@
 //! What one wallet or origin can take from the others.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_mempool::{LeaderPool, Outbox, OutboxError, PackingLimits, SenderState};
+use mesa_mempool::{LeaderPool, Mempool, Outbox, OutboxError, PackingLimits, SenderState};
 use mesa_types::*;
 
 use crate::support::*;
@@ -132,4 +133,23 @@ fn every_origin_goes_first_in_some_window_of_one_leader() {
     first_wallets.sort_unstable();
     first_wallets.dedup();
     assert_eq!(first_wallets, [[(0, 0)], [(1, 0)], [(2, 0)], [(3, 0)]]);
+}
+
+#[test]
+fn forgery_in_any_block_makes_the_leader_verify_and_ban() {
+    let outbox = Arc::new(Outbox::new(CAPACITY, BASE_QUOTA_BYTES).into());
+    let mut mempool = Mempool::new(ValidatorId(3), outbox, build_wallets());
+    let build_frames = || {
+        let build_frame =
+            |wallet| [&1u64.to_le_bytes(), build_payload(&[(wallet, 0)]).as_ref()].concat().into();
+        [(ValidatorId(0), build_frame(0)), (ORIGIN, build_frame(1))].into_iter()
+    };
+    mempool.receive_verified_frames(build_frames(), |_| panic!("no forgery has appeared"));
+    let block = build_block(3, build_payload(&[(8, 0)]));
+    mempool.handle_confirmed(&build_executed(block, Code::InvalidSignature, &[]));
+    mempool.receive_verified_frames(build_frames(), |_| vec![true, false]);
+    mempool.receive_verified_frames(build_frames(), |payloads| {
+        assert_eq!(payloads.iter().map(|payload| list_keys(payload)).collect::<Vec<_>>(), [[(0, 0)]]);
+        vec![true]
+    });
 }
