@@ -29,6 +29,8 @@ pub enum StorageError {
     Conflict { height: u64, expected: BlockId, actual: BlockId },
     #[error("history is unavailable for heights {first_height} to {last_height} on this validator")]
     HistoryUnavailable { first_height: u64, last_height: u64 },
+    #[error("derived data contradicts its source: {reason}")]
+    Inconsistent { reason: String },
     #[error("the store is closed")]
     Closed,
 }

@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 
 use crossbeam_channel::{Sender, bounded};
 use mesa_types::{BlockId, Confirmation, ExecutedBlock};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
 use crate::background::StopSignal;
 use crate::chain::{Chain, ChainEntry};
@@ -37,7 +37,6 @@ pub struct ChainStore {
     queues: Mutex<Option<Queues>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
     backfill_lock: Mutex<()>,
-    changes: ChangeIndexes,
 }
 
 impl ChainStore {
@@ -74,13 +73,14 @@ impl ChainStore {
             log,
             hooks,
             stop: StopSignal::default(),
-            base: RwLock::new(BaseState::new(header.height, tables)),
+            base: BaseState::new(header.height, tables),
+            pins: Default::default(),
+            changes,
             chain: Mutex::new(Arc::new(Chain {
                 anchor,
                 entries: Vec::new(),
                 finalized_height: header.height,
             })),
-            state_height: header.height.into(),
             history_height: header.height.into(),
             is_snapshot_running: false.into(),
         };
@@ -89,7 +89,6 @@ impl ChainStore {
             queues: Mutex::new(Some(Queues { state, history: history.clone() })),
             threads: Mutex::default(),
             backfill_lock: Mutex::default(),
-            changes,
         };
         let schedule = SnapshotSchedule::new(&config, header.slot, sidecar);
         let write_rate = config.snapshot_bytes_per_second;
@@ -142,8 +141,9 @@ impl ChainStore {
             return Err(StorageError::OutOfOrder { height, expected: tip.block_id, actual: parent_id });
         }
         drop(chain);
-        self.changes.wallets.add_delta(height, &block.delta.wallets);
-        self.changes.accounts.add_delta(height, &block.delta.accounts);
+        self.shared.changes.wallets.add_delta(height, &block.delta.wallets);
+        self.shared.changes.accounts.add_delta(height, &block.delta.accounts);
+        self.shared.base.add_books(&block.delta);
         Arc::make_mut(&mut self.shared.chain.lock()).entries.push(Arc::new(ChainEntry::new(block)));
         Ok(())
     }
@@ -224,8 +224,7 @@ impl ChainStore {
 
     /// Returns the state after the highest block at `level`.
     pub fn read_state(&self, level: ReadLevel) -> StateView<'_> {
-        let base = self.shared.base.read();
-        StateView::new(base, self.shared.load_chain(), &self.changes, level)
+        StateView::new(&self.shared, level)
     }
 
     /// Returns a block that is still in memory: one that is not finalized, or one of the last 32 that are.

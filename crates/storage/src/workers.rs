@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use crossbeam_channel::{Receiver, Sender};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
 use crate::background::{PacedWriter, StopSignal, run_at_idle_priority};
 use crate::chain::{Chain, ChainEntry};
@@ -15,6 +15,8 @@ use crate::history::block_file::BlockParts;
 use crate::snapshot::capture::SnapshotCapture;
 use crate::snapshot::schedule::SnapshotSchedule;
 use crate::state::BaseState;
+use crate::state::change_index::ChangeIndexes;
+use crate::state::pins::HeightPins;
 use crate::{DataDirectory, LogReader, SnapshotHeader, StorageEvent, StoreHooks};
 
 /// The number of finalized blocks that stay in memory for subscribers.
@@ -42,11 +44,11 @@ pub(crate) struct Shared {
     pub log: LogReader,
     pub hooks: StoreHooks,
     pub stop: StopSignal,
-    pub base: RwLock<BaseState>,
+    pub base: BaseState,
     pub chain: Mutex<Arc<Chain>>,
     pub history: History,
-    /// The height of the base state.
-    pub state_height: AtomicU64,
+    pub pins: HeightPins,
+    pub changes: ChangeIndexes,
     /// The last height that the history thread has stored.
     pub history_height: AtomicU64,
     pub is_snapshot_running: AtomicBool,
@@ -85,7 +87,7 @@ impl Shared {
 
     /// Frees the old blocks that both the base state and the history have.
     fn release_blocks(&self) {
-        let processed_height = self.state_height.load(Ordering::Acquire).min(self.get_history_height());
+        let processed_height = self.base.get_height().min(self.get_history_height());
         let mut chain = self.chain.lock();
         let height = processed_height.min(chain.finalized_height.saturating_sub(RECENT_FINALIZED_BLOCKS));
         let removed =
@@ -102,8 +104,8 @@ impl Shared {
     ) {
         self.consume_queue(queue, |entry| {
             let summary = entry.get_summary();
-            self.base.write().apply_delta(&entry.executed.delta);
-            self.state_height.store(summary.header.height, Ordering::Release);
+            self.pins.wait_until_unpinned_below(summary.header.height);
+            self.base.apply_delta(&entry.executed.delta);
             schedule.add_block(summary, entry.executed.block.get_entry_count());
             if let Some(finality) = entry.finality.get()
                 && schedule.offer_candidate(summary.header.slot)
@@ -117,7 +119,7 @@ impl Shared {
                     &summary.result,
                 );
                 let sidecar = schedule.start_snapshot(finality.clone());
-                let capture = SnapshotCapture::start(&mut self.base.write(), header, sidecar);
+                let capture = SnapshotCapture::start(&self.base, header, sidecar);
                 captures.send(capture).map_err(|_| StorageError::Closed)?;
             }
             Ok(())
@@ -178,7 +180,7 @@ impl Shared {
         history_queue: &Sender<Task>,
         bytes_per_second: u64,
     ) -> Result<StorageEvent> {
-        // The copy keeps normal priority, because a preempted holder of the state's lock would delay reads.
+        // The copy keeps normal priority, because a preempted holder of a table's lock would delay the state thread.
         let mut writer = PacedWriter::new(file, bytes_per_second, &self.stop)?;
         capture.write(&self.base, &mut writer)?;
         writer.finish()?;

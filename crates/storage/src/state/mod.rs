@@ -1,87 +1,103 @@
 //! The read-only copy of the state, which follows the finalized chain.
 
 pub(crate) mod change_index;
+mod index_reads;
+mod indexed_table;
+mod indexes;
+pub(crate) mod pins;
+mod shared_vector;
 pub(crate) mod table;
 pub(crate) mod view;
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use mesa_types::state::{Account, Asset, Global, Hold, Market, Order, Seat, StateTables, Wallet};
-use mesa_types::{AccountId, StateDelta, WalletId};
-use rustc_hash::FxHashMap;
+use mesa_types::state::{Account, Asset, Global, Market, Order, Seat, StateTables, Wallet};
+use mesa_types::{MarketId, StateDelta};
+use parking_lot::RwLock;
 
+use self::indexed_table::IndexedTable;
+use self::indexes::{HoldIndex, OrderIndex, SeatIndex};
+use self::shared_vector::SharedVector;
 use self::table::Table;
 
-#[derive(Default)]
-pub(crate) struct MarketState {
-    pub market: Market,
-    pub seats: Table<Seat>,
-    pub orders: Table<Order>,
-    seat_indexes: FxHashMap<WalletId, u32>,
+/// The tables of one market.
+pub(crate) struct Book {
+    pub seats: IndexedTable<SeatIndex>,
+    pub orders: IndexedTable<OrderIndex>,
 }
 
-/// The state after the block at `height`, which is at most the finalized height.
+impl Book {
+    fn new(height: u64, seats: Vec<Seat>, orders: Vec<Order>) -> Arc<Self> {
+        Arc::new(Self { seats: IndexedTable::new(height, seats), orders: IndexedTable::new(height, orders) })
+    }
+}
+
+/// The state after a finalized block. One thread advances it in place while views read it. That is consistent because
+/// it never passes an open view, and a view takes each record that changed since it was opened from a block's delta.
 pub(crate) struct BaseState {
-    pub height: u64,
+    height: AtomicU64,
     pub global: Global,
     pub wallets: Table<Wallet>,
     pub accounts: Table<Account>,
     pub assets: Table<Asset>,
-    pub holds: Table<Hold>,
-    pub markets: Vec<MarketState>,
-    /// The table index of each live hold, under both of its accounts.
-    hold_indexes: BTreeSet<(AccountId, u32)>,
-}
-
-fn list_hold_keys(index: u32, hold: &Hold) -> impl Iterator<Item = (AccountId, u32)> + use<> {
-    (hold.amount != 0).then_some([(hold.from, index), (hold.to, index)]).into_iter().flatten()
+    pub holds: IndexedTable<HoldIndex>,
+    pub markets: SharedVector<Market>,
+    /// By market id. A market that is only confirmed has empty tables.
+    books: RwLock<Vec<Arc<Book>>>,
 }
 
 impl BaseState {
     pub fn new(height: u64, tables: StateTables) -> Self {
-        let markets = tables.markets.into_iter().map(|tables| MarketState {
-            market: tables.market,
-            seat_indexes: tables.seats.iter().map(|seat| seat.wallet).zip(0..).collect(),
-            seats: Table::new(tables.seats),
-            orders: Table::new(tables.orders),
-        });
+        let markets = SharedVector::new(tables.markets.iter().map(|tables| tables.market).collect());
+        let books = tables.markets.into_iter().map(|tables| Book::new(height, tables.seats, tables.orders));
         Self {
-            height,
+            height: height.into(),
             global: tables.global,
-            hold_indexes: (0..)
-                .zip(&tables.holds)
-                .flat_map(|(index, hold)| list_hold_keys(index, hold))
-                .collect(),
             wallets: Table::new(tables.wallets),
             accounts: Table::new(tables.accounts),
             assets: Table::new(tables.assets),
-            holds: Table::new(tables.holds),
-            markets: markets.collect(),
+            holds: IndexedTable::new(height, tables.holds),
+            markets,
+            books: RwLock::new(books.collect()),
+        }
+    }
+
+    /// Returns the height of the last block that is completely applied.
+    pub fn get_height(&self) -> u64 {
+        self.height.load(Ordering::Acquire)
+    }
+
+    pub fn get_book(&self, market: MarketId) -> Option<Arc<Book>> {
+        self.books.read().get(market.to_index()).cloned()
+    }
+
+    pub fn list_books(&self, market_count: usize) -> Vec<Arc<Book>> {
+        self.books.read()[..market_count].to_vec()
+    }
+
+    /// Adds empty tables for the markets that `delta` creates, before any view can see its block.
+    pub fn add_books(&self, delta: &StateDelta) {
+        let market_count = delta.markets.last().map_or(0, |last| last.id.to_index() + 1);
+        if market_count > self.books.read().len() {
+            let build_book = || Book::new(self.get_height(), Vec::new(), Vec::new());
+            self.books.write().resize_with(market_count, build_book);
         }
     }
 
     /// Advances the state by one block.
-    pub fn apply_delta(&mut self, delta: &StateDelta) {
-        self.height += 1;
-        for (index, hold) in &delta.holds.0 {
-            for key in list_hold_keys(*index, self.holds.records.get(*index as usize).unwrap_or(hold)) {
-                self.hold_indexes.remove(&key);
-            }
-            self.hold_indexes.extend(list_hold_keys(*index, hold));
-        }
+    pub fn apply_delta(&self, delta: &StateDelta) {
+        let height = self.get_height() + 1;
         self.wallets.apply_delta(&delta.wallets);
         self.accounts.apply_delta(&delta.accounts);
         self.assets.apply_delta(&delta.assets);
-        self.holds.apply_delta(&delta.holds);
+        self.holds.apply_delta(height, &delta.holds);
         for changes in &delta.markets {
-            self.markets.resize_with(self.markets.len().max(changes.id.to_index() + 1), MarketState::default);
-            let state = &mut self.markets[changes.id.to_index()];
-            let new_seats =
-                changes.seats.0.iter().filter(|(index, _)| *index as usize >= state.seats.records.len());
-            state.seat_indexes.extend(new_seats.map(|(index, seat)| (seat.wallet, *index)));
-            state.market = changes.market;
-            state.seats.apply_delta(&changes.seats);
-            state.orders.apply_delta(&changes.orders);
+            let book = self.get_book(changes.id).expect("a confirmed market has tables");
+            self.markets.set_record(changes.id.to_index(), &changes.market);
+            book.seats.apply_delta(height, &changes.seats);
+            book.orders.apply_delta(height, &changes.orders);
         }
+        self.height.store(height, Ordering::Release);
     }
 }

@@ -4,6 +4,8 @@ use bytemuck::Pod;
 use mesa_types::state::TableDelta;
 use parking_lot::Mutex;
 
+use super::shared_vector::SharedVector;
+
 /// The number of records that one call to [`Table::copy_next_chunk`] returns.
 const CHUNK_RECORDS: usize = 4096;
 
@@ -16,36 +18,40 @@ struct Capture<R> {
     saved_bitmap: Vec<u64>,
 }
 
-#[derive(Default)]
 pub(crate) struct Table<R> {
-    pub records: Vec<R>,
+    pub records: SharedVector<R>,
+    /// Only the thread that applies deltas and the thread that copies take this lock.
     capture: Mutex<Option<Capture<R>>>,
 }
 
 impl<R: Pod> Table<R> {
     pub fn new(records: Vec<R>) -> Self {
-        Self { records, capture: Mutex::new(None) }
+        Self { records: SharedVector::new(records), capture: Mutex::new(None) }
     }
 
-    pub fn apply_delta(&mut self, delta: &TableDelta<R>) {
-        if let Some(capture) = self.capture.get_mut() {
+    pub fn apply_delta(&self, delta: &TableDelta<R>) {
+        if let Some(capture) = &mut *self.capture.lock() {
             let uncopied = capture.next_chunk * CHUNK_RECORDS..capture.length;
             for index in delta.0.iter().map(|entry| entry.0 as usize).filter(|index| uncopied.contains(index))
             {
                 let (word, bit) = (&mut capture.saved_bitmap[index / 64], 1 << (index % 64));
                 if *word & bit == 0 {
                     *word |= bit;
-                    capture.originals[index / CHUNK_RECORDS].push((index as u32, self.records[index]));
+                    let original = self.records.get_record(index).map(|record| (index as u32, record));
+                    capture.originals[index / CHUNK_RECORDS].extend(original);
                 }
             }
         }
-        delta.apply_to(&mut self.records);
+        for (index, record) in &delta.0 {
+            self.records.set_record(*index as usize, record);
+        }
     }
 
-    /// Fixes the content that `copy_next_chunk` returns, and returns its record count.
-    pub fn start_capture(&mut self) -> u32 {
-        let length = self.records.len();
-        *self.capture.get_mut() = Some(Capture {
+    /// Fixes the content that `copy_next_chunk` returns, and returns its record count. The thread that applies deltas
+    /// calls it.
+    pub fn start_capture(&self) -> u32 {
+        let length = self.records.get_length();
+        *self.capture.lock() = Some(Capture {
             length,
             next_chunk: 0,
             originals: vec![Vec::new(); length.div_ceil(CHUNK_RECORDS)],
@@ -60,7 +66,10 @@ impl<R: Pod> Table<R> {
         guard.take_if(|capture| capture.next_chunk == capture.originals.len());
         let capture = guard.as_mut()?;
         let start = capture.next_chunk * CHUNK_RECORDS;
-        let mut chunk = self.records[start..capture.length.min(start + CHUNK_RECORDS)].to_vec();
+        // A record that is being overwritten has a saved original, which replaces what is read here.
+        let mut chunk: Vec<_> = (start..capture.length.min(start + CHUNK_RECORDS))
+            .map(|index| self.records.get_record(index).expect("a table never shrinks"))
+            .collect();
         for (index, record) in std::mem::take(&mut capture.originals[capture.next_chunk]) {
             chunk[index as usize - start] = record;
         }
@@ -76,16 +85,20 @@ mod tests {
     #[test]
     fn capture_ignores_later_updates_and_appends() {
         let original: Vec<u64> = (0..3 * CHUNK_RECORDS as u64 + 5).collect();
-        let mut table = Table::new(original.clone());
+        let table = Table::new(original.clone());
         assert_eq!(table.start_capture() as usize, original.len());
         let mut copied = Vec::new();
         for value in 1_000_000.. {
-            let indexes = (0..table.records.len() as u32).step_by(7).chain([table.records.len() as u32]);
+            let length = table.records.get_length() as u32;
+            let indexes = (0..length).step_by(7).chain([length]);
             table.apply_delta(&TableDelta(indexes.map(|index| (index, value)).collect()));
             let Some(chunk) = table.copy_next_chunk() else { break };
             copied.extend(chunk);
         }
         assert_eq!(copied, original);
-        assert_eq!((table.records[7], table.records.len()), (1_000_004, original.len() + 5));
+        assert_eq!(
+            (table.records.get_record(7), table.records.get_length()),
+            (Some(1_000_004), original.len() + 5)
+        );
     }
 }

@@ -1,36 +1,37 @@
 //! Consistent reads of the state after one block: the base state under the deltas of the blocks above it.
 
-use std::collections::BTreeMap;
-
 use std::sync::Arc;
 
 use bytemuck::Pod;
-use mesa_types::state::{Account, Asset, Global, Hold, Market, MarketDelta, Order, Seat, TableDelta, Wallet};
-use mesa_types::{AccountId, AssetId, MarketId, Side, StateDelta, WalletId};
-use parking_lot::RwLockReadGuard;
+use mesa_types::state::{Account, Asset, Global, Hold, Market, MarketDelta, Order, TableDelta, Wallet};
+use mesa_types::{AccountId, AssetId, MarketId, StateDelta, WalletId};
 
-use super::BaseState;
-use super::change_index::ChangeIndexes;
+use super::pins::HeightPin;
+use super::shared_vector::SharedVector;
 use crate::chain::Chain;
-use crate::{ChainPosition, OrderBook, PriceLevel, ReadLevel};
+use crate::workers::Shared;
+use crate::{ChainPosition, ReadLevel};
 
-/// The state after one block. It holds a read lock, so drop it promptly and never hold two on one thread.
+/// The state after one block. It blocks no other view. Drop it promptly, because the thread that applies finalized
+/// blocks cannot pass it.
 pub struct StateView<'a> {
-    base: RwLockReadGuard<'a, BaseState>,
+    pub(super) shared: &'a Shared,
+    pub(super) level: ReadLevel,
+    /// A height that the base state has reached. `chain` has every block above it.
+    pub(super) base_height: u64,
     chain: Arc<Chain>,
-    changes: &'a ChangeIndexes,
     position: ChainPosition,
+    _pin: HeightPin<'a>,
 }
 
 impl<'a> StateView<'a> {
-    /// `chain` must have been loaded after `base` was locked, so that it has every block above the base.
-    pub(crate) fn new(
-        base: RwLockReadGuard<'a, BaseState>,
-        chain: Arc<Chain>,
-        changes: &'a ChangeIndexes,
-        level: ReadLevel,
-    ) -> Self {
-        Self { position: chain.get_position(level), base, chain, changes }
+    pub(crate) fn new(shared: &'a Shared, level: ReadLevel) -> Self {
+        let (pin, (chain, position)) = shared.pins.pin_height(|| {
+            let chain = shared.load_chain();
+            let position = chain.get_position(level);
+            (position.height, (chain, position))
+        });
+        Self { shared, level, base_height: shared.base.get_height(), chain, position, _pin: pin }
     }
 
     /// Returns the block that the view reflects.
@@ -40,23 +41,23 @@ impl<'a> StateView<'a> {
 
     /// Returns the global record.
     pub fn get_global(&self) -> Global {
-        self.base.global
+        self.shared.base.global
     }
 
     /// Returns the length of the wallet table.
     pub fn get_wallet_count(&self) -> usize {
-        count_records(&self.base.wallets.records, self.iter_deltas().map(|delta| &delta.wallets))
+        count_records(&self.shared.base.wallets.records, self.iter_deltas().map(|delta| &delta.wallets))
     }
 
     /// Returns the length of the account table.
     pub fn get_account_count(&self) -> usize {
-        count_records(&self.base.accounts.records, self.iter_deltas().map(|delta| &delta.accounts))
+        count_records(&self.shared.base.accounts.records, self.iter_deltas().map(|delta| &delta.accounts))
     }
 
     /// Returns a wallet.
     pub fn get_wallet(&self, id: WalletId) -> Option<Wallet> {
-        let deltas = self.iter_deltas_from(self.changes.wallets.get_last_change_bound(id.0));
-        get_record(&self.base.wallets.records, deltas.map(|delta| &delta.wallets), id.0)
+        let deltas = self.iter_deltas_from(self.shared.changes.wallets.get_last_change_bound(id.0));
+        get_record(&self.shared.base.wallets.records, deltas.map(|delta| &delta.wallets), id.0)
     }
 
     /// Returns the next nonce of each of `wallets`.
@@ -66,8 +67,8 @@ impl<'a> StateView<'a> {
 
     /// Returns an account.
     pub fn get_account(&self, id: AccountId) -> Option<Account> {
-        let deltas = self.iter_deltas_from(self.changes.accounts.get_last_change_bound(id.0));
-        get_record(&self.base.accounts.records, deltas.map(|delta| &delta.accounts), id.0)
+        let deltas = self.iter_deltas_from(self.shared.changes.accounts.get_last_change_bound(id.0));
+        get_record(&self.shared.base.accounts.records, deltas.map(|delta| &delta.accounts), id.0)
     }
 
     /// Returns the accounts of `wallet`, oldest first.
@@ -82,7 +83,7 @@ impl<'a> StateView<'a> {
 
     /// Returns an asset.
     pub fn get_asset(&self, id: AssetId) -> Option<Asset> {
-        get_record(&self.base.assets.records, self.iter_deltas().map(|delta| &delta.assets), id.0)
+        get_record(&self.shared.base.assets.records, self.iter_deltas().map(|delta| &delta.assets), id.0)
     }
 
     /// Returns the assets by id.
@@ -92,8 +93,9 @@ impl<'a> StateView<'a> {
 
     /// Returns a market.
     pub fn get_market(&self, id: MarketId) -> Option<Market> {
-        let changed = self.iter_market_deltas(id).next().map(|delta| delta.market);
-        changed.or_else(|| Some(self.base.markets.get(id.to_index())?.market))
+        let changed =
+            self.iter_deltas().find_map(|delta| find_market_delta(delta, id)).map(|delta| delta.market);
+        changed.or_else(|| self.shared.base.markets.get_record(id.to_index()))
     }
 
     /// Returns the markets by id.
@@ -101,128 +103,52 @@ impl<'a> StateView<'a> {
         (0..).map_while(|id| self.get_market(MarketId(id))).collect()
     }
 
-    /// Returns the seat of `wallet` in `market`.
-    pub fn get_seat(&self, market: MarketId, wallet: WalletId) -> Option<Seat> {
-        let mut deltas = self.iter_market_deltas(market).map(|delta| &delta.seats);
-        let state = self.base.markets.get(market.to_index());
-        match state.and_then(|state| Some((state, *state.seat_indexes.get(&wallet)?))) {
-            Some((state, index)) => get_record(&state.seats.records, deltas, index),
-            None => deltas
-                .find_map(|delta| delta.0.iter().map(|entry| entry.1).find(|seat| seat.wallet == wallet)),
-        }
+    /// Returns the length of the hold table.
+    pub fn get_hold_count(&self) -> usize {
+        count_records(&self.shared.base.holds.table.records, self.iter_deltas().map(|delta| &delta.holds))
     }
 
-    /// Returns at most `limit` of the live holds from or to `account`.
-    pub fn list_holds(&self, account: AccountId, limit: usize) -> Vec<Hold> {
-        let changes = merge_deltas(self.iter_deltas().map(|delta| &delta.holds));
-        let unchanged = self.base.hold_indexes.range((account, 0)..=(account, u32::MAX));
-        let unchanged = unchanged.filter(|(_, index)| changes.get(*index).is_none());
-        let changed = changes.0.iter().map(|entry| entry.1);
-        unchanged
-            .map(|(_, index)| self.base.holds.records[*index as usize])
-            .chain(changed.filter(|hold| hold.amount != 0 && (hold.from == account || hold.to == account)))
-            .take(limit)
-            .collect()
+    /// Returns the record at `index` of the hold table, which may be vacant.
+    pub fn get_hold(&self, index: u32) -> Option<Hold> {
+        get_record(&self.shared.base.holds.table.records, self.iter_deltas().map(|delta| &delta.holds), index)
     }
 
-    /// Returns the best `depth` price levels of each side. It scans the market's orders.
-    pub fn get_order_book(&self, market: MarketId, depth: usize) -> Option<OrderBook> {
-        self.get_market(market)?;
-        let (mut bids, mut asks) = (BestLevels::new(depth), BestLevels::new(depth));
-        self.visit_orders(market, |order| match order.get_side() {
-            Side::Buy => bids.add_order(!order.price, order),
-            Side::Sell => asks.add_order(order.price, order),
-        });
-        Some(OrderBook {
-            bids: bids.levels.into_values().collect(),
-            asks: asks.levels.into_values().collect(),
-        })
+    /// Returns the record at `index` of the order table of `market`, which may be vacant.
+    pub fn get_order(&self, market: MarketId, index: u32) -> Option<Order> {
+        let deltas = self.iter_deltas().filter_map(|delta| Some(&find_market_delta(delta, market)?.orders));
+        get_record(&self.shared.base.get_book(market)?.orders.table.records, deltas, index)
     }
 
-    /// Returns the resting orders of `wallet` in `market`, oldest first.
-    pub fn list_orders(&self, market: MarketId, wallet: WalletId) -> Vec<Order> {
-        let mut orders = Vec::new();
-        if self.get_seat(market, wallet).is_some_and(|seat| seat.order_count > 0) {
-            self.visit_orders(market, |order| orders.extend((order.wallet == wallet).then_some(*order)));
-        }
-        orders.sort_unstable_by_key(|order| order.sequence);
-        orders
-    }
-
-    fn visit_orders(&self, market: MarketId, visit: impl FnMut(&Order)) {
-        let base = self.base.markets.get(market.to_index()).map_or(&[][..], |state| &state.orders.records);
-        let deltas = || self.iter_market_deltas(market).map(|delta| &delta.orders);
-        let mut is_visited = vec![false; count_records(base, deltas())];
-        let changed = deltas().flat_map(|delta| &delta.0).map(|(index, order)| (*index as usize, order));
-        changed
-            .chain(base.iter().enumerate())
-            .filter(|(index, order)| !std::mem::replace(&mut is_visited[*index], true) && order.quantity != 0)
-            .map(|(_, order)| order)
-            .for_each(visit);
-    }
-
-    /// Iterates over the deltas above the base state, newest first.
-    fn iter_deltas(&self) -> impl Iterator<Item = &StateDelta> {
+    /// Iterates over the deltas above `base_height`, newest first.
+    pub(super) fn iter_deltas(&self) -> impl Iterator<Item = &StateDelta> {
         self.iter_deltas_from(self.position.height)
     }
 
     /// Like [`Self::iter_deltas`], without the blocks above `height`.
     fn iter_deltas_from(&self, height: u64) -> impl Iterator<Item = &StateDelta> {
         let entries =
-            self.chain.get_entries(self.base.height, height.clamp(self.base.height, self.position.height));
+            self.chain.get_entries(self.base_height, height.clamp(self.base_height, self.position.height));
         entries.iter().rev().map(|entry| &*entry.executed.delta)
-    }
-
-    fn iter_market_deltas(&self, id: MarketId) -> impl Iterator<Item = &MarketDelta> {
-        self.iter_deltas().filter_map(move |delta| {
-            delta.markets.get(delta.markets.binary_search_by_key(&id, |market| market.id).ok()?)
-        })
     }
 }
 
-fn get_record<'a, R: Pod>(
-    base: &'a [R],
+pub(super) fn find_market_delta(delta: &StateDelta, id: MarketId) -> Option<&MarketDelta> {
+    delta.markets.get(delta.markets.binary_search_by_key(&id, |market| market.id).ok()?)
+}
+
+/// Returns the record at `index` of `base` under `deltas`, which are ordered newest first.
+pub(super) fn get_record<'a, R: Pod>(
+    base: &SharedVector<R>,
     mut deltas: impl Iterator<Item = &'a TableDelta<R>>,
     index: u32,
 ) -> Option<R> {
-    deltas.find_map(|delta| delta.get(index)).or_else(|| base.get(index as usize)).copied()
+    deltas.find_map(|delta| delta.get(index)).copied().or_else(|| base.get_record(index as usize))
 }
 
-fn count_records<'a, R: Pod>(base: &[R], deltas: impl Iterator<Item = &'a TableDelta<R>>) -> usize {
-    deltas.filter_map(|delta| delta.0.last()).map(|entry| entry.0 as usize + 1).fold(base.len(), usize::max)
-}
-
-/// Combines `deltas`, which are ordered newest first.
-fn merge_deltas<'a, R: Pod>(deltas: impl Iterator<Item = &'a TableDelta<R>>) -> TableDelta<R> {
-    let mut records: Vec<_> = deltas.flat_map(|delta| delta.0.iter().copied()).collect();
-    records.sort_by_key(|entry| entry.0);
-    records.dedup_by_key(|entry| entry.0);
-    TableDelta(records)
-}
-
-/// The `depth` levels with the lowest rank among the orders added so far.
-struct BestLevels {
-    levels: BTreeMap<u64, PriceLevel>,
-    depth: usize,
-    max_rank: u64,
-}
-
-impl BestLevels {
-    fn new(depth: usize) -> Self {
-        Self { levels: BTreeMap::new(), depth, max_rank: u64::MAX }
-    }
-
-    fn add_order(&mut self, rank: u64, order: &Order) {
-        if rank > self.max_rank {
-            return;
-        }
-        let level =
-            self.levels.entry(rank).or_insert(PriceLevel { price: order.price, quantity: 0, order_count: 0 });
-        level.quantity = level.quantity.saturating_add(order.quantity);
-        level.order_count += 1;
-        if self.levels.len() > self.depth {
-            self.levels.pop_last();
-            self.max_rank = self.levels.last_key_value().map_or(0, |(rank, _)| *rank);
-        }
-    }
+fn count_records<'a, R: Pod>(
+    base: &SharedVector<R>,
+    deltas: impl Iterator<Item = &'a TableDelta<R>>,
+) -> usize {
+    let lengths = deltas.filter_map(|delta| delta.0.last()).map(|entry| entry.0 as usize + 1);
+    lengths.fold(base.get_length(), usize::max)
 }

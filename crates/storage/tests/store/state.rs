@@ -44,27 +44,72 @@ pub fn assert_view_matches(view: &StateView<'_>, model: &ChainModel) {
     assert_eq!(view.list_assets(), state.assets);
     assert_eq!(view.list_markets(), state.markets.iter().map(|tables| tables.market).collect::<Vec<_>>());
     for account in (0..4).map(AccountId) {
-        let mut holds = view.list_holds(account, usize::MAX);
-        holds.sort_by_key(|hold| hold.hold_id);
-        let is_listed = |hold: &Hold| hold.amount > 0 && (hold.from == account || hold.to == account);
-        assert_eq!(holds, state.holds.iter().copied().filter(is_listed).collect::<Vec<_>>());
+        let mut expected = state.holds.clone();
+        expected.retain(|hold| hold.amount > 0 && (hold.from == account || hold.to == account));
+        expected.sort_by_key(|hold| (hold.hold_id, hold.from));
+        assert_pages_match(&expected, |last, limit| {
+            view.list_holds(account, last.map(|hold| (hold.hold_id, hold.from)), limit)
+        });
     }
-    assert_eq!(view.get_order_book(MarketId(state.markets.len() as u32), 1), None);
+    assert_eq!(view.get_order_book(MarketId(state.markets.len() as u32), 1), Ok(None));
     for (id, tables) in (0..).map(MarketId).zip(&state.markets) {
         for depth in [0, 2, 100] {
             let [bids, asks] =
                 [Side::Buy, Side::Sell].map(|side| compute_levels(&tables.orders, side, depth));
-            assert_eq!(view.get_order_book(id, depth), Some(OrderBook { bids, asks }));
+            assert_eq!(view.get_order_book(id, depth), Ok(Some(OrderBook { bids, asks })));
         }
         for wallet in (0..=tables.seats.len() as u32).map(WalletId) {
             let seat = tables.seats.get(wallet.to_index()).copied();
-            assert_eq!(view.get_seat(id, wallet), seat);
+            assert_eq!(view.get_seat(id, wallet), Ok(seat));
             let mut orders = tables.orders.clone();
-            orders.retain(|order| order.quantity > 0 && order.wallet == wallet && seat.is_some());
+            orders.retain(|order| order.quantity > 0 && order.wallet == wallet);
             orders.sort_by_key(|order| order.sequence);
-            assert_eq!(view.list_orders(id, wallet), orders);
+            assert_pages_match(&orders, |last, limit| {
+                view.list_orders(id, wallet, Some(last.map_or(0, |order| order.sequence)), limit)
+            });
+            // The model's seats are random, so some contradict the orders.
+            match view.list_orders(id, wallet, None, usize::MAX) {
+                result if orders.len() == seat.map_or(0, |seat| seat.order_count as usize) => {
+                    assert_eq!(result, Ok(orders))
+                }
+                result => assert!(matches!(result, Err(StorageError::Inconsistent { .. })), "{result:?}"),
+            }
         }
     }
+}
+
+/// Calls `read_page` with the last item of the preceding page and a limit, up to the empty page.
+fn assert_pages_match<T: PartialEq + std::fmt::Debug>(
+    expected: &[T],
+    read_page: impl Fn(Option<&T>, usize) -> Result<Vec<T>>,
+) {
+    const LIMIT: usize = 3;
+    let mut last = None;
+    for page in expected.chunks(LIMIT).chain([&[][..]]) {
+        assert_eq!(read_page(last, LIMIT).unwrap(), page);
+        last = page.last();
+    }
+}
+
+#[test]
+fn an_open_view_stays_consistent_and_blocks_neither_the_writer_nor_newer_views() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(200, 2));
+    let mut node = Node::start(path.path(), &model, build_config());
+    node.advance_to(&model, 20);
+    let store = node.store.clone();
+    let levels = [ReadLevel::Confirmed, ReadLevel::Finalized];
+    let old_views = levels.map(|level| store.read_state(level));
+    node.advance_to(&model, 100);
+    for (level, old_view) in levels.into_iter().zip(old_views) {
+        assert!(store.read_state(level).get_position().height >= 95);
+        assert_view_matches(&store.read_state(level), &model);
+        assert!(old_view.get_position().height <= 20);
+        assert_view_matches(&old_view, &model);
+    }
+    // These blocks leave memory before an index is read again.
+    node.advance_to(&model, 200);
+    store.flush().unwrap();
+    levels.into_iter().for_each(|level| assert_view_matches(&store.read_state(level), &model));
 }
 
 #[test]

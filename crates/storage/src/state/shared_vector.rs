@@ -1,0 +1,103 @@
+//! A vector of records that one thread writes and extends while others read, without a lock and without copying.
+
+use std::marker::PhantomData;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+
+use bytemuck::Pod;
+
+const FIRST_SEGMENT_RECORDS: usize = 1 << 10;
+/// Together the segments hold more than 2^32 records.
+const SEGMENT_COUNT: usize = 23;
+
+/// The initial records stay in the allocation that they were loaded into. Appended records go to segments of doubling
+/// size, whose pages take memory only once they are written.
+///
+/// A record is not read or written atomically, so a reader must avoid the records that the writer is changing.
+pub(crate) struct SharedVector<R> {
+    initial_words: Vec<AtomicU64>,
+    segments: [OnceLock<Vec<AtomicU64>>; SEGMENT_COUNT],
+    length: AtomicUsize,
+    record_type: PhantomData<R>,
+}
+
+impl<R: Pod> SharedVector<R> {
+    const RECORD_WORDS: usize = size_of::<R>() / 8;
+
+    /// Takes over the allocation of `records`.
+    pub fn new(records: Vec<R>) -> Self {
+        const { assert!(align_of::<R>() == 8) };
+        Self {
+            length: records.len().into(),
+            initial_words: bytemuck::cast_vec::<R, u64>(records).into_iter().map(AtomicU64::new).collect(),
+            segments: [const { OnceLock::new() }; _],
+            record_type: PhantomData,
+        }
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.length.load(Ordering::Acquire)
+    }
+
+    #[inline]
+    fn get_words(&self, index: usize) -> &[AtomicU64] {
+        let (words, offset) = match index.checked_sub(self.initial_words.len() / Self::RECORD_WORDS) {
+            None => (&self.initial_words[..], index),
+            Some(appended_index) => {
+                let position = appended_index + FIRST_SEGMENT_RECORDS;
+                let record_count = 1 << position.ilog2();
+                let segment = &self.segments[(position / FIRST_SEGMENT_RECORDS).ilog2() as usize];
+                let allocate = || bytemuck::zeroed_vec(record_count * Self::RECORD_WORDS);
+                (&segment.get_or_init(allocate)[..], position - record_count)
+            }
+        };
+        &words[offset * Self::RECORD_WORDS..][..Self::RECORD_WORDS]
+    }
+
+    #[inline]
+    pub fn get_record(&self, index: usize) -> Option<R> {
+        (index < self.get_length()).then(|| {
+            let mut record = R::zeroed();
+            let targets: &mut [u64] = bytemuck::cast_slice_mut(std::slice::from_mut(&mut record));
+            for (target, word) in targets.iter_mut().zip(self.get_words(index)) {
+                *target = word.load(Ordering::Relaxed);
+            }
+            record
+        })
+    }
+
+    /// Writes the record at `index`. Records that this adds before it are zero.
+    #[inline]
+    pub fn set_record(&self, index: usize, record: &R) {
+        let sources: &[u64] = bytemuck::cast_slice(std::slice::from_ref(record));
+        for (source, word) in sources.iter().zip(self.get_words(index)) {
+            word.store(*source, Ordering::Relaxed);
+        }
+        if index >= self.get_length() {
+            self.length.store(index + 1, Ordering::Release);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loading_and_growth_move_no_record() {
+        let records: Vec<[u64; 3]> = (0..1000).map(|value| [value; 3]).collect();
+        let loaded_address = records.as_ptr().addr();
+        let vector = SharedVector::new(records);
+        let get_address = |index| vector.get_words(index).as_ptr().addr();
+        let mut addresses: Vec<_> = (0..1000).map(get_address).collect();
+        assert_eq!(addresses[0], loaded_address);
+        for index in 1000..100_000 {
+            assert_eq!(vector.get_record(index), None);
+            vector.set_record(index, &[index as u64; 3]);
+            addresses.push(get_address(index));
+        }
+        for (index, address) in addresses.into_iter().enumerate() {
+            assert_eq!((vector.get_record(index), get_address(index)), (Some([index as u64; 3]), address));
+        }
+    }
+}
