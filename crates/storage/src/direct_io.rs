@@ -35,10 +35,16 @@ impl AlignedBuffer {
     }
 }
 
-/// Switches `file` to direct I/O. If the file system refuses, the aligned calls go through the page cache.
-fn enable_direct_io(file: &NamedFile) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fcntl_setfl(&file.file, rustix::fs::OFlags::DIRECT);
+/// Switches `file` to direct I/O and returns whether that succeeded. If not, the aligned calls go through the page
+/// cache, which [`crate::FileSystemInfo`] reports.
+#[cfg(target_os = "linux")]
+pub(crate) fn enable_direct_io(file: &NamedFile) -> bool {
+    rustix::fs::fcntl_setfl(&file.file, rustix::fs::OFlags::DIRECT).is_ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn enable_direct_io(_file: &NamedFile) -> bool {
+    false
 }
 
 /// Reads a file through one reusable buffer.

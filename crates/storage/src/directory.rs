@@ -9,7 +9,7 @@ use mesa_types::ChainId;
 use crate::background::remove_file_gradually;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, Metadata, NamedFile, TEMPORARY_SUFFIX};
-use crate::{SnapshotHeader, SnapshotSidecar};
+use crate::{FileSystemInfo, SnapshotHeader, SnapshotSidecar};
 
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
 
@@ -18,6 +18,7 @@ const RETAINED_SNAPSHOT_COUNT: usize = 2;
 pub struct DataDirectory {
     path: PathBuf,
     chain_id: ChainId,
+    file_system: FileSystemInfo,
     _lock: Arc<NamedFile>,
 }
 
@@ -42,7 +43,9 @@ impl DataDirectory {
             Err(TryLockError::WouldBlock) => return Err(StorageError::Locked { path: path.to_owned() }),
             Err(TryLockError::Error(error)) => return Err(error).add_context("lock", &lock.path),
         }
-        let directory = Self { path: path.to_owned(), chain_id, _lock: Arc::new(lock) };
+        let file_system = FileSystemInfo::probe(&lock.path)?;
+        file_system.log_warnings(path);
+        let directory = Self { path: path.to_owned(), chain_id, file_system, _lock: Arc::new(lock) };
         let snapshot_path = directory.get_snapshots_path();
         for path in [&directory.get_log_path(), &directory.get_history_path(), &snapshot_path] {
             files::create_directory(path)?;
@@ -146,6 +149,25 @@ impl DataDirectory {
     pub fn quarantine_snapshot(&self, height: u64) -> Result<()> {
         files::rename_durably(&self.get_snapshot_path(height), &self.get_snapshots_path().join("damaged"))?;
         self.remove_snapshot(height)
+    }
+
+    /// Deletes the history's indexes, which the next [`crate::ChainStore::open`] rebuilds from the stored blocks. No
+    /// store may be open. Blocks and receipts stay, because they may be the only copy.
+    pub fn discard_derived_data(&self) -> Result<()> {
+        let history_path = self.get_history_path();
+        for name in files::list_names(&history_path)?.iter().filter(|name| name.parse::<u64>().is_ok()) {
+            let volume_path = history_path.join(name);
+            for name in files::list_names(&volume_path)?.iter().filter(|name| name.ends_with(".run")) {
+                files::remove_file(&volume_path.join(name))?;
+            }
+            files::sync_directory(&volume_path)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the properties of the directory's file system.
+    pub fn get_file_system(&self) -> FileSystemInfo {
+        self.file_system
     }
 
     /// Returns a path for a snapshot that is being downloaded. Opening the directory removes that file.

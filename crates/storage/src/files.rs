@@ -71,7 +71,11 @@ impl NamedFile {
 /// Makes the directory entry of `path` durable.
 pub(crate) fn sync_parent(path: &Path) -> Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    File::open(parent).and_then(|directory| directory.sync_all()).add_context("fsync", parent)
+    sync_directory(parent)
+}
+
+pub(crate) fn sync_directory(path: &Path) -> Result<()> {
+    File::open(path).and_then(|directory| directory.sync_all()).add_context("fsync", path)
 }
 
 pub(crate) fn rename_durably(source: &Path, target: &Path) -> Result<()> {

@@ -117,6 +117,32 @@ pub struct PageRequest {
     pub limit: usize,
 }
 
+/// The completeness of the history, and counters since the store was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StorageHealth {
+    /// The stored blocks that are known to be damaged.
+    pub damaged_block_count: u64,
+    /// The finalized blocks that are not stored although the retention setting keeps them.
+    pub missing_block_count: u64,
+    /// The index runs that await a rebuild.
+    pub damaged_index_count: u64,
+    /// The blocks, index runs, manifests and snapshots that were found damaged.
+    pub detected_damage_count: u64,
+    /// The damaged blocks that were replaced.
+    pub repaired_block_count: u64,
+    /// The bytes that the scrub has verified.
+    pub scrubbed_byte_count: u64,
+    /// The passes that the scrub has completed.
+    pub scrub_pass_count: u64,
+}
+
+impl StorageHealth {
+    /// Whether no retained block or index is known to be missing or damaged.
+    pub fn is_complete(&self) -> bool {
+        self.damaged_block_count + self.missing_block_count + self.damaged_index_count == 0
+    }
+}
+
 /// One page of receipts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page {

@@ -18,8 +18,8 @@ use crate::state::BaseState;
 use crate::state::change_index::{ChangeIndex, ChangeIndexes};
 use crate::workers::{Shared, Task, wait_for_queue};
 use crate::{
-    ChainPosition, DataDirectory, LogReader, ReadLevel, Snapshot, SnapshotSidecar, StateView, StoreConfig,
-    StoreHooks, StoredBlock,
+    ChainPosition, DataDirectory, LogReader, ReadLevel, Snapshot, SnapshotSidecar, StateView, StorageHealth,
+    StoreConfig, StoreHooks, StoredBlock,
 };
 
 /// `finalize_block` blocks while a background thread is this many blocks behind.
@@ -106,6 +106,7 @@ impl ChainStore {
         store.spawn_thread("storage-prune", move |shared| {
             shared.run_maintenance_thread(maintenance_requests)
         })?;
+        store.shared.history.request_maintenance();
         Ok(Arc::new(store))
     }
 
@@ -235,6 +236,11 @@ impl ChainStore {
     /// Returns the ranges of finalized heights that the history lacks, pruned ones included, ascending.
     pub fn list_history_gaps(&self) -> Vec<Range<u64>> {
         self.shared.history.list_gaps(self.shared.get_history_height())
+    }
+
+    /// Returns what is known to be missing or damaged. It does not read the disk.
+    pub fn get_health(&self) -> StorageHealth {
+        self.shared.history.get_health(self.shared.get_history_height())
     }
 
     /// Returns the lowest height from which [`Self::read_proposal`] is expected to have every block.

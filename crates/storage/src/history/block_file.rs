@@ -14,6 +14,7 @@ use mesa_types::{
     Block, BlockId, BlockResult, ChainId, Confirmation, PayloadBuilder, ReceiptList, ReceiptView, Slot,
 };
 
+use super::chunk_cache::{ChunkCache, ChunkContent};
 use super::data_file::DataFile;
 use crate::checksum::{compute_checksum, extend_checksum};
 use crate::error::{Result, StorageError};
@@ -226,6 +227,23 @@ impl BlockFiles {
     pub fn read_row(&self, height: u64) -> Result<Row> {
         let mut bytes = [0; ROW_BYTES];
         self.rows.read_into(&mut bytes, (height - self.first_height) * ROW_BYTES as u64)?;
+        self.decode_row(height, &bytes)
+    }
+
+    /// Reads the rows of `heights` with one call. The outer error is never damage.
+    pub fn read_rows(&self, heights: Range<u64>) -> Result<Vec<Result<Row>>> {
+        let mut bytes = vec![0; (heights.end - heights.start) as usize * ROW_BYTES];
+        match self.rows.read_into(&mut bytes, (heights.start - self.first_height) * ROW_BYTES as u64) {
+            Ok(()) => Ok(heights
+                .zip(bytes.chunks(ROW_BYTES))
+                .map(|(height, row)| self.decode_row(height, row))
+                .collect()),
+            Err(error) if error.is_damage() => Ok(heights.map(|height| self.read_row(height)).collect()),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn decode_row(&self, height: u64, bytes: &[u8]) -> Result<Row> {
         let (body, checksum) = bytes.split_at(ROW_BYTES - 4);
         let row = borsh::from_slice(body)
             .ok()
@@ -291,24 +309,35 @@ impl BlockFiles {
         })
     }
 
+    fn read_chunk(&self, height: u64, row: &Row, chunk_index: usize) -> Result<ChunkContent> {
+        let mut chunk = Chunk::zeroed();
+        let chunk_offset = row.get_chunks_offset() + (chunk_index * size_of::<Chunk>()) as u64;
+        self.data.read_into(bytemuck::bytes_of_mut(&mut chunk), chunk_offset)?;
+        let read_receipts = |start, length| self.data.read_at(row.get_receipts_offset() + start, length);
+        let read_entries = |start, length| self.read_payload(row, start, length);
+        Ok(ChunkContent {
+            receipts: self.read_extent(height, chunk.receipts, row.receipts_bytes, read_receipts)?,
+            entries: self.read_extent(height, chunk.entries, row.payload_bytes, read_entries)?,
+        })
+    }
+
     /// Reads the receipts at `indexes`, which must be below the row's `receipt_count`, with their entries.
     /// Adjacent indexes in one chunk share its reads.
-    pub fn read_records(&self, height: u64, row: &Row, indexes: &[u32]) -> Result<Vec<TransactionRecord>> {
+    pub fn read_records(
+        &self,
+        height: u64,
+        row: &Row,
+        indexes: &[u32],
+        cache: &ChunkCache,
+    ) -> Result<Vec<TransactionRecord>> {
         let get_chunk_index = |index: &u32| *index as usize / CHUNK_RECEIPTS;
         let mut records = Vec::with_capacity(indexes.len());
         for indexes in indexes.chunk_by(|left, right| get_chunk_index(left) == get_chunk_index(right)) {
-            let mut chunk = Chunk::zeroed();
-            let chunk_offset =
-                row.get_chunks_offset() + (get_chunk_index(&indexes[0]) * size_of::<Chunk>()) as u64;
-            self.data.read_into(bytemuck::bytes_of_mut(&mut chunk), chunk_offset)?;
-            let receipt_bytes =
-                self.read_extent(height, chunk.receipts, row.receipts_bytes, |start, length| {
-                    self.data.read_at(row.get_receipts_offset() + start, length)
-                })?;
-            let entries = self.read_extent(height, chunk.entries, row.payload_bytes, |start, length| {
-                self.read_payload(row, start, length)
-            })?;
-            let mut remainder = receipt_bytes.as_slice();
+            let chunk_index = get_chunk_index(&indexes[0]);
+            let content =
+                cache.get_or_read((height, chunk_index), || self.read_chunk(height, row, chunk_index))?;
+            let entries: Vec<_> = Entries::new(&content.entries).collect();
+            let mut remainder = content.receipts.as_slice();
             let receipts: Vec<_> =
                 std::iter::from_fn(|| ReceiptView::decode_prefix(&mut remainder).ok()).collect();
             for &index in indexes {
@@ -322,9 +351,7 @@ impl BlockFiles {
                 records.push(TransactionRecord {
                     block: row.get_position(height),
                     index,
-                    entry: Bytes::copy_from_slice(
-                        Entries::new(&entries).nth(offset_in_chunk).unwrap_or_default(),
-                    ),
+                    entry: Bytes::copy_from_slice(entries.get(offset_in_chunk).copied().unwrap_or_default()),
                     receipt: receipt.as_bytes().to_vec(),
                 });
             }

@@ -11,6 +11,7 @@ use mesa_types::{
 
 use crate::TransactionRecord;
 use crate::checksum::compute_checksum;
+use crate::error::{Result, StorageError};
 
 /// The prefix of keys that match at most one receipt. No frequent key can collide with them.
 const UNIQUE_PREFIX: u32 = 0b10 << 30;
@@ -52,8 +53,30 @@ impl Query<'_> {
         prefix | (hash >> 34) as u32
     }
 
-    /// Whether `record`, which has this query's key, is a true match.
-    pub fn matches_record(&self, record: &TransactionRecord) -> bool {
+    /// Returns `record`, which the index lists under this query's key, unless the key's hash only collides. A record
+    /// without that key is an error.
+    pub fn check_candidate(&self, record: TransactionRecord) -> Result<Option<TransactionRecord>> {
+        if self.matches_record(&record) {
+            return Ok(Some(record));
+        }
+        let envelope = Envelope::peek(&record.entry);
+        let hashed_keys = [
+            Some(Query::Id(&record.get_receipt().get_id()).compute_key()),
+            envelope.map(|envelope| Query::Nonce(envelope.wallet, envelope.nonce).compute_key()),
+            compute_reference_key(&record.entry),
+        ];
+        match hashed_keys.contains(&Some(self.compute_key())) {
+            true => Ok(None),
+            false => Err(StorageError::Inconsistent {
+                reason: format!(
+                    "the history index lists {:?} under {self:?}, which is not one of its keys",
+                    record.get_location()
+                ),
+            }),
+        }
+    }
+
+    fn matches_record(&self, record: &TransactionRecord) -> bool {
         let receipt = record.get_receipt();
         match *self {
             Self::Id(id) => receipt.get_id() == *id,
@@ -153,6 +176,13 @@ pub(crate) struct IndexScan {
     pub end: u32,
     pub is_descending: bool,
     pub limit: usize,
+}
+
+impl IndexScan {
+    /// Selects every ordinal of `key`.
+    pub fn for_key(key: u32) -> Self {
+        Self { key, start: 0, end: u32::MAX, is_descending: false, limit: usize::MAX }
+    }
 }
 
 #[cfg(test)]

@@ -3,8 +3,10 @@
 //! Heights between two volumes are a gap, which a state sync leaves and a backfill closes.
 
 pub(crate) mod block_file;
+mod chunk_cache;
 mod data_file;
 pub(crate) mod keys;
+mod lookup;
 pub(crate) mod memory;
 pub(crate) mod query;
 mod run;
@@ -18,11 +20,12 @@ use crossbeam_channel::Sender;
 use parking_lot::RwLock;
 
 use self::block_file::{BlockParts, Row};
+use self::chunk_cache::ChunkCache;
 use self::keys::compute_index_entries;
 use self::volume::Volume;
 use crate::background::{StopSignal, remove_file_gradually};
 use crate::error::{IoContext, Result, StorageError};
-use crate::{DataDirectory, LogReader, StoreConfig, files};
+use crate::{DataDirectory, LogReader, StorageHealth, StoreConfig, files};
 
 /// A volume ends at this receipt count, which bounds both its ordinals and the size of a merge.
 const MAX_VOLUME_RECEIPTS: u32 = 1 << 28;
@@ -46,6 +49,7 @@ pub(crate) struct History {
     directory: DataDirectory,
     log: LogReader,
     config: StoreConfig,
+    chunk_cache: Arc<ChunkCache>,
     /// Ordered by height.
     volumes: RwLock<Vec<Arc<Volume>>>,
     /// Wakes the thread that calls [`Self::maintain_volumes`].
@@ -60,10 +64,10 @@ impl History {
         maintenance_sender: Sender<()>,
     ) -> Result<Self> {
         let history_path = directory.get_history_path();
-        let mut volumes = Vec::new();
+        let (mut volumes, chunk_cache) = (Vec::new(), Arc::default());
         for name in files::list_names(&history_path)?.iter().filter(|name| name.parse::<u64>().is_ok()) {
             let path = history_path.join(name);
-            match Volume::open(directory, &log, &path) {
+            match Volume::open(directory, &log, &chunk_cache, &path) {
                 Ok(volume) if !volume.get_heights().is_empty() => volumes.push(Arc::new(volume)),
                 Err(error) if !error.is_damage() => return Err(error),
                 Err(error @ StorageError::Corrupt { .. }) => {
@@ -78,7 +82,7 @@ impl History {
             }
         }
         let (directory, config) = (directory.clone(), config.clone());
-        Ok(Self { directory, log, config, volumes: RwLock::new(volumes), maintenance_sender })
+        Ok(Self { directory, log, config, chunk_cache, volumes: RwLock::new(volumes), maintenance_sender })
     }
 
     fn find_volume(&self, height: u64) -> Option<Arc<Volume>> {
@@ -97,6 +101,21 @@ impl History {
         gaps.push(start..last_height + 1);
         gaps.retain(|gap| !gap.is_empty());
         gaps
+    }
+
+    pub fn get_health(&self, last_height: u64) -> StorageHealth {
+        let (first_height, volumes) =
+            (self.get_first_retained_height(last_height), self.volumes.read().clone());
+        let gaps = self.list_gaps(last_height).into_iter();
+        StorageHealth {
+            damaged_block_count: volumes
+                .iter()
+                .map(|volume| volume.damaged_heights.lock().len() as u64)
+                .sum(),
+            missing_block_count: gaps.map(|gap| gap.end.saturating_sub(gap.start.max(first_height))).sum(),
+            damaged_index_count: volumes.iter().map(|volume| volume.count_damaged_runs()).sum(),
+            ..StorageHealth::default()
+        }
     }
 
     /// Calls `read` with the volume and the row of the finalized `height`.
@@ -134,7 +153,7 @@ impl History {
             let is_damaged = volume.damaged_heights.lock().contains(&height);
             return match is_damaged.then(|| volume.repair_block(parts)) {
                 // The preceding row is damaged too, and is now listed for repair.
-                Some(Err(error)) if error.is_damage() => Ok(()),
+                Some(Err(StorageError::HistoryUnavailable { .. })) => Ok(()),
                 result => result.unwrap_or(Ok(())).inspect(|()| {
                     if is_damaged && volume.damaged_heights.lock().is_empty() {
                         self.request_maintenance()
@@ -173,7 +192,7 @@ impl History {
             volume.write_checkpoint(false, stop)?;
             self.request_maintenance();
         }
-        let volume = Arc::new(Volume::create(&self.directory, &self.log, height)?);
+        let volume = Arc::new(Volume::create(&self.directory, &self.log, &self.chunk_cache, height)?);
         let mut volumes = self.volumes.write();
         let index = volumes.partition_point(|volume| volume.files.first_height < height);
         volumes.insert(index, volume.clone());
@@ -232,7 +251,7 @@ impl History {
         let mut has_worked = false;
         for volume in volumes {
             match volume.maintain_runs(self.config.index_memory_entries, stop) {
-                Err(error) if error.is_damage() => {
+                Err(error @ StorageError::HistoryUnavailable { .. }) => {
                     tracing::debug!(%error, "an index rebuild needs a block repair")
                 }
                 result => has_worked |= result?,

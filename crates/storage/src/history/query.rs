@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_types::{AccountId, Confirmation, TransactionId, WalletId};
+use mesa_types::{AccountId, Confirmation};
 
 use super::find_first_height;
 use super::keys::{IndexScan, Query};
@@ -22,7 +22,7 @@ const MAX_PROOF_RESULTS: u64 = 65_536;
 const TIME_MEDIAN_RADIUS: u64 = 32;
 
 /// Where the receipts of a range of heights are.
-enum Source<'a> {
+pub(super) enum Source<'a> {
     Recent(&'a ChainEntry),
     Stored(Arc<Volume>),
     Missing,
@@ -41,6 +41,25 @@ impl Source<'_> {
         }
     }
 
+    /// Reads the receipts at `ordinals`, which are sorted in either direction.
+    pub fn read_records(&self, ordinals: &[u32]) -> Vec<Result<TransactionRecord>> {
+        match self {
+            Self::Recent(entry) => {
+                let last_index = ordinals.iter().max().map_or(0, |index| *index as usize + 1);
+                let entries: Vec<_> = entry.executed.block.iter_entries().take(last_index).collect();
+                let read_record = |&index: &u32| {
+                    copy_record(entry, index, entries.get(index as usize).copied()).ok_or_else(|| {
+                        let reason = format!("block {} has no receipt {index}", entry.get_position().height);
+                        StorageError::Inconsistent { reason }
+                    })
+                };
+                ordinals.iter().map(read_record).collect()
+            }
+            Self::Stored(volume) => volume.read_records(ordinals),
+            Self::Missing => Vec::new(),
+        }
+    }
+
     /// Appends matches of `query` from `scan` to `records` until that has `scan.limit` of them.
     fn collect_records(
         &self,
@@ -56,15 +75,9 @@ impl Source<'_> {
                 Self::Stored(volume) => volume.find_ordinals(&scan)?,
                 Self::Missing => Vec::new(),
             };
-            let mut candidates = match self {
-                Self::Recent(entry) => {
-                    ordinals.iter().filter_map(|index| copy_record(entry, *index)).collect()
-                }
-                Self::Stored(volume) => volume.read_records(&ordinals)?,
-                Self::Missing => Vec::new(),
-            };
-            candidates.retain(|record| query.matches_record(record));
-            records.extend(candidates);
+            for record in self.read_records(&ordinals) {
+                records.extend(query.check_candidate(record?)?);
+            }
             if let Some(&last) = ordinals.last() {
                 if scan.is_descending { scan.end = last } else { scan.start = last + 1 }
             }
@@ -76,18 +89,18 @@ impl Source<'_> {
     }
 }
 
-fn copy_record(entry: &ChainEntry, index: u32) -> Option<TransactionRecord> {
+fn copy_record(entry: &ChainEntry, index: u32, transaction: Option<&[u8]>) -> Option<TransactionRecord> {
     let executed = &entry.executed;
     Some(TransactionRecord {
         block: entry.get_position(),
         index,
         receipt: executed.receipts.get(index as usize)?.as_bytes().to_vec(),
-        entry: Bytes::copy_from_slice(executed.block.iter_entries().nth(index as usize).unwrap_or_default()),
+        entry: Bytes::copy_from_slice(transaction.unwrap_or_default()),
     })
 }
 
 /// These methods may read the disk. They cover heights from 1 to the confirmed one. `Ok(None)` is a definite
-/// absence; if the answer depends on heights that this validator lacks, the error is
+/// absence; if the answer depends on heights that this validator lacks or has damaged, the error is
 /// [`StorageError::HistoryUnavailable`].
 impl ChainStore {
     /// Reads a block with its receipts.
@@ -111,9 +124,9 @@ impl ChainStore {
         let ReceiptLocation { height, index } = location;
         let record = self.read_height(
             height,
-            |entry| Ok(copy_record(entry, index)),
+            |entry| Ok(copy_record(entry, index, entry.executed.block.iter_entries().nth(index as usize))),
             |volume, row| match index < row.receipt_count {
-                true => Ok(volume.files.read_records(height, row, &[index])?.pop()),
+                true => Ok(volume.files.read_records(height, row, &[index], &volume.chunk_cache)?.pop()),
                 false => Ok(None),
             },
         );
@@ -144,14 +157,23 @@ impl ChainStore {
         Ok(None)
     }
 
-    /// Finds the applied or failed transaction with `id`.
-    pub fn find_transaction(&self, id: &TransactionId) -> Result<Option<TransactionRecord>> {
-        self.find_unique(Query::Id(id))
-    }
-
-    /// Finds the transaction that consumed `nonce` of `wallet`.
-    pub fn find_by_nonce(&self, wallet: WalletId, nonce: u64) -> Result<Option<TransactionRecord>> {
-        self.find_unique(Query::Nonce(wallet, nonce))
+    /// Reads the timestamps in the headers of `heights`, without genesis and the heights above the confirmed one.
+    pub fn read_timestamps(&self, heights: Range<u64>) -> Result<Vec<u64>> {
+        let (chain, mut timestamps) = (self.shared.load_chain(), Vec::new());
+        for (source_heights, source) in self.list_sources(&chain) {
+            let overlap = heights.start.max(source_heights.start)..heights.end.min(source_heights.end);
+            match source {
+                _ if overlap.is_empty() => {}
+                Source::Recent(entry) => timestamps.push(entry.get_position().timestamp_ms),
+                Source::Stored(volume) => {
+                    for (height, row) in overlap.clone().zip(volume.files.read_rows(overlap)?) {
+                        timestamps.push(volume.note_damage(height, row)?.timestamp_ms);
+                    }
+                }
+                Source::Missing => return Err(describe_gap(&source_heights)),
+            }
+        }
+        Ok(timestamps)
     }
 
     /// Lists the applied and failed transactions with the non-empty payment `reference`.
@@ -228,7 +250,7 @@ impl ChainStore {
     }
 
     /// Partitions the heights from 1 to the confirmed one, ascending.
-    fn list_sources<'a>(&self, chain: &'a Chain) -> Vec<(Range<u64>, Source<'a>)> {
+    pub(super) fn list_sources<'a>(&self, chain: &'a Chain) -> Vec<(Range<u64>, Source<'a>)> {
         let confirmed_height = chain.get_position(ReadLevel::Confirmed).height;
         let stored_height = self.shared.get_history_height().clamp(chain.anchor.height, confirmed_height);
         let (mut sources, mut start) = (Vec::new(), 1);
@@ -267,20 +289,6 @@ impl ChainStore {
             .inspect_err(|_| self.shared.history.request_maintenance())
     }
 
-    fn find_unique(&self, query: Query<'_>) -> Result<Option<TransactionRecord>> {
-        let chain = self.shared.load_chain();
-        let bounds = ReceiptLocation { height: 0, index: 0 }..ReceiptLocation { height: u64::MAX, index: 0 };
-        let (mut records, mut outcome) = (Vec::new(), Ok(None));
-        for source in self.list_sources(&chain).iter().rev() {
-            let result = self.search_source(source, query, &bounds, (true, 1), &mut records);
-            if !records.is_empty() {
-                return Ok(records.pop());
-            }
-            outcome = outcome.and(result.map(|()| None));
-        }
-        outcome
-    }
-
     fn read_page(&self, query: Query<'_>, request: &PageRequest) -> Result<Page> {
         let chain = self.shared.load_chain();
         let position = chain.get_position(request.level);
@@ -316,7 +324,7 @@ impl ChainStore {
                 (request.is_descending, limit.saturating_add(1)),
                 &mut records,
             ) {
-                Err(StorageError::HistoryUnavailable { .. }) if !records.is_empty() => is_cut_by_gap = true,
+                Err(_) if matches!(source.1, Source::Missing) && !records.is_empty() => is_cut_by_gap = true,
                 result => result?,
             }
             if is_cut_by_gap || records.len() > limit {
@@ -330,6 +338,6 @@ impl ChainStore {
     }
 }
 
-fn describe_gap(heights: &Range<u64>) -> StorageError {
+pub(super) fn describe_gap(heights: &Range<u64>) -> StorageError {
     StorageError::HistoryUnavailable { first_height: heights.start, last_height: heights.end - 1 }
 }

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::keys::{IndexScan, pack_entry};
+use super::query::describe_gap;
 use crate::background::{PacedWriter, StopSignal};
 use crate::checksum::compute_checksum;
 use crate::direct_io::DirectReader;
@@ -43,16 +44,40 @@ impl RunInfo {
 
 pub(super) struct Run {
     pub info: RunInfo,
-    /// Set when a read finds an invalid page.
     pub is_damaged: AtomicBool,
+    /// The page indexes of each level, from the leaves up.
+    levels: Vec<Range<u64>>,
     file: NamedFile,
 }
 
 impl Run {
-    /// Opens a run without reading it. An absent file becomes an empty one, which reads as damaged.
+    /// Opens a run without reading it. One that is absent or has the wrong length is damaged.
     pub fn open(directory: &Path, info: RunInfo) -> Result<Self> {
+        let (mut levels, mut start, mut entry_count) = (Vec::new(), 0, info.entry_count);
+        while entry_count > u64::from(!levels.is_empty()) {
+            entry_count = entry_count.div_ceil(PAGE_ENTRIES as u64);
+            levels.push(start..start + entry_count);
+            start += entry_count;
+        }
         let file = NamedFile::open_writable(&info.get_path(directory))?;
-        Ok(Self { info, is_damaged: AtomicBool::new(false), file })
+        let (actual, expected) = (file.get_length()?, start * size_of::<Page>() as u64);
+        let run = Self { info, is_damaged: AtomicBool::new(false), levels, file };
+        if actual != expected {
+            let reason = format!("the file has {actual} bytes, expected {expected}");
+            run.note_damage(StorageError::from_corruption(&run.file.path, reason));
+        }
+        Ok(run)
+    }
+
+    /// Marks the run for a rebuild if `error` is damage, which readers then see as unavailable history.
+    fn note_damage(&self, error: StorageError) -> StorageError {
+        if !error.is_damage() {
+            return error;
+        }
+        if !self.is_damaged.swap(true, Ordering::Relaxed) {
+            tracing::warn!(heights = ?self.info.heights, %error, "a history index is damaged and will be rebuilt");
+        }
+        describe_gap(&self.info.heights)
     }
 
     /// Writes and publishes a run of the ascending entries that `get_next_entry` returns.
@@ -102,23 +127,8 @@ impl Run {
         })
     }
 
-    pub fn find_ordinals(&self, scan: &IndexScan) -> Result<Vec<u32>> {
-        let bounds = pack_entry(scan.key, scan.start)..pack_entry(scan.key, scan.end);
-        let mut cursor = Cursor::new(self);
-        let (mut position, step) = match scan.is_descending {
-            true => (cursor.count_entries_below(bounds.end)?.wrapping_sub(1), -1),
-            false => (cursor.count_entries_below(bounds.start)?, 1),
-        };
-        let mut ordinals = Vec::new();
-        while ordinals.len() < scan.limit {
-            let entry = cursor.get_entry(position)?;
-            if !bounds.contains(&entry) {
-                break;
-            }
-            ordinals.push(entry as u32);
-            position = position.wrapping_add_signed(step);
-        }
-        Ok(ordinals)
+    pub fn open_cursor(&self) -> Cursor<'_> {
+        Cursor { run: self, pages: Vec::new(), sequential_reader: None }
     }
 }
 
@@ -152,49 +162,49 @@ impl PageWriter<'_> {
     }
 }
 
-/// Reads a run through a cache of one page.
-struct Cursor<'a> {
+/// Reads a run through a cache of one page per level, so lookups of ascending keys read each page once.
+pub(super) struct Cursor<'a> {
     run: &'a Run,
-    page: Page,
-    page_index: Option<u64>,
-    /// A merge reads around the page cache, and a lookup through it.
+    /// Each page with its index, from the leaves up.
+    pages: Vec<(Option<u64>, Page)>,
+    /// A merge or a scrub reads around the page cache, and a lookup through it.
     sequential_reader: Option<DirectReader>,
 }
 
 impl<'a> Cursor<'a> {
-    fn new(run: &'a Run) -> Self {
-        Self { run, page: [0; _], page_index: None, sequential_reader: None }
+    pub fn open_sequential(run: &'a Run) -> Result<Self> {
+        let reader = DirectReader::open(&run.file.path).map_err(|error| run.note_damage(error))?;
+        Ok(Self { sequential_reader: Some(reader), ..run.open_cursor() })
     }
 
-    fn open_sequential(run: &'a Run) -> Result<Self> {
-        Ok(Self { sequential_reader: Some(DirectReader::open(&run.file.path)?), ..Self::new(run) })
+    #[inline]
+    pub fn get_page(&mut self, level: usize, page_index: u64) -> Result<&Page> {
+        if self.pages.get(level).is_none_or(|cached| cached.0 != Some(page_index)) {
+            self.load_page(level, page_index).map_err(|error| self.run.note_damage(error))?;
+        }
+        Ok(&self.pages[level].1)
     }
 
     #[inline(never)]
-    fn load_page(&mut self, page_index: u64) -> Result<()> {
-        let file = &self.run.file;
-        self.page_index = None;
-        let (page, offset) = (bytemuck::bytes_of_mut(&mut self.page), page_index * size_of::<Page>() as u64);
-        let result = match &mut self.sequential_reader {
-            Some(reader) => reader
-                .read_ahead(offset, page.len(), MERGE_READ_BYTES)
-                .map(|bytes| page.copy_from_slice(bytes)),
-            None => file.read_into(page, offset),
-        };
-        let result = result.and_then(|()| {
-            match self.page[PAGE_ENTRIES] == compute_page_checksum(&self.page, page_index) {
-                true => Ok(()),
-                false => Err(StorageError::from_corruption(
-                    &file.path,
-                    format!("page {page_index} has an invalid checksum"),
-                )),
+    fn load_page(&mut self, level: usize, page_index: u64) -> Result<()> {
+        self.pages.resize(self.pages.len().max(level + 1), (None, [0; _]));
+        let (file, (cached_index, page)) = (&self.run.file, &mut self.pages[level]);
+        *cached_index = None;
+        let (bytes, offset) = (bytemuck::bytes_of_mut(page), page_index * size_of::<Page>() as u64);
+        match &mut self.sequential_reader {
+            Some(reader) => {
+                bytes.copy_from_slice(reader.read_ahead(offset, bytes.len(), MERGE_READ_BYTES)?)
             }
-        });
-        match &result {
-            Ok(()) => self.page_index = Some(page_index),
-            Err(error) => _ = self.run.is_damaged.fetch_or(error.is_damage(), Ordering::Relaxed),
+            None => file.read_into(bytes, offset)?,
         }
-        result
+        if page[PAGE_ENTRIES] != compute_page_checksum(page, page_index) {
+            return Err(StorageError::from_corruption(
+                &file.path,
+                format!("page {page_index} has an invalid checksum"),
+            ));
+        }
+        *cached_index = Some(page_index);
+        Ok(())
     }
 
     /// Returns the entry at `position`, or `PADDING` beyond the last.
@@ -203,30 +213,40 @@ impl<'a> Cursor<'a> {
         if position >= self.run.info.entry_count {
             return Ok(PADDING);
         }
-        let page_index = position / PAGE_ENTRIES as u64;
-        if self.page_index != Some(page_index) {
-            self.load_page(page_index)?;
-        }
-        Ok(self.page[(position % PAGE_ENTRIES as u64) as usize])
+        Ok(self.get_page(0, position / PAGE_ENTRIES as u64)?[(position % PAGE_ENTRIES as u64) as usize])
     }
 
     fn count_entries_below(&mut self, bound: u64) -> Result<u64> {
-        let mut level_starts = Vec::new();
-        let (mut next_start, mut entry_count) = (0, self.run.info.entry_count);
-        while entry_count > u64::from(!level_starts.is_empty()) {
-            level_starts.push(next_start);
-            entry_count = entry_count.div_ceil(PAGE_ENTRIES as u64);
-            next_start += entry_count;
-        }
         // The count at one level is one more than the index of the page to read at the level below.
         let mut count = 0u64;
-        for level_start in level_starts.into_iter().rev() {
+        for (level, pages) in self.run.levels.iter().enumerate().rev() {
             let page_offset = count.saturating_sub(1);
-            self.load_page(level_start + page_offset)?;
-            let page_count = self.page[..PAGE_ENTRIES].partition_point(|entry| *entry < bound);
-            count = page_offset * PAGE_ENTRIES as u64 + page_count as u64;
+            let page = self.get_page(level, pages.start + page_offset)?;
+            count = page_offset * PAGE_ENTRIES as u64
+                + page[..PAGE_ENTRIES].partition_point(|entry| *entry < bound) as u64;
         }
         Ok(count)
+    }
+
+    pub fn find_ordinals(&mut self, scan: &IndexScan) -> Result<Vec<u32>> {
+        if self.run.is_damaged.load(Ordering::Relaxed) {
+            return Err(describe_gap(&self.run.info.heights));
+        }
+        let bounds = pack_entry(scan.key, scan.start)..pack_entry(scan.key, scan.end);
+        let (mut position, step) = match scan.is_descending {
+            true => (self.count_entries_below(bounds.end)?.wrapping_sub(1), -1),
+            false => (self.count_entries_below(bounds.start)?, 1),
+        };
+        let mut ordinals = Vec::new();
+        while ordinals.len() < scan.limit {
+            let entry = self.get_entry(position)?;
+            if !bounds.contains(&entry) {
+                break;
+            }
+            ordinals.push(entry as u32);
+            position = position.wrapping_add_signed(step);
+        }
+        Ok(ordinals)
     }
 }
 
@@ -269,7 +289,7 @@ mod tests {
                     expected.truncate(1200);
                     let scan = IndexScan { key, start, end, is_descending, limit: 1200 };
                     assert_eq!(
-                        run.find_ordinals(&scan).unwrap(),
+                        run.open_cursor().find_ordinals(&scan).unwrap(),
                         expected,
                         "{scan:?} of {entry_count} entries"
                     );

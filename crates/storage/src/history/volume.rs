@@ -13,6 +13,7 @@ use mesa_types::ChainId;
 use parking_lot::{Mutex, RwLock};
 
 use super::block_file::{BlockFiles, BlockParts, Row};
+use super::chunk_cache::ChunkCache;
 use super::keys::{IndexScan, compute_index_entries};
 use super::memory::MemoryIndex;
 use super::run::{Run, RunInfo};
@@ -27,7 +28,6 @@ const MERGE_RUN_COUNT: usize = 8;
 const MERGE_BYTES_PER_SECOND: u64 = 64 << 20;
 const FLUSH_BYTES_PER_SECOND: u64 = 256 << 20;
 const DAMAGE_PROBE_BLOCKS: usize = 64;
-const MAX_DAMAGED_HEIGHT_COUNT: usize = 4096;
 
 /// The version of the manifest is also the version of the volume's other files.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -62,6 +62,7 @@ struct VisibleState {
 pub(super) struct Volume {
     pub path: PathBuf,
     pub files: BlockFiles,
+    pub chunk_cache: Arc<ChunkCache>,
     /// The heights at which a read found damage.
     pub damaged_heights: Mutex<BTreeSet<u64>>,
     writer: Mutex<WriterState>,
@@ -69,16 +70,26 @@ pub(super) struct Volume {
 }
 
 impl Volume {
-    pub fn create(directory: &DataDirectory, log: &LogReader, first_height: u64) -> Result<Self> {
+    pub fn create(
+        directory: &DataDirectory,
+        log: &LogReader,
+        chunk_cache: &Arc<ChunkCache>,
+        first_height: u64,
+    ) -> Result<Self> {
         let path = directory.get_history_path().join(format!("{first_height:016}"));
         files::create_directory(&path)?;
         let (chain_id, heights) = (directory.get_chain_id(), first_height..first_height);
         Manifest { chain_id, heights, receipt_count: 0, data_length: 0, runs: Vec::new() }
             .write_file(&path.join(MANIFEST_FILE))?;
-        Self::open(directory, log, &path)
+        Self::open(directory, log, chunk_cache, &path)
     }
 
-    pub fn open(directory: &DataDirectory, log: &LogReader, path: &Path) -> Result<Self> {
+    pub fn open(
+        directory: &DataDirectory,
+        log: &LogReader,
+        chunk_cache: &Arc<ChunkCache>,
+        path: &Path,
+    ) -> Result<Self> {
         let manifest = Manifest::read_file(&path.join(MANIFEST_FILE))?;
         directory.check_chain_id(path, manifest.chain_id)?;
         for name in files::list_names(path)? {
@@ -100,6 +111,7 @@ impl Volume {
                 memory: MemoryIndex::default(),
             }),
             files: BlockFiles::open(path, chain_id, log.clone(), heights, data_length)?,
+            chunk_cache: chunk_cache.clone(),
             damaged_heights: Mutex::default(),
             writer: Mutex::new(WriterState { manifest, sort_buffers: Default::default() }),
         })
@@ -116,6 +128,10 @@ impl Volume {
 
     pub fn get_receipt_count(&self) -> u32 {
         self.visible.read().receipt_count
+    }
+
+    pub fn count_damaged_runs(&self) -> u64 {
+        self.visible.read().runs.iter().filter(|run| run.is_damaged.load(Ordering::Relaxed)).count() as u64
     }
 
     /// Appends the next block. Returns the number of index entries that are now in memory.
@@ -263,15 +279,18 @@ impl Volume {
 
     /// Calls `read` with the row of `height`, and notes the height for repair if either finds damage.
     pub fn read_with_row<T>(&self, height: u64, read: impl FnOnce(&Row) -> Result<T>) -> Result<T> {
-        let result = self.files.read_row(height).and_then(|row| read(&row));
-        if result.as_ref().is_err_and(StorageError::is_damage) {
-            let mut damaged_heights = self.damaged_heights.lock();
-            damaged_heights.insert(height);
-            if damaged_heights.len() > MAX_DAMAGED_HEIGHT_COUNT {
-                damaged_heights.pop_last();
+        self.note_damage(height, self.files.read_row(height).and_then(|row| read(&row)))
+    }
+
+    /// Notes `height` for repair if `result` is damage, which readers then see as unavailable history.
+    pub fn note_damage<T>(&self, height: u64, result: Result<T>) -> Result<T> {
+        match result {
+            Err(error) if error.is_damage() => {
+                self.damaged_heights.lock().insert(height);
+                Err(StorageError::HistoryUnavailable { first_height: height, last_height: height })
             }
+            result => result,
         }
-        result
     }
 
     /// Returns the number of this volume's receipts that precede `location`.
@@ -300,8 +319,10 @@ impl Volume {
         }
         for run in runs {
             if ordinals.len() < scan.limit {
-                ordinals
-                    .extend(run.find_ordinals(&IndexScan { limit: scan.limit - ordinals.len(), ..*scan })?);
+                ordinals.extend(
+                    run.open_cursor()
+                        .find_ordinals(&IndexScan { limit: scan.limit - ordinals.len(), ..*scan })?,
+                );
             }
         }
         ordinals.extend(trailing);
@@ -309,35 +330,58 @@ impl Volume {
         Ok(ordinals)
     }
 
+    /// Returns the runs, and the ordinals of each of `keys` among the receipts that those runs do not cover.
+    pub fn search_memory(&self, keys: impl Iterator<Item = u32>) -> (Vec<Arc<Run>>, Vec<Vec<u32>>) {
+        let visible = self.visible.read();
+        (
+            visible.runs.clone(),
+            keys.map(|key| visible.memory.find_ordinals(&IndexScan::for_key(key))).collect(),
+        )
+    }
+
     /// Reads the receipts at `ordinals`. Adjacent ordinals in one block share the search for it.
-    pub fn read_records(&self, ordinals: &[u32]) -> Result<Vec<TransactionRecord>> {
+    pub fn read_records(&self, ordinals: &[u32]) -> Vec<Result<TransactionRecord>> {
         let mut records = Vec::with_capacity(ordinals.len());
         while let [first, ..] = ordinals[records.len()..] {
-            let height = super::find_first_height(self.get_heights(), |height| {
-                self.read_with_row(height, |row| Ok(row.first_ordinal + row.receipt_count > first))
-            })?;
-            let block_records = self.read_with_row(height, |row| {
-                let indexes =
-                    ordinals[records.len()..].iter().map(|ordinal| ordinal.wrapping_sub(row.first_ordinal));
-                let indexes: Vec<_> = indexes.take_while(|index| *index < row.receipt_count).collect();
-                self.files.read_records(height, row, &indexes)
-            })?;
-            if block_records.is_empty() {
-                return Err(StorageError::from_corruption(&self.path, format!("no row has receipt {first}")));
+            let (height, row) = match self.find_row(first) {
+                Ok(found) => found,
+                Err(error) => {
+                    records.push(Err(error));
+                    continue;
+                }
+            };
+            let indexes =
+                ordinals[records.len()..].iter().map(|ordinal| ordinal.wrapping_sub(row.first_ordinal));
+            let indexes: Vec<_> = indexes.take_while(|index| *index < row.receipt_count).collect();
+            match self.note_damage(height, self.files.read_records(height, &row, &indexes, &self.chunk_cache))
+            {
+                Ok(block_records) => records.extend(block_records.into_iter().map(Ok)),
+                Err(error) => records.extend(std::iter::repeat_n(Err(error), indexes.len())),
             }
-            records.extend(block_records);
         }
-        Ok(records)
+        records
+    }
+
+    /// Returns the height and the row of the block that has the receipt at `ordinal`.
+    fn find_row(&self, ordinal: u32) -> Result<(u64, Row)> {
+        let heights = self.get_heights();
+        let height = super::find_first_height(heights.clone(), |height| {
+            self.read_with_row(height, |row| Ok(row.first_ordinal + row.receipt_count > ordinal))
+        })?;
+        match heights.contains(&height).then(|| self.read_with_row(height, |row| Ok(*row))).transpose()? {
+            Some(row) if row.first_ordinal <= ordinal => Ok((height, row)),
+            _ => Err(StorageError::Inconsistent {
+                reason: format!("no row of {} has the indexed receipt {ordinal}", self.path.display()),
+            }),
+        }
     }
 
     /// Returns the lowest consecutive heights from `min_height` that are damaged. Damage tends to be contiguous, so
     /// it reads the blocks that follow the first known one.
     pub fn find_damaged_heights(&self, min_height: u64) -> Option<Range<u64>> {
         let start = *self.damaged_heights.lock().range(min_height..).next()?;
-        let is_damaged = |height: &u64| {
-            self.read_with_row(*height, |row| self.files.read_block(row))
-                .is_err_and(|error| error.is_damage())
-        };
+        let is_damaged =
+            |height: &u64| self.read_with_row(*height, |row| self.files.read_block(row)).is_err();
         let following = (start + 1..self.get_heights().end).take(DAMAGE_PROBE_BLOCKS);
         // The last probed block is left out, so that the next call continues from it.
         let count = following.take_while(is_damaged).count().min(DAMAGE_PROBE_BLOCKS - 1);

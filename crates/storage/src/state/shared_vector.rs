@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use bytemuck::Pod;
+use mesa_memory::MappedVec;
 
 const FIRST_SEGMENT_RECORDS: usize = 1 << 10;
 /// Together the segments hold more than 2^32 records.
@@ -16,7 +17,7 @@ const SEGMENT_COUNT: usize = 23;
 /// A record is not read or written atomically, so a reader must avoid the records that the writer is changing.
 pub(crate) struct SharedVector<R> {
     initial_words: Vec<AtomicU64>,
-    segments: [OnceLock<Vec<AtomicU64>>; SEGMENT_COUNT],
+    segments: [OnceLock<MappedVec<AtomicU64>>; SEGMENT_COUNT],
     length: AtomicUsize,
     record_type: PhantomData<R>,
 }
@@ -47,7 +48,11 @@ impl<R: Pod> SharedVector<R> {
                 let position = appended_index + FIRST_SEGMENT_RECORDS;
                 let record_count = 1 << position.ilog2();
                 let segment = &self.segments[(position / FIRST_SEGMENT_RECORDS).ilog2() as usize];
-                let allocate = || bytemuck::zeroed_vec(record_count * Self::RECORD_WORDS);
+                let allocate = || {
+                    let mut words = MappedVec::new();
+                    words.grow_zeroed(record_count * Self::RECORD_WORDS);
+                    words
+                };
                 (&segment.get_or_init(allocate)[..], position - record_count)
             }
         };

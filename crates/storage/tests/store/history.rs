@@ -30,7 +30,7 @@ fn collect_pages(
 
 /// Checks every kind of read over `heights`, which must end at the confirmed height.
 pub fn assert_history_matches(store: &ChainStore, model: &ChainModel, heights: RangeInclusive<u64>) {
-    let (mut account_locations, mut reference_locations) = (Vec::new(), Vec::new());
+    let (mut account_locations, mut reference_locations, mut lookups) = (Vec::new(), Vec::new(), Vec::new());
     for height in heights.clone() {
         let expected = model.build_stored_block(height);
         assert_eq!(store.read_block(height).unwrap().as_ref(), Some(&expected));
@@ -58,6 +58,7 @@ pub fn assert_history_matches(store: &ChainStore, model: &ChainModel, heights: R
                 store.find_transaction(&receipt.get_id()),
                 store.find_by_nonce(body.envelope.wallet, body.envelope.nonce),
             ];
+            lookups.push((receipt.get_id(), (body.envelope.wallet, body.envelope.nonce), found[0].clone()));
             if !receipt.get_code().is_rejection() {
                 assert_eq!(found, [Ok(Some(record.clone())), Ok(Some(record))]);
                 reference_locations
@@ -68,6 +69,12 @@ pub fn assert_history_matches(store: &ChainStore, model: &ChainModel, heights: R
         }
     }
     assert_eq!(store.read_block(heights.end() + 1), Ok(None));
+    // A batch may repeat a transaction.
+    lookups.extend(lookups.first().cloned());
+    let (ids, nonces, expected): (Vec<_>, Vec<_>, Vec<_>) = lookups.into_iter().rev().collect();
+    assert!(store.find_transactions(&ids) == expected && store.find_by_nonces(&nonces) == expected);
+    let timestamps = heights.clone().map(|height| model.get_block(height).block.get_header().timestamp_ms);
+    assert_eq!(store.read_timestamps(*heights.start()..u64::MAX), Ok(timestamps.collect()));
     let middle = heights.start() + 2..=heights.end() - 3;
     for (heights, is_descending, limit) in
         [(&heights, true, 7), (&heights, false, 50), (&middle, true, 50), (&middle, false, 7)]
@@ -257,6 +264,36 @@ fn bulk_damage_is_repaired_after_one_failed_read() {
             assert_eq!(node.store.read_block(height), Ok(Some(model.build_stored_block(height))));
         }
     }
+}
+
+#[test]
+fn discarded_indexes_are_rebuilt_and_no_lookup_misses_meanwhile() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(100, 12));
+    let config = StoreConfig { snapshot_interval_blocks: 80, ..build_config() };
+    let mut node = Node::start(path.path(), &model, config.clone());
+    node.advance_to(&model, 90);
+    assert!(matches!(node.receive_event(), StorageEvent::SnapshotPublished { height: 80, .. }));
+    let receipts = (1..=80).flat_map(|height| model.get_block(height).receipts.iter());
+    let mut ids: Vec<_> = receipts.map(|receipt| receipt.get_id()).collect();
+    ids.retain(|id| node.store.find_transaction(id).unwrap().is_some());
+    node.store.close();
+    node.directory.discard_derived_data().unwrap();
+    drop(node);
+    assert_eq!(list_volume_files(path.path(), ".run"), [] as [PathBuf; 0]);
+
+    let mut node = Node::start(path.path(), &model, config);
+    wait_until(|| {
+        let outcomes = node.store.find_transactions(&ids);
+        for outcome in &outcomes {
+            assert!(
+                matches!(outcome, Ok(Some(_)) | Err(StorageError::HistoryUnavailable { .. })),
+                "{outcome:?}"
+            );
+        }
+        outcomes.iter().all(Result::is_ok) && node.store.find_transaction(&TransactionId::ZERO).is_ok()
+    });
+    node.advance_to(&model, 100);
+    assert_history_matches(&node.store, &model, 1..=100);
 }
 
 #[test]

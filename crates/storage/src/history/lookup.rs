@@ -1,0 +1,100 @@
+//! Batched lookups of transactions by id or nonce. A batch reads each index page and each chunk of receipts once.
+
+use mesa_types::{TransactionId, WalletId};
+
+use super::keys::{IndexScan, Query};
+use super::query::{Source, describe_gap};
+use crate::error::Result;
+use crate::{ChainStore, ReadLevel, TransactionRecord};
+
+/// These methods may read the disk. `Ok(None)` is a definite absence up to the confirmed block. If a missing or damaged
+/// part of the history could hold the transaction, the error is [`crate::StorageError::HistoryUnavailable`].
+impl ChainStore {
+    /// Finds the applied or failed transaction with `id`.
+    pub fn find_transaction(&self, id: &TransactionId) -> Result<Option<TransactionRecord>> {
+        self.find_unique(&[Query::Id(id)]).remove(0)
+    }
+
+    /// Finds the transaction that consumed `nonce` of `wallet`.
+    pub fn find_by_nonce(&self, wallet: WalletId, nonce: u64) -> Result<Option<TransactionRecord>> {
+        self.find_unique(&[Query::Nonce(wallet, nonce)]).remove(0)
+    }
+
+    /// Returns the result of [`Self::find_transaction`] for each of `ids`.
+    pub fn find_transactions(&self, ids: &[TransactionId]) -> Vec<Result<Option<TransactionRecord>>> {
+        self.find_unique(&ids.iter().map(Query::Id).collect::<Vec<_>>())
+    }
+
+    /// Returns the result of [`Self::find_by_nonce`] for each of `nonces`.
+    pub fn find_by_nonces(&self, nonces: &[(WalletId, u64)]) -> Vec<Result<Option<TransactionRecord>>> {
+        self.find_unique(
+            &nonces.iter().map(|&(wallet, nonce)| Query::Nonce(wallet, nonce)).collect::<Vec<_>>(),
+        )
+    }
+
+    fn find_unique(&self, queries: &[Query<'_>]) -> Vec<Result<Option<TransactionRecord>>> {
+        let mut pending: Vec<_> = queries.iter().map(Query::compute_key).zip(0..).collect();
+        pending.sort_unstable();
+        let chain = self.shared.load_chain();
+        let confirmed_height = chain.get_position(ReadLevel::Confirmed).height;
+        let mut lookup =
+            Lookup { queries, confirmed_height, pending, outcomes: vec![Ok(None); queries.len()] };
+        for (heights, source) in self.list_sources(&chain).iter().rev() {
+            match source {
+                _ if lookup.pending.is_empty() => break,
+                Source::Missing => lookup.search_index(source, |_| Err(describe_gap(heights))),
+                Source::Recent(entry) => lookup.search_index(source, |key| {
+                    Ok(entry.get_index().find_ordinals(&IndexScan::for_key(key)))
+                }),
+                Source::Stored(volume) => {
+                    let (runs, in_memory) =
+                        volume.search_memory(lookup.pending.iter().map(|pending| pending.0));
+                    let mut in_memory = in_memory.into_iter();
+                    lookup.search_index(source, |_| Ok(in_memory.next().unwrap_or_default()));
+                    for run in runs.iter().rev() {
+                        let mut cursor = run.open_cursor();
+                        lookup.search_index(source, |key| cursor.find_ordinals(&IndexScan::for_key(key)));
+                    }
+                }
+            }
+        }
+        if lookup.outcomes.iter().any(Result::is_err) {
+            self.shared.history.request_maintenance();
+        }
+        lookup.outcomes
+    }
+}
+
+struct Lookup<'a> {
+    queries: &'a [Query<'a>],
+    /// After a restart a volume can have blocks above this height, which replay has not reached.
+    confirmed_height: u64,
+    /// The key and the index of each query that has no record yet, ascending.
+    pending: Vec<(u32, usize)>,
+    outcomes: Vec<Result<Option<TransactionRecord>>>,
+}
+
+impl Lookup<'_> {
+    /// Calls `find_ordinals` with each pending key in order, and reads the receipts of `source` that it names.
+    fn search_index(&mut self, source: &Source<'_>, mut find_ordinals: impl FnMut(u32) -> Result<Vec<u32>>) {
+        let mut candidates = Vec::new();
+        for &(key, query_index) in &self.pending {
+            match find_ordinals(key) {
+                Ok(ordinals) => candidates.extend(ordinals.into_iter().map(|ordinal| (ordinal, query_index))),
+                Err(error) => self.outcomes[query_index] = Err(error),
+            }
+        }
+        candidates.sort_unstable();
+        let ordinals: Vec<_> = candidates.iter().map(|candidate| candidate.0).collect();
+        for ((_, query_index), record) in candidates.into_iter().zip(source.read_records(&ordinals)) {
+            let outcome = &mut self.outcomes[query_index];
+            match record.and_then(|record| self.queries[query_index].check_candidate(record)) {
+                Ok(None) => {}
+                Ok(Some(record)) if record.block.height > self.confirmed_height => {}
+                _ if matches!(outcome, Ok(Some(_))) => {}
+                result => *outcome = result,
+            }
+        }
+        self.pending.retain(|(_, query_index)| !matches!(self.outcomes[*query_index], Ok(Some(_))));
+    }
+}
