@@ -9,8 +9,8 @@ use mesa_api::{
     AccountInfo, AssetInfo, Book, Commitment, ErrorCode, GenesisInfo, HoldInfo, MarketInfo, OrderInfo, Page,
     PriceLevel, ReadMethod, Readiness, Response, RpcError, SeatInfo, Status, WalletInfo,
 };
-use mesa_storage::{ReadLevel, StateView};
-use mesa_types::{AssetId, MarketId, PublicKey};
+use mesa_storage::{ReadLevel, StateView, StorageError};
+use mesa_types::{AccountId, AssetId, MarketId, PublicKey};
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, check_limit, to_context, to_level};
 
@@ -54,8 +54,15 @@ pub(crate) fn format_cursor((first, second): (u64, u32)) -> String {
     format!("{first}:{second}")
 }
 
+fn convert_index_error(error: StorageError) -> RpcError {
+    RpcError::new(ErrorCode::InternalError, error.to_string())
+}
+
 pub(crate) fn read_book(view: &StateView<'_>, market: MarketId, depth: usize) -> RpcResult<Book> {
-    let book = view.get_order_book(market, depth).ok_or_else(|| build_not_found_error("market", market))?;
+    let book = view
+        .get_order_book(market, depth)
+        .map_err(convert_index_error)?
+        .ok_or_else(|| build_not_found_error("market", market))?;
     let convert_levels = |levels: Vec<mesa_storage::PriceLevel>| {
         levels.into_iter().map(|level| PriceLevel { price: level.price, quantity: level.quantity }).collect()
     };
@@ -157,12 +164,10 @@ impl StateRead for GetBook {
 impl StateRead for GetOrders {
     fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
         view.get_market(self.market).ok_or_else(|| build_not_found_error("market", self.market))?;
-        Ok(view.get_seat(self.market, self.wallet).map(|seat| {
-            let mut orders: Vec<_> =
-                view.list_orders(self.market, self.wallet).iter().map(OrderInfo::from).collect();
-            orders.sort_by_key(|order| order.sequence);
-            SeatInfo::new(&seat, orders)
-        }))
+        let seat = view.get_seat(self.market, self.wallet).map_err(convert_index_error)?;
+        let orders =
+            view.list_orders(self.market, self.wallet, None, usize::MAX).map_err(convert_index_error)?;
+        Ok(seat.map(|seat| SeatInfo::new(&seat, orders.iter().map(OrderInfo::from).collect())))
     }
 }
 
@@ -171,9 +176,8 @@ impl StateRead for GetHolds {
         let cursor = parse_cursor(self.cursor.as_deref())?;
         view.get_account(self.account).ok_or_else(|| build_not_found_error("account", self.account))?;
         let get_key = |hold: &mesa_types::state::Hold| (hold.hold_id, hold.from.0);
-        let mut holds = view.list_holds(self.account, usize::MAX);
-        holds.retain(|hold| Some(get_key(hold)) > cursor);
-        holds.sort_unstable_by_key(get_key);
+        let after = cursor.map(|(hold_id, from)| (hold_id, AccountId(from)));
+        let holds = view.list_holds(self.account, after, MAX_PAGE_ITEMS + 1).map_err(convert_index_error)?;
         let next_cursor =
             (holds.len() > MAX_PAGE_ITEMS).then(|| format_cursor(get_key(&holds[MAX_PAGE_ITEMS - 1])));
         Ok(Page { items: holds.iter().take(MAX_PAGE_ITEMS).map(HoldInfo::from).collect(), next_cursor })

@@ -40,7 +40,7 @@ impl StopSignal {
         self.reason.get().cloned().map_or(Ok(()), Err)
     }
 
-    fn sleep_until(&self, deadline: Instant) -> Result<()> {
+    pub fn sleep_until(&self, deadline: Instant) -> Result<()> {
         if deadline > Instant::now() {
             self.condition.wait_while_until(
                 &mut self.sleep_lock.lock(),

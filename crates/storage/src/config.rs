@@ -25,6 +25,10 @@ pub struct StoreConfig {
     pub history_retention_blocks: Option<u64>,
     /// The number of index entries that are kept in memory before they are written as a sorted run.
     pub index_memory_entries: usize,
+    /// The limit on the read rate of the scrub. 0 disables the scrub.
+    pub scrub_bytes_per_second: u64,
+    /// The minimum time between the starts of two passes of the scrub.
+    pub scrub_interval: Duration,
 }
 
 impl Default for StoreConfig {
@@ -38,6 +42,8 @@ impl Default for StoreConfig {
             ancestor_slot_span: 0,
             history_retention_blocks: None,
             index_memory_entries: 1 << 21,
+            scrub_bytes_per_second: 32 << 20,
+            scrub_interval: Duration::from_secs(600),
         }
     }
 }

@@ -55,6 +55,7 @@ pub struct DirectReader {
     buffered: std::ops::Range<u64>,
     /// The offset of the next [`Read::read`].
     position: u64,
+    read_byte_count: u64,
 }
 
 impl DirectReader {
@@ -62,12 +63,17 @@ impl DirectReader {
     pub fn open(path: &Path) -> Result<Self> {
         let file = NamedFile::open(path)?;
         enable_direct_io(&file);
-        Ok(Self { file, buffer: AlignedBuffer::default(), buffered: 0..0, position: 0 })
+        Ok(Self { file, buffer: AlignedBuffer::default(), buffered: 0..0, position: 0, read_byte_count: 0 })
     }
 
     /// Opens `path`, and takes over the buffer of `previous`.
     pub(crate) fn open_reusing(path: &Path, previous: Option<Self>) -> Result<Self> {
         Ok(Self { buffer: previous.map(|reader| reader.buffer).unwrap_or_default(), ..Self::open(path)? })
+    }
+
+    /// Returns the number of bytes that were read from the file since the last call.
+    pub(crate) fn take_read_byte_count(&mut self) -> u64 {
+        std::mem::take(&mut self.read_byte_count)
     }
 
     /// Returns the file's length.
@@ -108,6 +114,7 @@ impl DirectReader {
             }
         }
         self.buffered.end += filled as u64;
+        self.read_byte_count += filled as u64;
         Ok(())
     }
 }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use mesa_types::ChainId;
+use parking_lot::Mutex;
 
 use crate::background::remove_file_gradually;
 use crate::error::{IoContext, Result, StorageError};
@@ -19,6 +20,8 @@ pub struct DataDirectory {
     path: PathBuf,
     chain_id: ChainId,
     file_system: FileSystemInfo,
+    /// Held while snapshots are added or removed.
+    snapshot_lock: Arc<Mutex<()>>,
     _lock: Arc<NamedFile>,
 }
 
@@ -45,7 +48,13 @@ impl DataDirectory {
         }
         let file_system = FileSystemInfo::probe(&lock.path)?;
         file_system.log_warnings(path);
-        let directory = Self { path: path.to_owned(), chain_id, file_system, _lock: Arc::new(lock) };
+        let directory = Self {
+            path: path.to_owned(),
+            chain_id,
+            file_system,
+            snapshot_lock: Arc::default(),
+            _lock: Arc::new(lock),
+        };
         let snapshot_path = directory.get_snapshots_path();
         for path in [&directory.get_log_path(), &directory.get_history_path(), &snapshot_path] {
             files::create_directory(path)?;
@@ -131,6 +140,7 @@ impl DataDirectory {
         self.check_chain_id(source, header.chain_id)?;
         sidecar.validate(&header).map_err(|reason| StorageError::from_corruption(source, reason))?;
         let path = self.get_snapshot_path(header.height);
+        let _guard = self.snapshot_lock.lock();
         sidecar.write_file(&path.with_extension("sidecar"))?;
         NamedFile::open(source)?.publish_file(&path)?;
         for height in self.list_snapshot_heights()?.into_iter().skip(RETAINED_SNAPSHOT_COUNT) {
@@ -145,10 +155,16 @@ impl DataDirectory {
         remove_file_gradually(&path)
     }
 
-    /// Withdraws a snapshot whose tables are damaged. The last such file is kept for inspection.
-    pub fn quarantine_snapshot(&self, height: u64) -> Result<()> {
-        files::rename_durably(&self.get_snapshot_path(height), &self.get_snapshots_path().join("damaged"))?;
-        self.remove_snapshot(height)
+    /// Withdraws a damaged snapshot, and returns whether it still existed. The last such file is kept for inspection.
+    pub fn quarantine_snapshot(&self, height: u64) -> Result<bool> {
+        let _guard = self.snapshot_lock.lock();
+        match files::rename_durably(
+            &self.get_snapshot_path(height),
+            &self.get_snapshots_path().join("damaged"),
+        ) {
+            Err(error) if error.is_damage() => Ok(false),
+            result => result.and_then(|()| self.remove_snapshot(height)).map(|()| true),
+        }
     }
 
     /// Deletes the history's indexes, which the next [`crate::ChainStore::open`] rebuilds from the stored blocks. No
@@ -156,11 +172,7 @@ impl DataDirectory {
     pub fn discard_derived_data(&self) -> Result<()> {
         let history_path = self.get_history_path();
         for name in files::list_names(&history_path)?.iter().filter(|name| name.parse::<u64>().is_ok()) {
-            let volume_path = history_path.join(name);
-            for name in files::list_names(&volume_path)?.iter().filter(|name| name.ends_with(".run")) {
-                files::remove_file(&volume_path.join(name))?;
-            }
-            files::sync_directory(&volume_path)?;
+            crate::history::run::remove_runs(&history_path.join(name))?;
         }
         Ok(())
     }

@@ -31,6 +31,8 @@ pub enum StorageError {
     HistoryUnavailable { first_height: u64, last_height: u64 },
     #[error("derived data contradicts its source: {reason}")]
     Inconsistent { reason: String },
+    #[error("{path} was deleted while it was in use; the next start restores it from peers")]
+    Deleted { path: PathBuf },
     #[error("the store is closed")]
     Closed,
 }
@@ -58,6 +60,10 @@ impl<T> IoContext<T> for io::Result<T> {
     fn add_context(self, operation: &'static str, path: &Path) -> Result<T> {
         self.map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => StorageError::from_corruption(path, "the file is truncated"),
+            // A device reports an unreadable sector this way.
+            _ if operation == "read" && error.raw_os_error() == Some(libc::EIO) => {
+                StorageError::from_corruption(path, error)
+            }
             kind => StorageError::Io { operation, path: path.to_owned(), kind, message: error.to_string() },
         })
     }

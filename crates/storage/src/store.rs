@@ -13,6 +13,7 @@ use crate::chain::{Chain, ChainEntry};
 use crate::error::{IoContext, Result, StorageError};
 use crate::history::History;
 use crate::history::block_file::BlockParts;
+use crate::history::scrub::Scrub;
 use crate::snapshot::schedule::SnapshotSchedule;
 use crate::state::BaseState;
 use crate::state::change_index::{ChangeIndex, ChangeIndexes};
@@ -83,6 +84,7 @@ impl ChainStore {
             })),
             history_height: header.height.into(),
             is_snapshot_running: false.into(),
+            is_snapshot_requested: false.into(),
         };
         let store = Self {
             shared: Arc::new(shared),
@@ -106,6 +108,9 @@ impl ChainStore {
         store.spawn_thread("storage-prune", move |shared| {
             shared.run_maintenance_thread(maintenance_requests)
         })?;
+        if config.scrub_bytes_per_second > 0 {
+            store.spawn_thread("storage-scrub", |shared| Scrub::run(shared))?;
+        }
         store.shared.history.request_maintenance();
         Ok(Arc::new(store))
     }
@@ -248,29 +253,31 @@ impl ChainStore {
         self.shared.history.find_first_proposal_height(self.shared.get_history_height())
     }
 
-    /// Returns the next heights to fetch from a peer for [`Self::backfill_block`]: damaged blocks, or else the
-    /// lowest gap that the retention setting keeps. Heights below `min_height` are skipped.
-    pub fn find_backfill_heights(&self, min_height: u64) -> Option<Range<u64>> {
-        let history = &self.shared.history;
-        let first_height =
-            history.get_first_retained_height(self.shared.get_history_height()).max(min_height);
-        let mut gaps = self.list_history_gaps().into_iter().map(|gap| gap.start.max(first_height)..gap.end);
-        let damaged = history.find_damaged_heights(min_height);
-        damaged.or_else(|| gaps.find(|gap| !gap.is_empty()))
+    /// Returns the retained heights to fetch from peers for [`Self::backfill_blocks`], as disjoint ranges: the damaged
+    /// and the missing ones, ascending.
+    pub fn list_backfill_heights(&self) -> Vec<Range<u64>> {
+        let mut ranges = self.shared.history.list_defects(self.shared.get_history_height()).concat();
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges
     }
 
-    /// Stores a finalized block that the history lacks or has damaged. The caller has verified it.
-    pub fn backfill_block(&self, stored: &StoredBlock) -> Result<()> {
+    /// Stores consecutive finalized blocks that the history lacks or has damaged. The caller has verified them.
+    pub fn backfill_blocks(&self, blocks: &[StoredBlock]) -> Result<()> {
         let _guard = self.backfill_lock.lock();
         self.shared.stop.check_signal()?;
-        let StoredBlock { block, result, receipts, confirmation } = stored;
-        if !(1..=self.shared.get_history_height()).contains(&block.get_header().height) {
-            return Ok(());
-        }
-        let parts = BlockParts { block, result, receipts, confirmation: confirmation.as_ref() };
+        let heights = 1..=self.shared.get_history_height();
+        let blocks = blocks.iter().filter(|stored| heights.contains(&stored.block.get_header().height));
+        let parts: Vec<_> = blocks
+            .map(|StoredBlock { block, result, receipts, confirmation }| BlockParts {
+                block,
+                result,
+                receipts,
+                confirmation: confirmation.as_ref(),
+            })
+            .collect();
         self.shared
             .history
-            .store_block(parts, None, &self.shared.stop)
+            .store_blocks(&parts, None, &self.shared.stop)
             .inspect_err(|error| self.shared.report_failure(error.clone()))
     }
 }

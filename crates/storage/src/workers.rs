@@ -52,6 +52,8 @@ pub(crate) struct Shared {
     /// The last height that the history thread has stored.
     pub history_height: AtomicU64,
     pub is_snapshot_running: AtomicBool,
+    /// Set when a damaged snapshot needs a replacement.
+    pub is_snapshot_requested: AtomicBool,
 }
 
 impl Shared {
@@ -107,6 +109,9 @@ impl Shared {
             self.pins.wait_until_unpinned_below(summary.header.height);
             self.base.apply_delta(&entry.executed.delta);
             schedule.add_block(summary, entry.executed.block.get_entry_count());
+            if self.is_snapshot_requested.swap(false, Ordering::Relaxed) {
+                schedule.request_snapshot();
+            }
             if let Some(finality) = entry.finality.get()
                 && schedule.offer_candidate(summary.header.slot)
                 && !self.is_snapshot_running.swap(true, Ordering::AcqRel)
@@ -135,8 +140,8 @@ impl Shared {
                 receipts: &executed.receipts,
                 confirmation: entry.confirmation.get(),
             };
-            self.history.store_block(
-                parts,
+            self.history.store_blocks(
+                &[parts],
                 entry.index.get().map(|index| index.get_entries()),
                 &self.stop,
             )?;

@@ -7,23 +7,21 @@ use std::ops::Range;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytemuck::{Pod, Zeroable};
+use bytemuck::Zeroable;
 use bytes::Bytes;
 use mesa_types::block::Entries;
-use mesa_types::{
-    Block, BlockId, BlockResult, ChainId, Confirmation, PayloadBuilder, ReceiptList, ReceiptView, Slot,
-};
+use mesa_types::{Block, BlockResult, ChainId, Confirmation, ReceiptList, ReceiptView};
 
 use super::chunk_cache::{ChunkCache, ChunkContent};
 use super::data_file::DataFile;
-use crate::checksum::{compute_checksum, extend_checksum};
+use super::row::{CHUNK_RECEIPTS, Chunk, Extent, ROW_BYTES, ROWS_FILE, Row, compute_chunks};
+use crate::checksum::compute_checksum;
 use crate::error::{Result, StorageError};
-use crate::files::{Metadata, NamedFile, encode};
+use crate::files::{Metadata, NamedFile};
 use crate::log::RecordLocation;
-use crate::{BlockSummary, ChainPosition, LogReader, StoredBlock, TransactionRecord};
+use crate::{BlockSummary, LogReader, StoredBlock, TransactionRecord};
 
-const CHUNK_RECEIPTS: usize = 32;
-const ROW_BYTES: usize = 109;
+pub(super) const DATA_FILE: &str = "data";
 /// The length of the payload suffix that is compared with the end of the logged proposal.
 const PAYLOAD_PROBE_BYTES: usize = 256;
 
@@ -34,43 +32,6 @@ pub(crate) struct BlockParts<'a> {
     pub result: &'a BlockResult,
     pub receipts: &'a ReceiptList,
     pub confirmation: Option<&'a Confirmation>,
-}
-
-/// A row is its Borsh encoding and a CRC-32C that is seeded with the height.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Row {
-    pub slot: Slot,
-    pub timestamp_ms: u64,
-    pub block_id: BlockId,
-    /// The number of receipts in the volume's earlier blocks.
-    pub first_ordinal: u32,
-    pub receipt_count: u32,
-    data_offset: u64,
-    metadata_bytes: u32,
-    receipts_bytes: u32,
-    payload_bytes: u32,
-    is_payload_in_log: bool,
-    /// The proposal, or all zero if the log did not have it.
-    proposal: RecordLocation,
-}
-
-impl Row {
-    pub fn get_position(&self, height: u64) -> ChainPosition {
-        ChainPosition { slot: self.slot, height, block_id: self.block_id, timestamp_ms: self.timestamp_ms }
-    }
-
-    pub fn get_proposal(&self) -> Option<RecordLocation> {
-        (self.proposal != RecordLocation::default()).then_some(self.proposal)
-    }
-
-    fn get_chunks_offset(&self) -> u64 {
-        self.data_offset + u64::from(self.metadata_bytes)
-    }
-
-    fn get_receipts_offset(&self) -> u64 {
-        self.get_chunks_offset()
-            + ((self.receipt_count as usize).div_ceil(CHUNK_RECEIPTS) * size_of::<Chunk>()) as u64
-    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -84,48 +45,17 @@ impl Metadata for BlockMetadata {
     const MAGIC: &'static [u8; 8] = b"MESABLCK";
 }
 
-/// A checksummed range of a block's receipts or payload.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct Extent {
-    offset: u32,
-    length: u32,
-    checksum: u32,
-}
-
-impl Extent {
-    /// Describes the `length` bytes of `section` at `offset`, and advances `offset` past them.
-    fn take_from(section: &[u8], offset: &mut usize, length: usize) -> Self {
-        let start = std::mem::replace(offset, *offset + length);
-        Self {
-            offset: start as u32,
-            length: length as u32,
-            checksum: compute_checksum(&section[start..*offset]),
+impl BlockMetadata {
+    /// Decodes the metadata of the block that `row` names, from `bytes` of `path`.
+    pub fn decode(bytes: &[u8], row: &Row, path: &Path) -> Result<Self> {
+        let metadata = Self::decode_framed(bytes, path)?;
+        let (actual, expected) = (metadata.summary.result.block_id, row.block_id);
+        if actual != expected {
+            let reason = format!("offset {} has block {actual}, expected {expected}", row.data_offset);
+            return Err(StorageError::from_corruption(path, reason));
         }
+        Ok(metadata)
     }
-}
-
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct Chunk {
-    receipts: Extent,
-    entries: Extent,
-}
-
-fn compute_chunks(block: &Block, receipts: &ReceiptList) -> Vec<Chunk> {
-    let (mut receipt_iterator, mut entry_iterator) = (receipts.iter(), block.iter_entries());
-    let (mut receipt_offset, mut entry_offset) = (0, 0);
-    let build_chunk = |_| {
-        let receipt_bytes =
-            receipt_iterator.by_ref().take(CHUNK_RECEIPTS).map(|receipt| receipt.as_bytes().len()).sum();
-        let entries = entry_iterator.by_ref().take(CHUNK_RECEIPTS);
-        let entry_bytes = entries.map(|entry| entry.len() + PayloadBuilder::FRAME_OVERHEAD_BYTES).sum();
-        Chunk {
-            receipts: Extent::take_from(receipts.as_bytes(), &mut receipt_offset, receipt_bytes),
-            entries: Extent::take_from(block.get_payload(), &mut entry_offset, entry_bytes),
-        }
-    };
-    (0..receipts.len().div_ceil(CHUNK_RECEIPTS)).map(build_chunk).collect()
 }
 
 pub(super) struct BlockFiles {
@@ -137,32 +67,41 @@ pub(super) struct BlockFiles {
 }
 
 impl BlockFiles {
-    /// Opens the files and cuts them to the durable `block_count` and `data_length`.
+    /// Opens the files and gives them the durable lengths. If either was shorter, it is padded with zeros, and the
+    /// result includes the length that `data` had.
     pub fn open(
         directory: &Path,
         chain_id: ChainId,
         log: LogReader,
         heights: Range<u64>,
         data_length: u64,
-    ) -> Result<Self> {
-        let rows = NamedFile::open_writable(&directory.join("rows"))?;
-        let data = NamedFile::open_writable(&directory.join("data"))?;
-        for (file, length) in
+    ) -> Result<(Self, Option<u64>)> {
+        let rows = NamedFile::open_writable(&directory.join(ROWS_FILE))?;
+        let data = NamedFile::open_writable(&directory.join(DATA_FILE))?;
+        let (found_data_length, mut is_truncated) = (data.get_length()?, false);
+        for (file, expected) in
             [(&rows, (heights.end - heights.start) * ROW_BYTES as u64), (&data, data_length)]
         {
-            match file.get_length()? {
-                actual if actual < length => {
-                    return Err(StorageError::from_corruption(
-                        &file.path,
-                        format!("the file has {actual} bytes, expected {length}"),
-                    ));
-                }
-                actual if actual > length => file.set_length(length)?,
-                _ => {}
+            let actual = file.get_length()?;
+            if actual < expected {
+                tracing::warn!(path = %file.path.display(), actual, expected, "a history file is truncated");
+                is_truncated = true;
+            }
+            if actual != expected {
+                file.set_length(expected)?;
             }
         }
-        let data = DataFile::new(data, data_length)?;
-        Ok(Self { first_height: heights.start, data, rows, chain_id, log })
+        if is_truncated {
+            crate::files::sync_directory(directory)?;
+        }
+        let files = Self {
+            first_height: heights.start,
+            data: DataFile::new(data, data_length)?,
+            rows,
+            chain_id,
+            log,
+        };
+        Ok((files, is_truncated.then_some(found_data_length)))
     }
 
     pub fn get_data_length(&self) -> u64 {
@@ -172,6 +111,10 @@ impl BlockFiles {
     /// Makes both files durable. Unless `expects_more_blocks`, it frees the write buffer.
     pub fn sync_data(&self, expects_more_blocks: bool) -> Result<()> {
         self.data.sync_data(expects_more_blocks)?;
+        self.sync_rows()
+    }
+
+    pub fn sync_rows(&self) -> Result<()> {
         self.rows.sync_data()
     }
 
@@ -219,15 +162,13 @@ impl BlockFiles {
     }
 
     pub fn write_row(&self, height: u64, row: &Row) -> Result<()> {
-        let mut bytes = encode(row);
-        bytes.extend_from_slice(&extend_checksum(height as u32, &bytes).to_le_bytes());
-        self.rows.write_at(&bytes, (height - self.first_height) * ROW_BYTES as u64)
+        self.rows.write_at(&row.encode(height), (height - self.first_height) * ROW_BYTES as u64)
     }
 
     pub fn read_row(&self, height: u64) -> Result<Row> {
         let mut bytes = [0; ROW_BYTES];
         self.rows.read_into(&mut bytes, (height - self.first_height) * ROW_BYTES as u64)?;
-        self.decode_row(height, &bytes)
+        Row::decode(height, &bytes, &self.rows.path)
     }
 
     /// Reads the rows of `heights` with one call. The outer error is never damage.
@@ -236,28 +177,16 @@ impl BlockFiles {
         match self.rows.read_into(&mut bytes, (heights.start - self.first_height) * ROW_BYTES as u64) {
             Ok(()) => Ok(heights
                 .zip(bytes.chunks(ROW_BYTES))
-                .map(|(height, row)| self.decode_row(height, row))
+                .map(|(height, row)| Row::decode(height, row, &self.rows.path))
                 .collect()),
             Err(error) if error.is_damage() => Ok(heights.map(|height| self.read_row(height)).collect()),
             Err(error) => Err(error),
         }
     }
 
-    fn decode_row(&self, height: u64, bytes: &[u8]) -> Result<Row> {
-        let (body, checksum) = bytes.split_at(ROW_BYTES - 4);
-        let row = borsh::from_slice(body)
-            .ok()
-            .filter(|_| extend_checksum(height as u32, body).to_le_bytes() == checksum);
-        row.ok_or_else(|| {
-            StorageError::from_corruption(&self.rows.path, format!("the row of height {height} is invalid"))
-        })
-    }
-
     pub fn read_metadata(&self, row: &Row) -> Result<BlockMetadata> {
-        BlockMetadata::decode_framed(
-            &self.data.read_at(row.data_offset, row.metadata_bytes as usize)?,
-            &self.data.reader.path,
-        )
+        let bytes = self.data.read_at(row.data_offset, row.metadata_bytes as usize)?;
+        BlockMetadata::decode(&bytes, row, &self.data.reader.path)
     }
 
     fn read_payload(&self, row: &Row, start: u64, length: usize) -> Result<Vec<u8>> {

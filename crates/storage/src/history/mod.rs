@@ -3,30 +3,43 @@
 //! Heights between two volumes are a gap, which a state sync leaves and a backfill closes.
 
 pub(crate) mod block_file;
+mod block_verifier;
 mod chunk_cache;
+mod damage;
 mod data_file;
+mod height_set;
 pub(crate) mod keys;
 mod lookup;
+mod manifest;
 pub(crate) mod memory;
 pub(crate) mod query;
-mod run;
+mod row;
+pub(crate) mod run;
+pub(crate) mod scrub;
 mod sort;
 mod volume;
 
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 use crossbeam_channel::Sender;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
-use self::block_file::{BlockParts, Row};
+use self::block_file::{BlockParts, DATA_FILE};
 use self::chunk_cache::ChunkCache;
+use self::damage::{HealthCounters, ScrubRecord};
 use self::keys::compute_index_entries;
+use self::manifest::{MANIFEST_FILE, Manifest};
+use self::row::Row;
 use self::volume::Volume;
 use crate::background::{StopSignal, remove_file_gradually};
 use crate::error::{IoContext, Result, StorageError};
-use crate::{DataDirectory, LogReader, StorageHealth, StoreConfig, files};
+use crate::files::{self, Metadata};
+use crate::{DataDirectory, LogReader, StoreConfig};
 
+/// The extension of a volume that is being deleted.
+const PRUNED_EXTENSION: &str = "pruned";
 /// A volume ends at this receipt count, which bounds both its ordinals and the size of a merge.
 const MAX_VOLUME_RECEIPTS: u32 = 1 << 28;
 /// With pruning, the retained heights span this many volumes.
@@ -45,15 +58,45 @@ pub(crate) fn find_first_height(
     Ok(heights.end)
 }
 
-pub(crate) struct History {
+/// What the volumes share.
+struct Context {
     directory: DataDirectory,
     log: LogReader,
+    chunk_cache: ChunkCache,
+    counters: HealthCounters,
+    /// A height at or before which damage was just found. The scrub continues there.
+    probe_height: Mutex<Option<u64>>,
+}
+
+pub(crate) struct History {
+    context: Arc<Context>,
     config: StoreConfig,
-    chunk_cache: Arc<ChunkCache>,
     /// Ordered by height.
     volumes: RwLock<Vec<Arc<Volume>>>,
+    /// The record that is on the disk.
+    scrub_record: Mutex<ScrubRecord>,
     /// Wakes the thread that calls [`Self::maintain_volumes`].
     maintenance_sender: Sender<()>,
+}
+
+/// Opens the volume at `path`, unless it has no block.
+fn open_volume(context: &Arc<Context>, path: &Path, first_height: u64) -> Result<Option<Volume>> {
+    let manifest = match Manifest::read_file(&path.join(MANIFEST_FILE)) {
+        Err(error) if error.is_damage() => {
+            let manifest = Manifest::reconstruct(path, context.directory.get_chain_id(), first_height)?;
+            // A volume whose creation was interrupted has no data.
+            if !manifest.heights.is_empty() || path.join(DATA_FILE).exists() {
+                tracing::warn!(%error, recovered_heights = ?manifest.heights, "a history manifest is damaged");
+                context.counters.count_damage();
+            }
+            manifest
+        }
+        result => result?,
+    };
+    if manifest.heights.is_empty() {
+        return std::fs::remove_dir_all(path).add_context("remove", path).map(|()| None);
+    }
+    Volume::open(context, path, manifest).map(Some)
 }
 
 impl History {
@@ -63,26 +106,34 @@ impl History {
         config: &StoreConfig,
         maintenance_sender: Sender<()>,
     ) -> Result<Self> {
-        let history_path = directory.get_history_path();
-        let (mut volumes, chunk_cache) = (Vec::new(), Arc::default());
-        for name in files::list_names(&history_path)?.iter().filter(|name| name.parse::<u64>().is_ok()) {
-            let path = history_path.join(name);
-            match Volume::open(directory, &log, &chunk_cache, &path) {
-                Ok(volume) if !volume.get_heights().is_empty() => volumes.push(Arc::new(volume)),
-                Err(error) if !error.is_damage() => return Err(error),
-                Err(error @ StorageError::Corrupt { .. }) => {
-                    tracing::warn!(%error, "renaming a damaged history volume; its heights will be backfilled");
-                    files::rename_durably(
-                        &path,
-                        &path.with_extension(format!("damaged-{:08x}", rand::random::<u32>())),
-                    )?;
-                }
-                // The volume is empty, or its creation or removal was interrupted.
-                _ => std::fs::remove_dir_all(&path).add_context("remove", &path)?,
+        let context = Arc::new(Context {
+            directory: directory.clone(),
+            log,
+            chunk_cache: ChunkCache::default(),
+            counters: HealthCounters::default(),
+            probe_height: Mutex::default(),
+        });
+        let (history_path, mut volumes) = (directory.get_history_path(), Vec::new());
+        for name in files::list_names(&history_path)? {
+            let path = history_path.join(&name);
+            if let Ok(first_height) = name.parse() {
+                volumes.extend(open_volume(&context, &path, first_height)?.map(Arc::new));
+            } else if path.extension().is_some_and(|extension| extension == PRUNED_EXTENSION) {
+                std::fs::remove_dir_all(&path).add_context("remove", &path)?;
             }
         }
-        let (directory, config) = (directory.clone(), config.clone());
-        Ok(Self { directory, log, config, chunk_cache, volumes: RwLock::new(volumes), maintenance_sender })
+        let (config, volumes) = (config.clone(), RwLock::new(volumes));
+        let history = Self { context, config, volumes, scrub_record: Mutex::default(), maintenance_sender };
+        history.check_structure()?;
+        Ok(history)
+    }
+
+    fn list_volumes(&self) -> Vec<Arc<Volume>> {
+        self.volumes.read().clone()
+    }
+
+    fn get_end_height(&self) -> u64 {
+        self.volumes.read().last().map_or(0, |volume| volume.get_heights().end)
     }
 
     fn find_volume(&self, height: u64) -> Option<Arc<Volume>> {
@@ -103,21 +154,6 @@ impl History {
         gaps
     }
 
-    pub fn get_health(&self, last_height: u64) -> StorageHealth {
-        let (first_height, volumes) =
-            (self.get_first_retained_height(last_height), self.volumes.read().clone());
-        let gaps = self.list_gaps(last_height).into_iter();
-        StorageHealth {
-            damaged_block_count: volumes
-                .iter()
-                .map(|volume| volume.damaged_heights.lock().len() as u64)
-                .sum(),
-            missing_block_count: gaps.map(|gap| gap.end.saturating_sub(gap.start.max(first_height))).sum(),
-            damaged_index_count: volumes.iter().map(|volume| volume.count_damaged_runs()).sum(),
-            ..StorageHealth::default()
-        }
-    }
-
     /// Calls `read` with the volume and the row of the finalized `height`.
     fn read_with_row<T>(&self, height: u64, read: impl FnOnce(&Volume, &Row) -> Result<T>) -> Result<T> {
         let volume = self.find_volume(height).ok_or_else(|| {
@@ -136,31 +172,46 @@ impl History {
         volume.read_with_row(height, |row| read(&volume, row))
     }
 
-    /// Stores a finalized block. A block that is already stored is only compared, or rewritten if it is damaged.
-    /// Each height must have a single writer at a time.
-    pub fn store_block(
+    /// Stores consecutive finalized blocks. A block that is already stored is only compared, or rewritten if it is
+    /// damaged. `index_entries` are those of a single block. Each missing height must have one writer at a time.
+    pub fn store_blocks(
+        &self,
+        mut blocks: &[BlockParts<'_>],
+        index_entries: Option<&[u64]>,
+        stop: &StopSignal,
+    ) -> Result<()> {
+        while let Some(first) = blocks.first() {
+            let first_height = first.block.get_header().height;
+            let Some(volume) = self.find_volume(first_height) else {
+                self.append_block(*first, index_entries, stop)?;
+                blocks = &blocks[1..];
+                continue;
+            };
+            let stored_blocks;
+            (stored_blocks, blocks) =
+                blocks.split_at(blocks.len().min((volume.get_heights().end - first_height) as usize));
+            for (height, parts) in (first_height..).zip(stored_blocks) {
+                let (stored_id, actual) =
+                    (volume.read_with_row(height, |row| Ok(row.block_id)), parts.block.get_id());
+                if let Some(expected) = stored_id.ok().filter(|expected| *expected != actual) {
+                    return Err(StorageError::Conflict { height, expected, actual });
+                }
+            }
+            volume.repair_blocks(stored_blocks)?;
+            if volume.count_damaged_runs() > 0 {
+                self.request_maintenance();
+            }
+        }
+        Ok(())
+    }
+
+    fn append_block(
         &self,
         parts: BlockParts<'_>,
         index_entries: Option<&[u64]>,
         stop: &StopSignal,
     ) -> Result<()> {
-        let (height, actual) = (parts.block.get_header().height, parts.block.get_id());
-        if let Some(volume) = self.find_volume(height) {
-            let stored_id = volume.read_with_row(height, |row| Ok(row.block_id));
-            if let Some(expected) = stored_id.ok().filter(|expected| *expected != actual) {
-                return Err(StorageError::Conflict { height, expected, actual });
-            }
-            let is_damaged = volume.damaged_heights.lock().contains(&height);
-            return match is_damaged.then(|| volume.repair_block(parts)) {
-                // The preceding row is damaged too, and is now listed for repair.
-                Some(Err(StorageError::HistoryUnavailable { .. })) => Ok(()),
-                result => result.unwrap_or(Ok(())).inspect(|()| {
-                    if is_damaged && volume.damaged_heights.lock().is_empty() {
-                        self.request_maintenance()
-                    }
-                }),
-            };
-        }
+        let height = parts.block.get_header().height;
         let volume = self.prepare_volume(height, stop)?;
         let entry_limit = self.config.index_memory_entries;
         let memory_entry_count = match index_entries {
@@ -192,7 +243,7 @@ impl History {
             volume.write_checkpoint(false, stop)?;
             self.request_maintenance();
         }
-        let volume = Arc::new(Volume::create(&self.directory, &self.log, &self.chunk_cache, height)?);
+        let volume = Arc::new(Volume::create(&self.context, height)?);
         let mut volumes = self.volumes.write();
         let index = volumes.partition_point(|volume| volume.files.first_height < height);
         volumes.insert(index, volume.clone());
@@ -201,16 +252,10 @@ impl History {
 
     /// Makes every stored block durable.
     pub fn write_checkpoint(&self, stop: &StopSignal) -> Result<()> {
-        let volumes = self.volumes.read().clone();
+        let volumes = self.list_volumes();
         (1..)
             .zip(&volumes)
             .try_for_each(|(count, volume)| volume.write_checkpoint(count == volumes.len(), stop))
-    }
-
-    /// Returns the lowest consecutive heights from `min_height` that are known to be damaged.
-    pub fn find_damaged_heights(&self, min_height: u64) -> Option<Range<u64>> {
-        let volumes = self.volumes.read().clone();
-        volumes.iter().find_map(|volume| volume.find_damaged_heights(min_height))
     }
 
     /// Returns the start of the consecutive volumes that reach `last_height` and do not end in a backfill.
@@ -247,7 +292,7 @@ impl History {
         if self.config.history_retention_blocks.is_some() {
             self.prune_volumes(self.get_first_retained_height(finalized_height))?;
         }
-        let volumes = self.volumes.read().clone();
+        let volumes = self.list_volumes();
         let mut has_worked = false;
         for volume in volumes {
             match volume.maintain_runs(self.config.index_memory_entries, stop) {
@@ -271,15 +316,16 @@ impl History {
         for volume in expired {
             // The checkpoint leaves a concurrent one nothing to write.
             volume.write_checkpoint(false, &StopSignal::default())?;
-            volume.remove_manifest()?;
-            let path = volume.path.clone();
+            let path = volume.path.with_extension(PRUNED_EXTENSION);
+            files::rename_durably(&volume.path, &path)?;
             drop(volume);
             files::list_names(&path)?.iter().try_for_each(|name| remove_file_gradually(&path.join(name)))?;
             std::fs::remove_dir_all(&path).add_context("remove", &path)?;
         }
         // A restart from the older snapshot needs the log above it.
-        let oldest_snapshot_height = self.directory.list_snapshot_heights()?.pop().unwrap_or(0);
-        self.log
+        let oldest_snapshot_height = self.context.directory.list_snapshot_heights()?.pop().unwrap_or(0);
+        self.context
+            .log
             .prune_segments(oldest_snapshot_height.min(first_stored_height.min(first_retained_height) - 1))
     }
 }

@@ -126,7 +126,9 @@ impl ChainStore {
             height,
             |entry| Ok(copy_record(entry, index, entry.executed.block.iter_entries().nth(index as usize))),
             |volume, row| match index < row.receipt_count {
-                true => Ok(volume.files.read_records(height, row, &[index], &volume.chunk_cache)?.pop()),
+                true => {
+                    Ok(volume.files.read_records(height, row, &[index], &volume.context.chunk_cache)?.pop())
+                }
                 false => Ok(None),
             },
         );
@@ -135,7 +137,7 @@ impl ChainStore {
 
     /// Reads the logged proposal of a block. A block that was backfilled or repaired has none.
     pub fn read_proposal(&self, height: u64) -> Result<Option<Bytes>> {
-        let log = &self.shared.history.log;
+        let log = &self.shared.log;
         let proposal = self.read_height(
             height,
             |entry| log.read_proposal(&entry.executed.block.get_id()),

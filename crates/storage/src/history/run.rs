@@ -16,7 +16,7 @@ use crate::background::{PacedWriter, StopSignal};
 use crate::checksum::compute_checksum;
 use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
-use crate::files::NamedFile;
+use crate::files::{self, NamedFile};
 
 /// A page is this many entries, padded with `PADDING`, and a checksum.
 const PAGE_ENTRIES: usize = 511;
@@ -42,9 +42,17 @@ impl RunInfo {
     }
 }
 
+/// Deletes every run of the volume in `directory`, durably.
+pub(crate) fn remove_runs(directory: &Path) -> Result<()> {
+    for name in files::list_names(directory)?.iter().filter(|name| name.ends_with(".run")) {
+        files::remove_file(&directory.join(name))?;
+    }
+    files::sync_directory(directory)
+}
+
 pub(super) struct Run {
     pub info: RunInfo,
-    pub is_damaged: AtomicBool,
+    is_damaged: AtomicBool,
     /// The page indexes of each level, from the leaves up.
     levels: Vec<Range<u64>>,
     file: NamedFile,
@@ -67,6 +75,14 @@ impl Run {
             run.note_damage(StorageError::from_corruption(&run.file.path, reason));
         }
         Ok(run)
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
+    }
+
+    pub fn get_page_count(&self) -> u64 {
+        self.levels.last().map_or(0, |pages| pages.end)
     }
 
     /// Marks the run for a rebuild if `error` is damage, which readers then see as unavailable history.
@@ -229,7 +245,7 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn find_ordinals(&mut self, scan: &IndexScan) -> Result<Vec<u32>> {
-        if self.run.is_damaged.load(Ordering::Relaxed) {
+        if self.run.is_damaged() {
             return Err(describe_gap(&self.run.info.heights));
         }
         let bounds = pack_entry(scan.key, scan.start)..pack_entry(scan.key, scan.end);

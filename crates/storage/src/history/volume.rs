@@ -2,51 +2,33 @@
 //!
 //! The manifest names everything that is durable. Opening a volume discards the rest, which replay delivers again.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use mesa_types::ChainId;
 use parking_lot::{Mutex, RwLock};
 
-use super::block_file::{BlockFiles, BlockParts, Row};
-use super::chunk_cache::ChunkCache;
+use super::Context;
+use super::block_file::{BlockFiles, BlockParts};
+use super::height_set::HeightSet;
 use super::keys::{IndexScan, compute_index_entries};
+use super::manifest::{MANIFEST_FILE, Manifest};
 use super::memory::MemoryIndex;
-use super::run::{Run, RunInfo};
+use super::row::Row;
+use super::run::Run;
 use super::sort::sort_entries;
 use crate::background::{StopSignal, remove_file_gradually, run_at_idle_priority};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, Metadata, TEMPORARY_SUFFIX};
-use crate::{DataDirectory, LogReader, ReceiptLocation, TransactionRecord};
+use crate::{ReceiptLocation, TransactionRecord};
 
-const MANIFEST_FILE: &str = "manifest";
 const MERGE_RUN_COUNT: usize = 8;
 const MERGE_BYTES_PER_SECOND: u64 = 64 << 20;
 const FLUSH_BYTES_PER_SECOND: u64 = 256 << 20;
-const DAMAGE_PROBE_BLOCKS: usize = 64;
 
-/// The version of the manifest is also the version of the volume's other files.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct Manifest {
-    chain_id: ChainId,
-    heights: Range<u64>,
-    receipt_count: u32,
-    data_length: u64,
-    /// Consecutive runs that together cover `heights`, except for heights without index entries.
-    runs: Vec<RunInfo>,
-}
-
-impl Metadata for Manifest {
-    const MAGIC: &'static [u8; 8] = b"MESAHIST";
-}
-
-struct WriterState {
+pub(super) struct WriterState {
     /// The manifest that is on the disk.
-    manifest: Manifest,
+    pub manifest: Manifest,
     /// The allocations in which index entries are sorted.
     sort_buffers: [Vec<u64>; 2],
 }
@@ -62,36 +44,25 @@ struct VisibleState {
 pub(super) struct Volume {
     pub path: PathBuf,
     pub files: BlockFiles,
-    pub chunk_cache: Arc<ChunkCache>,
-    /// The heights at which a read found damage.
-    pub damaged_heights: Mutex<BTreeSet<u64>>,
-    writer: Mutex<WriterState>,
+    pub context: Arc<Context>,
+    /// The heights that await a repair.
+    pub damaged_heights: Mutex<HeightSet>,
+    pub writer: Mutex<WriterState>,
     visible: RwLock<VisibleState>,
 }
 
 impl Volume {
-    pub fn create(
-        directory: &DataDirectory,
-        log: &LogReader,
-        chunk_cache: &Arc<ChunkCache>,
-        first_height: u64,
-    ) -> Result<Self> {
-        let path = directory.get_history_path().join(format!("{first_height:016}"));
+    pub fn create(context: &Arc<Context>, first_height: u64) -> Result<Self> {
+        let path = context.directory.get_history_path().join(format!("{first_height:016}"));
         files::create_directory(&path)?;
-        let (chain_id, heights) = (directory.get_chain_id(), first_height..first_height);
-        Manifest { chain_id, heights, receipt_count: 0, data_length: 0, runs: Vec::new() }
-            .write_file(&path.join(MANIFEST_FILE))?;
-        Self::open(directory, log, chunk_cache, &path)
+        let manifest = Manifest::new(context.directory.get_chain_id(), first_height);
+        manifest.write_file(&path.join(MANIFEST_FILE))?;
+        Self::open(context, &path, manifest)
     }
 
-    pub fn open(
-        directory: &DataDirectory,
-        log: &LogReader,
-        chunk_cache: &Arc<ChunkCache>,
-        path: &Path,
-    ) -> Result<Self> {
-        let manifest = Manifest::read_file(&path.join(MANIFEST_FILE))?;
-        directory.check_chain_id(path, manifest.chain_id)?;
+    /// Opens the volume at `path`, and marks the blocks that a truncated file has lost.
+    pub fn open(context: &Arc<Context>, path: &Path, manifest: Manifest) -> Result<Self> {
+        context.directory.check_chain_id(path, manifest.chain_id)?;
         for name in files::list_names(path)? {
             let file_path = path.join(&name);
             let is_unlisted_run =
@@ -102,7 +73,9 @@ impl Volume {
         }
         let Manifest { chain_id, heights, receipt_count, data_length, runs } = manifest.clone();
         let runs = runs.into_iter().map(|info| Run::open(path, info).map(Arc::new)).collect::<Result<_>>()?;
-        Ok(Self {
+        let (files, truncated_data_length) =
+            BlockFiles::open(path, chain_id, context.log.clone(), heights.clone(), data_length)?;
+        let volume = Self {
             path: path.to_owned(),
             visible: RwLock::new(VisibleState {
                 end_height: heights.end,
@@ -110,16 +83,42 @@ impl Volume {
                 runs,
                 memory: MemoryIndex::default(),
             }),
-            files: BlockFiles::open(path, chain_id, log.clone(), heights, data_length)?,
-            chunk_cache: chunk_cache.clone(),
+            files,
+            context: context.clone(),
             damaged_heights: Mutex::default(),
             writer: Mutex::new(WriterState { manifest, sort_buffers: Default::default() }),
-        })
+        };
+        if let Some(length) = truncated_data_length {
+            volume.check_rows(&heights, |row| row.get_data_end() > length)?;
+        }
+        Ok(volume)
     }
 
-    /// Removes the manifest, so that a partly deleted volume is never opened.
-    pub fn remove_manifest(&self) -> Result<()> {
-        files::remove_file(&self.path.join(MANIFEST_FILE))
+    /// Writes the manifest again if the file differs from it.
+    pub fn verify_manifest(&self) -> Result<()> {
+        let (writer, path) = (self.writer.lock(), self.path.join(MANIFEST_FILE));
+        match Manifest::read_file(&path) {
+            Ok(manifest) if manifest == writer.manifest => Ok(()),
+            Err(error) if !error.is_damage() => Err(error),
+            _ => {
+                writer.manifest.write_file(&path)?;
+                tracing::warn!(path = %path.display(), "the scrub rewrote a damaged manifest");
+                self.context.counters.count_damage();
+                Ok(())
+            }
+        }
+    }
+
+    pub fn get_durable_heights(&self) -> Range<u64> {
+        self.writer.lock().manifest.heights.clone()
+    }
+
+    pub fn list_runs(&self) -> Vec<Arc<Run>> {
+        self.visible.read().runs.clone()
+    }
+
+    pub fn has_run(&self, run: &Arc<Run>) -> bool {
+        self.visible.read().runs.iter().any(|listed| Arc::ptr_eq(listed, run))
     }
 
     pub fn get_heights(&self) -> Range<u64> {
@@ -131,7 +130,7 @@ impl Volume {
     }
 
     pub fn count_damaged_runs(&self) -> u64 {
-        self.visible.read().runs.iter().filter(|run| run.is_damaged.load(Ordering::Relaxed)).count() as u64
+        self.visible.read().runs.iter().filter(|run| run.is_damaged()).count() as u64
     }
 
     /// Appends the next block. Returns the number of index entries that are now in memory.
@@ -180,7 +179,7 @@ impl Volume {
         Ok(())
     }
 
-    fn commit_manifest(&self, writer: &mut WriterState, manifest: Manifest) -> Result<()> {
+    pub fn commit_manifest(&self, writer: &mut WriterState, manifest: Manifest) -> Result<()> {
         manifest.write_file(&self.path.join(MANIFEST_FILE))?;
         writer.manifest = manifest;
         Ok(())
@@ -200,15 +199,23 @@ impl Volume {
     /// Rebuilds a damaged run or merges adjacent runs of similar size. Returns whether it did either.
     /// Only one thread may call it.
     pub fn maintain_runs(&self, memory_entry_limit: usize, stop: &StopSignal) -> Result<bool> {
-        let runs = self.visible.read().runs.clone();
-        if let Some(index) = runs.iter().position(|run| run.is_damaged.load(Ordering::Relaxed)) {
-            let rebuilt = self.rebuild_runs(runs[index].info.heights.clone(), memory_entry_limit, stop)?;
-            return self.replace_runs(index..index + 1, rebuilt).map(|()| true);
+        let runs = self.list_runs();
+        let has_blocks = |run: &Run| self.damaged_heights.lock().list_ranges(&run.info.heights).is_empty();
+        if let Some(index) = runs.iter().position(|run| run.is_damaged() && has_blocks(run)) {
+            let heights = runs[index].info.heights.clone();
+            let rebuilt = self.rebuild_runs(heights.clone(), memory_entry_limit, stop)?;
+            self.context.counters.count_damage();
+            self.replace_runs(index..index + 1, rebuilt)?;
+            tracing::info!(?heights, "history index rebuilt");
+            return Ok(true);
         }
         // No run may hold over a quarter of the result, so an entry is rewritten at most once per fourfold growth.
         let candidates = runs.windows(MERGE_RUN_COUNT).enumerate().filter_map(|(index, window)| {
             let total: u64 = window.iter().map(|run| run.info.entry_count).sum();
-            window.iter().all(|run| run.info.entry_count <= total / 4).then_some((total, index))
+            window
+                .iter()
+                .all(|run| run.info.entry_count <= total / 4 && !run.is_damaged())
+                .then_some((total, index))
         });
         let Some((_, index)) = candidates.min() else { return Ok(false) };
         let range = index..index + MERGE_RUN_COUNT;
@@ -218,7 +225,7 @@ impl Volume {
                 drop(runs);
                 self.replace_runs(range, vec![Arc::new(merged)]).map(|()| true)
             }
-            Err(_) if runs.iter().any(|run| run.is_damaged.load(Ordering::Relaxed)) => Ok(true),
+            Err(_) if runs.iter().any(|run| run.is_damaged()) => Ok(true),
             Err(error) => Err(error),
         }
     }
@@ -259,38 +266,9 @@ impl Volume {
         Ok(())
     }
 
-    /// Replaces a damaged block with a verified copy. The row of the preceding height must be readable.
-    pub fn repair_block(&self, parts: BlockParts<'_>) -> Result<()> {
-        let height = parts.block.get_header().height;
-        let first_ordinal = match height == self.files.first_height {
-            true => 0,
-            false => self.read_with_row(height - 1, |row| Ok(row.first_ordinal + row.receipt_count))?,
-        };
-        let mut writer = self.writer.lock();
-        let row = self.files.write_data(parts, first_ordinal, false)?;
-        self.files.sync_data(false)?;
-        let manifest = Manifest { data_length: self.files.get_data_length(), ..writer.manifest.clone() };
-        self.commit_manifest(&mut writer, manifest)?;
-        self.files.write_row(height, &row)?;
-        self.files.sync_data(false)?;
-        self.damaged_heights.lock().remove(&height);
-        Ok(())
-    }
-
     /// Calls `read` with the row of `height`, and notes the height for repair if either finds damage.
     pub fn read_with_row<T>(&self, height: u64, read: impl FnOnce(&Row) -> Result<T>) -> Result<T> {
         self.note_damage(height, self.files.read_row(height).and_then(|row| read(&row)))
-    }
-
-    /// Notes `height` for repair if `result` is damage, which readers then see as unavailable history.
-    pub fn note_damage<T>(&self, height: u64, result: Result<T>) -> Result<T> {
-        match result {
-            Err(error) if error.is_damage() => {
-                self.damaged_heights.lock().insert(height);
-                Err(StorageError::HistoryUnavailable { first_height: height, last_height: height })
-            }
-            result => result,
-        }
     }
 
     /// Returns the number of this volume's receipts that precede `location`.
@@ -353,8 +331,10 @@ impl Volume {
             let indexes =
                 ordinals[records.len()..].iter().map(|ordinal| ordinal.wrapping_sub(row.first_ordinal));
             let indexes: Vec<_> = indexes.take_while(|index| *index < row.receipt_count).collect();
-            match self.note_damage(height, self.files.read_records(height, &row, &indexes, &self.chunk_cache))
-            {
+            match self.note_damage(
+                height,
+                self.files.read_records(height, &row, &indexes, &self.context.chunk_cache),
+            ) {
                 Ok(block_records) => records.extend(block_records.into_iter().map(Ok)),
                 Err(error) => records.extend(std::iter::repeat_n(Err(error), indexes.len())),
             }
@@ -374,17 +354,5 @@ impl Volume {
                 reason: format!("no row of {} has the indexed receipt {ordinal}", self.path.display()),
             }),
         }
-    }
-
-    /// Returns the lowest consecutive heights from `min_height` that are damaged. Damage tends to be contiguous, so
-    /// it reads the blocks that follow the first known one.
-    pub fn find_damaged_heights(&self, min_height: u64) -> Option<Range<u64>> {
-        let start = *self.damaged_heights.lock().range(min_height..).next()?;
-        let is_damaged =
-            |height: &u64| self.read_with_row(*height, |row| self.files.read_block(row)).is_err();
-        let following = (start + 1..self.get_heights().end).take(DAMAGE_PROBE_BLOCKS);
-        // The last probed block is left out, so that the next call continues from it.
-        let count = following.take_while(is_damaged).count().min(DAMAGE_PROBE_BLOCKS - 1);
-        Some(start..start + 1 + count as u64)
     }
 }

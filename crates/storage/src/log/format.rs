@@ -21,7 +21,7 @@ pub(super) const PROPOSAL_PREFIX_BYTES: usize = FRAME_BYTES + 1 + 8 + 32;
 const SEGMENT_HEADER_BYTES: usize = 80;
 
 /// The name of a segment file.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SegmentName {
     pub sequence: u64,
     /// No record in an earlier segment is above this height, so a listing shows where a scan must start.

@@ -1,6 +1,7 @@
 //! The block log: proposals, the signer's safety state and confirmations in one append-only sequence.
 
 mod format;
+mod integrity;
 mod reader;
 mod scan;
 #[cfg(test)]
@@ -12,8 +13,8 @@ use bytes::Bytes;
 use mesa_types::{BlockId, Confirmation};
 
 use self::format::{BatchEncoder, SegmentHeader, SegmentName, Watermark, pad_to_sector};
-pub(crate) use self::reader::RecordLocation;
 pub use self::reader::{LogReader, LogReplay};
+pub(crate) use self::reader::{RecordLocation, SequentialLogReader};
 use self::scan::LogScan;
 use crate::DataDirectory;
 use crate::direct_io::AppendBuffer;
@@ -209,7 +210,8 @@ impl BlockLog {
         };
         log.watermark_file.set_length(Watermark::default().encode_framed().len() as u64)?;
         log.write_watermark()?;
-        let records = LogReplay { reader, locations: scan.locations.into_iter(), segment: None };
+        let records =
+            LogReplay { reader: SequentialLogReader::new(reader), locations: scan.locations.into_iter() };
         Ok((log, RecoveredLog { safety_state, records }))
     }
 
@@ -232,22 +234,25 @@ impl BlockLog {
         self.failure.clone().map_or(Ok(()), Err)
     }
 
+    /// Ends the current segment, as an append does once that is full. Any error is permanent.
+    pub fn start_segment(&mut self) -> Result<()> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        let header = SegmentHeader {
+            sequence: self.segment.header.sequence + 1,
+            salt: rand::random(),
+            previous_length: self.segment.length,
+            ..self.segment.header
+        };
+        self.segment =
+            ActiveSegment::create(&self.path, header, self.max_height, &self.safety_state, &mut self.buffer)
+                .inspect_err(|error| self.failure = Some(error.clone()))?;
+        Ok(())
+    }
+
     /// Appends as many of `records` as fit in one batch, and returns their number.
     fn append_batch(&mut self, records: &[LogRecord]) -> Result<usize> {
         if self.segment.length >= self.segment_bytes {
-            let header = SegmentHeader {
-                sequence: self.segment.header.sequence + 1,
-                salt: rand::random(),
-                previous_length: self.segment.length,
-                ..self.segment.header
-            };
-            self.segment = ActiveSegment::create(
-                &self.path,
-                header,
-                self.max_height,
-                &self.safety_state,
-                &mut self.buffer,
-            )?;
+            self.start_segment()?;
         }
         let segment = &mut self.segment;
         let mut encoder = BatchEncoder::new(&mut self.buffer);

@@ -17,7 +17,7 @@ use crate::background::remove_file_gradually;
 use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
 
-const REPLAY_READ_AHEAD_BYTES: usize = 2 << 20;
+const READ_AHEAD_BYTES: usize = 2 << 20;
 
 /// The position of a record in the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,28 +35,56 @@ impl RecordLocation {
     }
 }
 
-/// The records that opening the log has verified. Each is read when it is needed, so memory stays bounded.
-pub struct LogReplay {
-    pub(super) reader: LogReader,
-    pub(super) locations: std::vec::IntoIter<RecordLocation>,
+/// Reads records that are mostly in log order, through one buffer.
+pub(crate) struct SequentialLogReader {
+    reader: LogReader,
     /// The segment of the last record.
-    pub(super) segment: Option<(SegmentName, DirectReader)>,
+    segment: Option<(SegmentName, DirectReader)>,
 }
 
-impl LogReplay {
+impl SequentialLogReader {
+    pub fn new(reader: LogReader) -> Self {
+        Self { reader, segment: None }
+    }
+
+    /// Returns the bytes of the record at `location`, with its frame, if they are valid.
+    pub fn verify_record(&mut self, location: &RecordLocation) -> Result<&[u8]> {
+        let bytes = read_ahead(&self.reader, &mut self.segment, location)?;
+        decode_record(bytes, |_| Bytes::new())
+            .map(|_| bytes)
+            .ok_or_else(|| self.reader.describe_damage(location))
+    }
+
+    pub fn take_read_byte_count(&mut self) -> u64 {
+        self.segment.as_mut().map_or(0, |(_, file)| file.take_read_byte_count())
+    }
+
     fn read_record(&mut self, location: &RecordLocation) -> Result<LogRecord> {
-        let file = match &mut self.segment {
-            Some((name, file)) if *name == location.segment => file,
-            segment => {
-                let path = self.reader.get_segment_path(location);
-                let file = DirectReader::open_reusing(&path, segment.take().map(|(_, file)| file))?;
-                &mut segment.insert((location.segment, file)).1
-            }
-        };
-        let length = location.length as usize;
-        let bytes = file.read_ahead(location.offset, length, length + REPLAY_READ_AHEAD_BYTES)?;
+        let bytes = read_ahead(&self.reader, &mut self.segment, location)?;
         self.reader.decode_at(location, Bytes::copy_from_slice(bytes))
     }
+}
+
+/// Reads the bytes at `location` through `segment`, which it replaces if that is another one.
+fn read_ahead<'a>(
+    reader: &LogReader,
+    segment: &'a mut Option<(SegmentName, DirectReader)>,
+    location: &RecordLocation,
+) -> Result<&'a [u8]> {
+    let file = match segment.take() {
+        Some((name, file)) if name == location.segment => file,
+        previous => {
+            DirectReader::open_reusing(&reader.get_segment_path(location), previous.map(|(_, file)| file))?
+        }
+    };
+    let length = location.length as usize;
+    segment.insert((location.segment, file)).1.read_ahead(location.offset, length, length + READ_AHEAD_BYTES)
+}
+
+/// The records that opening the log has verified. Each is read when it is needed, so memory stays bounded.
+pub struct LogReplay {
+    pub(super) reader: SequentialLogReader,
+    pub(super) locations: std::vec::IntoIter<RecordLocation>,
 }
 
 impl Iterator for LogReplay {
@@ -64,7 +92,7 @@ impl Iterator for LogReplay {
 
     fn next(&mut self) -> Option<Self::Item> {
         let location = self.locations.next()?;
-        Some(self.read_record(&location))
+        Some(self.reader.read_record(&location))
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {
@@ -84,7 +112,7 @@ struct ProposalIndex {
 /// older finalized ones.
 #[derive(Clone)]
 pub struct LogReader {
-    directory: DataDirectory,
+    pub(super) directory: DataDirectory,
     index: Arc<Mutex<ProposalIndex>>,
 }
 

@@ -4,7 +4,9 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::Pod;
-use mesa_types::state::{Account, Global, Market, MarketTables, StateTables, Wallet};
+use mesa_types::state::{
+    Account, Asset, Global, Hold, Market, MarketTables, Order, Seat, StateTables, Wallet,
+};
 use mesa_types::{AccountId, BlockId, BlockResult, ChainId, Genesis, Hash, Slot};
 
 use crate::error::{Result, StorageError};
@@ -93,10 +95,7 @@ impl Snapshot {
                 orders: reader.read_table()?,
             });
         }
-        if reader.offset != reader.length {
-            let reason = format!("the file has {} bytes, expected {}", reader.length, reader.offset);
-            return Err(StorageError::from_corruption(path, reason));
-        }
+        reader.check_end()?;
         Ok(Self { header, tables })
     }
 
@@ -111,13 +110,27 @@ impl Snapshot {
             ));
         }
         reader.offset += size_of::<Global>() as u64;
-        let wallet_count = reader.read_records::<u32>(1)?[0];
-        reader.offset += u64::from(wallet_count) * size_of::<Wallet>() as u64;
+        reader.skip_table::<Wallet>()?;
         if account.0 >= reader.read_records::<u32>(1)?[0] {
             return Ok(None);
         }
         reader.offset += u64::from(account.0) * size_of::<Account>() as u64;
         Ok(reader.read_records(1)?.pop())
+    }
+
+    /// Checks that the file at `path` has the length that its table lengths imply, and returns that.
+    pub(crate) fn check_length(path: &Path) -> Result<u64> {
+        let mut reader = SnapshotReader::open(path)?;
+        reader.offset = (HEADER_BYTES + size_of::<Global>()) as u64;
+        reader.skip_table::<Wallet>()?;
+        reader.skip_table::<Account>()?;
+        reader.skip_table::<Asset>()?;
+        reader.skip_table::<Hold>()?;
+        for _ in 0..reader.skip_table::<Market>()? {
+            reader.skip_table::<Seat>()?;
+            reader.skip_table::<Order>()?;
+        }
+        reader.check_end().map(|()| reader.length)
     }
 
     /// Replaces the file at `path`, atomically and durably.
@@ -174,6 +187,21 @@ impl SnapshotReader {
         }
         check_version(&self.file.path, VERSION, version)?;
         Ok(header)
+    }
+
+    fn check_end(&self) -> Result<()> {
+        if self.offset != self.length {
+            let reason = format!("the file has {} bytes, expected {}", self.length, self.offset);
+            return Err(StorageError::from_corruption(&self.file.path, reason));
+        }
+        Ok(())
+    }
+
+    /// Skips a table and returns its record count.
+    fn skip_table<R>(&mut self) -> Result<u32> {
+        let record_count = self.read_records::<u32>(1)?[0];
+        self.offset += u64::from(record_count) * size_of::<R>() as u64;
+        Ok(record_count)
     }
 
     fn read_table<R: Pod>(&mut self) -> Result<Vec<R>> {

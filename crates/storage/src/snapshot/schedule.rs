@@ -32,7 +32,7 @@ impl SnapshotSchedule {
     /// Counts a finalized block with `entry_count` entries.
     pub fn add_block(&mut self, summary: BlockSummary, entry_count: usize) {
         self.transaction_count += entry_count as u64;
-        self.block_count += 1;
+        self.block_count = self.block_count.saturating_add(1);
         let confirmed_id = summary.header.confirmed_id;
         let is_new_root =
             self.ancestors.back().is_none_or(|parent| parent.header.confirmed_id != confirmed_id);
@@ -48,6 +48,11 @@ impl SnapshotSchedule {
                 self.ancestors.pop_front();
             }
         }
+    }
+
+    /// Makes a snapshot due, whatever the intervals.
+    pub fn request_snapshot(&mut self) {
+        self.block_count = self.config.snapshot_interval_blocks;
     }
 
     /// Notes that the last added block, at `slot`, has a proof of finality. Returns whether it is the first such

@@ -1,6 +1,7 @@
 //! Tests of the public API against a model of the chain.
 
 mod chain_model;
+mod damage;
 mod fixture;
 mod history;
 mod snapshots;

@@ -47,7 +47,11 @@ impl Backfill {
         committee: &Committee,
         peers: &[ValidatorId],
     ) -> anyhow::Result<Duration> {
-        let Some(heights) = store.find_backfill_heights(self.min_height).filter(|_| !peers.is_empty()) else {
+        let mut ranges = store
+            .list_backfill_heights()
+            .into_iter()
+            .map(|range| range.start.max(self.min_height)..range.end);
+        let Some(heights) = ranges.find(|range| !range.is_empty()).filter(|_| !peers.is_empty()) else {
             let has_skipped_heights = std::mem::take(&mut self.min_height) > 0;
             self.retry_delay =
                 if has_skipped_heights { MAX_RETRY_DELAY.min(2 * self.retry_delay) } else { IDLE_DELAY };
@@ -69,7 +73,7 @@ impl Backfill {
             });
         match outcome {
             Ok((blocks, length)) => {
-                blocks.iter().try_for_each(|block| store.backfill_block(block))?;
+                store.backfill_blocks(&blocks)?;
                 if heights.start + blocks.len() as u64 == heights.end {
                     tracing::info!(last_height = heights.end - 1, "history backfilled");
                 }

@@ -1,0 +1,208 @@
+//! The known damage of the history: the structural checks at start, its record on disk, and its repair.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::History;
+use super::block_file::BlockParts;
+use super::height_set::intersect_ranges;
+use super::row::Row;
+use super::volume::Volume;
+use crate::StorageHealth;
+use crate::error::{Result, StorageError};
+use crate::files::Metadata;
+
+const CHECKED_ROWS_PER_READ: u64 = 8192;
+pub(super) const ALL_HEIGHTS: Range<u64> = 0..u64::MAX;
+
+/// The counters of [`StorageHealth`].
+#[derive(Default)]
+pub(crate) struct HealthCounters {
+    pub detected_damage_count: AtomicU64,
+    pub repaired_block_count: AtomicU64,
+    pub scrubbed_byte_count: AtomicU64,
+    pub scrub_pass_count: AtomicU64,
+}
+
+impl HealthCounters {
+    pub fn count_damage(&self) {
+        self.detected_damage_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+/// What a restart must not forget. Without the file, the scrub starts again and finds the same damage.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct ScrubRecord {
+    /// The scrub's current pass has verified the heights below this one.
+    pub next_height: u64,
+    pub damaged_heights: Vec<Range<u64>>,
+}
+
+impl Metadata for ScrubRecord {
+    const MAGIC: &'static [u8; 8] = b"MESASCRB";
+}
+
+impl Volume {
+    /// Notes `height` for repair if `result` is damage, which readers then see as unavailable history.
+    pub fn note_damage<T>(&self, height: u64, result: Result<T>) -> Result<T> {
+        match result {
+            Err(error) if error.is_damage() => {
+                if self.mark_damaged(height) && self.context.probe_height.lock().replace(height).is_none() {
+                    tracing::warn!(height, %error, "a read found damaged history");
+                }
+                Err(StorageError::HistoryUnavailable { first_height: height, last_height: height })
+            }
+            result => result,
+        }
+    }
+
+    /// Returns whether the damage at `height` is new.
+    pub fn mark_damaged(&self, height: u64) -> bool {
+        let is_new = self.damaged_heights.lock().insert(height);
+        if is_new {
+            self.context.counters.count_damage();
+        }
+        is_new
+    }
+
+    /// Marks each of `heights` in this volume whose row is invalid or satisfies `is_lost`.
+    pub fn check_rows(&self, heights: &Range<u64>, is_lost: impl Fn(&Row) -> bool) -> Result<()> {
+        let heights = intersect_ranges(heights, &self.get_heights());
+        for start in heights.clone().step_by(CHECKED_ROWS_PER_READ as usize) {
+            let rows = self.files.read_rows(start..heights.end.min(start + CHECKED_ROWS_PER_READ))?;
+            for (height, row) in (start..).zip(rows) {
+                if !row.is_ok_and(|row| !is_lost(&row)) {
+                    self.mark_damaged(height);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the damaged ones of the consecutive, verified `blocks`, with one round of syncs.
+    pub fn repair_blocks(&self, blocks: &[BlockParts<'_>]) -> Result<()> {
+        let mut writer = self.writer.lock();
+        let mut rows: Vec<(u64, Row)> = Vec::new();
+        for parts in blocks {
+            let height = parts.block.get_header().height;
+            if !self.damaged_heights.lock().contains(height) {
+                continue;
+            }
+            let get_next_ordinal = |row: &Row| Ok(row.first_ordinal + row.receipt_count);
+            let first_ordinal = match (self.files.read_row(height), rows.last()) {
+                (Ok(row), _) => Ok(row.first_ordinal),
+                _ if height == self.files.first_height => Ok(0),
+                (_, Some((last_height, row))) if last_height + 1 == height => get_next_ordinal(row),
+                _ => self.read_with_row(height - 1, get_next_ordinal),
+            };
+            match first_ordinal {
+                // The preceding row is damaged too. It is marked, and this block is repaired after it.
+                Err(StorageError::HistoryUnavailable { .. }) => {}
+                first_ordinal => rows.push((height, self.files.write_data(*parts, first_ordinal?, false)?)),
+            }
+        }
+        if rows.is_empty() {
+            return Ok(());
+        }
+        // A row must never name data that a restart would cut off.
+        self.files.sync_data(false)?;
+        let mut manifest = writer.manifest.clone();
+        manifest.data_length = self.files.get_data_length();
+        self.commit_manifest(&mut writer, manifest)?;
+        rows.iter().try_for_each(|(height, row)| self.files.write_row(*height, row))?;
+        self.files.sync_rows()?;
+        let mut damaged_heights = self.damaged_heights.lock();
+        rows.iter().for_each(|(height, _)| damaged_heights.remove(*height));
+        self.context.counters.repaired_block_count.fetch_add(rows.len() as u64, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+impl History {
+    fn get_scrub_record_path(&self) -> PathBuf {
+        self.context.directory.get_history_path().join("scrub")
+    }
+
+    /// Marks the blocks that were known to be damaged before the restart, and those in lost parts of the log.
+    pub(super) fn check_structure(&self) -> Result<()> {
+        let record = match ScrubRecord::read_file(&self.get_scrub_record_path()) {
+            Err(error) if error.is_damage() => ScrubRecord::default(),
+            result => result?,
+        };
+        let segments = self.context.log.inspect_segments()?;
+        for volume in self.list_volumes() {
+            let recorded = record
+                .damaged_heights
+                .iter()
+                .flat_map(|heights| intersect_ranges(heights, &volume.get_heights()));
+            recorded.for_each(|height| _ = volume.mark_damaged(height));
+            for heights in &segments.suspect_heights {
+                volume.check_rows(heights, |row| {
+                    row.get_proposal().is_some_and(|location| !segments.has_record(&location))
+                })?;
+            }
+        }
+        let damaged = self.list_damaged_heights(&ALL_HEIGHTS);
+        if let (Some(first), Some(last)) = (damaged.first(), damaged.last()) {
+            let (block_count, first_height, last_height) =
+                (count_heights(&damaged), first.start, last.end - 1);
+            tracing::warn!(
+                block_count,
+                first_height,
+                last_height,
+                "the history is damaged and will be repaired from peers"
+            );
+        }
+        *self.scrub_record.lock() = record;
+        self.save_scrub_record(None)
+    }
+
+    /// Writes the known damage and, if it is given, the scrub's `next_height`, unless the file has them.
+    pub(super) fn save_scrub_record(&self, next_height: Option<u64>) -> Result<()> {
+        let mut saved = self.scrub_record.lock();
+        let record = ScrubRecord {
+            next_height: next_height.unwrap_or(saved.next_height),
+            damaged_heights: self.list_damaged_heights(&ALL_HEIGHTS),
+        };
+        if record != *saved {
+            record.write_file(&self.get_scrub_record_path())?;
+            *saved = record;
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_damaged_heights(&self, bounds: &Range<u64>) -> Vec<Range<u64>> {
+        self.list_volumes()
+            .iter()
+            .flat_map(|volume| volume.damaged_heights.lock().list_ranges(bounds))
+            .collect()
+    }
+
+    /// Returns the damaged and the missing ranges among the retained heights up to `last_height`.
+    pub fn list_defects(&self, last_height: u64) -> [Vec<Range<u64>>; 2] {
+        let retained = self.get_first_retained_height(last_height)..last_height + 1;
+        let gaps = self.list_gaps(last_height).into_iter().map(|gap| intersect_ranges(&gap, &retained));
+        [self.list_damaged_heights(&retained), gaps.filter(|gap| !gap.is_empty()).collect()]
+    }
+
+    pub fn get_health(&self, last_height: u64) -> StorageHealth {
+        let [damaged, missing] = self.list_defects(last_height);
+        let counters = &self.context.counters;
+        StorageHealth {
+            damaged_block_count: count_heights(&damaged),
+            missing_block_count: count_heights(&missing),
+            damaged_index_count: self.list_volumes().iter().map(|volume| volume.count_damaged_runs()).sum(),
+            detected_damage_count: counters.detected_damage_count.load(Ordering::Relaxed),
+            repaired_block_count: counters.repaired_block_count.load(Ordering::Relaxed),
+            scrubbed_byte_count: counters.scrubbed_byte_count.load(Ordering::Relaxed),
+            scrub_pass_count: counters.scrub_pass_count.load(Ordering::Relaxed),
+        }
+    }
+}
+
+fn count_heights(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(|range| range.end - range.start).sum()
+}

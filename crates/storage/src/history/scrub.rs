@@ -1,0 +1,219 @@
+//! The scrub: a paced background pass over every stored byte that a read or a restart could need.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use super::block_verifier::BlockVerifier;
+use super::damage::ALL_HEIGHTS;
+use super::height_set::intersect_ranges;
+use super::run::Cursor;
+use super::volume::Volume;
+use crate::Snapshot;
+use crate::background::run_at_idle_priority;
+use crate::error::{IoContext, Result, StorageError};
+use crate::workers::Shared;
+
+const STEP_BLOCKS: u64 = 1024;
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const PROGRESS_SAVE_INTERVAL: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_secs(10);
+
+pub(crate) struct Scrub<'a> {
+    shared: &'a Shared,
+    /// The heights that the current pass has yet to verify, or `None` between passes.
+    remaining_heights: Option<Range<u64>>,
+    next_pass_time: Instant,
+    next_save_time: Instant,
+    /// The time by which the rate limit allows the bytes that were read.
+    next_read_time: Instant,
+    /// The snapshots that existed at the end of the preceding pass.
+    snapshot_heights: Vec<u64>,
+}
+
+impl<'a> Scrub<'a> {
+    /// Continues the pass that a restart interrupted, or starts one, and returns when the store stops.
+    pub fn run(shared: &'a Shared) -> Result<()> {
+        let (history, now) = (&shared.history, Instant::now());
+        let next_height = history.scrub_record.lock().next_height;
+        let mut scrub = Self {
+            shared,
+            remaining_heights: Some(next_height..history.get_end_height()),
+            next_pass_time: now + history.config.scrub_interval,
+            next_save_time: now + PROGRESS_SAVE_INTERVAL,
+            next_read_time: now,
+            snapshot_heights: Vec::new(),
+        };
+        loop {
+            let result = scrub.run_step();
+            shared.stop.check_signal()?;
+            match result {
+                Err(error @ StorageError::Deleted { .. }) => return Err(error),
+                Err(error) => {
+                    tracing::warn!(%error, "the scrub failed and will retry");
+                    shared.stop.sleep_until(Instant::now() + RETRY_DELAY)?;
+                }
+                Ok(()) => {}
+            }
+        }
+    }
+
+    fn run_step(&mut self) -> Result<()> {
+        let (history, now) = (&self.shared.history, Instant::now());
+        let probe_height = *history.context.probe_height.lock();
+        match (probe_height, self.remaining_heights.clone()) {
+            // Damage tends to be contiguous, so the blocks after it are verified first and without a rate limit.
+            (Some(height), _) => {
+                let (end_height, has_damage) = self.verify_heights(height..u64::MAX, false)?;
+                *history.context.probe_height.lock() = has_damage.then_some(end_height);
+            }
+            (None, Some(heights)) if heights.is_empty() => {
+                self.verify_snapshots()?;
+                history.save_scrub_record(Some(0))?;
+                history.context.counters.scrub_pass_count.fetch_add(1, Ordering::Relaxed);
+                self.remaining_heights = None;
+            }
+            (None, Some(heights)) => {
+                let (end_height, has_damage) = self.verify_heights(heights.clone(), true)?;
+                self.remaining_heights = Some(end_height..heights.end);
+                if has_damage {
+                    history.context.probe_height.lock().get_or_insert(end_height);
+                }
+                if now >= self.next_save_time {
+                    self.next_save_time = now + PROGRESS_SAVE_INTERVAL;
+                    history.save_scrub_record(Some(end_height))?;
+                }
+            }
+            (None, None) if now >= self.next_pass_time => {
+                self.next_pass_time = now + history.config.scrub_interval;
+                self.remaining_heights = Some(0..history.get_end_height());
+            }
+            (None, None) => self.shared.stop.sleep_until(self.next_pass_time.min(now + POLL_INTERVAL))?,
+        }
+        history.save_scrub_record(None)
+    }
+
+    /// Verifies the first durable blocks of `heights`. A step of the pass (`is_paced`) includes the manifest and the
+    /// runs that start there. Returns the height at which to continue, and whether it found new damage.
+    fn verify_heights(&mut self, heights: Range<u64>, is_paced: bool) -> Result<(u64, bool)> {
+        let history = &self.shared.history;
+        let Some((volume, heights)) = history.list_volumes().into_iter().find_map(|volume| {
+            let durable = intersect_ranges(&heights, &volume.get_durable_heights());
+            (!durable.is_empty())
+                .then(|| (volume, durable.start..durable.end.min(durable.start + STEP_BLOCKS)))
+        }) else {
+            return Ok((heights.end, false));
+        };
+        let result = self.verify_blocks(&volume, heights.clone(), is_paced).and_then(|has_damage| {
+            if is_paced {
+                volume.verify_manifest()?;
+                self.verify_runs(&volume, &heights)?;
+            }
+            Ok(has_damage)
+        });
+        match result {
+            // The volume was pruned meanwhile.
+            _ if history.find_volume(heights.start).is_none() => Ok((heights.end, false)),
+            result => Ok((heights.end, result?)),
+        }
+    }
+
+    fn verify_blocks(&mut self, volume: &Volume, heights: Range<u64>, is_paced: bool) -> Result<bool> {
+        // The verifier may read a row from before its repair, so known damage is never marked again.
+        let known_damage = volume.damaged_heights.lock().clone();
+        let mut verifier = BlockVerifier::open(volume).map_err(|error| match error {
+            StorageError::Io { path, kind: std::io::ErrorKind::NotFound, .. } => {
+                StorageError::Deleted { path }
+            }
+            error => error,
+        })?;
+        let (mut block_count, mut first_error) = (0, None);
+        for height in heights {
+            match verifier.verify_block(height) {
+                Ok(()) if known_damage.contains(height) => volume.damaged_heights.lock().remove(height),
+                Ok(()) => {}
+                Err(error) if !error.is_damage() => return Err(error),
+                Err(_)
+                    if known_damage.contains(height) || self.shared.history.find_volume(height).is_none() => {
+                }
+                Err(error) => {
+                    block_count += u64::from(volume.mark_damaged(height));
+                    first_error.get_or_insert((height, error));
+                }
+            }
+            self.count_bytes(verifier.take_read_byte_count(), is_paced)?;
+        }
+        if let Some((first_height, error)) = &first_error {
+            tracing::warn!(block_count, first_height, %error, "the scrub found damaged history, which will be repaired from peers");
+        }
+        if !known_damage.list_ranges(&ALL_HEIGHTS).is_empty() {
+            self.shared.history.request_maintenance();
+        }
+        Ok(first_error.is_some())
+    }
+
+    fn verify_runs(&mut self, volume: &Volume, heights: &Range<u64>) -> Result<()> {
+        for run in volume.list_runs().iter().filter(|run| heights.contains(&run.info.heights.start)) {
+            // A merge may have deleted the file since the runs were listed.
+            if run.is_damaged() || !volume.has_run(run) {
+                continue;
+            }
+            let result = Cursor::open_sequential(run).and_then(|mut cursor| {
+                (0..run.get_page_count()).try_for_each(|page_index| {
+                    let byte_count = size_of_val(cursor.get_page(0, page_index)?);
+                    self.count_bytes(byte_count as u64, true)
+                })
+            });
+            match result {
+                Err(StorageError::HistoryUnavailable { .. }) => self.shared.history.request_maintenance(),
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Withdraws damaged snapshots. One that was published or loaded since the preceding pass was verified then, so
+    /// only its structure is checked.
+    fn verify_snapshots(&mut self) -> Result<()> {
+        let directory = &self.shared.directory;
+        let heights = directory.list_snapshot_heights()?;
+        for &height in &heights {
+            let result = directory.read_stored_snapshot(height).and_then(|stored| {
+                let byte_count = Snapshot::check_length(&stored.path)?;
+                if self.snapshot_heights.contains(&height) {
+                    let verify = || (self.shared.hooks.verify_snapshot)(&stored.path);
+                    let verdict =
+                        run_at_idle_priority("storage-verify", verify).add_context("verify", &stored.path)?;
+                    verdict.map_err(|reason| StorageError::from_corruption(&stored.path, reason))?;
+                    self.count_bytes(byte_count, true)?;
+                }
+                Ok(())
+            });
+            match result {
+                Err(error) if error.is_damage() && directory.quarantine_snapshot(height)? => {
+                    tracing::warn!(height, %error, "the scrub withdrew a damaged snapshot; a new one will be written");
+                    self.shared.history.context.counters.count_damage();
+                    self.shared.is_snapshot_requested.store(true, Ordering::Relaxed);
+                }
+                // A newer snapshot replaced it meanwhile.
+                Err(error) if error.is_damage() => {}
+                result => result?,
+            }
+        }
+        self.snapshot_heights = heights;
+        Ok(())
+    }
+
+    fn count_bytes(&mut self, byte_count: u64, is_paced: bool) -> Result<()> {
+        let history = &self.shared.history;
+        history.context.counters.scrubbed_byte_count.fetch_add(byte_count, Ordering::Relaxed);
+        if !is_paced || byte_count == 0 {
+            return self.shared.stop.check_signal();
+        }
+        let duration =
+            Duration::from_secs_f64(byte_count as f64 / history.config.scrub_bytes_per_second as f64);
+        // The time of the read itself counts toward its share.
+        self.next_read_time = (self.next_read_time + duration).max(Instant::now());
+        self.shared.stop.sleep_until(self.next_read_time)
+    }
+}

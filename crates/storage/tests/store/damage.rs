@@ -1,0 +1,201 @@
+//! Damage is found at start or by the scrub, without any reader, and is repaired.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use mesa_storage::*;
+
+use crate::chain_model::*;
+use crate::history::{assert_history_matches, invert_bytes, list_volume_files, run_backfill};
+
+const SNAPSHOT_HEIGHT: u64 = 80;
+
+/// Writes a directory with a snapshot and three log segments. The first two lie below the snapshot.
+fn write_directory(model: &ChainModel, snapshot_height: u64) -> tempfile::TempDir {
+    let path = tempfile::tempdir().unwrap();
+    let config = StoreConfig { snapshot_interval_blocks: snapshot_height, ..build_config() };
+    let mut node = Node::start(path.path(), model, config);
+    for height in [snapshot_height / 4, snapshot_height / 2] {
+        node.advance_to(model, height);
+        node.log.start_segment().unwrap();
+    }
+    node.advance_to(model, snapshot_height + 6);
+    assert!(matches!(node.receive_event(), StorageEvent::SnapshotPublished { .. }));
+    path
+}
+
+fn build_scrub_config(scrub_interval: Duration) -> StoreConfig {
+    StoreConfig { scrub_bytes_per_second: u64::MAX, scrub_interval, ..build_config() }
+}
+
+/// Returns a file of the first volume, or the log segment whose sequence is `name`.
+fn find_file(path: &Path, name: &str) -> PathBuf {
+    let Ok(sequence) = name.parse::<usize>() else {
+        return list_volume_files(path, name).into_iter().min().unwrap();
+    };
+    let mut paths: Vec<_> =
+        std::fs::read_dir(path.join("log")).unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths.remove(sequence)
+}
+
+/// Waits for a pass of the scrub that starts after this call.
+fn wait_for_scrub(store: &ChainStore) {
+    let pass_count = store.get_health().scrub_pass_count;
+    wait_until(|| store.get_health().scrub_pass_count >= pass_count + 2);
+}
+
+fn repair_and_check(node: &mut Node, model: &ChainModel) {
+    wait_until(|| {
+        run_backfill(&node.store, model);
+        node.store.get_health().is_complete()
+    });
+    assert!(node.store.get_health().detected_damage_count > 0);
+    node.advance_to(model, 100);
+    assert_history_matches(&node.store, model, 1..=100);
+}
+
+#[test]
+fn a_truncated_or_deleted_file_is_found_at_start() {
+    let model = ChainModel::new(100, 12);
+    for name in ["data", "rows", ".run", "manifest", "0", "1"] {
+        for is_deleted in [false, true] {
+            let path = write_directory(&model, SNAPSHOT_HEIGHT);
+            let file_path = find_file(path.path(), name);
+            let mut bytes = std::fs::read(&file_path).unwrap();
+            while bytes.pop_if(|byte| *byte == 0).is_some() {}
+            match is_deleted {
+                true => std::fs::remove_file(file_path).unwrap(),
+                false => std::fs::write(file_path, &bytes[..bytes.len() / 2]).unwrap(),
+            }
+            // The second start finds padded files, and must remember the damage.
+            let is_index = [".run", "manifest"].contains(&name);
+            if !is_index {
+                drop(Node::start(path.path(), &model, build_config()));
+            }
+            let mut node = Node::start(path.path(), &model, build_config());
+            let (health, damaged) = (node.store.get_health(), node.store.list_backfill_heights());
+            assert_eq!(
+                (health.damaged_block_count == 0, health.missing_block_count),
+                (is_index, 0),
+                "{name}"
+            );
+            assert!(
+                is_deleted || health.damaged_block_count < SNAPSHOT_HEIGHT * 3 / 4,
+                "the rest of {name} is kept"
+            );
+            for height in
+                (1..=SNAPSHOT_HEIGHT).filter(|height| !damaged.iter().any(|range| range.contains(height)))
+            {
+                assert_eq!(
+                    node.store.read_block(height),
+                    Ok(Some(model.build_stored_block(height))),
+                    "{name}"
+                );
+            }
+            repair_and_check(&mut node, &model);
+        }
+    }
+}
+
+#[test]
+fn the_scrub_finds_a_flipped_byte_in_each_file_of_a_running_store() {
+    let model = ChainModel::new(100, 12);
+    let path = write_directory(&model, SNAPSHOT_HEIGHT);
+    let mut node = Node::start(path.path(), &model, build_scrub_config(Duration::from_millis(1)));
+    wait_for_scrub(&node.store);
+    assert_eq!(node.store.get_health().detected_damage_count, 0);
+    for name in ["data", "rows", ".run", "manifest", "0"] {
+        let (file_path, damage_count) =
+            (find_file(path.path(), name), node.store.get_health().detected_damage_count);
+        let bytes = std::fs::read(&file_path).unwrap();
+        let offset = match name {
+            "0" => bytes.windows(6).rposition(|window| window == b"prefix").unwrap(),
+            _ => bytes.len() / 2,
+        };
+        let file = std::fs::File::options().write(true).open(file_path).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, &[!bytes[offset]], offset as u64).unwrap();
+        wait_until(|| node.store.get_health().detected_damage_count > damage_count);
+        wait_until(|| {
+            run_backfill(&node.store, &model);
+            node.store.get_health().is_complete()
+        });
+        wait_for_scrub(&node.store);
+        assert_eq!(node.store.get_health().detected_damage_count, damage_count + 1, "{name}");
+    }
+    repair_and_check(&mut node, &model);
+}
+
+#[test]
+fn the_scrub_covers_every_byte_of_the_rows_and_the_data() {
+    let model = ChainModel::new(20, 3);
+    let path = write_directory(&model, 9);
+    let node = Node::start(path.path(), &model, build_scrub_config(Duration::ZERO));
+    for name in ["rows", "data"] {
+        let file = std::fs::File::options().write(true).open(find_file(path.path(), name)).unwrap();
+        let bytes = std::fs::read(find_file(path.path(), name)).unwrap();
+        // The stride is coprime to the sizes of the records, so it meets every field.
+        for (offset, byte) in bytes.into_iter().enumerate().step_by(41) {
+            for (value, expected) in [(!byte, 1), (byte, 0)] {
+                std::os::unix::fs::FileExt::write_all_at(&file, &[value], offset as u64).unwrap();
+                wait_until(|| node.store.get_health().damaged_block_count == expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_read_that_finds_damage_directs_the_scrub_to_it() {
+    let model = ChainModel::new(100, 12);
+    let path = write_directory(&model, SNAPSHOT_HEIGHT);
+    let mut node = Node::start(path.path(), &model, build_scrub_config(Duration::from_secs(3600)));
+    wait_until(|| node.store.get_health().scrub_pass_count == 1);
+    let rows_path = find_file(path.path(), "rows");
+    std::fs::write(&rows_path, vec![0; rows_path.metadata().unwrap().len() as usize]).unwrap();
+    assert_eq!(
+        node.store.read_block(1),
+        Err(StorageError::HistoryUnavailable { first_height: 1, last_height: 1 })
+    );
+    wait_until(|| node.store.get_health().damaged_block_count == SNAPSHOT_HEIGHT);
+    repair_and_check(&mut node, &model);
+}
+
+#[test]
+fn a_damaged_snapshot_is_withdrawn_and_replaced() {
+    let model = ChainModel::new(100, 3);
+    for is_truncated in [false, true] {
+        let path = write_directory(&model, SNAPSHOT_HEIGHT);
+        let states = model.states.clone();
+        let verifier = Box::new(move |path: &Path| match Snapshot::read(path) {
+            Ok(snapshot) if snapshot.tables == states[snapshot.header.height as usize] => Ok(()),
+            _ => Err("the tables differ".to_owned()),
+        });
+        let config = build_scrub_config(Duration::from_millis(1));
+        let mut node = Node::start_with(path.path(), &model, config, None, verifier);
+        let snapshot_path = node.directory.get_snapshot_path(SNAPSHOT_HEIGHT);
+        let damaged_path = snapshot_path.with_extension("copy");
+        std::fs::copy(&snapshot_path, &damaged_path).unwrap();
+        match is_truncated {
+            true => std::fs::File::options().write(true).open(&damaged_path).unwrap().set_len(300).unwrap(),
+            false => invert_bytes(&damaged_path, [300]),
+        }
+        std::fs::rename(damaged_path, snapshot_path).unwrap();
+        wait_until(|| node.store.get_health().detected_damage_count == 1);
+        wait_for_scrub(&node.store);
+        node.advance_to(&model, 100);
+        let StorageEvent::SnapshotPublished { height, .. } = node.receive_event() else {
+            panic!("expected a snapshot")
+        };
+        assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![height]));
+    }
+}
+
+#[test]
+fn deleting_a_file_in_use_stops_the_store() {
+    let model = ChainModel::new(100, 3);
+    let path = write_directory(&model, SNAPSHOT_HEIGHT);
+    let node = Node::start(path.path(), &model, build_scrub_config(Duration::from_millis(1)));
+    let path = find_file(path.path(), "data");
+    std::fs::remove_file(&path).unwrap();
+    assert_eq!(node.receive_event(), StorageEvent::Failed(StorageError::Deleted { path }));
+}
