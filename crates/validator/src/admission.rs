@@ -84,10 +84,10 @@ fn is_unpaid_exit(body: &TransactionBody, state: &StateView<'_>, rules_version: 
     {
         return false;
     }
-    let Some((market, seat)) = state.get_market(id).zip(state.get_seat(id, wallet)) else { return false };
-    let has_order = |client_order_id| {
-        state.list_orders(id, wallet).iter().any(|order| order.client_order_id == client_order_id)
+    let (Some(market), Ok(Some(seat))) = (state.get_market(id), state.get_seat(id, wallet)) else {
+        return false;
     };
+    let has_order = |client_order_id| matches!(state.find_order(id, wallet, client_order_id), Ok(Some(_)));
     let get_own_asset =
         |account| Some(state.get_account(account).filter(|account| account.wallet == wallet)?.asset);
     body.is_admissible_unpaid_exit(&market, &seat, has_order, get_own_asset)

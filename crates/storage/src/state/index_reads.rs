@@ -135,6 +135,27 @@ impl StateView<'_> {
         Ok(orders)
     }
 
+    /// Returns a resting order of `wallet` in `market` that has `client_order_id`.
+    pub fn find_order(
+        &self,
+        market: MarketId,
+        wallet: WalletId,
+        client_order_id: u64,
+    ) -> Result<Option<Order>> {
+        let order = self.read_orders(market, |reader| {
+            let mut keys = reader
+                .state
+                .index
+                .client_orders
+                .range((wallet, client_order_id, 0)..=(wallet, client_order_id, u32::MAX));
+            let has_key = |order: &Order| {
+                order.quantity != 0 && (order.wallet, order.client_order_id) == (wallet, client_order_id)
+            };
+            keys.next().map(|key| reader.read_record(key.2, key, has_key)).transpose()
+        });
+        Ok(order?.flatten())
+    }
+
     fn read_orders<T>(
         &self,
         market: MarketId,

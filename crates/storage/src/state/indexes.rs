@@ -57,6 +57,8 @@ pub(crate) struct OrderIndex {
     pub asks: BTreeMap<u64, LevelOrders>,
     /// Each resting order as `(wallet, sequence, table index)`.
     pub wallet_orders: BTreeSet<(WalletId, u64, u32)>,
+    /// Each resting order as `(wallet, client_order_id, table index)`.
+    pub client_orders: BTreeSet<(WalletId, u64, u32)>,
 }
 
 impl OrderIndex {
@@ -73,6 +75,7 @@ impl RecordIndex for OrderIndex {
 
     fn insert_record(&mut self, index: u32, order: &Order) {
         if order.quantity != 0 {
+            self.client_orders.insert((order.wallet, order.client_order_id, index));
             self.wallet_orders.insert((order.wallet, order.sequence, index));
             let level = self.get_levels(order.get_side()).entry(order.price).or_default();
             level.quantity += u128::from(order.quantity);
@@ -82,6 +85,7 @@ impl RecordIndex for OrderIndex {
 
     fn remove_record(&mut self, index: u32, order: &Order) {
         if order.quantity != 0 {
+            self.client_orders.remove(&(order.wallet, order.client_order_id, index));
             self.wallet_orders.remove(&(order.wallet, order.sequence, index));
             let levels = self.get_levels(order.get_side());
             let level = levels.get_mut(&order.price).expect("an indexed order has a level");

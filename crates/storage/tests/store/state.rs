@@ -63,6 +63,10 @@ pub fn assert_view_matches(view: &StateView<'_>, model: &ChainModel) {
             assert_eq!(view.get_seat(id, wallet), Ok(seat));
             let mut orders = tables.orders.clone();
             orders.retain(|order| order.quantity > 0 && order.wallet == wallet);
+            assert_eq!(
+                [0, 1].map(|client_id| view.find_order(id, wallet, client_id)),
+                [Ok(orders.first().copied()), Ok(None)]
+            );
             orders.sort_by_key(|order| order.sequence);
             assert_pages_match(&orders, |last, limit| {
                 view.list_orders(id, wallet, Some(last.map_or(0, |order| order.sequence)), limit)
