@@ -6,6 +6,7 @@ use mesa_api::{Book, PriceLevel, Update};
 use mesa_types::Side;
 
 use crate::ClientError;
+use crate::checks::check_book;
 
 /// Price levels that follow a snapshot and its deltas.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -15,7 +16,7 @@ pub struct LocalBook {
 }
 
 impl LocalBook {
-    /// Applies a snapshot or a delta, and ignores other updates.
+    /// Applies a snapshot or a delta, and ignores other updates. It fails if the result is not a possible book.
     pub fn apply_update(&mut self, update: &Update) -> Result<(), ClientError> {
         match update {
             Update::BookSnapshot(book) => {
@@ -42,7 +43,8 @@ impl LocalBook {
             }
             _ => {}
         }
-        Ok(())
+        let best = self.get_levels(1);
+        check_book(&best.bids, &best.asks)
     }
 
     /// Returns the best `depth` levels of each side.

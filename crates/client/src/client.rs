@@ -1,20 +1,19 @@
 //! Calls with retries and failover between validators of one chain.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use mesa_api::limits::{MIN_READ_TIMEOUT, compute_read_timeout};
-use mesa_api::methods::{GetGenesis, GetSlot};
+use mesa_api::methods::GetSlot;
 use mesa_api::{GenesisInfo, Method, ReadMethod, ReadOptions, Response};
 use mesa_crypto::Committee;
 use mesa_types::{ChainId, Slot};
 use tokio::time::Instant;
 
+use crate::checks::check_response;
+use crate::failover::{Endpoints, RETRY_DELAY};
 use crate::{ClientError, Connection};
 
-/// The pause after every validator has failed once.
-pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The age up to which a slot reading serves as the base of an expiry slot.
 const SLOT_CACHE_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -25,7 +24,8 @@ pub struct ClientOptions {
     /// table that checks proofs.
     pub chain_id: Option<ChainId>,
     /// The longest wait for one validator's response. Where 96 slots exceed 5 s, a validator may hold a read for
-    /// that long, so reads wait longer by the difference.
+    /// that long, so reads wait longer by the difference. A request to an unresponsive validator is also sent to
+    /// the next one much sooner.
     pub request_timeout: Duration,
     /// How long a call is retried. Each validator is tried at least once.
     pub retry_timeout: Duration,
@@ -48,12 +48,13 @@ impl Default for ClientOptions {
 }
 
 impl ClientOptions {
-    fn compute_call_timeout(&self, slot_duration_ms: u64) -> Duration {
+    pub(crate) fn compute_call_timeout(&self, slot_duration_ms: u64) -> Duration {
         self.request_timeout.saturating_add(compute_read_timeout(slot_duration_ms) - MIN_READ_TIMEOUT)
     }
 }
 
-/// A client of one chain. It uses one validator until that fails, then the next. Clones share the connections.
+/// A client of one chain. It uses one validator until that fails or stops responding, then the next. It checks
+/// each answer against its request. Clones share the connections.
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
 
@@ -61,70 +62,25 @@ struct Shared {
     options: ClientOptions,
     genesis: GenesisInfo,
     committee: Committee,
-    endpoints: Vec<Endpoint>,
-    active_index: AtomicUsize,
+    endpoints: Endpoints,
     slot_cache: tokio::sync::Mutex<Option<(Instant, Slot)>>,
-}
-
-struct Endpoint {
-    address: String,
-    connection: tokio::sync::Mutex<Option<Connection>>,
-}
-
-/// Checks that `info`, which `address` sent, is consistent and describes the chain `expected`.
-pub(crate) fn check_chain(
-    address: &str,
-    info: &GenesisInfo,
-    expected: Option<ChainId>,
-) -> Result<(), ClientError> {
-    let actual = info.genesis.compute_chain_id();
-    let expected = expected.unwrap_or(actual);
-    if actual != expected || info.chain_id != expected {
-        return Err(ClientError::WrongChain { address: address.to_owned(), expected, actual });
-    }
-    Ok(())
-}
-
-async fn connect_checked(
-    address: &str,
-    options: &ClientOptions,
-    chain_id: Option<ChainId>,
-) -> Result<(Connection, GenesisInfo), ClientError> {
-    let connection = Connection::connect(address).await?.with_timeout(options.request_timeout);
-    let info = connection.call(&GetGenesis {}).await?.value;
-    check_chain(address, &info, chain_id)?;
-    Ok((connection, info))
 }
 
 impl Client {
     /// Connects to the first of `addresses` that answers and serves the chain.
     pub async fn connect(addresses: &[impl AsRef<str>], options: ClientOptions) -> Result<Self, ClientError> {
-        let mut last_error = ClientError::InvalidInput("addresses is empty, expected at least one".into());
-        let mut endpoints: Vec<_> = addresses
-            .iter()
-            .map(|address| Endpoint { address: address.as_ref().to_owned(), connection: None.into() })
-            .collect();
-        for index in 0..endpoints.len() {
-            match connect_checked(&endpoints[index].address, &options, options.chain_id).await {
-                Ok((connection, genesis)) => {
-                    *endpoints[index].connection.get_mut() = Some(connection);
-                    // A validator refuses a genesis whose proofs of possession fail, and the chain id covers them.
-                    let committee = Committee::from_verified_genesis(&genesis.genesis)
-                        .map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
-                    let (active_index, slot_cache) = (index.into(), None.into());
-                    return Ok(Self(Arc::new(Shared {
-                        options,
-                        genesis,
-                        committee,
-                        endpoints,
-                        active_index,
-                        slot_cache,
-                    })));
-                }
-                Err(error) => last_error = error,
-            }
-        }
-        Err(last_error)
+        let endpoints = Endpoints::new(addresses, options.request_timeout)?;
+        let (_, (_, genesis)) =
+            endpoints.race_attempts(0, |index| endpoints.open_connection(index, options.chain_id)).await?;
+        // A validator refuses a genesis whose proofs of possession fail, and the chain id covers them.
+        let committee = Committee::from_verified_genesis(&genesis.genesis)
+            .map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
+        Ok(Self(Arc::new(Shared { options, genesis, committee, endpoints, slot_cache: None.into() })))
+    }
+
+    /// Returns the address of the validator that the next request goes to.
+    pub fn get_active_address(&self) -> &str {
+        self.0.endpoints.get_address(self.0.endpoints.get_active_index())
     }
 
     /// Returns the chain's parameters.
@@ -144,7 +100,11 @@ impl Client {
 
     /// Calls a method. A read uses the default options, which request finalized state.
     pub async fn call<M: Method>(&self, method: &M) -> Result<Response<M::Output>, ClientError> {
-        self.retry_call(|connection| async move { connection.call(method).await }).await
+        self.retry_call(|connection| async move {
+            let response = connection.call(method).await?;
+            check_response(&self.get_genesis().chain_id, method, None, &response).map(|()| response)
+        })
+        .await
     }
 
     /// Calls a read method with `options`.
@@ -153,7 +113,11 @@ impl Client {
         method: &M,
         options: ReadOptions,
     ) -> Result<Response<M::Output>, ClientError> {
-        self.retry_call(|connection| async move { connection.read(method, options).await }).await
+        self.retry_call(|connection| async move {
+            let response = connection.read(method, options).await?;
+            check_response(&self.get_genesis().chain_id, method, Some(options), &response).map(|()| response)
+        })
+        .await
     }
 
     /// Returns the slot that is about `duration` ahead of the confirmed slot.
@@ -172,80 +136,38 @@ impl Client {
     }
 
     /// Runs `attempt` on one validator after another until it succeeds, fails permanently or `retry_timeout` passes.
+    /// A contradiction is returned once every validator has been tried.
     pub(crate) async fn retry_call<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         attempt: impl Fn(Connection) -> F,
     ) -> Result<T, ClientError> {
         let deadline = Instant::now() + self.0.options.retry_timeout;
-        let timeout = self.0.options.compute_call_timeout(self.get_genesis().genesis.slot_duration_ms);
-        let attempt = |connection: Connection| attempt(connection.with_timeout(timeout));
         loop {
-            let mut last_error = None;
-            for index in self.iter_endpoint_indexes() {
-                match self.call_endpoint(index, &attempt).await {
-                    Err(error) if error.is_retryable() => {
-                        self.fail_over(index);
-                        // A validator's own answer says more than another one's dead socket.
-                        if last_error.is_none() || !matches!(error, ClientError::Transport { .. }) {
-                            last_error = Some(error);
-                        }
-                    }
-                    result => return result,
+            match self.race_calls(&attempt).await {
+                Err(error)
+                    if error.is_retryable() && !error.is_contradiction() && Instant::now() < deadline =>
+                {
+                    tokio::time::sleep(RETRY_DELAY).await
                 }
+                result => return Ok(result?.1),
             }
-            if let Some(error) = last_error.filter(|_| Instant::now() >= deadline) {
-                return Err(error);
-            }
-            tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 
-    /// Runs `attempt` on the validator at `index`, connecting first if needed.
-    pub(crate) async fn call_endpoint<T, F: Future<Output = Result<T, ClientError>>>(
+    /// Runs `attempt` on each validator at most once, and returns the first result with the validator's index.
+    pub(crate) async fn race_calls<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
-        index: usize,
-        attempt: impl FnOnce(Connection) -> F,
-    ) -> Result<T, ClientError> {
-        let endpoint = &self.0.endpoints[index];
-        // The timeout also bounds the wait behind other callers' connection attempts.
-        let connect = async {
-            let mut slot = endpoint.connection.lock().await;
-            if let Some(connection) = slot.as_ref().filter(|connection| connection.is_open()) {
-                return Ok::<_, ClientError>(connection.clone());
-            }
-            let (connection, _) =
-                connect_checked(&endpoint.address, self.get_options(), Some(self.get_genesis().chain_id))
-                    .await?;
-            Ok(slot.insert(connection).clone())
-        };
-        let connection = tokio::time::timeout(self.0.options.request_timeout, connect)
-            .await
-            .map_err(|error| ClientError::from_transport(&endpoint.address, error))??;
-        let result = attempt(connection).await;
-        if let (Err(ClientError::Transport { .. }), Ok(mut slot)) = (&result, endpoint.connection.try_lock())
-        {
-            *slot = None;
-        }
-        result
+        attempt: impl Fn(Connection) -> F,
+    ) -> Result<(usize, T), ClientError> {
+        let Shared { endpoints, genesis, options, .. } = &*self.0;
+        let timeout = options.compute_call_timeout(genesis.genesis.slot_duration_ms);
+        let attempt = |connection: Connection| attempt(connection.with_timeout(timeout));
+        let call_endpoint = |index| endpoints.call_endpoint(index, genesis.chain_id, &attempt);
+        endpoints.race_attempts(endpoints.get_active_index(), call_endpoint).await
     }
 
-    /// Iterates over every endpoint once, starting at the active one.
-    pub(crate) fn iter_endpoint_indexes(&self) -> impl Iterator<Item = usize> + use<> {
-        let (first_index, count) = (self.0.active_index.load(Ordering::Relaxed), self.0.endpoints.len());
-        (first_index..count).chain(0..first_index)
-    }
-
-    /// Makes the endpoint after `failed_index` active, unless another call already has.
-    pub(crate) fn fail_over(&self, failed_index: usize) {
-        let next_index = (failed_index + 1) % self.0.endpoints.len();
-        self.0
-            .active_index
-            .compare_exchange(failed_index, next_index, Ordering::Relaxed, Ordering::Relaxed)
-            .ok();
-    }
-
-    pub(crate) fn get_address(&self, index: usize) -> &str {
-        &self.0.endpoints[index].address
+    pub(crate) fn get_endpoints(&self) -> &Endpoints {
+        &self.0.endpoints
     }
 }
 

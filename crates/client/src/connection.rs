@@ -6,18 +6,37 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::SinkExt;
+use mesa_api::methods::GetSlot;
 use mesa_api::{Method, ReadMethod, ReadOptions, Response, RpcError, ServerMessage};
 use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 
 use crate::ClientError;
+use crate::checks::check_json_decoding;
 use crate::socket::{SocketReader, SocketWriter, open_socket};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(130);
 const QUEUED_REQUEST_LIMIT: usize = 256;
+/// The silence after which a waiting caller sends a probe.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A probe's timeout is this plus the duration of the handshake, which is at least two round trips.
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// No call has this id, so the response is discarded.
+const PROBE_ID: u64 = 0;
+
+/// When the validator was last known to run.
+#[derive(Clone, Copy)]
+enum Liveness {
+    Received(Instant),
+    /// Nothing has arrived since a probe was sent.
+    Probed(Instant),
+}
 
 /// The calls that await a response, or the error that ended the connection.
 type CallTable = Mutex<Result<HashMap<u64, oneshot::Sender<Utf8Bytes>>, ClientError>>;
@@ -30,6 +49,8 @@ pub struct Connection {
     calls: Arc<CallTable>,
     next_id: Arc<AtomicU64>,
     timeout: Duration,
+    liveness: Arc<Mutex<Liveness>>,
+    probe_timeout: Duration,
 }
 
 #[derive(Serialize)]
@@ -69,6 +90,18 @@ pub(crate) fn decode_response<T: DeserializeOwned>(text: &str) -> Result<Respons
     }
 }
 
+/// Like [`decode_response`], and checks the decoded values against `text`.
+fn decode_checked_response<T: DeserializeOwned + Serialize>(text: &str) -> Result<Response<T>, ClientError> {
+    #[derive(Deserialize)]
+    struct Reply<'a> {
+        #[serde(borrow)]
+        result: &'a RawValue,
+    }
+    let response = decode_response(text)?;
+    check_json_decoding(serde_json::from_str::<Reply<'_>>(text)?.result.get(), &response)?;
+    Ok(response)
+}
+
 /// Removes a call from the table when its future completes or is dropped.
 struct CallGuard<'a>(&'a CallTable, u64);
 
@@ -81,21 +114,33 @@ impl Drop for CallGuard<'_> {
 }
 
 impl Connection {
-    /// Connects to `address`, which is `host:port` with an optional `http://` or `ws://` prefix.
+    /// Connects to `address`, which is `host:port` or an `http`, `https`, `ws` or `wss` URL. TLS trusts the
+    /// system's roots, or the PEM file that `SSL_CERT_FILE` names.
     pub async fn connect(address: &str) -> Result<Self, ClientError> {
+        let start = Instant::now();
         let (writer, reader) = open_socket(address).await?;
+        let probe_timeout = MAX_PROBE_TIMEOUT.min(MIN_PROBE_TIMEOUT + start.elapsed());
+        let liveness = Arc::new(Mutex::new(Liveness::Received(Instant::now())));
         let (requests, request_queue) = mpsc::channel(QUEUED_REQUEST_LIMIT);
         let calls = Arc::new(Mutex::new(Ok(HashMap::new())));
         let address: Arc<str> = address.into();
-        let (task_address, task_calls) = (address.clone(), calls.clone());
+        let (task_address, task_calls, task_liveness) = (address.clone(), calls.clone(), liveness.clone());
         tokio::spawn(async move {
             let error = tokio::select! {
-                error = route_responses(reader, &task_calls) => error,
+                error = route_responses(reader, &task_calls, &task_liveness) => error,
                 cause = write_requests(writer, request_queue) => ClientError::from_transport(&task_address, cause),
             };
             *task_calls.lock() = Err(error);
         });
-        Ok(Self { address, requests, calls, next_id: Arc::default(), timeout: DEFAULT_TIMEOUT })
+        Ok(Self {
+            address,
+            requests,
+            calls,
+            next_id: Arc::new((PROBE_ID + 1).into()),
+            timeout: DEFAULT_TIMEOUT,
+            liveness,
+            probe_timeout,
+        })
     }
 
     /// Sets the longest wait for a response. The default exceeds the server's longest wait.
@@ -108,9 +153,36 @@ impl Connection {
         self.calls.lock().is_ok()
     }
 
+    /// Whether a probe has timed out and nothing has arrived since.
+    pub(crate) fn is_unresponsive(&self) -> bool {
+        matches!(*self.liveness.lock(), Liveness::Probed(time) if time.elapsed() >= self.probe_timeout)
+    }
+
+    /// Probes the validator whenever it is silent, and returns when a probe times out. Concurrent callers share the
+    /// probes, and it is safe to cancel.
+    pub(crate) async fn wait_until_unresponsive(&self) {
+        while !self.is_unresponsive() {
+            let wake_time = {
+                let (mut liveness, now) = (self.liveness.lock(), Instant::now());
+                match *liveness {
+                    Liveness::Received(time) if now < time + PROBE_INTERVAL => time + PROBE_INTERVAL,
+                    Liveness::Received(_) => {
+                        let params = ReadParams { method: &GetSlot {}, options: ReadOptions::CONFIRMED };
+                        // If the queue is full, the response to any queued request serves as the probe's.
+                        self.requests.try_send(Request::encode(PROBE_ID, GetSlot::NAME, params)).ok();
+                        *liveness = Liveness::Probed(now);
+                        now + PROBE_INTERVAL
+                    }
+                    Liveness::Probed(time) => (time + self.probe_timeout).min(now + PROBE_INTERVAL),
+                }
+            };
+            tokio::time::sleep_until(wake_time).await;
+        }
+    }
+
     /// Calls a method. A read uses the default options, which request finalized state.
     pub async fn call<M: Method>(&self, method: &M) -> Result<Response<M::Output>, ClientError> {
-        decode_response(&self.send_request(M::NAME, method).await?)
+        decode_checked_response(&self.send_request(M::NAME, method).await?)
     }
 
     /// Calls a read method with `options`.
@@ -119,7 +191,7 @@ impl Connection {
         method: &M,
         options: ReadOptions,
     ) -> Result<Response<M::Output>, ClientError> {
-        decode_response(&self.send_request(M::NAME, ReadParams { method, options }).await?)
+        decode_checked_response(&self.send_request(M::NAME, ReadParams { method, options }).await?)
     }
 
     async fn send_request(
@@ -159,11 +231,16 @@ async fn write_requests(mut writer: SocketWriter, mut queue: mpsc::Receiver<Stri
 }
 
 /// Hands each response to its call until the connection fails, and returns the cause.
-async fn route_responses(mut reader: SocketReader, calls: &CallTable) -> ClientError {
+async fn route_responses(
+    mut reader: SocketReader,
+    calls: &CallTable,
+    liveness: &Mutex<Liveness>,
+) -> ClientError {
     loop {
         let routed = reader.read_text().await.and_then(|text| Ok((find_response_id(&text)?, text)));
         match routed {
             Ok((id, text)) => {
+                *liveness.lock() = Liveness::Received(Instant::now());
                 if let Some(call) = calls.lock().as_mut().ok().and_then(|calls| calls.remove(&id)) {
                     // The caller may have timed out.
                     call.send(text).ok();

@@ -41,6 +41,11 @@ impl ClientError {
         }
     }
 
+    /// Whether an answer contradicts its request, its proof or itself.
+    pub fn is_contradiction(&self) -> bool {
+        matches!(self, Self::InvalidResponse(_) | Self::InvalidProof(_))
+    }
+
     pub(crate) fn from_transport(address: &str, cause: impl ToString) -> Self {
         Self::Transport { address: address.to_owned(), cause: cause.to_string() }
     }

@@ -9,9 +9,12 @@
 //! `examples/` holds a wallet and a market maker.
 
 mod book;
+mod checks;
 mod client;
 mod connection;
 mod error;
+mod failover;
+mod lookup;
 mod nonces;
 mod proof;
 mod read_pipeline;
@@ -31,4 +34,4 @@ pub use read_pipeline::{ReadReceiver, ReadSender, open_read_pipeline};
 pub use stream::{StreamEvent, StreamReceiver, StreamSender, open_stream};
 pub use submission::{Outcome, SignedTransaction};
 pub use subscription::Subscription;
-pub use wallet::Wallet;
+pub use wallet::{Resolution, Wallet, add_salt};

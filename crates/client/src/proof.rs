@@ -9,6 +9,7 @@ use mesa_crypto::Committee;
 use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
 use mesa_types::{AccountId, BlockResult, Hash, ReceiptView, TransactionId, WalletId};
 
+use crate::checks::check_receipt_decoding;
 use crate::{Client, ClientError, SignedTransaction};
 
 fn require_condition(condition: bool, failure: &str) -> Result<(), ClientError> {
@@ -79,7 +80,15 @@ pub fn verify_account_proof(
     };
     let inclusion = AccountProof { account_id, account, path: proof.path.clone(), commitment, result };
     require_condition(inclusion.verify(), "the account is not part of the block's state")?;
-    Ok(Response { context, value: AccountInfo::new(account_id, &account) })
+    let value = AccountInfo::new(account_id, &account);
+    let AccountInfo { wallet, asset, balance, held, .. } = value;
+    let fields =
+        [&wallet.0.to_le_bytes()[..], &asset.0.to_le_bytes(), &balance.to_le_bytes(), &held.to_le_bytes()];
+    require_condition(
+        proof.record.0.starts_with(&fields.concat()),
+        "the decoded account differs from record",
+    )?;
+    Ok(Response { context, value })
 }
 
 /// Checks that `proof` shows the receipt with which transaction `id` consumed its nonce.
@@ -96,7 +105,9 @@ pub fn verify_receipt_proof(
     require_condition(root == result.receipts_hash, "the receipt is not part of the block")?;
     require_condition(receipt.get_id() == id, "the receipt is another transaction's")?;
     require_condition(!receipt.get_code().is_rejection(), "the receipt is a rejection, which is not final")?;
-    Ok(Response { context, value: receipt.into() })
+    let value = Receipt::from(receipt);
+    check_receipt_decoding(&proof.receipt.0, &value)?;
+    Ok(Response { context, value })
 }
 
 impl Client {

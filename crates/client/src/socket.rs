@@ -1,5 +1,6 @@
 //! Opens a WebSocket and reads its text messages.
 
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -7,7 +8,7 @@ use futures_util::stream::{SplitSink, SplitStream};
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
-use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
+use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream};
 
 use crate::ClientError;
 
@@ -24,21 +25,44 @@ pub(crate) struct SocketReader {
     messages: SplitStream<Socket>,
 }
 
-/// Connects to `address`, which is `host:port` with an optional `http://` or `ws://` prefix.
-pub(crate) async fn open_socket(address: &str) -> Result<(SocketWriter, SocketReader), ClientError> {
-    let location = address.strip_prefix("http://").or(address.strip_prefix("ws://")).unwrap_or(address);
-    if location.contains("://") {
-        return Err(ClientError::from_transport(
-            address,
-            "the scheme is unsupported, expected http:// or ws://",
-        ));
+/// Trusts the system's roots, or those in `SSL_CERT_FILE` and `SSL_CERT_DIR` if either is set.
+static TLS_CONFIG: LazyLock<Result<Arc<rustls::ClientConfig>, String>> = LazyLock::new(|| {
+    let (loaded, mut roots) = (rustls_native_certs::load_native_certs(), rustls::RootCertStore::empty());
+    roots.add_parsable_certificates(loaded.certs);
+    if roots.is_empty() {
+        let cause: String = loaded.errors.iter().map(|error| format!(" ({error})")).collect();
+        return Err(format!("no root certificate is installed{cause}; set SSL_CERT_FILE to a PEM file"));
     }
+    let builder =
+        rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let builder = builder.with_safe_default_protocol_versions().map_err(|error| error.to_string())?;
+    Ok(builder.with_root_certificates(roots).with_no_client_auth().into())
+});
+
+/// Connects to `address`, which is `host:port` or an `http`, `https`, `ws` or `wss` URL.
+pub(crate) async fn open_socket(address: &str) -> Result<(SocketWriter, SocketReader), ClientError> {
+    let (scheme, location) = address.split_once("://").unwrap_or(("ws", address));
+    let (scheme, connector) = match scheme {
+        "http" | "ws" => ("ws", Connector::Plain),
+        "https" | "wss" => {
+            let config = TLS_CONFIG.clone().map_err(|cause| ClientError::from_transport(address, cause))?;
+            ("wss", Connector::Rustls(config))
+        }
+        _ => {
+            let cause = format!("the scheme is {scheme:?}, expected http, https, ws or wss");
+            return Err(ClientError::from_transport(address, cause));
+        }
+    };
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_message_size(Some(MAX_RESPONSE_BYTES))
         .max_frame_size(Some(MAX_RESPONSE_BYTES));
-    let handshake =
-        tokio_tungstenite::connect_async_with_config(format!("ws://{location}"), Some(config), true);
+    let handshake = tokio_tungstenite::connect_async_tls_with_config(
+        format!("{scheme}://{location}"),
+        Some(config),
+        true,
+        Some(connector),
+    );
     let (socket, _) = tokio::time::timeout(CONNECT_TIMEOUT, handshake)
         .await
         .map_err(|_| {

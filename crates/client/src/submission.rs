@@ -1,19 +1,22 @@
 //! Resubmits signed transactions until the chain gives each a final outcome.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use mesa_api::encoding::Base64;
-use mesa_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_REQUEST_BYTES};
+use mesa_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_REQUEST_BYTES, READ_TIMEOUT_SLOTS};
 use mesa_api::methods::SubmitAndWait;
 use mesa_api::{Commitment, ErrorCode, RpcError, TransactionRecord, TransactionStatus};
 use mesa_types::{ChainId, Code, Envelope, Transaction, TransactionId};
 use tokio::time::Instant;
 
-use crate::client::RETRY_DELAY;
-use crate::{Client, ClientError};
+use crate::checks::{check_record, require, require_equal};
+use crate::failover::RETRY_DELAY;
+use crate::{Client, ClientError, Connection};
 
-/// How long one validator gets before the transactions are also sent to the next.
+/// How long a validator holds one request before it reports the pending transactions and their nonce gaps.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Leaves room for base64 and JSON framing in a request.
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES * 2 / 3;
@@ -88,6 +91,8 @@ pub(crate) struct Submission<'a> {
     /// Whether some validator may hold the transaction. A refusal is then no outcome.
     may_be_held: Vec<bool>,
     last_status: String,
+    /// When a transaction last ended, or the validator last changed.
+    progress_time: Instant,
 }
 
 impl<'a> Submission<'a> {
@@ -105,6 +110,7 @@ impl<'a> Submission<'a> {
             outcomes: vec![None; transactions.len()],
             may_be_held: vec![!is_first; transactions.len()],
             last_status: String::new(),
+            progress_time: Instant::now(),
         }
     }
 
@@ -142,39 +148,96 @@ impl<'a> Submission<'a> {
                 ATTEMPT_TIMEOUT.min(self.client.get_options().request_timeout / 2).as_millis() as u64
             ),
         };
-        let endpoint_index = self.client.iter_endpoint_indexes().next().expect("a client has an endpoint");
-        let mut was_sent = false;
-        let response = self.client.call_endpoint(endpoint_index, |connection| {
-            was_sent = true;
-            async move { connection.call(&request).await }
-        });
-        let mut missing_nonces = Vec::new();
-        match response.await {
-            Ok(response) if response.value.len() == batch.len() => {
-                for (index, result) in batch.iter().zip(response.value) {
-                    missing_nonces.extend(self.record_status(*index, result.status));
+        let send_count = AtomicUsize::new(0);
+        let result = (self.client)
+            .race_calls(|connection| {
+                send_count.fetch_add(1, Ordering::Relaxed);
+                self.send_batch(connection, &request, &batch)
+            })
+            .await;
+        // A validator whose answer was not used may hold the transactions.
+        let may_be_held = send_count.into_inner() > usize::from(result.is_ok());
+        batch.iter().for_each(|index| self.may_be_held[*index] |= may_be_held);
+        let (endpoint_index, statuses) = match result {
+            Ok(answer) => answer,
+            Err(error) => {
+                self.last_status = error.to_string();
+                if error.is_contradiction() {
+                    self.deadline = Instant::now();
+                } else {
+                    tokio::time::sleep(RETRY_DELAY).await;
                 }
+                return Vec::new();
             }
-            failure => {
-                batch.iter().for_each(|index| self.may_be_held[*index] |= was_sent);
-                self.last_status =
-                    failure.err().map_or("the result count is wrong".into(), |error| error.to_string());
-            }
+        };
+        let is_held = statuses
+            .iter()
+            .all(|status| status.is_final() || matches!(status, TransactionStatus::Pending { .. }));
+        if statuses.iter().any(TransactionStatus::is_final) {
+            self.progress_time = Instant::now();
         }
+        let pairs = batch.iter().zip(statuses);
+        let mut missing_nonces: Vec<_> =
+            pairs.filter_map(|(index, status)| self.record_status(*index, status)).collect();
         if batch.iter().any(|index| self.outcomes[*index].is_none()) {
-            self.client.fail_over(endpoint_index);
+            // With long slots, finality takes several attempts on a healthy validator.
+            let slot_duration_ms = self.client.get_genesis().genesis.slot_duration_ms;
+            let progress_timeout = Duration::from_millis(slot_duration_ms.saturating_mul(READ_TIMEOUT_SLOTS));
+            if !is_held || self.progress_time.elapsed() >= progress_timeout {
+                self.client.get_endpoints().fail_over(endpoint_index);
+                self.progress_time = Instant::now();
+            }
             tokio::time::sleep(RETRY_DELAY).await;
         }
         missing_nonces.dedup();
         missing_nonces
     }
 
+    /// Returns the status of each transaction in `batch`, checked against what was signed.
+    async fn send_batch(
+        &self,
+        connection: Connection,
+        request: &SubmitAndWait,
+        batch: &[usize],
+    ) -> Result<Vec<TransactionStatus>, ClientError> {
+        let (response, connection) = (connection.call(request).await?, &connection);
+        require_equal("the result count", response.value.len(), batch.len())?;
+        require_equal("commitment", response.context.commitment.min(self.commitment), self.commitment)?;
+        let mut checks = Vec::new();
+        for (index, result) in batch.iter().zip(&response.value) {
+            let transaction = &self.transactions[*index];
+            require_equal("the result's id", result.id, Some(transaction.id))?;
+            match &result.status {
+                TransactionStatus::Executed(record) => {
+                    require_equal("the receipt's id", record.receipt.id, transaction.id)?;
+                    require!(
+                        record.commitment >= self.commitment && record.height <= response.context.height,
+                        "transaction {} is {} at height {}, expected {} at height {} or lower",
+                        transaction.id,
+                        record.commitment,
+                        record.height,
+                        self.commitment,
+                        response.context.height
+                    );
+                    check_record(&self.client.get_genesis().chain_id, record)?;
+                }
+                status if status.is_final() => checks.push(self.client.check_unexecuted_status(
+                    connection,
+                    transaction,
+                    status,
+                    response.context,
+                )),
+                _ => {}
+            }
+        }
+        try_join_all(checks).await?;
+        Ok(response.value.into_iter().map(|result| result.status).collect())
+    }
+
     /// Records a validator's answer and returns the nonce that blocks the transaction, if any.
     fn record_status(&mut self, index: usize, status: TransactionStatus) -> Option<u64> {
         self.outcomes[index] = match status {
-            TransactionStatus::Executed(record) if record.receipt.id == self.transactions[index].id => {
-                Some(Outcome::Executed(record))
-            }
+            TransactionStatus::Executed(record) => Some(Outcome::Executed(record)),
             TransactionStatus::Superseded => Some(Outcome::Superseded),
             TransactionStatus::Expired => Some(Outcome::Expired),
             TransactionStatus::Refused { error } => {

@@ -2,12 +2,14 @@
 
 use futures_util::SinkExt;
 use mesa_api::methods::{GetGenesis, Subscribe};
-use mesa_api::{Commitment, Method, Notification, Response, ServerMessage, Topic};
+use mesa_api::{Commitment, Method, Notification, Response, ServerMessage, Topic, Update};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::client::{RETRY_DELAY, check_chain};
+use crate::checks::{check_notification, require, require_equal};
 use crate::connection::{Request, decode_response};
+use crate::failover::{RETRY_DELAY, check_chain};
 use crate::socket::{SocketReader, SocketWriter, open_socket};
 use crate::{Client, ClientError};
 
@@ -16,11 +18,13 @@ pub struct Subscription {
     client: Client,
     /// `after_height` is the cursor.
     request: Subscribe,
-    socket: Option<OpenSocket>,
+    /// The validator that sent the last notification.
+    endpoint_index: usize,
+    /// One entry per validator. Several are open only while that one is unresponsive, and all are at the cursor.
+    sockets: Vec<Mutex<Option<OpenSocket>>>,
 }
 
 struct OpenSocket {
-    endpoint_index: usize,
     writer: SocketWriter,
     reader: SocketReader,
 }
@@ -46,8 +50,26 @@ impl Client {
         after_height: Option<u64>,
     ) -> Result<Subscription, ClientError> {
         let request = Subscribe { subscription: 0, topic, commitment, after_height };
-        let mut subscription = Subscription { client: self.clone(), request, socket: None };
-        subscription.reconnect_socket(Instant::now() + self.get_options().retry_timeout).await?;
+        let endpoints = self.get_endpoints();
+        let sockets = (0..endpoints.get_count()).map(|_| Mutex::new(None)).collect();
+        let mut subscription = Subscription { client: self.clone(), request, endpoint_index: 0, sockets };
+        let deadline = Instant::now() + self.get_options().retry_timeout;
+        let (index, (socket, start_height)) = loop {
+            match endpoints
+                .race_attempts(endpoints.get_active_index(), |index| subscription.subscribe_at(index))
+                .await
+            {
+                Err(error) if error.is_retryable() && Instant::now() < deadline => {
+                    tokio::time::sleep(RETRY_DELAY).await
+                }
+                result => break result?,
+            }
+        };
+        // A book has no cursor until its snapshot arrives.
+        if !matches!(subscription.request.topic, Topic::Book { .. }) {
+            subscription.request.after_height.get_or_insert(start_height);
+        }
+        (subscription.endpoint_index, *subscription.sockets[index].get_mut()) = (index, Some(socket));
         Ok(subscription)
     }
 }
@@ -64,81 +86,80 @@ impl Subscription {
         let options = *self.client.get_options();
         let deadline = Instant::now() + options.request_timeout + options.retry_timeout;
         loop {
-            let Some(socket) = &mut self.socket else {
-                self.reconnect_socket(deadline).await?;
-                continue;
-            };
-            let index = socket.endpoint_index;
-            // The server reports its cursor periodically, so silence means that it has stalled.
-            let text =
-                timeout(options.request_timeout, socket.reader.read_text()).await.unwrap_or_else(|_| {
-                    let cause = format!("no notification within {:?}", options.request_timeout);
-                    Err(ClientError::from_transport(self.client.get_address(index), cause))
-                });
-            let error = match text.and_then(|text| self.accept_message(&text)) {
-                Ok(notification) => return Ok(notification),
-                Err(error) => error,
-            };
-            self.socket = None;
-            self.client.fail_over(index);
-            if !error.is_retryable() || Instant::now() >= deadline {
-                return Err(error);
+            let endpoints = self.client.get_endpoints();
+            if self.sockets[self.endpoint_index].get_mut().is_none() {
+                self.endpoint_index = endpoints.get_active_index();
             }
-            tokio::time::sleep(RETRY_DELAY).await;
+            match endpoints.race_attempts(self.endpoint_index, |index| self.receive_at(index)).await {
+                Ok((index, notification)) => {
+                    let socket = self.sockets[index].get_mut().take();
+                    self.sockets.iter_mut().for_each(|socket| *socket.get_mut() = None);
+                    (self.endpoint_index, *self.sockets[index].get_mut()) = (index, socket);
+                    self.request.after_height = Some(notification.context.height);
+                    return Ok(notification);
+                }
+                Err(error)
+                    if !error.is_retryable() || error.is_contradiction() || Instant::now() >= deadline =>
+                {
+                    return Err(error);
+                }
+                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+            }
         }
     }
 
-    fn accept_message(&mut self, text: &str) -> Result<Notification, ClientError> {
+    /// Returns the notification after the cursor from the validator at `index`, subscribing first if needed.
+    async fn receive_at(&self, index: usize) -> Result<Notification, ClientError> {
+        let (endpoints, genesis) = (self.client.get_endpoints(), self.client.get_genesis());
+        let mut entry = self.sockets[index].lock().await;
+        // The shared connection carries the probes.
+        let result = endpoints.call_endpoint(index, genesis.chain_id, async |_| {
+            let socket = match &mut *entry {
+                Some(socket) => socket,
+                entry => entry.insert(self.subscribe_at(index).await?.0),
+            };
+            // The server reports its cursor periodically, so silence means that it has stalled.
+            let silence_timeout =
+                self.client.get_options().compute_call_timeout(genesis.genesis.slot_duration_ms);
+            let text = timeout(silence_timeout, socket.reader.read_text()).await.map_err(|_| {
+                let cause = format!("no notification within {silence_timeout:?}");
+                ClientError::from_transport(endpoints.get_address(index), cause)
+            })??;
+            self.decode_notification(&text)
+        });
+        result.await.inspect_err(|_| *entry = None)
+    }
+
+    fn decode_notification(&self, text: &str) -> Result<Notification, ClientError> {
         let notification = match serde_json::from_str(text)? {
             ServerMessage::Subscription(notification) => *notification,
             ServerMessage::Termination(termination) => return Err(termination.error.into()),
             _ => return Err(ClientError::InvalidResponse("a subscription received a stream message".into())),
         };
-        if let Some(cursor) =
-            self.request.after_height.filter(|cursor| *cursor != notification.previous_height)
-        {
-            let actual = notification.previous_height;
-            return Err(ClientError::InvalidResponse(format!(
-                "previousHeight is {actual}, expected {cursor}"
-            )));
+        let Subscribe { topic, commitment, after_height, .. } = &self.request;
+        match after_height {
+            Some(cursor) => require_equal("previousHeight", notification.previous_height, *cursor)?,
+            None => require!(
+                matches!(notification.update, Update::BookSnapshot(_)),
+                "the first update of {topic:?} is not a snapshot"
+            ),
         }
-        self.request.after_height = Some(notification.context.height);
+        check_notification(&self.client.get_genesis().chain_id, topic, *commitment, &notification)?;
         Ok(notification)
     }
 
-    async fn reconnect_socket(&mut self, deadline: Instant) -> Result<(), ClientError> {
-        loop {
-            let mut last_error = None;
-            for index in self.client.iter_endpoint_indexes() {
-                let result =
-                    timeout(self.client.get_options().request_timeout, self.subscribe_at(index)).await;
-                match result.unwrap_or_else(|error| {
-                    Err(ClientError::from_transport(self.client.get_address(index), error))
-                }) {
-                    Err(error) if error.is_retryable() => last_error = Some(error),
-                    result => return result,
-                }
-                self.client.fail_over(index);
-            }
-            if let Some(error) = last_error.filter(|_| Instant::now() >= deadline) {
-                return Err(error);
-            }
-            tokio::time::sleep(RETRY_DELAY).await;
-        }
-    }
-
-    async fn subscribe_at(&mut self, endpoint_index: usize) -> Result<(), ClientError> {
-        let address = self.client.get_address(endpoint_index);
-        let (writer, reader) = open_socket(address).await?;
-        let mut socket = OpenSocket { endpoint_index, writer, reader };
-        let info = socket.call_method(address, &GetGenesis {}).await?.value;
-        check_chain(address, &info, Some(self.client.get_genesis().chain_id))?;
-        let start_height = socket.call_method(address, &self.request).await?.context.height;
-        // A book has no cursor until its snapshot arrives.
-        if !matches!(self.request.topic, Topic::Book { .. }) {
-            self.request.after_height.get_or_insert(start_height);
-        }
-        self.socket = Some(socket);
-        Ok(())
+    /// Returns a subscribed socket and the height that it starts after.
+    async fn subscribe_at(&self, index: usize) -> Result<(OpenSocket, u64), ClientError> {
+        let address = self.client.get_endpoints().get_address(index);
+        let subscribe = async {
+            let (writer, reader) = open_socket(address).await?;
+            let mut socket = OpenSocket { writer, reader };
+            let info = socket.call_method(address, &GetGenesis {}).await?.value;
+            check_chain(address, &info, Some(self.client.get_genesis().chain_id))?;
+            let start_height = socket.call_method(address, &self.request).await?.context.height;
+            Ok((socket, start_height))
+        };
+        let result = timeout(self.client.get_options().request_timeout, subscribe).await;
+        result.map_err(|error| ClientError::from_transport(address, error))?
     }
 }

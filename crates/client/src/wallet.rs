@@ -5,12 +5,36 @@ use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 use mesa_api::methods::{GetWallet, Submit};
 use mesa_api::{Commitment, ErrorCode, ReadOptions, Receipt, Response, RpcError};
 use mesa_crypto::SigningKey;
-use mesa_types::{AccountId, AssetId, Envelope, Instruction, ShortList, Slot, TransactionBody, WalletId};
+use mesa_types::block::LATEST_RULES_VERSION;
+use mesa_types::{
+    AccountId, AssetId, Envelope, Instruction, Resource, ShortList, Slot, TransactionBody, WalletId,
+};
 use parking_lot::Mutex;
 
+use crate::checks::require_equal;
 use crate::nonces::NonceTracker;
 use crate::submission::Submission;
 use crate::{Client, ClientError, Outcome, SignedTransaction};
+
+/// No asset has an id from here on.
+const FIRST_SALT: u32 = 1 << 16;
+
+/// Declares a read of a random asset that cannot exist. Two processes that sign the same payment with the same nonce
+/// then get different ids, so that they cannot both take one execution for their own.
+pub fn add_salt(body: &mut TransactionBody) {
+    let salt = Resource::Asset(AssetId(rand::random_range(FIRST_SALT..=u32::MAX)));
+    body.reads = ShortList::try_from_iter(body.reads.iter().copied().chain([salt]))
+        .expect("an instruction requires at most one read");
+}
+
+/// How a transaction ended, proven by the signatures of over 2/3 of the stake.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Resolution {
+    /// It consumed its nonce. The receipt's code tells whether it applied or failed.
+    Executed(Response<Receipt>),
+    /// The transaction with this receipt consumed its nonce, so it has not applied and never will.
+    Superseded(Response<Receipt>),
+}
 
 /// A wallet with its key. Its methods may run concurrently, and transactions apply in the order of signing.
 ///
@@ -81,7 +105,7 @@ impl Wallet {
         Ok(self.submit_transactions(&transactions, commitment).await?.remove(0))
     }
 
-    /// Signs `instructions` with consecutive nonces and the minimum fee. Pass the result to
+    /// Signs `instructions` with consecutive nonces and the required fee. Pass the result to
     /// [`Self::submit_transactions`], after storing it if the outcome must survive a crash.
     pub async fn sign_instructions(
         &self,
@@ -113,6 +137,56 @@ impl Wallet {
         commitment: Commitment,
     ) -> Result<Vec<Outcome>, ClientError> {
         self.run_submission(transactions, commitment, false).await
+    }
+
+    /// Drives an interrupted `transaction` to a proven end: sends it again and, if it has expired, consumes its nonce
+    /// with a `noop`. Repeating the call is safe, and gives the same result.
+    pub async fn resolve_transaction(
+        &self,
+        transaction: &SignedTransaction,
+        commitment: Commitment,
+    ) -> Result<Resolution, ClientError> {
+        self.check_sender(transaction)?;
+        let outcome =
+            self.resubmit_transactions(std::slice::from_ref(transaction), commitment).await?.remove(0);
+        let Outcome::Executed(record) = outcome else {
+            return self.cancel_transaction(transaction, commitment).await;
+        };
+        let options = ReadOptions::from(commitment).with_min_slot(record.slot);
+        let proven = self.client.get_verified_receipt(transaction.id, options).await?;
+        require_equal("the receipt", &record.receipt, &proven.value)?;
+        Ok(Resolution::Executed(proven))
+    }
+
+    /// Like [`Self::resolve_transaction`], but sends only the `noop`. A copy of `transaction` that a validator holds
+    /// may still execute first.
+    pub async fn cancel_transaction(
+        &self,
+        transaction: &SignedTransaction,
+        commitment: Commitment,
+    ) -> Result<Resolution, ClientError> {
+        self.check_sender(transaction)?;
+        let proven = self.prove_nonces(&[transaction.envelope.nonce], commitment).await?.remove(0);
+        Ok(if proven.value.id == transaction.id {
+            Resolution::Executed(proven)
+        } else {
+            Resolution::Superseded(proven)
+        })
+    }
+
+    fn check_sender(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
+        let (id, sender) = (transaction.id, transaction.envelope.wallet);
+        (sender == self.id).then_some(()).ok_or_else(|| {
+            ClientError::InvalidInput(format!(
+                "the sender of transaction {id} is wallet {sender}, expected wallet {}",
+                self.id
+            ))
+        })
+    }
+
+    /// Records that the chain has consumed every nonce below `chain_nonce`, so that none of them is assigned.
+    pub fn observe_chain_nonce(&self, chain_nonce: u64) {
+        self.nonces.lock().observe_chain_nonce(chain_nonce);
     }
 
     /// Consumes each of `nonces` with a `noop` unless it is consumed already, and returns the proven receipt of the
@@ -184,7 +258,7 @@ impl Wallet {
 
     async fn refresh_nonce(&self) -> Result<(), ClientError> {
         let info = self.client.read(&GetWallet { wallet: self.id }, ReadOptions::CONFIRMED).await?.value;
-        self.nonces.lock().observe_chain_nonce(info.nonce);
+        self.observe_chain_nonce(info.nonce);
         Ok(())
     }
 
@@ -212,7 +286,14 @@ impl Wallet {
             fee: genesis.min_fee,
             fee_account: self.fee_account,
         };
-        let body = TransactionBody::new(envelope, ShortList::default(), instruction);
+        // Equal noops must have one id, or a repeated gap repair would conflict with the previous one.
+        let needs_salt = instruction != Instruction::Noop;
+        let mut body = TransactionBody::new(envelope, ShortList::default(), instruction);
+        if needs_salt {
+            add_salt(&mut body);
+        }
+        body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, genesis.min_fee);
+        let envelope = body.envelope;
         let (id, bytes) = body.encode_signed(&genesis.chain_id, |_, id| self.key.authorize_transaction(id));
         SignedTransaction { id, envelope, bytes: bytes.into() }
     }

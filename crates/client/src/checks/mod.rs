@@ -1,0 +1,32 @@
+//! Checks each answer against its request and against itself. These checks detect a defect between the executors
+//! and the caller; only a proof detects a validator that lies consistently.
+
+mod decoding;
+mod receipts;
+mod responses;
+
+pub(crate) use decoding::{check_json_decoding, check_receipt_decoding};
+pub(crate) use receipts::check_record;
+pub(crate) use responses::{check_book, check_notification, check_response};
+
+use crate::ClientError;
+
+/// Returns [`ClientError::InvalidResponse`] with the formatted message unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {{
+        let holds: bool = $condition;
+        if !holds {
+            return Err($crate::ClientError::InvalidResponse(format!($($message)+)));
+        }
+    }};
+}
+pub(crate) use require;
+
+pub(crate) fn require_equal<T: PartialEq + std::fmt::Debug>(
+    subject: &str,
+    actual: T,
+    expected: T,
+) -> Result<(), ClientError> {
+    require!(actual == expected, "{subject} is {actual:?}, expected {expected:?}");
+    Ok(())
+}

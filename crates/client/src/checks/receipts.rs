@@ -1,0 +1,226 @@
+//! Checks a record's fields and events against the transaction that was signed.
+
+use std::collections::HashMap;
+
+use mesa_api::{BalanceEvent, EventInfo, OrderEvent, TransactionRecord};
+use mesa_types::block::LATEST_RULES_VERSION;
+use mesa_types::receipt::HoldCloseReason;
+use mesa_types::{
+    AccountId, ChainId, Code, Envelope, Funding, Instruction, Leg, MarketId, Quote, Side, TimeInForce,
+    Transaction, WalletId,
+};
+
+use super::{require, require_equal};
+use crate::ClientError;
+
+/// Checks that `record` describes its own `transaction`, and that its events are a possible result of it.
+pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Result<(), ClientError> {
+    let (id, code, events) = (record.receipt.id, record.receipt.code, &record.receipt.events[..]);
+    require!(has_continuous_balances(events), "the balances in the receipt of {id} contradict its amounts");
+    if record.transaction.0.is_empty() {
+        return require_equal(
+            "the block receipt's sender and code",
+            (record.wallet, code),
+            (None, Code::Applied),
+        );
+    }
+    let transaction = Transaction::decode(&record.transaction.0)
+        .map_err(|error| ClientError::InvalidResponse(format!("record of {id}: {error}")))?;
+    let (envelope, instruction) = (&transaction.body.envelope, &transaction.body.instruction);
+    require_equal("the receipt's id", id, transaction.compute_id(chain_id))?;
+    require!(transaction.body.encode() == transaction.body_bytes, "transaction {id} differs after decoding");
+    require_equal(
+        "wallet and nonce",
+        (record.wallet, record.nonce),
+        (Some(envelope.wallet), Some(envelope.nonce)),
+    )?;
+    require_equal("reference", &*record.reference, &*String::from_utf8_lossy(instruction.get_reference()))?;
+    require!(
+        !code.is_rejection() && record.slot <= envelope.expiry_slot,
+        "transaction {id} has code {code:?} in slot {}, which cannot consume its nonce",
+        record.slot
+    );
+    let (fee, effects) = match events {
+        [EventInfo::Fee(fee), effects @ ..] if fee.account == envelope.fee_account => (fee.amount, effects),
+        effects => (0, effects),
+    };
+    let is_fee_valid = match code {
+        Code::InvalidFeeAccount => fee == 0,
+        Code::InsufficientFeeFunds => fee < envelope.fee,
+        // An exit runs even if its fee cannot be paid.
+        _ if transaction.body.get_exit_market(LATEST_RULES_VERSION, envelope.fee).is_some() => {
+            fee <= envelope.fee
+        }
+        _ => fee == envelope.fee,
+    };
+    require!(
+        is_fee_valid,
+        "transaction {id} paid fee {fee} with code {code:?}, but signed fee {}",
+        envelope.fee
+    );
+    let has_skipped_quote =
+        effects.iter().any(|event| matches!(event, EventInfo::OrderCancelled(order) if order.quantity == 0));
+    require!(
+        code != Code::Applied || has_skipped_quote == (record.receipt.index != 0),
+        "index {} of transaction {id} contradicts its skipped quotes",
+        record.receipt.index
+    );
+    require!(
+        if code == Code::Applied {
+            matches_instruction(envelope, instruction, effects)
+        } else {
+            effects.is_empty()
+        },
+        "the events of transaction {id} contradict its instruction and its code {code:?}"
+    );
+    Ok(())
+}
+
+/// Whether each balance follows from the account's previous one in `events`.
+fn has_continuous_balances(events: &[EventInfo]) -> bool {
+    let mut balances = HashMap::new();
+    events.iter().all(|event| {
+        let (change, balance_before) = match event {
+            EventInfo::Fee(change) | EventInfo::Debit(change) => {
+                (change, change.balance.checked_add(change.amount))
+            }
+            EventInfo::Credit(change) => (change, change.balance.checked_sub(change.amount)),
+            _ => return true,
+        };
+        let previous = balances.insert(change.account, change.balance);
+        balance_before.is_some() && (previous.is_none() || previous == balance_before)
+    })
+}
+
+fn matches_change(change: &BalanceEvent, account: AccountId, amount: u64) -> bool {
+    (change.account, change.amount) == (account, amount)
+}
+
+fn matches_legs(legs: &[Leg], events: &[EventInfo]) -> bool {
+    events.len() == 2 * legs.len()
+        && legs.iter().zip(events.chunks(2)).all(|(leg, pair)| {
+            matches!(pair, [EventInfo::Debit(debit), EventInfo::Credit(credit)]
+                if matches_change(debit, leg.from, leg.amount) && matches_change(credit, leg.to, leg.amount))
+        })
+}
+
+fn build_placement(market: MarketId, wallet: WalletId, quote: Quote) -> EventInfo {
+    let Quote { client_order_id, side, price, quantity } = quote;
+    EventInfo::OrderPlaced(OrderEvent { market, wallet, client_order_id, side, price, quantity })
+}
+
+fn is_own_cancellation(event: &EventInfo, market: MarketId, wallet: WalletId) -> bool {
+    matches!(event, EventInfo::OrderCancelled(order) if (order.market, order.wallet) == (market, wallet))
+}
+
+fn matches_instruction(envelope: &Envelope, instruction: &Instruction, events: &[EventInfo]) -> bool {
+    use EventInfo::*;
+    let sender = envelope.wallet;
+    match *instruction {
+        Instruction::Noop
+        | Instruction::RotateKey { .. }
+        | Instruction::SetTradeKey { .. }
+        | Instruction::ScheduleCancel { .. } => events.is_empty(),
+        Instruction::Transfer { leg, .. } => matches_legs(&[leg], events),
+        Instruction::Settle { ref legs, .. } => matches_legs(legs, events),
+        Instruction::Mint { account, amount, .. } | Instruction::Withdraw { account, amount, .. } => {
+            matches!(events, [Credit(change)] if matches_change(change, account, amount))
+        }
+        Instruction::Burn { account, amount, .. } | Instruction::Deposit { account, amount, .. } => {
+            matches!(events, [Debit(change)] if matches_change(change, account, amount))
+        }
+        Instruction::OpenWallet { .. } => {
+            matches!(events, [WalletOpened { wallet }, AccountOpened { wallet: owner, asset, .. }] if wallet == owner && asset.0 == 0)
+        }
+        Instruction::OpenAccount { wallet: owner, asset: expected_asset } => {
+            matches!(*events, [AccountOpened { wallet, asset, .. }] if (wallet, asset) == (owner, expected_asset))
+        }
+        Instruction::CreateAsset { .. } => matches!(events, [AssetCreated { .. }]),
+        Instruction::CreateMarket { .. } => matches!(events, [MarketCreated { .. }]),
+        Instruction::PlaceOrder { market, quote, time_in_force, funding, .. } => {
+            matches_order(market, sender, quote, time_in_force, funding, events)
+        }
+        Instruction::CancelOrder { market, client_order_id } => {
+            matches!(events, [event @ OrderCancelled(order)]
+                if is_own_cancellation(event, market, sender) && order.client_order_id == client_order_id)
+        }
+        Instruction::ReplaceQuotes { market, ref quotes } => {
+            // A kept quote has no event. Other wallets' orders may be evicted.
+            let mut quotes = quotes.iter();
+            events.iter().all(|event| match *event {
+                OrderCancelled(order) if order.quantity > 0 => order.market == market,
+                OrderCancelled(order) => quotes.any(|quote| {
+                    OrderPlaced(order) == build_placement(market, sender, Quote { quantity: 0, ..*quote })
+                }),
+                _ => quotes.any(|quote| *event == build_placement(market, sender, *quote)),
+            })
+        }
+        Instruction::PlaceHold { leg: Leg { from, to, amount }, expiry_slot, .. } => {
+            events == [HoldPlaced { from, to, hold_id: envelope.nonce, amount, expiry_slot }]
+        }
+        Instruction::CaptureHold { from, to, hold_id, amount } => {
+            matches!(*events, [closing @ HoldClosed { amount: held, .. }, ref payment @ ..]
+                if closing == HoldClosed { from, to, hold_id, amount: held, reason: HoldCloseReason::Captured }
+                    && amount <= held
+                    && matches_legs(&[Leg { from, to, amount }], payment))
+        }
+        Instruction::VoidHold { from, to, hold_id } => {
+            matches!(*events, [closing @ HoldClosed { amount, .. }]
+                if closing == HoldClosed { from, to, hold_id, amount, reason: HoldCloseReason::Voided })
+        }
+    }
+}
+
+/// Whether the fills respect the limit price, the quantity and price priority, and the rest of `events` follows from them.
+fn matches_order(
+    market: MarketId,
+    sender: WalletId,
+    quote: Quote,
+    time_in_force: TimeInForce,
+    funding: Funding,
+    mut events: &[EventInfo],
+) -> bool {
+    let is_buy = quote.side == Side::Buy;
+    let (mut open_quantity, mut quote_amount, mut previous_price) = (quote.quantity, 0u128, None);
+    while let [event, rest @ ..] = events {
+        match *event {
+            EventInfo::Fill { maker, remaining } => {
+                let prices = [previous_price.unwrap_or(maker.price), maker.price, quote.price];
+                let is_valid = (maker.market == market && maker.wallet != sender && maker.side != quote.side)
+                    && if is_buy { prices.is_sorted() } else { prices.iter().rev().is_sorted() }
+                    && (1..=open_quantity).contains(&maker.quantity)
+                    && (remaining == 0 || maker.quantity == open_quantity)
+                    && time_in_force != TimeInForce::PostOnly;
+                if !is_valid {
+                    return false;
+                }
+                open_quantity -= maker.quantity;
+                quote_amount += u128::from(maker.price) * u128::from(maker.quantity);
+                previous_price = Some(maker.price);
+            }
+            _ if is_own_cancellation(event, market, sender) => {}
+            _ => break,
+        }
+        events = rest;
+    }
+    match (funding, events) {
+        (
+            Funding::Accounts { base_account, quote_account },
+            [EventInfo::Debit(debit), EventInfo::Credit(credit)],
+        ) => {
+            let (base_change, quote_change) = if is_buy { (credit, debit) } else { (debit, credit) };
+            (base_change.account, quote_change.account) == (base_account, quote_account)
+                && u128::from(quote_change.amount) == quote_amount
+                && base_change.amount.is_multiple_of(quote.quantity - open_quantity)
+        }
+        (Funding::Accounts { .. }, []) => quote_amount == 0,
+        // A remainder may be discarded, except that of a post-only order.
+        (Funding::Seat, []) => time_in_force != TimeInForce::PostOnly,
+        (Funding::Seat, [evictions @ .., placement]) => {
+            matches!(evictions, [] | [EventInfo::OrderCancelled(_)])
+                && time_in_force != TimeInForce::Ioc
+                && *placement == build_placement(market, sender, Quote { quantity: open_quantity, ..quote })
+        }
+        _ => false,
+    }
+}

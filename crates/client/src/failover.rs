@@ -1,0 +1,183 @@
+//! Selects among the validators of one chain: retries after an error, and hedges while one is unresponsive.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use mesa_api::GenesisInfo;
+use mesa_api::methods::GetGenesis;
+use mesa_types::ChainId;
+use parking_lot::Mutex;
+
+use crate::{ClientError, Connection};
+
+/// The pause after every validator has failed once.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a connection attempt runs before the next validator is tried too.
+const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(300);
+
+/// The connections to a list of validators, of which one is active.
+pub(crate) struct Endpoints {
+    endpoints: Vec<Endpoint>,
+    active_index: AtomicUsize,
+    request_timeout: Duration,
+}
+
+struct Endpoint {
+    address: String,
+    connection: Mutex<Option<Connection>>,
+    connect_lock: tokio::sync::Mutex<()>,
+}
+
+/// Checks that `info`, which `address` sent, is consistent and describes the chain `expected`.
+pub(crate) fn check_chain(
+    address: &str,
+    info: &GenesisInfo,
+    expected: Option<ChainId>,
+) -> Result<(), ClientError> {
+    let actual = info.genesis.compute_chain_id();
+    let expected = expected.unwrap_or(actual);
+    if actual != expected || info.chain_id != expected {
+        return Err(ClientError::WrongChain { address: address.to_owned(), expected, actual });
+    }
+    Ok(())
+}
+
+impl Endpoints {
+    pub(crate) fn new(addresses: &[impl AsRef<str>], request_timeout: Duration) -> Result<Self, ClientError> {
+        if addresses.is_empty() {
+            return Err(ClientError::InvalidInput("addresses is empty, expected at least one".into()));
+        }
+        let endpoints = addresses.iter().map(|address| Endpoint {
+            address: address.as_ref().to_owned(),
+            connection: None.into(),
+            connect_lock: ().into(),
+        });
+        Ok(Self { endpoints: endpoints.collect(), active_index: 0.into(), request_timeout })
+    }
+
+    pub(crate) fn get_count(&self) -> usize {
+        self.endpoints.len()
+    }
+
+    pub(crate) fn get_address(&self, index: usize) -> &str {
+        &self.endpoints[index].address
+    }
+
+    pub(crate) fn get_active_index(&self) -> usize {
+        self.active_index.load(Ordering::Relaxed)
+    }
+
+    /// Makes the endpoint after `failed_index` active, unless another call has replaced `failed_index` already.
+    pub(crate) fn fail_over(&self, failed_index: usize) {
+        self.replace_active_index(failed_index, (failed_index + 1) % self.get_count());
+    }
+
+    fn replace_active_index(&self, old_index: usize, new_index: usize) {
+        self.active_index.compare_exchange(old_index, new_index, Ordering::Relaxed, Ordering::Relaxed).ok();
+    }
+
+    fn find_connection(&self, index: usize) -> Option<Connection> {
+        self.endpoints[index].connection.lock().clone().filter(Connection::is_open)
+    }
+
+    /// Replaces the connection to the validator at `index`, after checking that it serves `chain_id`.
+    pub(crate) async fn open_connection(
+        &self,
+        index: usize,
+        chain_id: Option<ChainId>,
+    ) -> Result<(Connection, GenesisInfo), ClientError> {
+        let address = self.get_address(index);
+        let connection = Connection::connect(address).await?.with_timeout(self.request_timeout);
+        let info = connection.call(&GetGenesis {}).await?.value;
+        check_chain(address, &info, chain_id)?;
+        *self.endpoints[index].connection.lock() = Some(connection.clone());
+        Ok((connection, info))
+    }
+
+    /// Runs `attempt` on the validator at `index`, connecting first if needed.
+    pub(crate) async fn call_endpoint<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        index: usize,
+        chain_id: ChainId,
+        attempt: impl FnOnce(Connection) -> F,
+    ) -> Result<T, ClientError> {
+        let endpoint = &self.endpoints[index];
+        // The timeout also bounds the wait behind other callers' connection attempts.
+        let connect = async {
+            let _guard = endpoint.connect_lock.lock().await;
+            match self.find_connection(index) {
+                Some(connection) => Ok::<_, ClientError>(connection),
+                None => Ok(self.open_connection(index, Some(chain_id)).await?.0),
+            }
+        };
+        let connection = tokio::time::timeout(self.request_timeout, connect)
+            .await
+            .map_err(|error| ClientError::from_transport(&endpoint.address, error))??;
+        let result = attempt(connection).await;
+        if let Err(ClientError::Transport { .. }) = result {
+            *endpoint.connection.lock() = None;
+        }
+        result
+    }
+
+    async fn wait_until_unresponsive(&self, index: usize) {
+        if self.find_connection(index).is_none() {
+            tokio::time::sleep(CONNECT_HEDGE_DELAY).await;
+        }
+        if let Some(connection) = self.find_connection(index) {
+            connection.wait_until_unresponsive().await;
+        }
+    }
+
+    /// Runs `attempt` on each validator at most once, from `first_index`, and returns the first result with its index.
+    ///
+    /// The next attempt starts when the latest one fails or its validator is unresponsive. Earlier attempts
+    /// continue, so a validator that is only slow still answers first and stays active.
+    pub(crate) async fn race_attempts<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        first_index: usize,
+        attempt: impl Fn(usize) -> F,
+    ) -> Result<(usize, T), ClientError> {
+        let start_attempt = |index| {
+            let future = attempt(index);
+            async move { (index, future.await) }
+        };
+        let mut attempts = FuturesUnordered::from_iter([start_attempt(first_index)]);
+        let (mut latest_index, mut errors) = (first_index, Vec::new());
+        loop {
+            let next_index = (latest_index + 1) % self.get_count();
+            let has_next = next_index != first_index;
+            tokio::select! {
+                biased;
+                Some((index, result)) = attempts.next() => match result {
+                    Err(error) if error.is_retryable() => {
+                        self.fail_over(index);
+                        errors.push(error);
+                        if index != latest_index || !has_next {
+                            continue;
+                        }
+                    }
+                    result => {
+                        let active_index = self.get_active_index();
+                        if index != first_index
+                            && self.find_connection(active_index).is_none_or(|active| active.is_unresponsive())
+                        {
+                            self.replace_active_index(active_index, index);
+                        }
+                        return Ok((index, result?));
+                    }
+                },
+                () = self.wait_until_unresponsive(latest_index), if has_next => {}
+                // A validator's own answer says more than another one's dead socket.
+                else => return Err(errors
+                    .into_iter()
+                    .max_by_key(|error| (error.is_contradiction(), !matches!(error, ClientError::Transport { .. })))
+                    .expect("each attempt has failed")),
+            }
+            latest_index = next_index;
+            attempts.push(start_attempt(next_index));
+        }
+    }
+}
