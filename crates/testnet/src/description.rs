@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU16;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -13,6 +14,7 @@ use mesa_validator::Tuning;
 use serde::Deserialize;
 
 use crate::directory::{Listeners, select_peer_bind_address};
+use crate::hosts::{classify_host, read_text};
 use crate::state::{append_wallet, build_asset, build_global};
 use crate::{ChainParameters, NetworkDirectory};
 
@@ -50,7 +52,7 @@ impl NetworkDescription {
     /// Reads the file at `path`.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let context = || format!("cannot read network description {}", path.display());
-        toml::from_str(&std::fs::read_to_string(path).with_context(context)?).with_context(context)
+        toml::from_str(&read_text(path).with_context(context)?).with_context(context)
     }
 
     /// Writes the public files and a configuration per validator, which serves RPC on `rpc_address` and
@@ -68,7 +70,10 @@ impl NetworkDescription {
         let mut validators = Vec::new();
         for Validator { address, stake, key, bls } in self.validators.iter().cloned() {
             let (bind_address, port) = parse_address(&address)?;
-            ensure!(addresses.insert(address.clone()), "address {address} is listed twice, expected once");
+            ensure!(
+                addresses.insert(address.to_ascii_lowercase()),
+                "address {address} is listed twice, expected once"
+            );
             peer_listeners.push(SocketAddr::new(bind_address, port));
             validators.push((ValidatorInfo { stake, key, bls: bls.filter(|_| is_bls) }, address));
         }
@@ -103,8 +108,24 @@ impl NetworkDescription {
 }
 
 fn parse_address(address: &str) -> anyhow::Result<(IpAddr, u16)> {
-    (address
-        .rsplit_once(':')
-        .and_then(|(host, port)| Some((select_peer_bind_address(host), port.parse().ok()?))))
-    .with_context(|| format!("address is {address:?}, expected host:port"))
+    let parts =
+        address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse::<NonZeroU16>().ok()?)));
+    let (host, port) = parts.with_context(|| format!("address is {address:?}, expected host:port"))?;
+    classify_host(host).with_context(|| format!("address {address:?} is invalid"))?;
+    Ok((select_peer_bind_address(host), port.get()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn address_that_no_peer_can_dial_is_refused() {
+        assert_eq!(parse_address("[::1]:8800").unwrap(), ("::1".parse().unwrap(), 8800));
+        for address in
+            ["a", ":8800", "a:0", " a:8800", "http://a:8800", "::1:8800", "a,b:8800", "10.0.0:8800"]
+        {
+            assert!(parse_address(address).is_err(), "{address:?}");
+        }
+    }
 }

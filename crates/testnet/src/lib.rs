@@ -19,6 +19,7 @@
 mod cluster;
 mod description;
 mod directory;
+mod hosts;
 mod json_lines;
 mod layout;
 mod parameters;
@@ -31,6 +32,7 @@ mod test_network;
 pub use cluster::LocalCluster;
 pub use description::NetworkDescription;
 pub use directory::NetworkDirectory;
+pub use hosts::{parse_hosts, read_hosts_file};
 pub use json_lines::JsonLinesReader;
 pub use layout::{StateLayout, TRACE_VERSION};
 pub use parameters::{ChainParameters, parse_tuning};

@@ -60,6 +60,11 @@ impl TestNetwork {
     /// Writes `genesis.json`, `genesis.snapshot` and `peers.json`.
     pub fn write_genesis(&self, directory: &NetworkDirectory) -> anyhow::Result<Genesis> {
         let validator_count = self.count_validators()?;
+        let stake_count = self.stakes.len();
+        ensure!(
+            stake_count <= validator_count,
+            "stakes has {stake_count} values, expected at most {validator_count}"
+        );
         let scheme = self.parameters.get_scheme(validator_count);
         let build_validator = |index| {
             let stake = self.stakes.get(index).copied().unwrap_or(STAKE);

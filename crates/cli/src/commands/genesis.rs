@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use mesa_testnet::{NetworkDescription, NetworkDirectory, TestNetwork};
 use mesa_types::Genesis;
 use serde_json::json;
@@ -36,7 +36,7 @@ pub struct Arguments {
     /// The hosts' names or addresses [default: 127.0.0.1].
     #[arg(long, value_name = "HOST", value_delimiter = ',', num_args = 1.., help_heading = TEST_NETWORK)]
     hosts: Vec<String>,
-    /// A file of hosts, separated by white space or commas.
+    /// A file of hosts, separated by white space, commas or semicolons. # starts a comment.
     #[arg(long, value_name = "FILE", conflicts_with = "hosts", help_heading = TEST_NETWORK)]
     hosts_file: Option<PathBuf>,
     /// [default: 1, or 4 without a host list]
@@ -119,27 +119,9 @@ fn write_test_network(arguments: &Arguments, directory: &NetworkDirectory) -> an
 }
 
 fn read_hosts(arguments: &Arguments) -> anyhow::Result<Option<Vec<String>>> {
-    let text = match &arguments.hosts_file {
-        Some(path) => {
-            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?
-        }
-        None if arguments.hosts.is_empty() => return Ok(None),
-        None => arguments.hosts.join(","),
-    };
-    let mut hosts: Vec<String> = Vec::new();
-    for host in text
-        .split(|character: char| character == ',' || character.is_whitespace())
-        .filter(|host| !host.is_empty())
-    {
-        ensure!(
-            !host.contains(':') || host.ends_with(']'),
-            "host is {host:?}, expected a name or address without a port"
-        );
-        ensure!(
-            hosts.iter().all(|known| known != host),
-            "host {host} is listed twice; use --validators-per-host"
-        );
-        hosts.push(host.to_owned());
+    match &arguments.hosts_file {
+        Some(path) => mesa_testnet::read_hosts_file(path).map(Some),
+        None if arguments.hosts.is_empty() => Ok(None),
+        None => mesa_testnet::parse_hosts(&arguments.hosts.join(",")).map(Some),
     }
-    Ok(Some(hosts))
 }
