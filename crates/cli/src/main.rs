@@ -77,6 +77,8 @@ enum Command {
     Statement(commands::statement::Arguments),
     /// Look up transactions by id or payment reference.
     Transaction(commands::transaction::Arguments),
+    /// Drive interrupted transactions to a proven end: applied, or never.
+    Resolve(commands::resolve::Arguments),
     /// Open wallets and accounts, and manage keys.
     Wallet(commands::wallet::Arguments),
     /// List, create, mint and burn assets.
@@ -117,6 +119,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::History(arguments) => commands::history::run(arguments, output),
         Command::Statement(arguments) => commands::statement::run(arguments, output),
         Command::Transaction(arguments) => commands::transaction::run(arguments, output),
+        Command::Resolve(arguments) => commands::resolve::run(arguments, output),
         Command::Wallet(arguments) => commands::wallet::run(arguments, output),
         Command::Asset(arguments) => commands::asset::run(arguments, output),
         Command::Market(arguments) => commands::market::run(arguments, output),

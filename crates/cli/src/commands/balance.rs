@@ -1,18 +1,25 @@
 //! `mesa balance`: shows a wallet's balances, optionally checked against a quorum's signatures.
 
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use mesa_api::methods::GetWallet;
 use mesa_api::{AccountInfo, Commitment, ReadOptions, Response};
+use mesa_client::Client;
 use serde_json::json;
 
 use crate::output::OutputFormat;
+use crate::user::account_history::AccountHistory;
 use crate::user::amount::format_amount;
 use crate::user::catalog::{Catalog, describe_missing_account};
 use crate::user::format::format_table;
 use crate::user::keys::OwnerArguments;
 use crate::user::network::{CommitmentArgument, NetworkArguments};
 use crate::user::run_future;
+
+/// The longest wait for the posting against which a balance is checked.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,6 +42,24 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(show_balances(arguments, output))
 }
 
+/// Fails if the account's last posting has another balance. A validator may have pruned that posting.
+async fn check_against_history(
+    client: &Client,
+    latest: Response<AccountInfo>,
+) -> anyhow::Result<Response<AccountInfo>> {
+    let (AccountInfo { id, balance, .. }, history) = (latest.value, AccountHistory { client, latest });
+    match tokio::time::timeout(HISTORY_TIMEOUT, history.read_opening_balance(history.get_end_height())).await
+    {
+        Ok(Ok(expected)) => ensure!(
+            i128::from(balance) == expected,
+            "the validator is inconsistent: account {id} has {balance} minor units, expected {expected} from its history"
+        ),
+        Ok(Err(error)) if error.is_contradiction() => return Err(error.into()),
+        _ => {}
+    }
+    Ok(history.latest)
+}
+
 async fn show_balances(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let (wallet, network) = (arguments.owner.get_wallet()?, &arguments.network);
     let client = if arguments.verify {
@@ -52,7 +77,7 @@ async fn show_balances(arguments: Arguments, output: OutputFormat) -> anyhow::Re
     }
     let read_account = async |account: &AccountInfo| {
         if !arguments.verify {
-            return Ok(Response { context, value: *account });
+            return check_against_history(&client, Response { context, value: *account }).await;
         }
         let proven = client.get_verified_balance(account.id, options.with_min_slot(context.slot)).await?;
         ensure!(

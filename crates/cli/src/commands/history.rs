@@ -4,6 +4,7 @@ use mesa_api::methods::GetHistory;
 use serde_json::json;
 
 use crate::output::OutputFormat;
+use crate::user::account_history::check_running_balance;
 use crate::user::catalog::{Catalog, find_account};
 use crate::user::format::{escape_for_terminal, format_table};
 use crate::user::keys::OwnerArguments;
@@ -48,6 +49,9 @@ pub fn run(
         let page = client.call(&method).await?.value;
         let mut postings: Vec<_> =
             page.items.iter().flat_map(|record| list_postings(record, account).into_iter().rev()).collect();
+        if let Some(oldest) = postings.last() {
+            check_running_balance(i128::from(oldest.balance) - oldest.amount, postings.iter().rev())?;
+        }
         resolve_counterparties(&client, &mut postings).await?;
         let rows: Vec<_> = postings.iter().map(|posting| posting.to_row(asset.decimals)).collect();
         output.print_result(

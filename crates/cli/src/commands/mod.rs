@@ -19,6 +19,7 @@ pub mod market;
 pub mod order;
 pub mod payout;
 pub mod recover;
+pub mod resolve;
 pub mod settle;
 pub mod statement;
 pub mod status;

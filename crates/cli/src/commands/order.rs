@@ -231,8 +231,9 @@ impl Arguments {
                 "Free: {}\nLocked: {}\n{}{}",
                 format_pair(seat.base_free, seat.quote_free),
                 format_pair(seat.base_locked, seat.quote_locked),
-                seat.cancel_at_slot
-                    .map_or(String::new(), |slot| format!("All orders are cancelled at slot {slot}\n")),
+                seat.cancel_at_slot.map_or(String::new(), |slot| format!(
+                    "From slot {slot}, all orders are cancelled until the schedule is renewed or cleared\n"
+                )),
                 format_table([">ID", "SIDE", ">PRICE", ">LOTS"], rows)
             )
         })

@@ -1,4 +1,4 @@
-//! `mesa payout`: pays the rows of a CSV file. Interrupted and run again, it pays each row once.
+//! `mesa payout`: pays the rows of a CSV file. Interrupted, copied or run again, it pays each row once.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
@@ -13,9 +13,13 @@ use mesa_types::{AssetId, Code, Instruction, Leg, WalletId};
 
 use crate::output::OutputFormat;
 use crate::payout::DecimalSeparator;
+use crate::payout::earlier_payments::{
+    EarlierPayment, Transfer, find_earlier_payments, report_earlier_payments,
+};
 use crate::payout::journal::{Attempt, Ending, Journal, RowKey};
 use crate::payout::results::{Summary, count_rows, format_summary, write_results};
 use crate::payout::sheet::{Payment, Row, SheetOptions, parse_sheet, report_line_errors};
+use crate::user::account_history::parse_time;
 use crate::user::catalog::describe_missing_account;
 use crate::user::execution::{Sender, SignerArguments, parse_reference};
 use crate::user::network::NetworkArguments;
@@ -33,6 +37,15 @@ pub struct Arguments {
     /// Check the file, the recipients and the funds, and pay nothing.
     #[arg(long)]
     dry_run: bool,
+    /// Confirm that rows which equal earlier payments in the ledger are new payments.
+    #[arg(long, conflicts_with_all = ["skip_paid", "since"])]
+    pay_again: bool,
+    /// Count the rows that equal earlier payments in the ledger as paid, and pay only the others.
+    #[arg(long)]
+    skip_paid: bool,
+    /// Search the ledger for earlier payments only from this day (UTC) or RFC 3339 time.
+    #[arg(long, value_name = "YYYY-MM-DD", value_parser = |text: &str| parse_time(text, 0))]
+    since: Option<u64>,
     /// The asset of every row, if the file has no asset column.
     #[arg(long)]
     asset: Option<String>,
@@ -53,7 +66,17 @@ fn parse_encoding(label: &str) -> Result<&'static encoding_rs::Encoding, &'stati
         .ok_or("expected an encoding such as utf-8 or windows-1252")
 }
 
-struct Payout {
+/// What a run sends.
+struct Plan<'a> {
+    transfers: Vec<Transfer<'a>>,
+    /// The rows that `--skip-paid` counts as paid.
+    skipped: Vec<(&'a RowKey, EarlierPayment)>,
+    /// The payer's nonce in the state that was searched for earlier payments.
+    first_nonce: u64,
+}
+
+struct Payout<'a> {
+    arguments: &'a Arguments,
     sender: Sender,
     /// Each row's line and identity.
     rows: Vec<(u64, RowKey)>,
@@ -64,11 +87,14 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         let text =
             read_text(&arguments).with_context(|| format!("cannot read {}", arguments.file.display()))?;
         let payout = Payout::new(arguments.signer.open_sender(&arguments.network).await?, &text, &arguments)?;
-        let journal_path = arguments.file.with_added_extension("journal");
-        let result_path = arguments.file.with_extension("result.csv");
+        // A link shares the journal of its target.
+        let path =
+            if arguments.file.is_symlink() { arguments.file.canonicalize()? } else { arguments.file.clone() };
+        let (journal_path, result_path) =
+            (path.with_added_extension("journal"), path.with_extension("result.csv"));
         ensure!(
             journal_path.exists() || !result_path.exists(),
-            "{} exists without {}, so rows may be paid already; restore the journal, or remove both files to pay every row again",
+            "{} exists without {}, so rows may be paid already; restore the journal, or remove the result file to check the rows against the ledger",
             result_path.display(),
             journal_path.display()
         );
@@ -100,7 +126,10 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
 
 fn read_text(arguments: &Arguments) -> anyhow::Result<String> {
     let metadata = arguments.file.metadata()?;
-    ensure!(metadata.is_file(), "it is not a regular file");
+    ensure!(
+        metadata.is_file(),
+        "it is not a regular file; save it first, because its journal is kept beside it"
+    );
     ensure!(
         metadata.len() <= MAX_FILE_BYTES,
         "it has {} bytes, expected at most {MAX_FILE_BYTES}",
@@ -122,8 +151,8 @@ fn start_progress_bar(action: &'static str, count: usize) -> ProgressBar {
     ProgressBar::new(count as u64).with_style(style).with_message(action)
 }
 
-impl Payout {
-    fn new(sender: Sender, text: &str, arguments: &Arguments) -> anyhow::Result<Self> {
+impl<'a> Payout<'a> {
+    fn new(sender: Sender, text: &str, arguments: &'a Arguments) -> anyhow::Result<Self> {
         let catalog = &sender.catalog;
         let asset = arguments.asset.as_deref().map(|name| catalog.find_asset(Some(name))).transpose()?;
         let rows = parse_sheet(
@@ -137,12 +166,18 @@ impl Payout {
         };
         let rows: Vec<_> = rows.into_iter().map(identify_row).collect();
         if let Some((line, _)) = rows.iter().find(|(_, row)| row.occurrence > 0) {
+            ensure!(
+                arguments.pay_again
+                    || counts.len() == 1
+                    || counts.values().any(|repeat_count| *repeat_count == 0),
+                "every row is repeated, first on line {line}, so the file may hold the list twice; remove the copy, or pass --pay-again"
+            );
             eprintln!(
                 "warning: {} rows repeat an earlier row, first on line {line}; each is a payment",
                 rows.len() - counts.len()
             );
         }
-        Ok(Self { sender, rows })
+        Ok(Self { arguments, sender, rows })
     }
 
     /// Refuses a file whose paid rows have changed, because an edited row would count as a new payment.
@@ -169,13 +204,17 @@ impl Payout {
     }
 
     async fn simulate_run(&self, journal_path: &Path) -> anyhow::Result<Summary> {
-        let attempts = if journal_path.exists() {
+        let mut attempts = if journal_path.exists() {
             self.open_journal(journal_path)?.into_attempts()
         } else {
             HashMap::new()
         };
         let mut summary = Summary::default();
-        self.plan_transfers(&attempts, &mut summary).await?;
+        for (row, EarlierPayment { transaction, slot, .. }) in
+            self.plan_transfers(&attempts, &mut summary).await?.skipped
+        {
+            attempts.insert(row.clone(), Attempt { transaction, ending: Some(Ending::Paid { slot }) });
+        }
         count_rows(&self.rows, &attempts, &mut summary);
         Ok(summary)
     }
@@ -198,12 +237,12 @@ impl Payout {
         Ok(lookups.inspect(|_| progress.inc(1)).try_collect().await?)
     }
 
-    /// Returns the transfer of each unpaid row, after checking every recipient and the payer's funds.
+    /// Returns the transfer of each unpaid row, after checking every recipient, the ledger and the payer's funds.
     async fn plan_transfers(
         &self,
         attempts: &HashMap<RowKey, Attempt>,
         summary: &mut Summary,
-    ) -> anyhow::Result<Vec<(&RowKey, Leg)>> {
+    ) -> anyhow::Result<Plan<'_>> {
         let (catalog, payer) = (&self.sender.catalog, self.sender.wallet.get_id());
         let unpaid: Vec<_> = self
             .rows
@@ -219,19 +258,22 @@ impl Payout {
             let asset = catalog.get_asset(asset)?;
             info.find_account(asset.id).with_context(|| describe_missing_account(wallet, asset))
         };
-        let (mut transfers, mut errors, mut totals) =
-            (Vec::new(), Vec::new(), BTreeMap::<AssetId, i128>::new());
-        for (line, row) in unpaid {
+        let (mut transfers, mut errors) = (Vec::new(), Vec::new());
+        for &(line, ref row) in unpaid {
             let Payment { wallet, asset, amount, .. } = row.payment;
             match find_account(payer, asset)
                 .and_then(|from| Ok(Leg { from: from.id, to: find_account(wallet, asset)?.id, amount }))
             {
-                Ok(leg) => transfers.push((row, leg)),
-                Err(error) => errors.push((*line, error.to_string())),
+                Ok(leg) => transfers.push(Transfer { line, row, leg }),
+                Err(error) => errors.push((line, error.to_string())),
             }
-            *totals.entry(asset).or_default() += i128::from(amount);
         }
         report_line_errors(&errors)?;
+        let plan = self.check_ledger(transfers, attempts).await?;
+        let (transfers, mut totals) = (&plan.transfers, BTreeMap::<AssetId, i128>::new());
+        for Transfer { row, leg, .. } in transfers {
+            *totals.entry(row.payment.asset).or_default() += i128::from(leg.amount);
+        }
         let fees = i128::from(self.sender.get_client().get_genesis().min_fee) * transfers.len() as i128;
         let formatted_totals =
             totals.iter().map(|(asset, total)| catalog.format_funds(*asset, *total)).collect();
@@ -246,7 +288,44 @@ impl Payout {
             );
         }
         (summary.totals, summary.fees) = (formatted_totals, catalog.format_funds(AssetId::FEE, fees));
-        Ok(transfers)
+        Ok(plan)
+    }
+
+    /// Refuses the `transfers` that the ledger shows as paid, unless an option says what they are.
+    async fn check_ledger<'rows>(
+        &self,
+        transfers: Vec<Transfer<'rows>>,
+        attempts: &HashMap<RowKey, Attempt>,
+    ) -> anyhow::Result<Plan<'rows>> {
+        let (client, Arguments { pay_again, skip_paid, since, .. }) =
+            (self.sender.get_client(), self.arguments);
+        // The quorum round excludes the state of a halted or lagging validator.
+        let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
+        let method = GetWallet { wallet: self.sender.wallet.get_id() };
+        let payer = client.read(&method, ReadOptions::CONFIRMED.with_min_slot(slot)).await?;
+        let mut plan = Plan { transfers: Vec::new(), skipped: Vec::new(), first_nonce: payer.value.nonce };
+        if *pay_again {
+            plan.transfers = transfers;
+        } else {
+            let journaled_ids = attempts.values().map(|attempt| attempt.transaction.id).collect();
+            let matches = find_earlier_payments(client, &payer, &transfers, &journaled_ids, *since).await.context(
+                "cannot search the ledger for earlier payments; limit the search with --since, or pass --pay-again",
+            )?;
+            let mut conflicts = Vec::new();
+            for (transfer, found) in transfers.iter().zip(matches) {
+                match found {
+                    Some(payment) if *skip_paid && payment.reference == transfer.row.payment.reference => {
+                        plan.skipped.push((transfer.row, payment))
+                    }
+                    Some(payment) => conflicts.push((transfer.line, payment)),
+                    None => plan.transfers.push(*transfer),
+                }
+            }
+            report_earlier_payments(&conflicts, transfers.len())?;
+        }
+        // Concurrent runs of one list, in any row order, then sign the same row for each nonce, and only one applies.
+        plan.transfers.sort_by_key(|transfer| &transfer.row.payment);
+        Ok(plan)
     }
 
     /// Resubmits the transactions that an interrupted run left without an outcome, until the chain ends each.
@@ -296,15 +375,28 @@ impl Payout {
 
     async fn pay_rows(&self, journal: &mut Journal, summary: &mut Summary) -> anyhow::Result<()> {
         self.resolve_attempts(journal).await?;
-        let transfers = self.plan_transfers(journal.get_attempts(), summary).await?;
+        let Plan { transfers, skipped, first_nonce } =
+            self.plan_transfers(journal.get_attempts(), summary).await?;
+        let (rows, transactions): (Vec<_>, Vec<_>) =
+            skipped.iter().map(|(row, payment)| (*row, payment.transaction.clone())).unzip();
+        journal.record_transactions(&rows, &transactions)?;
+        journal.record_endings(
+            skipped.iter().map(|(row, payment)| (*row, Ending::Paid { slot: payment.slot })),
+        )?;
         let (wallet, progress) = (&self.sender.wallet, start_progress_bar("Paying", transfers.len()));
-        for batch in transfers.chunks(BATCH_ROWS) {
-            let build_transfer = |&(row, leg): &(&RowKey, Leg)| Instruction::Transfer {
+        wallet.observe_chain_nonce(first_nonce);
+        for (batch, expected_nonce) in transfers.chunks(BATCH_ROWS).zip((first_nonce..).step_by(BATCH_ROWS)) {
+            let build_transfer = |&Transfer { row, leg, .. }: &Transfer<'_>| Instruction::Transfer {
                 leg,
                 reference: parse_reference(&row.payment.reference).expect("the sheet's references are valid"),
             };
-            let rows: Vec<_> = batch.iter().map(|(row, _)| *row).collect();
+            let rows: Vec<_> = batch.iter().map(|transfer| transfer.row).collect();
             let transactions = wallet.sign_instructions(batch.iter().map(build_transfer)).await?;
+            let nonce = transactions[0].envelope.nonce;
+            ensure!(
+                nonce == expected_nonce,
+                "the wallet's nonce is {nonce}, expected {expected_nonce}; another process uses it"
+            );
             journal.record_transactions(&rows, &transactions)?;
             let outcomes = wallet.submit_transactions(&transactions, Commitment::Confirmed).await?;
             summary.paid += outcomes.iter().filter_map(Outcome::get_applied).count();

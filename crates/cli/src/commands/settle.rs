@@ -188,9 +188,11 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
             Command::Submit { files, commitment } => {
                 let transaction = combine_signatures(&client, &files)?;
                 let catalog = Catalog::read(&client).await?;
+                let sent = network.open_sent_transactions(&client)?;
                 let report =
-                    ExecutionReport::submit_transaction(&client, transaction, commitment.into()).await?;
-                return report.print_outcome(&client, &catalog, output).await;
+                    ExecutionReport::submit_transaction(&client, &sent, transaction, commitment.into())
+                        .await?;
+                return report.print_outcome(&client, &catalog, &sent, output).await;
             }
         };
         let (object, text) = Settlement::read(&path, &client)?.describe_terms(&client).await?;
@@ -228,11 +230,13 @@ async fn create_settlement(client: &Client, arguments: &CreateArguments) -> anyh
     let cosigners: BTreeSet<_> = payers.into_iter().filter(|payer| *payer != wallet).collect();
     let cosigners = ShortList::try_from_iter(cosigners).context("too many payers besides the sender")?;
     let legs = ShortList::try_from_iter(legs).context("too many legs")?;
-    let body = TransactionBody::new(
+    let mut body = TransactionBody::new(
         envelope,
         cosigners,
         Instruction::Settle { legs, reference: arguments.reference.clone() },
     );
+    mesa_client::add_salt(&mut body);
+    body.envelope.fee = body.compute_required_fee(mesa_types::block::LATEST_RULES_VERSION, envelope.fee);
     let file = SettlementFile {
         version: FILE_VERSION,
         chain_id: client.get_genesis().chain_id,

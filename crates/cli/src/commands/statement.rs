@@ -4,22 +4,18 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
-use jiff::civil::Date;
-use jiff::tz::TimeZone;
-use jiff::{Timestamp, ToSpan};
-use mesa_api::limits::MAX_PAGE_ITEMS;
-use mesa_api::methods::{FindHeight, GetBalance, GetHistory};
-use mesa_api::{AccountInfo, AssetInfo, ReadOptions, Response};
-use mesa_client::Client;
+use mesa_api::methods::GetSlot;
+use mesa_api::{AssetInfo, ReadOptions};
 use mesa_types::{Slot, WalletId};
 
 use crate::output::OutputFormat;
-use crate::user::amount::format_amount;
+use crate::user::account_history::{AccountHistory, parse_time};
+use crate::user::amount::{format_amount, parse_amount, parse_signed_amount};
 use crate::user::catalog::{Catalog, find_account};
-use crate::user::format::escape_for_spreadsheet;
+use crate::user::format::{BYTE_ORDER_MARK, escape_for_display_in_spreadsheet, escape_for_spreadsheet};
 use crate::user::keys::OwnerArguments;
 use crate::user::network::NetworkArguments;
-use crate::user::postings::{PostingRow, list_postings, resolve_counterparties};
+use crate::user::postings::{Posting, PostingRow, resolve_counterparties};
 use crate::user::{PendingFile, run_future};
 
 #[derive(clap::Args)]
@@ -38,19 +34,17 @@ pub struct Arguments {
     /// Write the CSV to this file, which appears only once it reconciles, and print a summary.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+    /// Write --out for programs, as on stdout: no byte order mark, and no ' before a reference such as 007.
+    #[arg(long)]
+    plain: bool,
+    /// Write --out for a spreadsheet that uses decimal commas, with semicolons between the cells.
+    #[arg(long, requires = "out", conflicts_with = "plain")]
+    decimal_comma: bool,
+    /// The previous statement's closing balance, if the validator no longer has the posting before --from.
+    #[arg(long, value_name = "AMOUNT")]
+    opening_balance: Option<String>,
     #[command(flatten)]
     network: NetworkArguments,
-}
-
-/// Parses a time, or a date plus `day_offset`, into Unix milliseconds.
-fn parse_time(text: &str, day_offset: i64) -> Result<u64, &'static str> {
-    let parse_date = || {
-        let date = Date::strptime("%Y-%m-%d", text).ok().filter(|date| date.year() >= 1970)?;
-        Some(date.checked_add(day_offset.days()).ok()?.to_zoned(TimeZone::UTC).ok()?.timestamp())
-    };
-    let timestamp = text.parse::<Timestamp>().ok().or_else(parse_date);
-    let timestamp_ms = timestamp.and_then(|timestamp| timestamp.as_millisecond().try_into().ok());
-    timestamp_ms.ok_or("expected a date such as 2027-01-31 or a time such as 2027-01-31T17:00:00+01:00")
 }
 
 #[derive(serde::Serialize)]
@@ -70,83 +64,60 @@ struct Summary {
 
 /// An account's history up to one finalized block.
 struct Ledger<'a> {
-    client: &'a Client,
+    history: AccountHistory<'a>,
     asset: &'a AssetInfo,
-    latest: Response<AccountInfo>,
 }
 
 impl Ledger<'_> {
-    fn get_options(&self) -> ReadOptions {
-        ReadOptions::FINALIZED.with_min_slot(self.latest.context.slot)
-    }
-
-    /// Returns the first height at or after `timestamp_ms`, or the height after the latest block.
-    async fn find_height(&self, timestamp_ms: Option<u64>) -> anyhow::Result<u64> {
-        let end_height = self.latest.context.height + 1;
-        let Some(timestamp_ms) = timestamp_ms else { return Ok(end_height) };
-        let height = self.client.read(&FindHeight { timestamp_ms }, self.get_options()).await?.value;
-        Ok(height.unwrap_or(end_height).min(end_height))
-    }
-
-    fn build_request(&self, heights: std::ops::Range<u64>, limit: usize) -> GetHistory {
-        let (min_height, max_height) = (Some(heights.start), Some(heights.end.saturating_sub(1)));
-        GetHistory {
-            account: self.latest.value.id,
-            min_height,
-            max_height,
-            oldest_first: true,
-            cursor: None,
-            limit: Some(limit as u32),
-        }
-    }
-
-    async fn read_balance_before(&self, height: u64) -> anyhow::Result<i128> {
-        let request = self.build_request(height..self.latest.context.height + 1, 1);
-        let page = self.client.read(&request, self.get_options()).await?.value;
-        let next_posting = page.items.iter().flat_map(|record| list_postings(record, request.account)).next();
-        Ok(next_posting
-            .map_or(self.latest.value.balance.into(), |posting| i128::from(posting.balance) - posting.amount))
-    }
-
-    /// Passes each row to `write_row`, checking every running balance and the closing balance against the chain's.
+    /// Passes each row to `write_row`. The rows' text must lead from the opening balance, which comes from before
+    /// the period, to the closing balance, which comes from after it.
     async fn export_rows(
         &self,
         arguments: &Arguments,
         mut write_row: impl FnMut(PostingRow) -> anyhow::Result<()>,
     ) -> anyhow::Result<Summary> {
-        let first_height = if arguments.from.is_some() { self.find_height(arguments.from).await? } else { 1 };
-        let end_height = self.find_height(arguments.to).await?.max(first_height);
-        let format = |amount: i128| format_amount(amount, self.asset.decimals);
+        let (history, decimals) = (&self.history, self.asset.decimals);
+        let find_height = async |time: Option<u64>, default| match time {
+            Some(timestamp_ms) => history.find_height(timestamp_ms).await,
+            None => Ok(default),
+        };
+        let first_height = find_height(arguments.from, 1).await?;
+        let end_height = find_height(arguments.to, history.get_end_height()).await?.max(first_height);
+        let period = arguments.from.unwrap_or(0)..arguments.to.unwrap_or(u64::MAX);
+        let format = |amount: i128| format_amount(amount, decimals);
         let build_balance_row =
             |kind, balance| PostingRow { kind, balance: format(balance), ..PostingRow::default() };
-        let (opening, closing) =
-            (self.read_balance_before(first_height).await?, self.read_balance_before(end_height).await?);
+        let opening = match &arguments.opening_balance {
+            Some(text) => parse_amount(text, decimals)?.into(),
+            None => (history.read_opening_balance(first_height).await)
+                .context("cannot read the balance before the period; pass --opening-balance")?,
+        };
         write_row(build_balance_row("opening_balance", opening))?;
         let (mut credits, mut debits, mut row_count) = (0, 0, 0);
-        let mut request = self.build_request(first_height..end_height, MAX_PAGE_ITEMS);
-        loop {
-            let page = self.client.read(&request, self.get_options()).await?.value;
-            let mut postings: Vec<_> =
-                page.items.iter().flat_map(|record| list_postings(record, request.account)).collect();
-            resolve_counterparties(self.client, &mut postings).await?;
+        let write_postings = async |mut postings: Vec<Posting<'_>>| {
+            resolve_counterparties(history.client, &mut postings).await?;
             for posting in postings {
-                *(if posting.amount < 0 { &mut debits } else { &mut credits }) += posting.amount.abs();
-                let (actual, expected) = (i128::from(posting.balance), opening + credits - debits);
-                let id = posting.record.receipt.id;
+                let (id, row) = (posting.record.receipt.id, posting.to_row(decimals));
                 ensure!(
-                    actual == expected,
-                    "the balance after transaction {id} is {}, expected {}",
-                    format(actual),
-                    format(expected)
+                    period.contains(&posting.record.timestamp_ms),
+                    "transaction {id} is dated {}, outside the period",
+                    row.time
                 );
-                write_row(posting.to_row(self.asset.decimals))?;
+                let amount =
+                    row.amount.as_ref().and_then(|text| parse_signed_amount(text, decimals)).unwrap_or(0);
+                *(if amount < 0 { &mut debits } else { &mut credits }) += amount.abs();
+                let expected = format(opening + credits - debits);
+                ensure!(
+                    row.balance == expected,
+                    "the balance after transaction {id} is {}, expected {expected}",
+                    row.balance
+                );
+                write_row(row)?;
                 row_count += 1;
             }
-            request.cursor = page.next_cursor;
-            if request.cursor.is_none() {
-                break;
-            }
-        }
+            Ok(())
+        };
+        let closing = history.visit_postings(first_height..end_height, opening, write_postings).await?;
         let expected = opening + credits - debits;
         ensure!(
             closing == expected,
@@ -158,7 +129,7 @@ impl Ledger<'_> {
         let [opening_balance, credits, debits, closing_balance] =
             [opening, credits, debits, closing].map(format);
         let (wallet, asset, finalized_slot) =
-            (self.latest.value.wallet, self.asset.symbol.clone(), self.latest.context.slot);
+            (history.latest.value.wallet, self.asset.symbol.clone(), history.latest.context.slot);
         Ok(Summary {
             wallet,
             asset,
@@ -172,10 +143,24 @@ impl Ledger<'_> {
         })
     }
 
-    async fn export_csv(&self, arguments: &Arguments, destination: impl Write) -> anyhow::Result<Summary> {
-        let mut writer = csv::Writer::from_writer(destination);
+    async fn export_csv(
+        &self,
+        arguments: &Arguments,
+        mut destination: impl Write,
+    ) -> anyhow::Result<Summary> {
+        let is_for_spreadsheet = arguments.out.is_some() && !arguments.plain;
+        if is_for_spreadsheet {
+            destination.write_all(BYTE_ORDER_MARK)?;
+        }
+        let escape =
+            if is_for_spreadsheet { escape_for_display_in_spreadsheet } else { escape_for_spreadsheet };
+        let (delimiter, decimal_separator) = if arguments.decimal_comma { (b';', ",") } else { (b',', ".") };
+        let mut writer = csv::WriterBuilder::new().delimiter(delimiter).from_writer(destination);
+        let localize = |amount: String| amount.replace('.', decimal_separator);
         let write_row = |row: PostingRow| {
-            Ok(writer.serialize(PostingRow { reference: escape_for_spreadsheet(&row.reference), ..row })?)
+            let (reference, amount, balance) =
+                (escape(&row.reference), row.amount.map(localize), localize(row.balance));
+            Ok(writer.serialize(PostingRow { reference, amount, balance, ..row })?)
         };
         let summary = self.export_rows(arguments, write_row).await?;
         writer.flush()?;
@@ -190,9 +175,19 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         let catalog = Catalog::read(&client).await?;
         let asset = catalog.find_asset(arguments.asset.as_deref())?;
         let account = find_account(&client, wallet, asset).await?.id;
-        let latest =
-            client.call(&GetBalance { account }).await.context("cannot read the finalized balance")?;
-        let ledger = Ledger { client: &client, asset, latest };
+        let read_balance = async {
+            let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
+            client.get_verified_balance(account, ReadOptions::FINALIZED.with_min_slot(slot)).await
+        };
+        let latest = read_balance.await.context("cannot read the finalized balance")?;
+        ensure!(
+            (latest.value.wallet, latest.value.asset) == (wallet, asset.id),
+            "account {account} belongs to wallet {} in asset {}, expected wallet {wallet} in asset {}",
+            latest.value.wallet,
+            latest.value.asset,
+            asset.id
+        );
+        let ledger = Ledger { history: AccountHistory { client: &client, latest }, asset };
         let summary = match (&arguments.out, output) {
             (Some(path), _) => {
                 let mut file = PendingFile::create(path)?;

@@ -1,13 +1,14 @@
 //! `mesa transaction`: looks up transactions by id or by payment reference.
 
-use anyhow::{Context, ensure};
-use mesa_api::methods::{FindTransactions, GetTransaction};
-use mesa_api::{ReadOptions, TransactionRecord};
-use mesa_client::Client;
+use anyhow::{Context, bail, ensure};
+use mesa_api::methods::{FindTransactions, GetSlot, GetTransaction};
+use mesa_api::{ReadOptions, Response, TransactionRecord};
+use mesa_client::{Client, Outcome};
 use mesa_types::TransactionId;
 
 use crate::output::OutputFormat;
 use crate::user::catalog::Catalog;
+use crate::user::execution::{check_against_proof, get_outcome_name};
 use crate::user::format::{
     escape_for_terminal, format_events, format_name, format_time, get_instruction_name,
 };
@@ -42,8 +43,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         };
         let catalog = Catalog::read(&client).await?;
         if let Some(id) = arguments.id {
-            let record = client.read(&GetTransaction { id }, ReadOptions::CONFIRMED).await?.value;
-            let record = record.with_context(|| format!("transaction {id} is not in a confirmed block"))?;
+            let record = find_record(&client, network, id, output).await?;
             if arguments.verify {
                 let options = ReadOptions::from(record.commitment).with_min_slot(record.slot);
                 let proven = client.get_verified_receipt(id, options).await?;
@@ -52,16 +52,18 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
                     "the validator's receipt differs from the proven one"
                 );
                 eprintln!("The receipt is verified against the signatures of over 2/3 of the stake");
+            } else {
+                check_against_proof(&client, &record).await?;
             }
             let text = format_record(&client, &catalog, &record).await?;
             return output.print_result(&record, || text);
         }
         let reference = arguments.reference.unwrap_or_default();
         let method = FindTransactions { reference, cursor: arguments.cursor, limit: None };
-        let page = client.read(&method, ReadOptions::CONFIRMED).await?.value;
+        let page = client.read(&method, read_current_options(&client).await?).await?.value;
         ensure!(
             !page.items.is_empty() || method.cursor.is_some(),
-            "no confirmed transaction has reference {:?}",
+            "no confirmed transaction has reference {:?}; one that was sent can still apply",
             method.reference
         );
         let mut paragraphs = Vec::new();
@@ -70,6 +72,64 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         }
         paragraphs.extend(page.next_cursor.iter().map(|cursor| format!("Continue with --cursor {cursor}")));
         output.print_result(&page, || paragraphs.join("\n\n"))
+    })
+}
+
+/// Returns the options of a read that reflects every finalized slot, so that an absence is not a validator's lag.
+async fn read_current_options(client: &Client) -> anyhow::Result<ReadOptions> {
+    let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await;
+    let slot = slot.context(
+        "no validator can show that it is up to date, so the transaction may have applied or may still apply",
+    )?;
+    Ok(ReadOptions::CONFIRMED.with_min_slot(slot.value))
+}
+
+/// Returns the record of transaction `id`, or prints its status and fails with whether it can still apply.
+async fn find_record(
+    client: &Client,
+    network: &NetworkArguments,
+    id: TransactionId,
+    output: OutputFormat,
+) -> anyhow::Result<TransactionRecord> {
+    let (method, sent) =
+        (GetTransaction { id }, network.open_sent_transactions(client)?.find_transaction(id)?);
+    let remedy = format!("do not pay again until `mesa resolve {id}` has ended it");
+    let look_up = async {
+        if let Some(record) = client.read(&method, ReadOptions::CONFIRMED).await?.value {
+            return anyhow::Ok(Ok(record));
+        }
+        let options = read_current_options(client).await?;
+        let Response { context, value } = client.read(&method, options).await?;
+        let absence = format!("is not in a confirmed block up to slot {}", context.slot);
+        Ok(Err(match (value, &sent) {
+            (Some(record), _) => return Ok(Ok(record)),
+            (None, None) => (
+                "unknown",
+                format!(
+                    "{absence}, and has no record in the state directory; if it was sent from elsewhere, it may still apply"
+                ),
+            ),
+            (None, Some(transaction)) => match client.find_outcome(transaction).await?.value {
+                Some(Outcome::Executed(record)) => return Ok(Ok(*record)),
+                Some(outcome) => (
+                    get_outcome_name(&outcome),
+                    format!("will never apply: {outcome}; `mesa resolve {id}` proves that"),
+                ),
+                None => ("pending", format!("{absence}, and can still apply; {remedy}")),
+            },
+        }))
+    };
+    let result = look_up.await.with_context(|| {
+        format!(
+            "the status of transaction {id} is unknown{}",
+            sent.as_ref().map_or(String::new(), |_| format!("; {remedy}"))
+        )
+    })?;
+    result.or_else(|(status, message)| {
+        if output == OutputFormat::Json {
+            output.print_result(&serde_json::json!({ "id": id, "status": status }), String::new)?;
+        }
+        bail!("transaction {id} {message}")
     })
 }
 

@@ -5,7 +5,7 @@ use mesa_api::AssetInfo;
 
 use crate::user::catalog::parse_positive_amount;
 
-const CURRENCY_SIGNS: [(&str, &str); 5] =
+pub const CURRENCY_SIGNS: [(&str, &str); 5] =
     [("USD", "$"), ("EUR", "€"), ("GBP", "£"), ("JPY", "¥"), ("INR", "₹")];
 /// The characters besides `.` and `,` that locales use to group thousands.
 const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’'];

@@ -1,7 +1,9 @@
-//! The parts of `mesa payout`: reading the CSV file, the journal that prevents a second payment, and the results.
+//! The parts of `mesa payout`: reading the CSV file, the journal and the ledger search that prevent a second payment, and the results.
 
 mod cell;
+pub mod earlier_payments;
 pub mod journal;
+mod misreads;
 pub mod results;
 pub mod sheet;
 

@@ -1,6 +1,7 @@
 //! The summary and the result file of a payout.
 
 use std::collections::HashMap;
+use std::io::Write;
 use std::path::Path;
 
 use mesa_types::{Slot, TransactionId, WalletId};
@@ -9,7 +10,7 @@ use super::journal::{Attempt, Ending, RowKey};
 use crate::user::PendingFile;
 use crate::user::amount::format_amount;
 use crate::user::catalog::Catalog;
-use crate::user::format::escape_for_spreadsheet;
+use crate::user::format::{BYTE_ORDER_MARK, escape_for_spreadsheet};
 
 #[derive(Default, serde::Serialize)]
 pub struct Summary {
@@ -74,6 +75,7 @@ pub fn write_results(
     path: &Path,
 ) -> anyhow::Result<()> {
     let mut file = PendingFile::create(path)?;
+    file.get_writer().write_all(BYTE_ORDER_MARK)?;
     let mut writer = csv::Writer::from_writer(file.get_writer());
     for &(line, ref row) in rows {
         let (attempt, asset) = (attempts.get(row), catalog.get_asset(row.payment.asset)?);

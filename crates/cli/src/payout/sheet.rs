@@ -7,20 +7,23 @@ use mesa_types::{AssetId, WalletId};
 use serde::{Deserialize, Serialize};
 
 use super::cell::{DecimalSeparator, parse_cell_amount};
+use super::misreads::{
+    check_alignment, check_hidden_rows, check_implied_asset, find_other_currency, resembles_payment,
+};
 use crate::user::catalog::Catalog;
 use crate::user::execution::parse_reference;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many rows. The rows above it are titles.
 const MAX_TITLE_ROWS: usize = 50;
-const MAX_REPORTED_ERRORS: usize = 20;
+pub const MAX_REPORTED_ERRORS: usize = 20;
 const WALLET_TITLES: &[&str] = &["wallet", "walletid", "recipient", "to"];
 const AMOUNT_TITLES: &[&str] = &["amount"];
-const ASSET_TITLES: &[&str] = &["asset", "currency"];
+const ASSET_TITLES: &[&str] = &["asset", "currency", "currencycode", "ccy"];
 const REFERENCE_TITLES: &[&str] = &["reference", "ref", "memo"];
 
 /// The content of one row, which is the same however the file is saved or sorted.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Payment {
     pub wallet: WalletId,
     pub asset: AssetId,
@@ -41,13 +44,14 @@ pub struct SheetOptions<'a> {
     pub decimal_separator: Option<DecimalSeparator>,
 }
 
-struct Columns {
-    wallet: usize,
-    amount: usize,
-    asset: Option<usize>,
-    reference: Option<usize>,
-    count: usize,
-    delimiter: u8,
+/// The index of each column that the header names.
+pub(super) struct Columns {
+    pub wallet: usize,
+    pub amount: usize,
+    pub asset: Option<usize>,
+    pub reference: Option<usize>,
+    pub count: usize,
+    pub delimiter: u8,
 }
 
 /// Yields each record with the line on which it starts. `text` has `\n` line endings.
@@ -105,6 +109,11 @@ fn find_header(text: &str) -> anyhow::Result<(u64, Columns)> {
     bail!("no header row, expected the columns wallet and amount, and optionally asset and reference")
 }
 
+pub(super) fn parse_wallet_cell(cell: &str) -> Option<WalletId> {
+    // Data frames write an integer column with gaps as 42.0.
+    cell.strip_suffix(".0").unwrap_or(cell).parse().ok()
+}
+
 fn parse_payment(
     record: &StringRecord,
     columns: &Columns,
@@ -123,14 +132,11 @@ fn parse_payment(
             columns.count
         );
     }
-    // Data frames write an integer column with gaps as 42.0.
-    let wallet = get_cell(Some(columns.wallet)).trim_end_matches(".0");
-    let wallet = wallet
-        .parse()
-        .ok()
+    let wallet = get_cell(Some(columns.wallet));
+    let wallet = parse_wallet_cell(wallet)
         .with_context(|| format!("wallet is {wallet:?}, expected a wallet id such as 42"))?;
     let asset = match (get_cell(columns.asset), options.asset) {
-        ("", Some(asset)) => asset,
+        ("", Some(asset)) => check_implied_asset(record, columns, asset, options).map(|()| asset)?,
         ("", None) => bail!("asset is empty; fill it in or set --asset"),
         (name, expected) => {
             let asset = options.catalog.find_asset(Some(name))?;
@@ -145,9 +151,39 @@ fn parse_payment(
         }
     };
     let amount = parse_cell_amount(get_cell(Some(columns.amount)), asset, options.decimal_separator)?;
+    check_alignment(record, columns, asset, options)?;
     let reference = get_cell(columns.reference);
     parse_reference(reference).map_err(anyhow::Error::msg)?;
     Ok(Payment { wallet, asset: asset.id, amount, reference: reference.to_owned() })
+}
+
+/// Refuses a row above the header that is a payment, or that contradicts `--asset`.
+fn check_title(
+    record: &StringRecord,
+    columns: &Columns,
+    options: &SheetOptions<'_>,
+    header_line: u64,
+) -> anyhow::Result<()> {
+    ensure!(
+        !resembles_payment(&Vec::from_iter(record), columns, options),
+        "a payment is above the header on line {header_line}; move the header above every row"
+    );
+    if let (None, Some(asset)) = (columns.asset, options.asset)
+        && let Some(currency) = record.iter().find_map(|cell| find_other_currency(cell, asset))
+    {
+        bail!("the title says {currency}, expected {} from --asset; add an asset column", asset.symbol);
+    }
+    Ok(())
+}
+
+fn report_ignored_columns(header: &StringRecord, columns: &Columns) {
+    let used = [Some(columns.wallet), Some(columns.amount), columns.asset, columns.reference];
+    let titles =
+        header.iter().enumerate().filter(|(index, title)| !used.contains(&Some(*index)) && !title.is_empty());
+    let titles: Vec<_> = titles.map(|(_, title)| title).collect();
+    if !titles.is_empty() {
+        eprintln!("Ignoring the columns {titles:?}");
+    }
 }
 
 /// Fails with the first few of `errors`, each under its line, unless there is none.
@@ -170,20 +206,32 @@ pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec
         "the file has no asset column; add one or set --asset"
     );
     let has_unpaired_quote = text.matches('"').count() % 2 == 1;
-    let (mut rows, mut errors) = (Vec::new(), Vec::new());
+    let (mut rows, mut errors, mut amount_title) = (Vec::new(), Vec::new(), String::new());
     for (line, record) in iter_records(&text, columns.delimiter) {
-        if line <= header_line || record.iter().all(str::is_empty) {
-            continue;
-        }
-        if has_unpaired_quote && record.iter().any(|cell| cell.contains('\n')) {
-            errors
-                .push((line, "a quoted cell is not closed, so it would hide the following rows".to_owned()));
-            continue;
-        }
-        match parse_payment(&record, &columns, options) {
-            Ok(payment) => rows.push(Row { line, payment }),
-            Err(error) => errors.push((line, format!("{error:#}"))),
-        }
+        let mut parse_record = || {
+            ensure!(
+                !has_unpaired_quote || record.iter().all(|cell| !cell.contains('\n')),
+                "a quoted cell is not closed, so it would hide the following rows"
+            );
+            check_hidden_rows(&record, &columns, options)?;
+            if line == header_line {
+                amount_title = record[columns.amount].to_owned();
+                report_ignored_columns(&record, &columns);
+            } else if line < header_line {
+                check_title(&record, &columns, options, header_line)?;
+            } else if record.iter().any(|cell| !cell.is_empty()) {
+                let payment = parse_payment(&record, &columns, options)?;
+                let asset = options.catalog.get_asset(payment.asset)?;
+                ensure!(
+                    find_other_currency(&amount_title, asset).is_none(),
+                    "asset is {}, but the amount's column is {amount_title:?}",
+                    asset.symbol
+                );
+                rows.push(Row { line, payment });
+            }
+            anyhow::Ok(())
+        };
+        errors.extend(parse_record().err().map(|error| (line, format!("{error:#}"))));
     }
     report_line_errors(&errors)?;
     ensure!(!rows.is_empty(), "the file has no rows below its header");
@@ -195,11 +243,23 @@ mod tests {
     use super::*;
 
     fn parse_text(text: &str) -> Result<Vec<(u64, u32, u64, String)>, String> {
-        let asset =
-            AssetInfo { id: AssetId(0), symbol: "USD".into(), decimals: 2, issuer: WalletId(0), supply: 0 };
-        let catalog = Catalog { assets: vec![asset], markets: Vec::new() };
-        let rows =
-            parse_sheet(text, &SheetOptions { catalog: &catalog, asset: None, decimal_separator: None });
+        parse_with_asset(text, None)
+    }
+
+    fn parse_with_asset(text: &str, asset: Option<usize>) -> Result<Vec<(u64, u32, u64, String)>, String> {
+        let build_asset = |(id, symbol): (u32, &str)| AssetInfo {
+            id: AssetId(id),
+            symbol: symbol.into(),
+            decimals: 2,
+            issuer: WalletId(0),
+            supply: 0,
+        };
+        let catalog = Catalog {
+            assets: (0..).zip(["USD", "EUR", "GOLD"]).map(build_asset).collect(),
+            markets: Vec::new(),
+        };
+        let asset = asset.map(|index| &catalog.assets[index]);
+        let rows = parse_sheet(text, &SheetOptions { catalog: &catalog, asset, decimal_separator: None });
         let flatten = |Row { line, payment }| (line, payment.wallet.0, payment.amount, payment.reference);
         Ok(rows.map_err(|error| format!("{error:#}"))?.into_iter().map(flatten).collect())
     }
@@ -224,6 +284,37 @@ mod tests {
     }
 
     #[test]
+    fn rows_that_would_be_dropped_merged_shifted_or_redenominated_are_refused() {
+        for (text, expected) in [
+            ("Bob,2,10.00\nname,wallet,amount\nCarol,3,5", "line 1: a payment is above the header"),
+            ("bob,10,USD\nwallet,amount,asset\n3,5,USD", "line 1: a payment is above the header"),
+            ("wallet,amount,note\n2,5,\"a\n3,6,b\"\n2,7,c", "line 2: a quoted cell is not closed"),
+            ("wallet,amount,\"note\n2,5,a\"\n3,6,b", "line 1: a quoted cell is not closed"),
+            ("wallet,amount,reference,note\n2,1,250.50,January", "cells 1,250.50 may be one amount"),
+            ("wallet,amount,reference\n2,12,50", "cells 12,50 may be one amount"),
+            ("wallet,amount,asset,reference\n2,12,0,USD", "cells 12,0 may be one amount"),
+            ("name,wallet,amount,reference\n2,10,123", "has 3 cells, expected 4"),
+            ("wallet,amount,Currency Code\n2,5,EUR", "asset is EUR, expected USD"),
+            ("wallet,amount,Währung\n2,5,CHF", "a cell says CHF"),
+            ("wallet,amount,unit\n2,5,gold", "a cell says gold"),
+            ("wallet,Amount (€)\n2,5", "the amount's column is"),
+            ("Amounts in EUR\nwallet,amount\n2,5", "the title says EUR"),
+        ] {
+            let error = parse_with_asset(text, Some(0)).unwrap_err();
+            assert!(error.contains(expected), "{text:?}: {error}");
+        }
+    }
+
+    #[test]
+    fn numeric_references_and_notes_of_several_lines_are_accepted() {
+        let text = "Year,2027\nname,wallet,Amount ($),ref,note\nA,2,100,1001,\"first\nsecond, third\"\nB,3,1.00,250,\n";
+        assert_eq!(
+            parse_with_asset(text, Some(0)),
+            Ok(vec![(3, 2, 10_000, "1001".into()), (5, 3, 100, "250".into())])
+        );
+    }
+
+    #[test]
     fn unclear_headers_are_refused() {
         assert!(
             parse_text("wallet,amount,asset,status,transaction_id\n2,5,USD,paid,0\n")
@@ -231,7 +322,7 @@ mod tests {
                 .contains("result file")
         );
         assert!(parse_text("2,5.00\n").unwrap_err().contains("no header row"));
-        assert!(parse_text("wallet,amount,ccy\n2,5,EUR\n").unwrap_err().contains("no asset column"));
+        assert!(parse_text("wallet,amount,unit\n2,5,EUR\n").unwrap_err().contains("no asset column"));
         assert!(
             parse_text("wallet,to,amount,asset\n1,2,5,USD\n").unwrap_err().contains("both name the wallet")
         );

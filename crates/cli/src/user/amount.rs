@@ -16,19 +16,41 @@ pub fn parse_amount(text: &str, decimals: u8) -> anyhow::Result<u64> {
         fraction.len()
     );
     let minor_units = format!("0{whole}{fraction:0<decimals$}").parse().ok();
-    minor_units.with_context(|| {
+    let minor_units: u64 = minor_units.with_context(|| {
         format!("amount is {text}, expected at most {}", format_amount(u64::MAX, decimals as u8))
-    })
+    })?;
+    let formatted = format_amount(minor_units, decimals as u8);
+    let (actual_whole, actual_fraction) = formatted.split_once('.').unwrap_or((&formatted, ""));
+    ensure!(
+        actual_whole.trim_start_matches('0') == whole.trim_start_matches('0')
+            && actual_fraction.trim_end_matches('0') == fraction,
+        "amount {text} was read as {formatted}"
+    );
+    Ok(minor_units)
 }
 
-/// Formats minor units with exactly `decimals` decimals.
+/// Parses the output of [`format_amount`].
+pub fn parse_signed_amount(text: &str, decimals: u8) -> Option<i128> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    (fraction.len() == usize::from(decimals)).then(|| format!("{whole}{fraction}").parse().ok())?
+}
+
+/// Formats minor units with exactly `decimals` decimals. It panics rather than return another amount.
 pub fn format_amount(minor_units: impl Into<i128>, decimals: u8) -> String {
-    let (minor_units, decimals): (i128, _) = (minor_units.into(), usize::from(decimals));
-    let mut text = format!("{:0>width$}", minor_units.unsigned_abs(), width = decimals + 1);
-    if decimals > 0 {
-        text.insert(text.len() - decimals, '.');
+    let (minor_units, width): (i128, _) = (minor_units.into(), usize::from(decimals));
+    let mut text = format!("{:0>width$}", minor_units.unsigned_abs(), width = width + 1);
+    if width > 0 {
+        text.insert(text.len() - width, '.');
     }
-    if minor_units < 0 { format!("-{text}") } else { text }
+    if minor_units < 0 {
+        text.insert(0, '-');
+    }
+    assert_eq!(
+        parse_signed_amount(&text, decimals),
+        Some(minor_units),
+        "the formatted amount {text} parses back"
+    );
+    text
 }
 
 #[cfg(test)]

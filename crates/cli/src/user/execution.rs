@@ -1,18 +1,22 @@
 //! Signs one instruction, submits it, and reports its outcome with the confirmation and finality times.
 
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
-use mesa_api::{AssetInfo, Commitment, TransactionRecord};
+use anyhow::{Context, bail, ensure};
+use mesa_api::{AssetInfo, Commitment, ReadOptions, TransactionRecord};
 use mesa_client::{Client, Outcome, SignedTransaction, Wallet};
-use mesa_types::{AccountId, Code, Instruction, Reference, TransactionId};
+use mesa_types::{AccountId, Code, Instruction, Reference, Transaction, TransactionId};
 
 use super::catalog::{Catalog, find_account};
 use super::format::format_events;
 use super::keys::read_wallet_key;
 use super::network::{CommitmentArgument, NetworkArguments};
+use super::sent_transactions::{RecordLock, SentTransactions};
 use crate::output::OutputFormat;
+
+/// The longest wait for the proof against which a reported receipt is checked.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct SignerArguments {
@@ -29,6 +33,7 @@ pub struct Sender {
     pub wallet: Wallet,
     pub catalog: Catalog,
     pub commitment: Commitment,
+    pub sent: SentTransactions,
 }
 
 impl SignerArguments {
@@ -37,6 +42,7 @@ impl SignerArguments {
         let client = network.connect_client().await?;
         let catalog = Catalog::read(&client).await?;
         Ok(Sender {
+            sent: network.open_sent_transactions(&client)?,
             wallet: Wallet::open(client, id, key).await?,
             catalog,
             commitment: self.commitment.into(),
@@ -56,6 +62,8 @@ pub struct ExecutionReport {
     error: Option<mesa_api::RpcError>,
     #[serde(skip)]
     outcome: Outcome,
+    #[serde(skip)]
+    _record_lock: RecordLock,
 }
 
 pub fn get_outcome_name(outcome: &Outcome) -> &'static str {
@@ -85,22 +93,91 @@ fn get_failure_hint(code: Code) -> &'static str {
         Code::NoSeat => "; fund the market with `mesa order deposit` first",
         Code::InsufficientFunds => "; `mesa balance` and `mesa order list` show the available funds",
         Code::InvalidPrice => "; `mesa market list` shows the tick size",
+        Code::SeatSuspended => {
+            "; the scheduled cancel is due, so renew or clear it with `mesa order schedule-cancel`"
+        }
         _ => "",
     }
 }
 
+/// Fails if a proof contradicts `record`. The record's own checks stand if no validator supplies one in time.
+pub async fn check_against_proof(client: &Client, record: &TransactionRecord) -> anyhow::Result<()> {
+    let (id, options) = (record.receipt.id, ReadOptions::CONFIRMED.with_min_slot(record.slot));
+    match tokio::time::timeout(PROOF_TIMEOUT, client.get_verified_receipt(id, options)).await {
+        Ok(Ok(proven)) => ensure!(
+            (&proven.value, proven.context.slot, proven.context.height)
+                == (&record.receipt, record.slot, record.height),
+            "the validator's record of transaction {id} differs from the proven one"
+        ),
+        Ok(Err(error)) if error.is_contradiction() => return Err(error.into()),
+        _ => eprintln!("warning: no validator supplied a proof of transaction {id}"),
+    }
+    Ok(())
+}
+
+/// Refuses to repeat the instruction of an interrupted command, because both transactions could apply.
+fn check_interrupted_transactions(
+    sent: &SentTransactions,
+    transaction: &SignedTransaction,
+) -> anyhow::Result<()> {
+    let instruction = Transaction::decode(&transaction.bytes)?.body.instruction;
+    // Repeating these changes nothing, and a cancellation must never be delayed.
+    let is_idempotent = matches!(
+        instruction,
+        Instruction::CancelOrder { .. }
+            | Instruction::ReplaceQuotes { .. }
+            | Instruction::ScheduleCancel { .. }
+    );
+    for earlier in sent
+        .list_interrupted(transaction.envelope.wallet)?
+        .iter()
+        .filter(|earlier| earlier.id != transaction.id)
+    {
+        let message = format!(
+            "the command that sent transaction {0} was interrupted; `mesa resolve {0}` ends it",
+            earlier.id
+        );
+        let is_repeated = Transaction::decode(&earlier.bytes)?.body.instruction == instruction;
+        ensure!(!is_repeated || is_idempotent, "nothing was sent, because this could pay twice: {message}");
+        eprintln!("warning: {message}");
+    }
+    Ok(())
+}
+
 impl ExecutionReport {
-    /// Submits `transaction` and times both commitments.
+    /// Records `transaction` durably, submits it and times both commitments.
     pub async fn submit_transaction(
         client: &Client,
+        sent: &SentTransactions,
         transaction: SignedTransaction,
         commitment: Commitment,
     ) -> anyhow::Result<Self> {
-        let (id, transactions) = (transaction.id, [transaction]);
+        check_interrupted_transactions(sent, &transaction)?;
+        let (id, is_retry) = (transaction.id, sent.find_transaction(transaction.id)?.is_some());
+        let record_lock = sent.write_record(&transaction)?;
         eprintln!("Submitting transaction {id}");
+        let report = Self::wait_for_outcome(client, transaction, commitment, is_retry, record_lock).await;
+        report.with_context(|| {
+            format!("the transaction is unresolved; do not pay again, and run `mesa resolve {id}`")
+        })
+    }
+
+    async fn wait_for_outcome(
+        client: &Client,
+        transaction: SignedTransaction,
+        commitment: Commitment,
+        is_retry: bool,
+        record_lock: RecordLock,
+    ) -> anyhow::Result<Self> {
+        let (id, transactions) = (transaction.id, [transaction]);
         let start = Instant::now();
         let get_elapsed_ms = || Some((start.elapsed().as_secs_f64() * 1e4).round() / 10.0);
-        let mut outcome = client.submit_transactions(&transactions, Commitment::Confirmed).await?.remove(0);
+        let outcomes = if is_retry {
+            client.resubmit_transactions(&transactions, Commitment::Confirmed).await
+        } else {
+            client.submit_transactions(&transactions, Commitment::Confirmed).await
+        };
+        let mut outcome = outcomes?.remove(0);
         let (mut confirm_ms, mut finalize_ms) = (None, None);
         if matches!(outcome, Outcome::Executed(_)) {
             confirm_ms = get_elapsed_ms();
@@ -113,11 +190,23 @@ impl ExecutionReport {
             }
         }
         let (record, error) = match &outcome {
-            Outcome::Executed(record) => (Some((**record).clone()), None),
+            Outcome::Executed(record) => {
+                check_against_proof(client, record).await?;
+                (Some((**record).clone()), None)
+            }
             Outcome::Refused(error) => (None, Some((**error).clone())),
             Outcome::Superseded | Outcome::Expired => (None, None),
         };
-        Ok(Self { id, status: get_outcome_name(&outcome), confirm_ms, finalize_ms, record, error, outcome })
+        Ok(Self {
+            id,
+            status: get_outcome_name(&outcome),
+            confirm_ms,
+            finalize_ms,
+            record,
+            error,
+            outcome,
+            _record_lock: record_lock,
+        })
     }
 
     /// Returns the record if the transaction applied.
@@ -130,6 +219,7 @@ impl ExecutionReport {
         &self,
         client: &Client,
         catalog: &Catalog,
+        sent: &SentTransactions,
         output: OutputFormat,
     ) -> anyhow::Result<()> {
         let mut text = format!("Transaction {} {}", self.id, self.status);
@@ -141,8 +231,18 @@ impl ExecutionReport {
             text += &format_events(client, catalog, record).await.unwrap_or_default();
         }
         output.print_result(self, || text)?;
+        sent.remove_record(self.id);
         match &self.record {
-            Some(record) if record.receipt.code == Code::Applied => Ok(()),
+            Some(record) if record.receipt.code == Code::Applied => {
+                match Code::from_number(record.receipt.index) {
+                    Some(Code::Applied) | None => Ok(()),
+                    Some(code) => bail!(
+                        "the old orders are replaced, but a quote was skipped with {}{}",
+                        super::format::format_name(&code),
+                        get_failure_hint(code)
+                    ),
+                }
+            }
             Some(record) => {
                 let is_list =
                     matches!(super::format::get_instruction_name(record), "settle" | "replace_quotes");
@@ -167,7 +267,7 @@ impl Sender {
 
     pub async fn submit_instruction(&self, instruction: Instruction) -> anyhow::Result<ExecutionReport> {
         let transaction = self.wallet.sign_instructions([instruction]).await?.remove(0);
-        ExecutionReport::submit_transaction(self.get_client(), transaction, self.commitment).await
+        ExecutionReport::submit_transaction(self.get_client(), &self.sent, transaction, self.commitment).await
     }
 
     /// Submits `instruction`, prints the report, and fails unless it applied.
@@ -178,7 +278,7 @@ impl Sender {
     ) -> anyhow::Result<()> {
         self.submit_instruction(instruction)
             .await?
-            .print_outcome(self.get_client(), &self.catalog, output)
+            .print_outcome(self.get_client(), &self.catalog, &self.sent, output)
             .await
     }
 }

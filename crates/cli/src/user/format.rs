@@ -5,6 +5,9 @@ use mesa_types::{Instruction, Transaction};
 
 use super::catalog::Catalog;
 
+/// Makes Excel read a CSV file as UTF-8.
+pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 /// Returns the name under which the API writes an enumeration value.
 pub fn format_name(value: &impl serde::Serialize) -> String {
     serde_json::to_value(value).ok().and_then(|name| name.as_str().map(str::to_owned)).unwrap_or_default()
@@ -52,6 +55,15 @@ pub fn escape_for_spreadsheet(text: &str) -> String {
     let is_formula =
         text.trim_start().starts_with(['=', '+', '-', '@']) || text.starts_with(['\t', '\r', '\'']);
     if is_formula { format!("'{text}") } else { text.to_owned() }
+}
+
+/// Like [`escape_for_spreadsheet`], and also prefixes text that a spreadsheet would turn into another number or a date.
+pub fn escape_for_display_in_spreadsheet(text: &str) -> String {
+    let is_numeric = text.contains(char::is_numeric)
+        && !text.contains(|character: char| character.is_alphabetic() && !"eE".contains(character));
+    // From 12 digits, a number is shown in scientific notation.
+    let is_preserved = text.len() < 12 && text.parse::<u64>().is_ok_and(|number| number.to_string() == text);
+    if is_numeric && !is_preserved { format!("'{text}") } else { escape_for_spreadsheet(text) }
 }
 
 /// Returns the specification's name of the record's instruction, or `end_of_block` for a block receipt.
@@ -116,6 +128,7 @@ pub async fn format_events(
         EventInfo::AssetCreated { asset } => format!("created asset {asset}"),
         EventInfo::MarketCreated { market } => format!("created market {market}"),
         EventInfo::OrderPlaced(order) => format!("placed {}", format_order(order)),
+        EventInfo::OrderCancelled(order) if order.quantity == 0 => format!("skipped {}", format_order(order)),
         EventInfo::OrderCancelled(order) => format!("cancelled {}", format_order(order)),
         EventInfo::Fill { maker, remaining } => {
             format!("filled {}, {remaining} remaining", format_order(maker))

@@ -1,5 +1,6 @@
 //! What the wallet commands share: connecting, resolving names, amounts, signing and reporting.
 
+pub mod account_history;
 pub mod amount;
 pub mod catalog;
 pub mod execution;
@@ -8,6 +9,7 @@ pub mod keys;
 pub mod network;
 mod pending_file;
 pub mod postings;
+pub mod sent_transactions;
 
 pub use pending_file::PendingFile;
 

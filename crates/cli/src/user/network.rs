@@ -7,13 +7,15 @@ use mesa_api::{Commitment, DEFAULT_RPC_ADDRESS};
 use mesa_client::{Client, ClientError, ClientOptions};
 use mesa_types::{ChainId, Genesis};
 
+use super::sent_transactions::SentTransactions;
+
 /// The data directory of `mesa cluster`.
 pub const LOCAL_DIRECTORY: &str = "mesa-data";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Network")]
 pub struct NetworkArguments {
-    /// A validator's RPC address. Repeat it, or separate addresses with commas, for failover.
+    /// A validator's RPC address, or the https:// URL of its proxy. Repeat it, or separate addresses with commas, for failover.
     #[arg(long, global = true, env = "MESA_RPC", value_name = "HOST:PORT", value_delimiter = ',', default_value = DEFAULT_RPC_ADDRESS)]
     rpc: Vec<String>,
     /// Refuse validators of any other chain.
@@ -22,6 +24,9 @@ pub struct NetworkArguments {
     /// Like --chain-id, from a genesis.json.
     #[arg(long, global = true, value_name = "FILE")]
     genesis: Option<PathBuf>,
+    /// Where each transaction is recorded until its end is known [default: ~/.local/state/mesa].
+    #[arg(long = "state-dir", global = true, env = "MESA_STATE_DIR", value_name = "DIR")]
+    state_directory: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -49,6 +54,13 @@ fn read_chain_id(path: &Path) -> anyhow::Result<ChainId> {
 impl NetworkArguments {
     fn get_chain_id(&self) -> anyhow::Result<Option<ChainId>> {
         Ok(self.genesis.as_deref().map(read_chain_id).transpose()?.or(self.chain_id))
+    }
+
+    pub fn open_sent_transactions(&self, client: &Client) -> anyhow::Result<SentTransactions> {
+        let directory =
+            self.state_directory.clone().or_else(|| Some(std::env::home_dir()?.join(".local/state/mesa")));
+        let directory = directory.context("the user has no home directory; set --state-dir")?;
+        Ok(SentTransactions::new(&std::path::absolute(directory)?, client.get_genesis().chain_id))
     }
 
     pub async fn connect_client(&self) -> anyhow::Result<Client> {

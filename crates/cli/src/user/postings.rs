@@ -2,7 +2,7 @@
 
 use mesa_api::{EventInfo, TransactionRecord};
 use mesa_client::Client;
-use mesa_types::{AccountId, Slot, TransactionId, WalletId};
+use mesa_types::{AccountId, Instruction, Leg, Slot, Transaction, TransactionId, WalletId};
 
 use super::catalog::read_accounts;
 use super::format::get_instruction_name;
@@ -83,11 +83,35 @@ pub fn list_postings(record: &TransactionRecord, account: AccountId) -> Vec<Post
     postings.collect()
 }
 
+/// Checks that the signed instruction moves the posting's amount from or to `other_account`.
+fn check_other_account(posting: &Posting<'_>, other_account: AccountId) -> anyhow::Result<()> {
+    let legs = match Transaction::decode(&posting.record.transaction.0)?.body.instruction {
+        Instruction::Transfer { leg, .. } => vec![leg],
+        Instruction::Settle { legs, .. } => legs.to_vec(),
+        Instruction::CaptureHold { from, to, amount, .. } => vec![Leg { from, to, amount }],
+        _ => Vec::new(),
+    };
+    let is_match = |leg: &Leg| {
+        i128::from(leg.amount) == posting.amount.abs()
+            && other_account == if posting.amount < 0 { leg.to } else { leg.from }
+    };
+    anyhow::ensure!(
+        legs.iter().any(is_match),
+        "transaction {} has no payment of {} minor units with account {other_account}",
+        posting.record.receipt.id,
+        posting.amount
+    );
+    Ok(())
+}
+
 pub async fn resolve_counterparties(client: &Client, postings: &mut [Posting<'_>]) -> anyhow::Result<()> {
     let slot = postings.iter().map(|posting| posting.record.slot).max().unwrap_or_default();
     let accounts =
         read_accounts(client, postings.iter().filter_map(|posting| posting.other_account), slot).await?;
     for posting in postings {
+        if let Some(other_account) = posting.other_account {
+            check_other_account(posting, other_account)?;
+        }
         posting.counterparty = posting.other_account.map(|account| accounts[&account].wallet);
     }
     Ok(())

@@ -1,0 +1,113 @@
+//! Refuses a file in which a row could be read in two ways: dropped, merged, shifted or in another currency.
+
+use anyhow::{bail, ensure};
+use csv::StringRecord;
+use mesa_api::AssetInfo;
+
+use super::cell::{CURRENCY_SIGNS, DecimalSeparator, parse_cell_amount};
+use super::sheet::{Columns, SheetOptions, parse_wallet_cell};
+
+/// The most traded ISO 4217 codes, which a file may name although the chain has no such asset.
+const CURRENCY_CODES: &str =
+    "USD EUR GBP JPY INR CHF CAD AUD NZD CNY HKD SGD KRW SEK NOK DKK PLN CZK HUF MXN BRL ZAR TWD THB ILS AED";
+
+fn is_symbol(cell: &str, options: &SheetOptions<'_>) -> bool {
+    cell.contains(char::is_alphabetic)
+        && options.catalog.assets.iter().any(|asset| asset.symbol.eq_ignore_ascii_case(cell))
+}
+
+/// Whether `word` is the code or the sign of a currency other than `asset`.
+fn names_other_currency(word: &str, asset: &AssetInfo) -> bool {
+    let code = CURRENCY_SIGNS.iter().find(|entry| entry.1 == word).map_or(word, |entry| entry.0);
+    // Many currencies use the dollar sign.
+    let is_own = code.eq_ignore_ascii_case(&asset.symbol) || word == "$" && asset.symbol.ends_with('D');
+    !is_own && CURRENCY_CODES.split(' ').any(|known| known.eq_ignore_ascii_case(code))
+}
+
+/// Returns the first currency other than `asset` that `text` mentions.
+pub fn find_other_currency<'a>(text: &'a str, asset: &AssetInfo) -> Option<&'a str> {
+    let signs = CURRENCY_SIGNS.iter().map(|entry| entry.1).filter(|sign| text.contains(sign));
+    let mut words = text.split(|character: char| !character.is_alphabetic()).chain(signs);
+    words.find(|word| names_other_currency(word, asset))
+}
+
+/// Whether `cells` have the form of a payment, even an invalid one.
+pub fn resembles_payment(cells: &[&str], columns: &Columns, options: &SheetOptions<'_>) -> bool {
+    let get_cell = |index: usize| cells.get(index).map_or("", |cell| cell.trim().trim_matches('"'));
+    get_cell(columns.amount).contains(char::is_numeric)
+        && (parse_wallet_cell(get_cell(columns.wallet)).is_some()
+            || columns.asset.is_some_and(|index| is_symbol(get_cell(index), options)))
+}
+
+/// Refuses a cell of several lines that contains another row, as stray quotation marks cause.
+pub fn check_hidden_rows(
+    record: &StringRecord,
+    columns: &Columns,
+    options: &SheetOptions<'_>,
+) -> anyhow::Result<()> {
+    for line in record.iter().flat_map(|cell| cell.lines().skip(1)) {
+        let cells: Vec<_> = line.split(char::from(columns.delimiter)).collect();
+        ensure!(
+            !resembles_payment(&cells, columns, options),
+            "a quoted cell is not closed, so it would hide the row {line:?}"
+        );
+    }
+    Ok(())
+}
+
+/// Refuses a row whose cells may lie under the wrong titles.
+pub fn check_alignment(
+    record: &StringRecord,
+    columns: &Columns,
+    asset: &AssetInfo,
+    options: &SheetOptions<'_>,
+) -> anyhow::Result<()> {
+    let (cell_count, last_index) = (record.len(), columns.wallet.max(columns.amount));
+    let is_confirmed_after = |index: usize| {
+        columns.asset.is_some_and(|asset| {
+            asset > index && record.get(asset).is_some_and(|cell| is_symbol(cell, options))
+        })
+    };
+    ensure!(
+        cell_count >= columns.count || last_index == 1 || is_confirmed_after(last_index),
+        "the row has {cell_count} cells, expected {}; add the missing {:?}",
+        columns.count,
+        char::from(columns.delimiter)
+    );
+    if columns.delimiter != b',' || is_confirmed_after(columns.amount) {
+        return Ok(());
+    }
+    let separators = options
+        .decimal_separator
+        .map_or(vec![DecimalSeparator::Point, DecimalSeparator::Comma], |one| vec![one]);
+    let mut joined = record[columns.amount].to_owned();
+    for cell in
+        record.iter().skip(columns.amount + 1).take_while(|cell| cell.starts_with(char::is_numeric)).take(2)
+    {
+        joined = format!("{joined},{cell}");
+        if separators.iter().any(|separator| parse_cell_amount(&joined, asset, Some(*separator)).is_ok()) {
+            bail!("the cells {joined} may be one amount; quote it, or write the amount with a decimal point");
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a row that takes its asset from `--asset` while one of its other cells names another.
+pub fn check_implied_asset(
+    record: &StringRecord,
+    columns: &Columns,
+    asset: &AssetInfo,
+    options: &SheetOptions<'_>,
+) -> anyhow::Result<()> {
+    for cell in record {
+        let is_other_symbol = is_symbol(cell, options) && !cell.eq_ignore_ascii_case(&asset.symbol);
+        let remedy =
+            if columns.asset.is_some() { "fill in the asset" } else { "name that column asset, or add one" };
+        ensure!(
+            !is_other_symbol && !names_other_currency(cell, asset),
+            "a cell says {cell}, expected {} from --asset; {remedy}",
+            asset.symbol
+        );
+    }
+    Ok(())
+}

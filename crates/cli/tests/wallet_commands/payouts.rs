@@ -1,0 +1,162 @@
+//! `mesa payout` pays each row once.
+
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use mesa_api::encoding::Base64;
+use mesa_types::{AccountId, Envelope, Instruction, Leg, Slot, TransactionBody, WalletId};
+use serde_json::json;
+
+use crate::shell::Shell;
+
+#[test]
+fn payout_pays_each_row_once_through_kills_and_a_failover() {
+    const ROW_COUNT: usize = 9000;
+    let mut shell = Shell::start(4);
+    let rows: String = (0..ROW_COUNT).map(|index| format!("2,0.01,EUR,row {index}\n")).collect();
+    shell.write_file("pay.csv", format!("wallet,amount,asset,reference\n{rows}"));
+    for kill_count in 0..3 {
+        let count_signed = |shell: &Shell| shell.read_file("pay.csv.journal").matches("{\"signed\"").count();
+        let (initial_count, deadline) = (count_signed(&shell), Instant::now() + Duration::from_secs(120));
+        let mut child = shell
+            .build_command("payout pay.csv --key alice")
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap();
+        // Kills the command once it has journaled another batch, which may or may not have been sent.
+        while count_signed(&shell) == initial_count && child.try_wait().unwrap().is_none() {
+            assert!(Instant::now() < deadline, "the payout made no progress");
+            std::thread::sleep(Duration::from_millis(1 + 10 * kill_count));
+        }
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+    shell.cluster.kill_validator(0).unwrap();
+    let summary = shell.run_json("payout pay.csv --key alice");
+    assert_eq!(
+        summary["paid"].as_u64().unwrap() + summary["already_paid"].as_u64().unwrap(),
+        ROW_COUNT as u64
+    );
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000090.00");
+    assert_eq!(shell.read_file("pay.result.csv").matches(",paid,").count(), ROW_COUNT);
+
+    let statement = shell.run_json("statement bob --asset EUR");
+    assert_eq!((&statement["row_count"], &statement["credits"]), (&json!(ROW_COUNT), &json!("90.00")));
+    let id = statement["rows"][1]["transaction_id"].as_str().unwrap();
+    assert_eq!(shell.run_json(&format!("transaction {id} --verify"))["reference"], "row 0");
+}
+
+#[test]
+fn payout_recognizes_paid_rows_in_a_resaved_file_and_refuses_edits() {
+    let shell = Shell::start(1);
+    let pay = "payout pay.csv --key alice";
+    shell.write_file("pay.csv", "wallet,amount,asset\n2,1000000.01,EUR\n");
+    shell.assert_failure(pay, "has 1000000.00 EUR available, expected at least 1000000.01 EUR");
+    shell.write_file("pay.csv", "wallet,amount,asset\n2,1,EUR\n99,1,EUR\n");
+    shell.assert_failure(pay, "line 3: wallet 99 does not exist");
+    shell.write_file("pay.csv", "wallet,amount,asset,reference\n2,1250.5,EUR,=Café\n2,1,EUR,\n2,1,EUR,\n");
+    assert_eq!(shell.run_json(&format!("{pay} --dry-run"))["totals"], json!(["1252.50 EUR"]));
+    assert_eq!(shell.run_json(pay)["paid"], 3);
+    assert!(shell.read_file("pay.result.csv").contains(",'=Café,paid,"));
+
+    let resaved = "\u{feff}Payroll\r\nTo;Currency;Memo;Amount\r\n2;eur;;1,00\r\n2;eur;=Café;1.250,50 €\r\n2;eur;;1,00\r\n2;eur;new;7\r\n";
+    shell.write_file("pay.csv", Vec::from_iter(resaved.encode_utf16().flat_map(u16::to_le_bytes)));
+    let summary = shell.run_json(pay);
+    assert_eq!((&summary["paid"], &summary["already_paid"]), (&json!(1), &json!(3)));
+
+    shell.write_file("pay.csv", resaved.replace(";7", ";8"));
+    shell.assert_failure(pay, "an earlier run sent 7.00 EUR to wallet 2");
+    shell.write_file("pay.csv", resaved);
+    shell.assert_failure("payout pay.csv --key carol", "its payer is wallet 1");
+    shell.assert_failure("payout pay.result.csv --key alice", "result file");
+    std::fs::remove_file(shell.directory.path().join("pay.csv.journal")).unwrap();
+    shell.assert_failure(pay, "rows may be paid already");
+    assert_eq!(shell.read_balance("bob", "EUR"), "1001259.50");
+}
+
+#[test]
+fn payout_signs_a_row_again_once_its_journaled_transaction_is_proven_unpaid() {
+    let shell = Shell::start(1);
+    shell.write_file("pay.csv", "wallet,amount,asset\n2,1,EUR\n2,20,EUR\n");
+    let (alice, chain_id) = (
+        shell.cluster.get_directory().read_wallet("alice").unwrap(),
+        shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id(),
+    );
+    // As if a run had died before sending: the first nonce is then taken, and the second transaction expires.
+    let mut journal =
+        format!("{}\n", json!({ "header": { "version": 1, "chain_id": chain_id, "payer": 1 } }));
+    for (nonce, amount) in [(0, 100), (1, 2000)] {
+        let envelope =
+            Envelope { wallet: WalletId(1), nonce, expiry_slot: Slot(4), fee: 1, fee_account: AccountId(3) };
+        let transfer = Instruction::Transfer {
+            leg: Leg { from: AccountId(4), to: AccountId(7), amount },
+            reference: Default::default(),
+        };
+        let (_, bytes) = TransactionBody::new(envelope, Default::default(), transfer)
+            .encode_signed(&chain_id, |_, id| alice.key.authorize_transaction(id));
+        let row = json!({ "payment": { "wallet": 2, "asset": 1, "amount": amount, "reference": "" }, "occurrence": 0 });
+        journal += &format!("{}\n", json!({ "signed": { "row": row, "transaction": Base64(bytes.into()) } }));
+    }
+    shell.write_file("pay.csv.journal", journal);
+    shell.run_text("transfer --key alice --to carol --amount 1 --asset EUR");
+    assert_eq!(shell.run_json("payout pay.csv --key alice --dry-run")["unresolved"], 2);
+    assert_eq!(shell.run_json("payout pay.csv --key alice")["paid"], 2);
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000021.00");
+    // The transfer, one noop and the two payments.
+    assert_eq!(shell.run_json("wallet show alice")["nonce"], 4);
+}
+
+#[test]
+fn ledger_stops_a_paid_list_however_it_is_reached() {
+    let shell = Shell::start(1);
+    let list = "wallet,amount,asset,reference\n2,100,EUR,Gebühr\n2,5,EUR,007\n";
+    shell.write_file("pay.csv", list);
+    assert_eq!(shell.run_json("payout pay.csv --key alice")["paid"], 2);
+    let directory = shell.directory.path();
+    std::os::unix::fs::symlink("pay.csv", directory.join("symbolic.csv")).unwrap();
+    assert_eq!(shell.run_json("payout symbolic.csv --key alice")["already_paid"], 2);
+
+    std::fs::hard_link(directory.join("pay.csv"), directory.join("hard.csv")).unwrap();
+    shell.write_file("copy.csv", list);
+    shell.write_file("saved.csv", "Ref;To;Amount;Ccy\r\n7;2;5,00;eur\r\nGeb?hr;2;100,00;eur\r\n");
+    for arguments in ["hard.csv", "copy.csv", "copy.csv --dry-run", "saved.csv", "saved.csv --skip-paid"] {
+        shell.assert_failure(
+            &format!("payout {arguments} --key alice"),
+            "already shows 2 of the 2 unpaid rows",
+        );
+    }
+    shell.assert_failure("payout /dev/stdin --key alice", "not a regular file");
+    shell.write_file("twice.csv", "wallet,amount,asset\n2,1,EUR\n2,2,EUR\n2,1,EUR\n2,2,EUR\n");
+    shell.assert_failure("payout twice.csv --key alice", "may hold the list twice");
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000105.00");
+
+    shell.write_file("longer.csv", format!("{list}2,5,EUR,007\n2,100,EUR,February\n"));
+    shell.assert_failure("payout longer.csv --key alice", "already shows 2 of the 4 unpaid rows");
+    let summary = shell.run_json("payout longer.csv --key alice --skip-paid");
+    assert_eq!((&summary["paid"], &summary["already_paid"]), (&json!(2), &json!(2)));
+    assert_eq!(shell.run_json("payout hard.csv --key alice --since 2999-01-01 --dry-run")["unpaid"], 2);
+    for expected_count in [2, 0] {
+        assert_eq!(shell.run_json("payout copy.csv --key alice --pay-again")["paid"], expected_count);
+    }
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000315.00");
+}
+
+#[test]
+fn concurrent_runs_of_one_list_in_different_orders_pay_it_once() {
+    let shell = Shell::start(1);
+    let mut rows: Vec<_> = (0..3000).map(|index| format!("2,0.01,EUR,row {index}\n")).collect();
+    let names = ["first.csv", "second.csv", "third.csv"];
+    for name in names {
+        rows.rotate_left(1000);
+        shell.write_file(name, format!("wallet,amount,asset,reference\n{}", rows.concat()));
+    }
+    std::thread::scope(|scope| {
+        for name in names {
+            let mut command = shell.build_command(&format!("payout {name} --key alice"));
+            scope.spawn(move || command.output().unwrap());
+        }
+    });
+    shell.run_text("payout first.csv --key alice --skip-paid");
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000030.00");
+}

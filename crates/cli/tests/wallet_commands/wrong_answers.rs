@@ -1,0 +1,155 @@
+//! A defect in a validator's answer makes the command fail instead of showing it.
+
+use serde_json::{Value, json};
+
+use crate::proxy::{Alteration, Proxy};
+use crate::shell::Shell;
+
+/// The command, the method whose answer is altered, the alteration and the expected error.
+type Case<'a> = (&'a str, &'static str, Alteration, &'a str);
+
+fn assert_detected(shell: &Shell, cases: &[Case<'_>]) {
+    let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
+    for (index, &(arguments, method, alter, expected)) in cases.iter().enumerate() {
+        proxy.alter_values(method, alter);
+        shell.assert_failure(
+            &format!("{arguments} --rpc {} --state-dir state-{index}", proxy.address),
+            expected,
+        );
+    }
+}
+
+fn remove_items(page: &mut Value, reference: &str) {
+    page["items"].as_array_mut().unwrap().retain(|record| record["reference"] != reference);
+}
+
+fn replace_status(results: &mut Value, status: &str) {
+    results[0] = json!({ "id": results[0]["id"], "status": status });
+}
+
+#[test]
+fn wrong_outcomes_are_errors() {
+    let shell = Shell::start(1);
+    shell.run_text("order deposit --key bob --amount 100 --asset ACME");
+    shell.run_text("order place --key bob --side sell --quantity 100 --price 10");
+    let pay = "transfer --key alice --to bob --amount 5 --commitment confirmed";
+    let overdraw = "transfer --key alice --to bob --amount 2000000";
+    let buy = "order place --key alice --side buy --quantity 4 --price 11 --ioc";
+    let method = "submitAndWait";
+    assert_detected(
+        &shell,
+        &[
+            (
+                overdraw,
+                method,
+                |value| value[0]["receipt"]["code"] = json!("applied"),
+                "contradict its instruction",
+            ),
+            (
+                pay,
+                method,
+                |value| value[0]["receipt"]["code"] = json!("overflow"),
+                "contradict its instruction",
+            ),
+            (
+                pay,
+                method,
+                |value| value[0]["receipt"]["events"][2]["amount"] = json!("50"),
+                "contradict its instruction",
+            ),
+            (
+                pay,
+                method,
+                |value| value[0]["receipt"]["events"][2]["balance"] = json!("500"),
+                "differs from the proven one",
+            ),
+            (
+                pay,
+                method,
+                |value| value[0]["receipt"]["events"][1]["balance"] = json!("500"),
+                "contradict its amounts",
+            ),
+            (pay, method, |value| value[0]["receipt"]["id"] = json!("0".repeat(64)), "the receipt's id"),
+            (pay, method, |value| value[0]["id"] = json!("0".repeat(64)), "the result's id"),
+            (pay, method, |value| replace_status(value, "superseded"), "but it consumed nonce"),
+            (pay, method, |value| replace_status(value, "expired"), "is reported expired in slot"),
+            (
+                buy,
+                method,
+                |value| value[0]["receipt"]["events"][1]["maker"]["quantity"] = json!("96"),
+                "contradict its instruction",
+            ),
+            (
+                buy,
+                method,
+                |value| value[0]["receipt"]["events"][1]["maker"]["price"] = json!("1100"),
+                "contradict its instruction",
+            ),
+            (
+                buy,
+                method,
+                |value| value[0]["receipt"]["events"][1]["remaining"] = json!("1"),
+                "differs from the proven one",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn wrong_reads_are_errors() {
+    let shell = Shell::start(1);
+    for reference in ["first", "middle", "last"] {
+        shell.run_text(&format!(
+            "transfer --key alice --to bob --amount 5 --asset EUR --reference {reference}"
+        ));
+    }
+    shell.run_text("order deposit --key bob --amount 100 --asset ACME");
+    shell.run_text("order replace --key bob --ask 1@10 --ask 1@11");
+    shell.write_file("pay.csv", "wallet,amount,asset,reference\n2,5,EUR,first\n");
+    let (statement, inconsistent) = ("statement bob --asset EUR", "history is inconsistent");
+    assert_detected(
+        &shell,
+        &[
+            (statement, "getHistory", |page| remove_items(page, "first"), inconsistent),
+            (statement, "getHistory", |page| remove_items(page, "middle"), inconsistent),
+            (statement, "getHistory", |page| remove_items(page, "last"), inconsistent),
+            (statement, "getHistory", |page| page["items"] = json!([]), inconsistent),
+            (statement, "getHistory", |page| page["items"].as_array_mut().unwrap().reverse(), "out of order"),
+            (
+                "statement bob --asset EUR --from 2999-01-01",
+                "findHeight",
+                |height| *height = json!(1),
+                "outside the period",
+            ),
+            ("payout pay.csv --key alice", "getHistory", |page| remove_items(page, "first"), inconsistent),
+            ("history bob --asset EUR", "getHistory", |page| remove_items(page, "middle"), inconsistent),
+            (
+                "history bob --asset EUR",
+                "getHistory",
+                |page| page["items"][0]["reference"] = json!("x"),
+                "reference is",
+            ),
+            (
+                "balance bob",
+                "getWallet",
+                |info| info["accounts"][1]["balance"] = json!("1"),
+                "from its history",
+            ),
+            (
+                "balance carol",
+                "getWallet",
+                |info| info["accounts"][1]["balance"] = json!("1"),
+                "from its history",
+            ),
+            ("balance bob", "getWallet", |info| info["id"] = json!(3), "the wallet id"),
+            ("asset list", "getAssets", |assets| assets.as_array_mut().unwrap().swap(0, 1), "the asset id"),
+            (
+                "order book",
+                "getBook",
+                |book| book["asks"].as_array_mut().unwrap().reverse(),
+                "crossed or unordered",
+            ),
+            ("order list bob", "getOrders", |seat| seat["orders"] = json!([]), "contradicts the seat's asks"),
+        ],
+    );
+}
