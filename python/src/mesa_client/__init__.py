@@ -15,8 +15,8 @@ from .errors import (
 from .keys import SigningKey
 from .submission import Outcome, is_applied
 from .subscription import Subscription
-from .transactions import SignedTransaction, TransactionBody
-from .wallet import Wallet
+from .transactions import SignedTransaction, TransactionBody, generate_salt
+from .wallet import Resolution, Wallet
 
 __all__ = [
     "Client",
@@ -27,6 +27,7 @@ __all__ = [
     "MesaError",
     "Outcome",
     "OutcomeUnknownError",
+    "Resolution",
     "RpcError",
     "SignedTransaction",
     "SigningKey",
@@ -35,6 +36,7 @@ __all__ = [
     "TransportError",
     "Wallet",
     "WrongChainError",
+    "generate_salt",
     "instructions",
     "is_applied",
     "models",

@@ -2,6 +2,7 @@
 
 import heapq
 
+from .checks import check_book
 from .errors import InvalidResponseError
 from .models import Book, BookDelta, BookSnapshot, PriceLevel, Update
 
@@ -26,6 +27,7 @@ class LocalBook:
                     raise InvalidResponseError(f"{change} does not apply to a level of {previous} lots")
                 if quantity:
                     levels[change.price] = quantity
+            check_book(self.get_levels(1))
 
     def get_levels(self, depth: int = 100) -> Book:
         """Returns the best `depth` levels of each side."""

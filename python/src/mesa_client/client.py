@@ -8,11 +8,13 @@ from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Any, Self, TypedDict, TypeVar, Unpack
 
 from . import models
-from .errors import InvalidProofError
+from .checks import RunningBalance, check_response
+from .errors import InvalidProofError, RpcError
 from .failover import ClientOptions, Endpoints
 from .models import Commitment, Page, Response, TransactionRecord
 from .proofs import Committee, verify_account_proof, verify_receipt_proof
-from .submission import Outcome, Submission
+from .record_checks import require_equal
+from .submission import Outcome, Submission, check_statuses
 from .subscription import Subscription
 from .transactions import SignedTransaction
 
@@ -42,7 +44,7 @@ def _add_options(params: Mapping[str, Any], options: ReadOptions) -> dict[str, A
 
 
 class Client:
-    """A client of one chain. It uses one validator until that fails, then the next."""
+    """A client of one chain. It uses one validator until that fails or stops responding, then the next."""
 
     def __init__(self, endpoints: Endpoints, genesis: models.GenesisInfo) -> None:
         self.endpoints = endpoints
@@ -67,7 +69,7 @@ class Client:
             endpoints.add_connection(index, socket)
             return socket.genesis
 
-        return cls(endpoints, await endpoints.retry_attempt(connect_endpoint, 0))
+        return cls(endpoints, (await endpoints.retry_attempt(connect_endpoint, 0))[1])
 
     async def __aenter__(self) -> Self:
         return self
@@ -84,9 +86,12 @@ class Client:
     ) -> U:
         async def attempt(index: int) -> U:
             connection = await self.endpoints.get_connection(index)
-            return check(await connection.call_method(method, params, result_type, self._extra_timeout))
+            result = await connection.call_method(method, params, result_type, self._extra_timeout)
+            if isinstance(result, Response):
+                check_response(self.genesis.chain_id, method, params, result)
+            return check(result)
 
-        return await self.endpoints.retry_attempt(attempt, self.endpoints.options.retry_timeout)
+        return (await self.endpoints.retry_attempt(attempt, self.endpoints.options.retry_timeout))[1]
 
     async def call_method(self, method: str, params: Mapping[str, Any], result_type: type[T]) -> T:
         """Calls any method of `docs/api.md`."""
@@ -152,6 +157,33 @@ class Client:
             "getTransaction", Response[TransactionRecord | None], options, id=transaction_id
         )
 
+    async def find_outcome(self, transaction: SignedTransaction) -> Response[Outcome | None]:
+        """Returns the finalized outcome, or `None` if `transaction` can still apply. It needs a quorum."""
+        key = {
+            "id": transaction.id,
+            "wallet": transaction.wallet,
+            "nonce": transaction.nonce,
+            "expirySlot": transaction.expiry_slot,
+        }
+
+        async def attempt(index: int) -> Response[Outcome | None]:
+            connection = await self.endpoints.get_connection(index)
+            response = await connection.call_method(
+                "getTransactionStatuses",
+                {"transactions": [key]},
+                Response[list[models.TransactionStatus]],
+                self._extra_timeout,
+            )
+            require_equal("commitment", response.context.commitment, "finalized")
+            await check_statuses(connection, self.genesis.chain_id, [transaction], response)
+            if isinstance(status := response.value[0], models.Refused):
+                raise RpcError(status.error)
+            return Response(
+                response.context, None if isinstance(status, models.Pending | models.Unknown) else status
+            )
+
+        return (await self.endpoints.retry_attempt(attempt, self.endpoints.options.retry_timeout))[1]
+
     async def get_block(
         self, height: int | None = None, **options: Unpack[ReadOptions]
     ) -> Response[models.Block]:
@@ -171,7 +203,7 @@ class Client:
         """Yields the live holds from or to `account`."""
         return self._iter_pages("getHolds", Response[Page[models.Hold]], options, account=account)
 
-    def iter_history(
+    async def iter_history(
         self,
         account: int,
         *,
@@ -187,9 +219,12 @@ class Client:
             "minHeight": min_height,
             "maxHeight": max_height,
         }
-        return self._iter_pages(
+        running_balance = RunningBalance(account, oldest_first)
+        async for record in self._iter_pages(
             "getHistory", Response[Page[TransactionRecord]], options, limit=_PAGE_ITEMS, **params
-        )
+        ):
+            running_balance.check_postings(record)
+            yield record
 
     def iter_by_reference(
         self, reference: str, **options: Unpack[ReadOptions]
@@ -259,16 +294,20 @@ class Client:
         self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
     ) -> list[Outcome]:
         """Submits new transactions and waits for their outcomes, or raises `OutcomeUnknownError`."""
-        return await Submission(self.endpoints, transactions, commitment, is_first=True).run_to_end()
+        return await Submission(
+            self.endpoints, self.genesis, transactions, commitment, is_first=True
+        ).run_to_end()
 
     async def resubmit_transactions(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
     ) -> list[Outcome]:
         """Like `submit_transactions` if a validator may hold them already. A refusal is then no outcome."""
-        return await Submission(self.endpoints, transactions, commitment, is_first=False).run_to_end()
+        return await Submission(
+            self.endpoints, self.genesis, transactions, commitment, is_first=False
+        ).run_to_end()
 
     async def subscribe(
         self, topic: models.Topic, commitment: Commitment = "finalized", after_height: int | None = None
     ) -> Subscription:
         """Subscribes to the blocks above `after_height`, or to future blocks."""
-        return await Subscription.open(self.endpoints, topic, commitment, after_height)
+        return await Subscription(self.endpoints, topic, commitment, after_height, self._extra_timeout).open()

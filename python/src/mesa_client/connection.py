@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import time
 from collections.abc import Iterator, Mapping
 from typing import Any, Self, TypeVar
 
@@ -17,6 +18,11 @@ from .proofs import compute_chain_id
 T = TypeVar("T")
 _MAX_RESPONSE_BYTES = 128 << 20
 _CLOSE_TIMEOUT_SECONDS = 1
+_PROBE_INTERVAL_SECONDS = 0.1
+"""The silence after which a waiting caller sends a probe."""
+_MIN_PROBE_TIMEOUT_SECONDS = 0.15
+"""A probe's timeout is this plus the duration of the handshake, which is at least two round trips."""
+_MAX_PROBE_TIMEOUT_SECONDS = 1
 
 
 class _Termination(msgspec.Struct):
@@ -60,8 +66,9 @@ class Socket:
 
     genesis: GenesisInfo
 
-    def __init__(self, address: str, websocket: ClientConnection) -> None:
+    def __init__(self, address: str, websocket: ClientConnection, handshake_seconds: float) -> None:
         self.address = address
+        self.handshake_seconds = handshake_seconds
         self._websocket = websocket
 
     @classmethod
@@ -69,6 +76,7 @@ class Socket:
         """Connects to `host:port`, which may have the prefix `http://`, `https://`, `ws://` or `wss://`."""
         scheme, _, location = address.rpartition("://")
         url = f"{scheme.replace('http', 'ws') or 'ws'}://{location}"
+        start_time = time.monotonic()
         with convert_transport_errors(address):
             websocket = await connect(
                 url,
@@ -79,7 +87,7 @@ class Socket:
                 ping_interval=None,
                 proxy=None,
             )
-        socket = cls(address, websocket)
+        socket = cls(address, websocket, time.monotonic() - start_time)
         try:
             socket.genesis = (
                 await socket.call_exclusively("getGenesis", {}, Response[GenesisInfo], timeout)
@@ -135,11 +143,32 @@ class Connection:
         self._request_ids = itertools.count(1)
         self._calls: dict[int | None, asyncio.Future[Message | None]] = {}
         self._failure: str | None = None
+        self._probe_timeout = min(
+            _MIN_PROBE_TIMEOUT_SECONDS + socket.handshake_seconds, _MAX_PROBE_TIMEOUT_SECONDS
+        )
+        self._receive_time = time.monotonic()
+        # When the probe was sent, if nothing has arrived since.
+        self._probe_time: float | None = None
+        self._probe_task: asyncio.Task[None] | None = None
         self._reader = asyncio.create_task(self._route_responses())
 
     @property
     def is_open(self) -> bool:
         return self._failure is None
+
+    def poll_liveness(self) -> float:
+        """Probes a silent validator. Returns the seconds until the next poll, or 0 after a timeout."""
+        now = time.monotonic()
+        if self._probe_time is None:
+            if (delay := self._receive_time + _PROBE_INTERVAL_SECONDS - now) > 0:
+                return delay
+            self._probe_time, self._probe_task = now, asyncio.create_task(self._send_probe())
+        return max(0, min(self._probe_time + self._probe_timeout - now, _PROBE_INTERVAL_SECONDS))
+
+    async def _send_probe(self) -> None:
+        # No call has id 0, so the response is discarded. The reader reports a failed socket.
+        with contextlib.suppress(TransportError):
+            await self._socket.send_request(0, "getSlot", {"commitment": "confirmed"})
 
     async def call_method(
         self, method: str, params: Mapping[str, Any], result_type: type[T], extra_timeout: float = 0
@@ -175,6 +204,7 @@ class Connection:
         try:
             while True:
                 message = await self._socket.receive_message(None)
+                self._receive_time, self._probe_time = time.monotonic(), None
                 if (response := self._calls.get(message.id)) and not response.done():
                     response.set_result(message)
         except MesaError as error:

@@ -10,6 +10,8 @@ class MesaError(Exception):
     """The base class. `is_retryable` says whether the request may succeed later or on another validator."""
 
     is_retryable = True
+    is_contradiction = False
+    """Whether an answer contradicts its request, its proof or itself."""
 
 
 class RpcError(MesaError):
@@ -27,7 +29,9 @@ class TransportError(MesaError):
 
 
 class InvalidResponseError(MesaError):
-    """A validator's message violates the protocol."""
+    """A validator's message violates the protocol, or contradicts its request or itself."""
+
+    is_contradiction = True
 
 
 class WrongChainError(MesaError):
@@ -37,9 +41,11 @@ class WrongChainError(MesaError):
 class InvalidProofError(MesaError):
     """A proof does not show what it claims."""
 
+    is_contradiction = True
+
 
 class OutcomeUnknownError(MesaError):
-    """A submission timed out, and may still apply. Pass `transactions` to `resubmit_transactions`."""
+    """A submission has no outcome, and may still apply. Pass `transactions` to `resubmit_transactions`."""
 
     def __init__(self, transactions: Sequence[SignedTransaction], open_id: str, last_status: str) -> None:
         super().__init__(f"the outcome of transaction {open_id} is unknown; last status: {last_status}")

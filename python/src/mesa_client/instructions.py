@@ -195,14 +195,14 @@ def cancel_order(market: int, client_order_id: int) -> Instruction:
 
 
 def replace_quotes(market: int, quotes: Iterable[Quote]) -> Instruction:
-    """Replaces all of the sender's orders with up to 32 post-only quotes. With none, it cancels all."""
+    """Replaces all of the sender's orders with up to 32 post-only quotes, skipping those that cannot rest."""
     return _build_market_instruction(
         13, market, encode_list("quotes", [quote.encode() for quote in quotes], 32)
     )
 
 
 def schedule_cancel(market: int, cancel_at_slot: int) -> Instruction:
-    """Cancels all of the sender's orders at a slot. 0 clears the schedule."""
+    """Cancels all of the sender's orders at a slot, and lets none rest until the next call. 0 clears it."""
     return _build_market_instruction(14, market, _encode_values(cancel_at_slot=cancel_at_slot))
 
 

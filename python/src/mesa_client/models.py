@@ -28,9 +28,17 @@ class Context(_Model):
     commitment: Commitment
 
 
+class Staleness(_Model):
+    """Why the validator's state may be old: `halted`, `behind` or `stalled`."""
+
+    cause: str
+    age_ms: int | None = None
+
+
 class Response(_Model, Generic[T]):
     context: Context
     value: T
+    stale: Staleness | None = None
 
 
 class Page(_Model, Generic[T]):
@@ -252,7 +260,7 @@ class OrderPlaced(OrderChange, tag="order_placed"):
 
 
 class OrderCancelled(OrderChange, tag="order_cancelled"):
-    pass
+    """With `quantity` 0, it reports a quote that `replace_quotes` skipped."""
 
 
 class Fill(_TypedModel, tag="fill"):
@@ -295,6 +303,10 @@ class Receipt(_Model):
     code: str
     index: int
     events: list[Event]
+
+    def list_skipped_quotes(self) -> list[OrderCancelled]:
+        """Returns the quotes of an applied `replace_quotes` that do not rest."""
+        return [event for event in self.events if isinstance(event, OrderCancelled) and not event.quantity]
 
 
 class TransactionRecord(_Model):

@@ -31,6 +31,7 @@ _FAILURE_NAMES = (
     "account_exists",
     "unknown_hold",
     "hold_expired",
+    "seat_suspended",
 )
 FINAL_CODE_NAMES = {0: "applied", **dict(enumerate(_FAILURE_NAMES, _FIRST_FAILURE_CODE))}
 """The codes with which a transaction consumes its nonce."""
@@ -78,4 +79,43 @@ def decode_receipt(encoding: bytes) -> models.Receipt:
         raise ValueError("the receipt is malformed") from None
     if code not in FINAL_CODE_NAMES:
         raise ValueError(f"the receipt has code {code}, expected one that consumes the nonce")
-    return models.Receipt(receipt_id.hex(), FINAL_CODE_NAMES[code], index, events)
+    receipt = models.Receipt(receipt_id.hex(), FINAL_CODE_NAMES[code], index, events)
+    if b"".join(map(_encode_event, events)) != encoding[_HEADER.size :]:
+        raise ValueError("the decoded events differ from the receipt's bytes")
+    return receipt
+
+
+def _encode_order(tag: int, order: models.OrderChange) -> bytes:
+    fields = (
+        order.market,
+        order.wallet,
+        order.client_order_id,
+        order.side == "sell",
+        order.price,
+        order.quantity,
+    )
+    return struct.pack("<BIIQ?QQ", tag, *fields)
+
+
+def _encode_event(event: models.Event) -> bytes:
+    """Encodes by field name, so that it does not repeat a mistake in `_EVENTS`."""
+    match event:
+        case models.BalanceChange():
+            tag = (models.Fee, models.Debit, models.Credit).index(type(event))
+            return struct.pack("<BIQQ", tag, event.account, event.amount, event.balance)
+        case models.WalletOpened():
+            return struct.pack("<BI", 3, event.wallet)
+        case models.AccountOpened():
+            return struct.pack("<BIII", 4, event.account, event.wallet, event.asset)
+        case models.AssetCreated():
+            return struct.pack("<BI", 5, event.asset)
+        case models.MarketCreated():
+            return struct.pack("<BI", 6, event.market)
+        case models.OrderChange():
+            return _encode_order(7 if isinstance(event, models.OrderPlaced) else 8, event)
+        case models.Fill():
+            return _encode_order(9, event.maker) + struct.pack("<Q", event.remaining)
+    hold = struct.pack("<IIQQ", event.from_account, event.to_account, event.hold_id, event.amount)
+    if isinstance(event, models.HoldPlaced):
+        return b"\x0a" + hold + struct.pack("<Q", event.expiry_slot)
+    return b"\x0b" + hold + bytes([{"captured": 0, "voided": 1, "expired": 2}[event.reason]])

@@ -1,13 +1,14 @@
 """A subscription that resumes on another validator without gaps or repeats."""
 
-import asyncio
-import time
+import contextlib
 from typing import Self
 
+from .checks import check_notification
 from .connection import Socket, decode_json
-from .errors import InvalidResponseError, MesaError
-from .failover import RETRY_DELAY_SECONDS, Endpoints
-from .models import BookTopic, Commitment, Notification, Response, Topic
+from .errors import MesaError
+from .failover import Endpoints
+from .models import BookSnapshot, BookTopic, Commitment, Notification, Response, Topic
+from .record_checks import require, require_equal
 
 
 class Subscription:
@@ -17,23 +18,35 @@ class Subscription:
     """
 
     def __init__(
-        self, endpoints: Endpoints, topic: Topic, commitment: Commitment, cursor: int | None
+        self,
+        endpoints: Endpoints,
+        topic: Topic,
+        commitment: Commitment,
+        cursor: int | None,
+        extra_timeout: float,
     ) -> None:
         self.cursor = cursor
         self._endpoints = endpoints
-        self._params = {"subscription": 0, "topic": topic, "commitment": commitment}
-        self._is_book = isinstance(topic, BookTopic)
-        self._socket: Socket | None = None
+        self._topic = topic
+        self._commitment = commitment
+        self._silence_timeout = endpoints.options.request_timeout + extra_timeout
+        # Several are open only while the validator at `_endpoint_index` is unresponsive.
+        self._sockets: dict[int, Socket] = {}
         self._endpoint_index = 0
+        # The next notification and its validator. A cancelled `__anext__` leaves it here.
+        self._received: tuple[int, Notification] | None = None
         self._is_closed = False
 
-    @classmethod
-    async def open(
-        cls, endpoints: Endpoints, topic: Topic, commitment: Commitment, after_height: int | None
-    ) -> Self:
-        subscription = cls(endpoints, topic, commitment, after_height)
-        await endpoints.retry_attempt(subscription._subscribe_at, endpoints.options.retry_timeout)
-        return subscription
+    async def open(self) -> Self:
+        """Subscribes on the first validator that answers."""
+        index, start_height = await self._endpoints.retry_attempt(
+            self._subscribe_at, self._endpoints.options.retry_timeout
+        )
+        self._keep_socket(index)
+        # A book has no cursor until its snapshot arrives.
+        if self.cursor is None and not isinstance(self._topic, BookTopic):
+            self.cursor = start_height
+        return self
 
     async def __aenter__(self) -> Self:
         return self
@@ -47,53 +60,71 @@ class Subscription:
     async def __anext__(self) -> Notification:
         """Waits for the next notification, reconnecting as needed. It may be called again after an error."""
         options = self._endpoints.options
-        deadline = time.monotonic() + options.request_timeout + options.retry_timeout
-        while not self._is_closed:
-            socket = self._socket or await self._endpoints.retry_attempt(
-                self._subscribe_at, deadline - time.monotonic()
+        if not self._received and not self._is_closed:
+            first_index = self._endpoint_index if self._endpoint_index in self._sockets else None
+            await self._endpoints.retry_attempt(
+                self._receive_at, options.request_timeout + options.retry_timeout, first_index
             )
-            try:
-                # The server reports its cursor periodically, so silence means that it has stalled.
-                notification = decode_json(
-                    (await socket.receive_message(options.request_timeout)).params, Notification
-                )
-                if self.cursor not in (None, notification.previous_height):
-                    raise InvalidResponseError(
-                        f"previousHeight is {notification.previous_height}, expected {self.cursor}"
-                    )
-            except MesaError as error:
-                socket.abort()
-                self._socket = None
-                if self._is_closed:
-                    break
-                self._endpoints.fail_over(self._endpoint_index)
-                if not error.is_retryable or time.monotonic() >= deadline:
-                    raise
-                await asyncio.sleep(RETRY_DELAY_SECONDS)
-            else:
-                self.cursor = notification.context.height
-                return notification
-        raise StopAsyncIteration
+        if not self._received or self._is_closed:
+            raise StopAsyncIteration
+        (index, notification), self._received = self._received, None
+        self._keep_socket(index)
+        self.cursor = notification.context.height
+        return notification
 
     def close(self) -> None:
         """Closes the socket and ends the iteration."""
         self._is_closed = True
-        if self._socket:
-            self._socket.abort()
+        self._keep_socket(-1)
 
-    async def _subscribe_at(self, index: int) -> Socket:
-        socket = await self._endpoints.open_socket(index)
-        params, timeout = (
-            {**self._params, "afterHeight": self.cursor},
-            self._endpoints.options.request_timeout,
-        )
+    def _keep_socket(self, kept_index: int) -> None:
+        self._endpoint_index = kept_index
+        for index in self._sockets.keys() - {kept_index}:
+            self._sockets.pop(index).abort()
+
+    async def _receive_at(self, index: int) -> None:
+        """Stores the notification after the cursor from the validator at `index`, subscribing if needed."""
         try:
-            response = await socket.call_exclusively("subscribe", params, Response[None], timeout)
+            if index not in self._sockets:
+                await self._subscribe_at(index)
+            if self._is_closed:
+                return self.close()
+            # The shared connection carries the probes. It is gone if the client was closed first.
+            with contextlib.suppress(RuntimeError):
+                await self._endpoints.get_connection(index)
+            if not (socket := self._sockets.get(index)):
+                return
+            # The server reports its cursor periodically, so silence means that it has stalled.
+            notification = decode_json(
+                (await socket.receive_message(self._silence_timeout)).params, Notification
+            )
+            if self.cursor is None:
+                require(isinstance(notification.update, BookSnapshot), "the first update is not a snapshot")
+            else:
+                require_equal("previousHeight", notification.previous_height, self.cursor)
+            check_notification(socket.genesis.chain_id, self._topic, self._commitment, notification)
+            self._received = self._received or (index, notification)
+        except MesaError:
+            if socket := self._sockets.pop(index, None):
+                socket.abort()
+            if not self._is_closed:
+                raise
+
+    async def _subscribe_at(self, index: int) -> int:
+        """Returns the height that the subscription starts after."""
+        socket = await self._endpoints.open_socket(index)
+        params = {
+            "subscription": 0,
+            "topic": self._topic,
+            "commitment": self._commitment,
+            "afterHeight": self.cursor,
+        }
+        try:
+            response = await socket.call_exclusively(
+                "subscribe", params, Response[None], self._endpoints.options.request_timeout
+            )
         except BaseException:
             socket.abort()
             raise
-        # A book has no cursor until its snapshot arrives.
-        if self.cursor is None and not self._is_book:
-            self.cursor = response.context.height
-        self._socket, self._endpoint_index = socket, index
-        return socket
+        self._sockets[index] = socket
+        return response.context.height

@@ -1,5 +1,6 @@
 """Encodes and signs transactions (specification, section 3)."""
 
+import secrets
 import struct
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -14,8 +15,15 @@ from .keys import SigningKey
 _TRANSACTION_VERSION = 1
 _AUTHORIZATION_BYTES = 96
 _MAX_TRANSACTION_BYTES = 8192
+_FIRST_SALT = 1 << 16
+_OPEN_WALLET_TAG = 5
 _ENVELOPE = struct.Struct("<BIQQQIB")
 """The version, wallet, nonce, expiry slot, fee, fee account and cosigner count."""
+
+
+def generate_salt() -> int:
+    """Returns a random `TransactionBody.salt`."""
+    return _FIRST_SALT + secrets.randbelow(2**32 - _FIRST_SALT)
 
 
 def hash_keyed(chain_id: str, data: bytes) -> bytes:
@@ -55,7 +63,7 @@ def _encode_resources(name: str, required: Iterable[Resource], implicit: Iterabl
 
 @dataclass(frozen=True, slots=True)
 class TransactionBody:
-    """The signed part of a transaction. It declares exactly what `instruction` requires."""
+    """The signed part of a transaction. It declares what `instruction` requires."""
 
     wallet: int
     nonce: int
@@ -64,10 +72,19 @@ class TransactionBody:
     fee_account: int
     instruction: Instruction
     cosigners: Sequence[int] = ()
+    salt: int | None = None
+    """An asset id that does not exist, declared as a read. It gives equal payments different ids."""
+
+    def compute_required_fee(self, min_fee: int) -> int:
+        """Returns the lowest `fee` that every rules version accepts."""
+        length = len(self.encode()) + _AUTHORIZATION_BYTES * (1 + len(self.cosigners))
+        state_units = 3 if self.instruction.encoding[0] == _OPEN_WALLET_TAG else 0
+        return min_fee * (1 + length // 1024 + len(self.cosigners) // 4 + state_units)
 
     def encode(self) -> bytes:
         instruction = self.instruction
         implicit_writes = [(ResourceKind.WALLET, self.wallet), (ResourceKind.ACCOUNT, self.fee_account)]
+        reads = [*instruction.reads, *([] if self.salt is None else [(ResourceKind.ASSET, self.salt)])]
         return b"".join(
             [
                 bytes([_TRANSACTION_VERSION]),
@@ -80,7 +97,7 @@ class TransactionBody:
                     "cosigners", [encode_integer("cosigner", wallet, 4) for wallet in self.cosigners], 31
                 ),
                 _encode_resources("writes", instruction.writes, implicit_writes),
-                _encode_resources("reads", instruction.reads, [*implicit_writes, *instruction.writes]),
+                _encode_resources("reads", reads, [*implicit_writes, *instruction.writes]),
                 instruction.encoding,
             ]
         )

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, replace
 from typing import Self
 
 from .client import Client
@@ -10,10 +11,26 @@ from .errors import MesaError, RpcError
 from .instructions import Instruction, noop
 from .keys import SigningKey
 from .models import Commitment, Executed, Receipt, Refused, Response, Superseded, WalletInfo
+from .record_checks import require_equal
 from .submission import MAX_BATCH_TRANSACTIONS, Outcome, Submission
-from .transactions import SignedTransaction, TransactionBody
+from .transactions import SignedTransaction, TransactionBody, generate_salt
 
 _FEE_ASSET = 0
+_NOOP = noop()
+
+
+@dataclass(frozen=True, slots=True)
+class Resolution:
+    """How a transaction ended, proven by the signatures of over 2/3 of the stake."""
+
+    transaction_id: str
+    receipt: Receipt
+    """The receipt of whichever transaction consumed the nonce."""
+
+    @property
+    def is_applied(self) -> bool:
+        """If this is false, the transaction has not applied and never will."""
+        return (self.receipt.id, self.receipt.code) == (self.transaction_id, "applied")
 
 
 class Wallet:
@@ -54,7 +71,7 @@ class Wallet:
         return await self.submit_transactions(await self.sign_instructions(instructions), commitment)
 
     async def sign_instructions(self, instructions: Iterable[Instruction]) -> list[SignedTransaction]:
-        """Signs with consecutive nonces and the minimum fee. Store the result if it must survive a crash."""
+        """Signs with consecutive nonces and the required fee. Store the result if it must survive a crash."""
         instructions = list(instructions)
         expiry_slot = await self._estimate_expiry_slot()
         transactions = [
@@ -76,12 +93,40 @@ class Wallet:
         """Like `submit_transactions` if a validator may hold them already. A refusal is then no outcome."""
         return await self._run_submission(transactions, commitment, is_first=False)
 
+    async def resolve_transaction(
+        self, transaction: SignedTransaction, commitment: Commitment = "finalized"
+    ) -> Resolution:
+        """Drives an interrupted transaction to a proven end. Repeating the call is safe.
+
+        It sends the transaction again and, if that has expired, consumes its nonce with a `noop`.
+        """
+        self._check_sender(transaction)
+        (outcome,) = await self.resubmit_transactions([transaction], commitment)
+        if not isinstance(outcome, Executed):
+            return await self.cancel_transaction(transaction, commitment)
+        proven = await self.client.get_verified_receipt(
+            transaction.id, commitment=commitment, min_context_slot=outcome.slot
+        )
+        require_equal("the receipt", outcome.receipt, proven.value)
+        return Resolution(transaction.id, proven.value)
+
+    async def cancel_transaction(
+        self, transaction: SignedTransaction, commitment: Commitment = "finalized"
+    ) -> Resolution:
+        """Like `resolve_transaction`, but sends only the `noop`. The transaction may still execute first."""
+        self._check_sender(transaction)
+        return Resolution(transaction.id, (await self.prove_nonces([transaction.nonce], commitment))[0])
+
+    def _check_sender(self, transaction: SignedTransaction) -> None:
+        if transaction.wallet != self.id:
+            raise ValueError(f"transaction.wallet is {transaction.wallet}, expected {self.id}")
+
     async def prove_nonces(
         self, nonces: Sequence[int], commitment: Commitment = "finalized"
     ) -> list[Receipt]:
         """Consumes each unconsumed nonce with a `noop`, and returns the proven receipt that consumed each."""
         expiry_slot = await self._estimate_expiry_slot()
-        noops = [self._sign_instruction(nonce, expiry_slot, noop()) for nonce in nonces]
+        noops = [self._sign_instruction(nonce, expiry_slot, _NOOP) for nonce in nonces]
         for outcome in await self.submit_transactions(noops, commitment):
             if isinstance(outcome, Refused):
                 raise RpcError(outcome.error)
@@ -93,7 +138,9 @@ class Wallet:
     async def _run_submission(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_first: bool
     ) -> list[Outcome]:
-        submission = Submission(self.client.endpoints, transactions, commitment, is_first=is_first)
+        submission = Submission(
+            self.client.endpoints, self.client.genesis, transactions, commitment, is_first=is_first
+        )
         open_nonces = {transaction.nonce for transaction in transactions}
         self._active_nonces |= open_nonces
         try:
@@ -136,7 +183,7 @@ class Wallet:
         gaps = itertools.islice(
             (nonce for nonce in nonces if nonce not in self._active_nonces), MAX_BATCH_TRANSACTIONS
         )
-        if transactions := [self._sign_instruction(nonce, expiry_slot, noop()).encoding for nonce in gaps]:
+        if transactions := [self._sign_instruction(nonce, expiry_slot, _NOOP).encoding for nonce in gaps]:
             await self.client.call_method("submit", {"transactions": transactions}, Response[object])
 
     async def _estimate_expiry_slot(self) -> int:
@@ -144,5 +191,11 @@ class Wallet:
 
     def _sign_instruction(self, nonce: int, expiry_slot: int, instruction: Instruction) -> SignedTransaction:
         genesis = self.client.genesis
-        body = TransactionBody(self.id, nonce, expiry_slot, genesis.min_fee, self._fee_account, instruction)
+        # Equal noops must have one id, or a repeated gap repair would conflict with the previous one.
+        salt = None if instruction == _NOOP else generate_salt()
+        body = TransactionBody(
+            self.id, nonce, expiry_slot, genesis.min_fee, self._fee_account, instruction, salt=salt
+        )
+        if (fee := body.compute_required_fee(genesis.min_fee)) != body.fee:
+            body = replace(body, fee=fee)
         return body.attach_authorizations(genesis.chain_id, [self._key])

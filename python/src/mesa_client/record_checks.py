@@ -1,0 +1,194 @@
+"""Checks a record's fields and events against the transaction that was signed."""
+
+import struct
+from collections.abc import Sequence
+
+from . import models
+from .errors import InvalidResponseError
+from .models import Credit, Debit, Event, Fill, OrderCancelled, OrderPlaced
+from .receipts import FINAL_CODE_NAMES
+from .transactions import SignedTransaction
+
+_LEG = struct.Struct("<IIQ")
+_QUOTE = struct.Struct("<Q?QQ")
+_FEE_OFFSET, _LISTS_OFFSET = 21, 33
+_IOC, _POST_ONLY = 1, 2
+_Leg = tuple[int, int, int]
+_Quote = tuple[int, bool, int, int]
+"""The client order id, whether it sells, the price and the quantity."""
+
+
+def require(condition: bool, failure: str) -> None:
+    """Raises `InvalidResponseError` with `failure` unless `condition` holds."""
+    if not condition:
+        raise InvalidResponseError(f"response is invalid: {failure}")
+
+
+def require_equal(subject: str, actual: object, expected: object) -> None:
+    if actual != expected:
+        raise InvalidResponseError(f"response is invalid: {subject} is {actual!r}, expected {expected!r}")
+
+
+def check_record(chain_id: str, record: models.TransactionRecord) -> None:
+    """Checks that `record` describes its own `transaction`, and that its events are a possible result."""
+    require(_has_continuous_balances(record.receipt.events), "a receipt's balances contradict its amounts")
+    if not record.transaction:
+        return require_equal("the block receipt's sender", record.wallet, None)
+    try:
+        _check_transaction_record(SignedTransaction.decode(chain_id, record.transaction), record)
+    except (ValueError, IndexError, struct.error):
+        require(False, f"the record of {record.receipt.id} has a malformed transaction")
+
+
+def _check_transaction_record(signed: SignedTransaction, record: models.TransactionRecord) -> None:
+    receipt, encoding, offset = record.receipt, signed.encoding, _LISTS_OFFSET
+    require_equal(
+        "id, wallet and nonce",
+        (receipt.id, record.wallet, record.nonce),
+        (signed.id, signed.wallet, signed.nonce),
+    )
+    require(receipt.code in FINAL_CODE_NAMES.values(), "a record has a code that consumes no nonce")
+    require(record.slot <= signed.expiry_slot, "a record's slot is above its transaction's expiry slot")
+    for item_bytes in (4, 5, 5):
+        offset += 1 + item_bytes * encoding[offset]
+    tag, fields = encoding[offset], encoding[offset + 1 :]
+    reference = b""
+    if tag in (1, 2, 15):
+        start = {1: _LEG.size, 2: 1 + _LEG.size * fields[0], 15: _LEG.size + 8}[tag]
+        reference = fields[start + 1 : start + 1 + fields[start]]
+    require_equal("reference", record.reference, reference.decode(errors="replace"))
+
+    signed_fee, fee_account = struct.unpack_from("<QI", encoding, _FEE_OFFSET)
+    fee, effects = 0, receipt.events
+    if effects and isinstance(first := effects[0], models.Fee) and first.account == fee_account:
+        fee, effects = first.amount, effects[1:]
+    is_exit = tag in (10, 12) or (tag == 13 and fields[4] == 0)
+    may_pay_less = is_exit or receipt.code in ("invalid_fee_account", "insufficient_fee_funds")
+    if not (may_pay_less and fee < signed_fee):
+        require_equal("the fee", fee, signed_fee)
+    if receipt.code == "applied":
+        has_skipped_quote = any(isinstance(event, OrderCancelled) and not event.quantity for event in effects)
+        is_valid = has_skipped_quote == bool(receipt.index) and _matches_instruction(
+            signed, tag, fields, effects
+        )
+    else:
+        is_valid = not effects
+    require(is_valid, f"the events of {signed.id} contradict its instruction and its code {receipt.code}")
+
+
+def _has_continuous_balances(events: Sequence[Event]) -> bool:
+    balances: dict[int, int] = {}
+    for event in events:
+        if isinstance(event, models.BalanceChange):
+            before = event.balance + (-event.amount if isinstance(event, Credit) else event.amount)
+            if before < 0 or balances.get(event.account, before) != before:
+                return False
+            balances[event.account] = event.balance
+    return True
+
+
+def _matches_changes(events: Sequence[Event], expected: Sequence[tuple[type, int, int]]) -> bool:
+    changes = [event for event in events if isinstance(event, models.BalanceChange)]
+    return len(changes) == len(events) and expected == [
+        (type(item), item.account, item.amount) for item in changes
+    ]
+
+
+def _matches_legs(events: Sequence[Event], legs: Sequence[_Leg]) -> bool:
+    pairs = [((Debit, source, amount), (Credit, target, amount)) for source, target, amount in legs]
+    return _matches_changes(events, [change for pair in pairs for change in pair])
+
+
+def _get_terms(order: models.OrderChange) -> tuple[int, int, _Quote]:
+    return (
+        order.market,
+        order.wallet,
+        (order.client_order_id, order.side == "sell", order.price, order.quantity),
+    )
+
+
+def _matches_instruction(signed: SignedTransaction, tag: int, fields: bytes, events: list[Event]) -> bool:
+    """`tag` and `fields` are those of section 3 of the specification."""
+    match tag, events:
+        case 1, _:
+            return _matches_legs(events, [_LEG.unpack_from(fields)])
+        case 2, _:
+            return _matches_legs(events, list(_LEG.iter_unpack(fields[1 : 1 + _LEG.size * fields[0]])))
+        case 3 | 4 | 9 | 10, _:
+            _, account, amount = _LEG.unpack_from(fields)
+            return _matches_changes(events, [(Credit if tag in (3, 10) else Debit, account, amount)])
+        case 5, [models.WalletOpened(wallet), models.AccountOpened() as opened]:
+            return (opened.wallet, opened.asset) == (wallet, 0)
+        case 6, [models.AccountOpened() as opened]:
+            return (opened.wallet, opened.asset) == struct.unpack_from("<II", fields)
+        case 11, _:
+            return _matches_order(signed.wallet, fields, events)
+        case 12, [OrderCancelled(market, wallet, order_id)]:
+            return wallet == signed.wallet and (market, order_id) == struct.unpack_from("<IQ", fields)
+        case 13, _:
+            return _matches_replacement(signed.wallet, fields, events)
+        case 15, [models.HoldPlaced(source, target, hold_id, amount, expiry_slot)]:
+            return hold_id == signed.nonce and (source, target, amount, expiry_slot) == struct.unpack_from(
+                "<IIQQ", fields
+            )
+        case 16, [models.HoldClosed(source, target, hold_id, held, "captured"), *payment]:
+            (amount,) = struct.unpack_from("<Q", fields, _LEG.size)
+            is_own_hold = (source, target, hold_id) == _LEG.unpack_from(fields)
+            return is_own_hold and amount <= held and _matches_legs(payment, [(source, target, amount)])
+        case 17, [models.HoldClosed(source, target, hold_id, _, "voided")]:
+            return (source, target, hold_id) == _LEG.unpack_from(fields)
+        case (7, [models.AssetCreated()]) | (8, [models.MarketCreated()]) | (0 | 14 | 18 | 19, []):
+            return True
+    return False
+
+
+def _matches_replacement(sender: int, fields: bytes, events: Sequence[Event]) -> bool:
+    """A kept quote has no event, and other wallets' orders may be evicted."""
+    market, count = struct.unpack_from("<IB", fields)
+    quotes = _QUOTE.iter_unpack(fields[5 : 5 + _QUOTE.size * count])
+    for event in events:
+        if not isinstance(event, models.OrderChange) or event.market != market:
+            return False
+        # A skipped quote is reported as a cancellation with quantity 0.
+        if (is_placed := isinstance(event, OrderPlaced)) or not event.quantity:
+            candidates = (quote if is_placed else (*quote[:3], 0) for quote in quotes)
+            if event.wallet != sender or _get_terms(event)[2] not in candidates:
+                return False
+    return True
+
+
+def _matches_order(sender: int, fields: bytes, events: list[Event]) -> bool:
+    """Whether the fills respect the limit, the quantity and price priority, and imply the other events."""
+    market, order_id, is_sell, limit, open_quantity, time_in_force, _, has_accounts = struct.unpack_from(
+        "<IQ?QQBB?", fields
+    )
+    prices, quote_amount, rest = [], 0, []
+    for event in events:
+        if isinstance(event, Fill):
+            maker = event.maker
+            open_quantity -= maker.quantity
+            is_opposite = (
+                maker.market == market and maker.wallet != sender and (maker.side == "sell") != is_sell
+            )
+            if not (is_opposite and maker.quantity and open_quantity >= 0) or (
+                event.remaining and open_quantity
+            ):
+                return False
+            prices.append(maker.price)
+            quote_amount += maker.price * maker.quantity
+        elif not (isinstance(event, OrderCancelled) and event.market == market):
+            rest.append(event)
+    if [*prices, limit] != sorted([*prices, limit], reverse=is_sell) or (
+        prices and time_in_force == _POST_ONLY
+    ):
+        return False
+    match rest:
+        case [Debit() as debit, Credit() as credit] if has_accounts:
+            base, quote = (debit, credit) if is_sell else (credit, debit)
+            accounts = struct.unpack_from("<II", fields, 32)
+            return (base.account, quote.account) == accounts and quote.amount == quote_amount
+        case [OrderPlaced() as placed] if time_in_force != _IOC:
+            return _get_terms(placed) == (market, sender, (order_id, is_sell, limit, open_quantity))
+        case []:
+            return not prices if has_accounts else time_in_force != _POST_ONLY
+    return False
