@@ -1,35 +1,98 @@
-//! Prints `docs/execution-vectors.json`: short random blocks, each kept only if it covers a new case.
+//! Prints `docs/execution-vectors-2.json`: two scripted blocks, then short random ones, each kept only if it covers a new case.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 
 use mesa_differential::{
-    Chain, ExecutorPair, Generator, Profile, Signing, VECTOR_WALLET_COUNT, configure_vector_genesis,
+    Chain, ExecutorPair, Generator, INITIAL_BALANCE, Profile, Signing, VECTOR_WALLET_COUNT,
+    configure_vector_genesis, get_account,
 };
 use mesa_executor::Strategy;
-use mesa_types::{ExecutedBlock, Transaction};
+use mesa_types::block::LATEST_RULES_VERSION;
+use mesa_types::{
+    Code, Event, ExecutedBlock, Funding, Instruction, MarketId, Quote, ReceiptView, SelfTrade, ShortList,
+    Side, TimeInForce, Transaction,
+};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde_json::json;
+
+/// Names the rules that a receipt shows in neither its code nor the kinds of its events.
+fn list_special_cases(transaction: &Transaction<'_>, receipt: ReceiptView<'_>) -> Vec<String> {
+    let (body, code) = (&transaction.body, receipt.get_code());
+    let tag = std::mem::discriminant(&body.instruction);
+    let count_events = |is_counted: fn(&Event) -> bool| receipt.iter_events().filter(is_counted).count();
+    let mut cases = Vec::new();
+    match &body.instruction {
+        Instruction::ReplaceQuotes { quotes, .. } if code == Code::Applied => {
+            let placed_count = count_events(|event| matches!(event, Event::OrderPlaced(_)));
+            let skipped_count = count_events(
+                |event| matches!(event, Event::OrderCancelled(order) if order.is_skipped_quote()),
+            );
+            cases.push(format!("skip code {}", receipt.get_index()));
+            cases.extend((placed_count + skipped_count < quotes.len()).then(|| "kept quote".to_owned()));
+        }
+        Instruction::PlaceHold { .. } | Instruction::OpenWallet { .. }
+            if matches!(code, Code::InvalidParameter | Code::FeeTooLow) =>
+        {
+            cases.push(format!("{tag:?} {code:?}"));
+        }
+        _ => {}
+    }
+    cases
+}
 
 /// Lists each result code, and each pair of an instruction (or the end of the block) and an event that it emitted.
 fn list_cases(executed: &ExecutedBlock) -> Vec<String> {
     let mut entries = executed.block.iter_entries();
     let cases = executed.receipts.iter().flat_map(|receipt| {
         let transaction = entries.next().and_then(|entry| Transaction::decode(entry).ok());
+        let special_cases = transaction.as_ref().map(|transaction| list_special_cases(transaction, receipt));
         let tag = transaction.map(|transaction| std::mem::discriminant(&transaction.body.instruction));
-        let is_applied = receipt.get_code() == mesa_types::Code::Applied;
+        let is_applied = receipt.get_code() == Code::Applied;
         let events = receipt.iter_events().filter(move |_| is_applied);
         (events.map(move |event| format!("{tag:?} {:?}", std::mem::discriminant(&event))))
             .chain([format!("{:?}", receipt.get_code())])
+            .chain(special_cases.into_iter().flatten())
     });
-    cases.collect()
+    let ends_early =
+        executed.receipts.get(0).is_some_and(|receipt| receipt.get_code() == Code::InvalidSignature);
+    cases.chain(ends_early.then(|| "ends early".to_owned())).collect()
+}
+
+/// Lists blocks in which wallet 3 deposits its whole fee balance and then leaves the market without paying.
+fn list_scripted_blocks(min_fee: u64) -> [Vec<Instruction>; 2] {
+    let (market, fee_account) = (MarketId(0), get_account(3, 0));
+    let place_order = |client_order_id, side| Instruction::PlaceOrder {
+        market,
+        quote: Quote { client_order_id, side, price: 100, quantity: 1 },
+        time_in_force: TimeInForce::PostOnly,
+        self_trade: SelfTrade::CancelResting,
+        funding: Funding::Seat,
+    };
+    let (first_amount, last_amount) = (1_000, INITIAL_BALANCE - 1_000 - 6 * min_fee - 1);
+    let entering = vec![
+        Instruction::Deposit { market, account: get_account(3, 1), amount: first_amount },
+        Instruction::Deposit { market, account: fee_account, amount: first_amount },
+        place_order(0, Side::Sell),
+        place_order(1, Side::Sell),
+        place_order(2, Side::Buy),
+        Instruction::Deposit { market, account: fee_account, amount: last_amount },
+    ];
+    let leaving = vec![
+        Instruction::CancelOrder { market, client_order_id: 0 },
+        Instruction::ReplaceQuotes { market, quotes: ShortList::default() },
+        Instruction::Withdraw { market, account: fee_account, amount: last_amount },
+    ];
+    [entering, leaving]
 }
 
 fn main() {
     let mut pair =
         ExecutorPair::new(Chain::new(VECTOR_WALLET_COUNT, configure_vector_genesis), Signing::Real);
+    pair.chain.rules_version = LATEST_RULES_VERSION;
     let snapshot = hex::encode(pair.chain.encode_snapshot());
-    let (mut random, mut covered, mut blocks) = (StdRng::seed_from_u64(0), HashSet::new(), Vec::new());
+    let (mut random, mut covered, mut blocks) = (StdRng::seed_from_u64(0), BTreeSet::new(), Vec::new());
+    let mut scripted_blocks = list_scripted_blocks(pair.chain.tables.global.min_fee).into_iter();
     for attempt in 0..40_000 {
         let profile = Profile {
             wallet_count: VECTOR_WALLET_COUNT,
@@ -39,7 +102,12 @@ fn main() {
             signing: Signing::Real,
         };
         let parent = pair.chain.clone();
-        let entries = Generator::new(&mut random, profile, &parent).generate_entries(3);
+        let entries = match scripted_blocks.next() {
+            Some(block) => {
+                parent.sign_all(Signing::Real, block.into_iter().map(|instruction| (3, instruction)))
+            }
+            None => Generator::new(&mut random, profile, &parent).generate_entries(3),
+        };
         let executed = pair.execute_block(parent.build_block(&entries), Strategy::Serial);
         let cases = list_cases(&executed);
         if executed.block.get_payload().len() > 2_000 || cases.iter().all(|case| covered.contains(case)) {
@@ -57,6 +125,7 @@ fn main() {
             "result_hash": executed.result.compute_hash(),
         }));
     }
+    eprintln!("covered cases: {covered:#?}");
     let final_snapshot = hex::encode(pair.chain.encode_snapshot());
     println!(
         "{:#}",

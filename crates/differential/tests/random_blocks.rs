@@ -33,7 +33,7 @@ fn run_seeds_from(
     block_count: usize,
 ) -> CodeCounts {
     let mut total_counts = CodeCounts::new();
-    let activation_heights = [u64::MAX; 4];
+    let activation_heights = [u64::MAX, 0, 2, block_count as u64 / 8];
     for ((seed, thread_count), activation_height) in (0..).zip(THREAD_COUNTS).zip(activation_heights) {
         println!("seed {seed}, {thread_count} threads, activation height {activation_height}");
         let scenario = Scenario { profile, block_count, activation_height, configure_genesis };
@@ -76,10 +76,9 @@ fn executors_agree_on_mostly_failing_blocks_and_reach_every_code() {
     let counts =
         run_seeds(Profile { wallet_count: 30, error_rate: 50, block_cost_limit: 200_000, ..BASE }, 200);
     assert!(compute_applied_percent(&counts) < 25, "{counts:?}");
-    // `limit_exceeded` needs a large state; tests/limits.rs covers it.
-    for code in (0..=u16::from(u8::MAX))
-        .filter_map(Code::from_number)
-        .filter(|code| ![Code::LimitExceeded, Code::SeatSuspended].contains(code))
+    // `limit_exceeded` needs a large state; tests/rules covers it.
+    for code in
+        (0..=u16::from(u8::MAX)).filter_map(Code::from_number).filter(|code| *code != Code::LimitExceeded)
     {
         assert!(counts.contains_key(&code), "no entry ended with {code:?}");
     }

@@ -8,8 +8,9 @@ const EDGE_CASES: &str = include_str!("../../crypto/tests/data/ed25519-edge-case
 
 #[test]
 fn edge_case_signatures_have_one_verdict_in_every_batch() {
-    let mut pair = ExecutorPair::new(Chain::new(4, |_| {}), Signing::Real);
-    let genesis = pair.chain.clone();
+    // Under version 1, every entry of a block gets a verdict.
+    let genesis = Chain { rules_version: 1, ..Chain::new(4, |_| {}) };
+    let mut pair = ExecutorPair::new(genesis.clone(), Signing::Real);
     let body = genesis.build_body(1, 0, Instruction::Noop).encode();
     let lines: Vec<Vec<&str>> = EDGE_CASES
         .lines()
@@ -37,6 +38,21 @@ fn edge_case_signatures_have_one_verdict_in_every_batch() {
     let expected = run_in_batches(1, &[]);
     for batch_size in [1, 7, 64, entries.len()] {
         assert_eq!(run_in_batches(batch_size, &valid_entries), expected, "batch size {batch_size}");
+    }
+    let chain = Chain { rules_version: 2, ..genesis.clone() };
+    for start in 0..entries.len() {
+        let batch = &entries[start..entries.len().min(start + 12)];
+        let executed = pair.execute_block(chain.build_block(batch), Strategy::Auto);
+        let mut has_ended = false;
+        for (receipt, code) in executed.receipts.iter().zip(&expected[start..][..batch.len()]) {
+            assert_eq!(
+                receipt.get_code(),
+                if has_ended { Code::BlockCostExceeded } else { *code },
+                "start {start}"
+            );
+            has_ended |= *code == Code::InvalidSignature;
+        }
+        pair.roll_back_to(genesis.clone());
     }
     // A pair of small-order points is valid for every message, so only the wallet's key stops it.
     for (fields, code) in lines.iter().zip(&expected).filter(|(fields, _)| fields[0] == "small_order_pair") {

@@ -1,4 +1,4 @@
-//! Both executors reproduce `docs/execution-vectors.json`, which `examples/generate_vectors.rs` writes.
+//! Both executors reproduce the specification's vectors. `examples/generate_vectors.rs` writes those of the latest version.
 
 use std::collections::HashSet;
 
@@ -14,8 +14,19 @@ fn decode_hex(value: &Value) -> Vec<u8> {
 }
 
 #[test]
-fn both_executors_reproduce_the_specification_vectors() {
-    let vectors: Value = serde_json::from_str(include_str!("../../../docs/execution-vectors.json")).unwrap();
+fn both_executors_reproduce_the_vectors_of_version_1() {
+    let missing = replay_vectors(include_str!("../../../docs/execution-vectors.json"));
+    assert_eq!(missing, [Code::LimitExceeded, Code::SeatSuspended]);
+}
+
+#[test]
+fn both_executors_reproduce_the_vectors_of_version_2() {
+    assert_eq!(replay_vectors(include_str!("../../../docs/execution-vectors-2.json")), [Code::LimitExceeded]);
+}
+
+/// Returns the codes that no receipt has.
+fn replay_vectors(json: &str) -> Vec<Code> {
+    let vectors: Value = serde_json::from_str(json).unwrap();
     let mut pair =
         ExecutorPair::new(Chain::new(VECTOR_WALLET_COUNT, configure_vector_genesis), Signing::Real);
     assert_eq!(pair.chain.encode_snapshot(), decode_hex(&vectors["snapshot"]));
@@ -34,7 +45,5 @@ fn both_executors_reproduce_the_specification_vectors() {
         codes.extend(executed.receipts.iter().map(|receipt| receipt.get_code()));
     }
     assert_eq!(pair.chain.encode_snapshot(), decode_hex(&vectors["final_snapshot"]));
-    let missing: Vec<Code> =
-        (0..256).filter_map(Code::from_number).filter(|code| !codes.contains(code)).collect();
-    assert_eq!(missing, [Code::LimitExceeded, Code::SeatSuspended]);
+    (0..256).filter_map(Code::from_number).filter(|code| !codes.contains(code)).collect()
 }

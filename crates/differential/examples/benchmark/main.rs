@@ -1,8 +1,10 @@
 //! Measures block execution on the workloads of `mesa bench`. Every run checks its result.
 //!
 //! `executor` times the primary alone by thread count and strategy. `guard` streams blocks through both
-//! executors with the validator's thread setup; restrict its cores with `taskset`.
+//! executors with the validator's thread setup; restrict its cores with `taskset`. `growth` times the primary
+//! while the state grows.
 
+mod growth;
 mod workload;
 
 use std::time::{Duration, Instant};
@@ -44,6 +46,11 @@ enum Mode {
         /// Milliseconds between blocks. 0 submits them all at once.
         #[arg(long, value_delimiter = ',', default_value = "20,0")]
         interval_ms: Vec<u64>,
+    },
+    Growth {
+        /// The number of accounts at the end.
+        #[arg(long, default_value_t = 45_000_000)]
+        final_accounts: usize,
     },
 }
 
@@ -146,6 +153,9 @@ fn measure_guard(genesis: &Chain, snapshot_path: &std::path::Path, blocks: &[Blo
 fn main() {
     let Arguments { workload, repeats, mode } = Arguments::parse();
     let genesis = workload.build_genesis();
+    if let Mode::Growth { final_accounts } = mode {
+        return growth::measure_growth(genesis, final_accounts);
+    }
     let snapshot = tempfile::NamedTempFile::new().unwrap();
     if matches!(mode, Mode::Guard { .. }) {
         std::fs::write(&snapshot, genesis.encode_snapshot()).unwrap();
@@ -158,6 +168,7 @@ fn main() {
         println!("{name:?}, blocks of {block_size}");
         let blocks = workload.build_blocks(&genesis, name, block_size);
         match &mode {
+            Mode::Growth { .. } => unreachable!("this mode has returned"),
             Mode::Executor { threads } => measure_executor(&genesis, &blocks, threads, repeats),
             Mode::Guard { interval_ms } => {
                 std::iter::repeat_n(interval_ms, repeats).flatten().for_each(|interval_ms| {

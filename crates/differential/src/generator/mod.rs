@@ -334,7 +334,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
             Some(6) => entry.truncate(position),
             Some(8) => entry[position] ^= 1 << self.draw_below(8),
             None | Some(5) => {
-                sender.nonce += 1;
+                sender.nonce = sender.nonce.saturating_add(1);
                 match body.instruction {
                     Instruction::RotateKey { key } if !mesa_crypto::is_weak_key(&key) => {
                         (sender.key, sender.trade_key) = (key, PublicKey::ZERO);

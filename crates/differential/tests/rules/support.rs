@@ -1,0 +1,114 @@
+//! States and instructions for the tests of single rules.
+
+use mesa_differential::{Chain, ExecutorPair, Signing, get_account};
+use mesa_types::block::LATEST_RULES_VERSION;
+use mesa_types::state::{Hold, Order, Seat, StateTables};
+use mesa_types::{
+    Code, Event, ExecutedBlock, Funding, Instruction, Leg, MarketId, Quote, Reference, SelfTrade, ShortList,
+    Side, Slot, TimeInForce, WalletId,
+};
+
+pub const MARKET: MarketId = MarketId(0);
+pub const SEAT_FUNDS: u64 = 10_000_000;
+pub const ASK_PRICE: u64 = 100;
+
+pub fn start_pair(configure: impl FnOnce(&mut StateTables)) -> ExecutorPair {
+    start_pair_under(LATEST_RULES_VERSION, configure)
+}
+
+pub fn start_pair_under(rules_version: u8, configure: impl FnOnce(&mut StateTables)) -> ExecutorPair {
+    ExecutorPair::new(Chain { rules_version, ..Chain::new(40, configure) }, Signing::Simulated)
+}
+
+/// Gives wallet `i` a seat with `order_counts[i]` sell orders of one lot.
+pub fn add_seats(tables: &mut StateTables, order_counts: &[u32]) {
+    let book = &mut tables.markets[MARKET.to_index()];
+    for (index, &order_count) in (0..).zip(order_counts) {
+        let (wallet, base_locked) = (WalletId(index), u64::from(order_count));
+        let seat = Seat { wallet, order_count, base_locked, quote_free: SEAT_FUNDS, ..Seat::default() };
+        book.seats.push(Seat { base_free: SEAT_FUNDS - base_locked, ..seat });
+        (0..2).for_each(|asset| tables.accounts[get_account(index, asset).to_index()].balance -= SEAT_FUNDS);
+        for client_order_id in 0..base_locked {
+            let sequence = book.orders.len() as u64;
+            let order =
+                Order { price: ASK_PRICE, quantity: 1, sequence, client_order_id, ..Order::default() };
+            book.orders.push(Order { seat: index, wallet, side: Side::Sell as u8, ..order });
+        }
+    }
+    book.market.next_sequence = book.orders.len() as u64;
+}
+
+/// Fills the market with sell orders, 30 of them wallet 0's. Wallets 14 and 15 have empty seats.
+pub fn fill_market(tables: &mut StateTables) {
+    add_seats(tables, &[&[30, 9_970][..], &[20_000; 12], &[0, 0]].concat());
+}
+
+/// Adds holds of one unit from wallet 1 to wallet 2.
+pub fn add_holds(tables: &mut StateTables, count: u64, expiry_slot: Slot) {
+    let (from, to) = (get_account(1, 1), get_account(2, 1));
+    tables.holds.extend((0..count).map(|hold_id| Hold { from, to, hold_id, amount: 1, expiry_slot }));
+    tables.accounts[from.to_index()].held = count;
+    tables.wallets[1].nonce = count;
+}
+
+pub fn build_hold(wallet: u32, expiry_slot: u64) -> (u32, Instruction) {
+    let leg = Leg { from: get_account(wallet, 1), to: get_account(0, 1), amount: 1 };
+    (wallet, Instruction::PlaceHold { leg, expiry_slot: Slot(expiry_slot), reference: Reference::default() })
+}
+
+pub fn build_quote(client_order_id: u64, side: Side, price: u64, quantity: u64) -> Quote {
+    Quote { client_order_id, side, price, quantity }
+}
+
+pub fn build_order(client_order_id: u64, side: Side, quantity: u64) -> Instruction {
+    build_placement(build_quote(client_order_id, side, ASK_PRICE, quantity), TimeInForce::Gtc)
+}
+
+pub fn build_placement(quote: Quote, time_in_force: TimeInForce) -> Instruction {
+    Instruction::PlaceOrder {
+        market: MARKET,
+        quote,
+        time_in_force,
+        self_trade: SelfTrade::CancelResting,
+        funding: Funding::Seat,
+    }
+}
+
+pub fn build_replace(quotes: impl IntoIterator<Item = Quote>) -> Instruction {
+    Instruction::ReplaceQuotes { market: MARKET, quotes: ShortList::try_from_iter(quotes).unwrap() }
+}
+
+pub fn build_schedule_cancel(slot: u64) -> Instruction {
+    Instruction::ScheduleCancel { market: MARKET, cancel_at_slot: Slot(slot) }
+}
+
+/// Describes the order events of receipt `index` as "NAME WALLET/CLIENT_ORDER_ID QUANTITY@PRICE".
+pub fn describe_order_events(executed: &ExecutedBlock, index: usize) -> Vec<String> {
+    let events = executed.receipts.get(index).unwrap().iter_events().filter_map(|event| match event {
+        Event::OrderPlaced(order) => Some(("placed", order)),
+        Event::OrderCancelled(order) => Some(("cancelled", order)),
+        Event::Fill { maker, .. } => Some(("filled", maker)),
+        _ => None,
+    });
+    Vec::from_iter(events.map(|(name, order)| {
+        format!("{name} {}/{} {}@{}", order.wallet.0, order.client_order_id, order.quantity, order.price)
+    }))
+}
+
+/// Returns the `index` field of receipt `index`.
+pub fn get_receipt_index(executed: &ExecutedBlock, index: usize) -> u16 {
+    executed.receipts.get(index).unwrap().get_index()
+}
+
+pub fn list_codes(executed: &ExecutedBlock) -> Vec<Code> {
+    executed
+        .receipts
+        .iter()
+        .take(executed.block.get_entry_count())
+        .map(|receipt| receipt.get_code())
+        .collect()
+}
+
+pub fn count_events(executed: &ExecutedBlock, index: usize) -> usize {
+    executed.receipts.get(index).unwrap().iter_events().count()
+}
