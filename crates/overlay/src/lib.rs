@@ -18,4 +18,4 @@ pub use grid::Grid;
 pub use leaders::RecentLeaders;
 pub use mesa_consensus::MAX_FULL_MESH_VALIDATORS;
 pub use overlay::{Action, Event, Overlay, OverlayConfig, OverlayCounters};
-pub use parameters::{NetworkParameters, configure_core, derive_parameters};
+pub use parameters::{NetworkParameters, derive_parameters};

@@ -1,10 +1,6 @@
 //! The settings that follow from the number of validators.
 
-use std::time::Duration;
-
 use mesa_consensus::MAX_FULL_MESH_VALIDATORS;
-
-use crate::Grid;
 
 /// The genesis defaults of a network that uses the overlay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,16 +18,6 @@ pub fn derive_parameters(validator_count: usize) -> Option<NetworkParameters> {
         let slot_duration_ms = 100 + 4 * ((validator_count - 1).isqrt() as u64 + 1);
         NetworkParameters { slot_duration_ms, max_block_bytes: 256 << 10 }
     })
-}
-
-/// Makes the core ask only its neighbors for blocks and at a restart, and start fewer read rounds.
-pub fn configure_core(config: &mut mesa_consensus::Config, grid: &Grid, slot_duration: Duration) {
-    config.repair_peers = grid.list_neighbors(config.validator);
-    config.restart_peers = Some(config.repair_peers.clone());
-    config.skips_silent_leaders = false;
-    config.uses_collectors = false;
-    config.coalesces_read_rounds = false;
-    config.read_round_interval = 2 * slot_duration;
 }
 
 #[cfg(test)]

@@ -93,6 +93,11 @@ impl Router {
         self.leaders.read().is_plausible(leader, slot)
     }
 
+    /// Returns the leader that the core of a mesh has predicted for `window`.
+    pub fn get_predicted_leader(&self, window: window::Window) -> Option<ValidatorId> {
+        self.leaders.read().get_predicted_leader(window)
+    }
+
     /// Encodes and addresses what this validator sends.
     pub fn route_outbound(&self, outbound: Outbound) -> Route {
         match (outbound, self.topology) {
@@ -111,7 +116,7 @@ impl Router {
             (Outbound::Disseminate(proposal), Topology::Mesh) => {
                 // The next leader waits for a window's last block, so it is served first.
                 let slot = proposal.block.get_header().slot;
-                let next_leader = self.leaders.read().get_predicted_leader(window::get_window(slot) + 1);
+                let next_leader = self.get_predicted_leader(window::get_window(slot) + 1);
                 let next_leader = next_leader.filter(|_| window::is_last_slot(slot));
                 Route::Disseminate(OutgoingProposal { slot, bytes: proposal.encode(), next_leader })
             }

@@ -11,11 +11,11 @@ use mesa_types::{
 };
 
 use crate::from_millis;
-use crate::guard::{LedgerState, WALLET_COUNT};
+use crate::ledger::{LedgerState, WALLET_COUNT};
 
 const RETRY_INTERVAL: Duration = from_millis(500);
-/// A wallet stops submitting at this many unconfirmed transactions.
-const MAX_PENDING: usize = 600;
+/// A wallet stops submitting at this many unconfirmed transactions. Two such wallets overfill an outbox.
+const MAX_PENDING: usize = 1_024;
 
 #[derive(Default)]
 struct Wallet {
@@ -82,6 +82,10 @@ impl Clients {
                 self.latencies.push((submitted_at, now - submitted_at));
             }
         }
+    }
+
+    pub fn is_connected_to(&self, process: usize) -> bool {
+        self.wallets.iter().any(|wallet| wallet.connection.is_some_and(|(connected, _)| connected == process))
     }
 
     pub fn get_oldest_pending_time(&self) -> Option<Duration> {

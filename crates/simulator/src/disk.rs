@@ -3,25 +3,17 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use mesa_consensus::{Proposal, SafetyState};
-use mesa_types::{BlockHeader, BlockId, Confirmation};
+use mesa_replica::LogEntry;
+use mesa_types::{BlockHeader, BlockId};
 use rustc_hash::FxHashMap;
 
-use crate::guard::LedgerState;
+use crate::ledger::LedgerState;
 
-#[derive(Clone)]
-pub(crate) enum Record {
-    Proposal(Proposal),
-    Confirmation(u64, Confirmation),
-    State(Box<SafetyState>),
-}
-
-impl Record {
-    fn get_height(&self) -> u64 {
-        match self {
-            Self::Proposal(proposal) => proposal.block.get_header().height,
-            Self::Confirmation(height, _) => *height,
-            Self::State(_) => 0,
-        }
+fn get_entry_height(entry: &LogEntry) -> u64 {
+    match entry {
+        LogEntry::Proposal(proposal) => proposal.block.get_header().height,
+        LogEntry::Confirmation { height, .. } => *height,
+        LogEntry::SafetyState(_) => 0,
     }
 }
 
@@ -38,11 +30,11 @@ pub(crate) struct Disk {
     pub snapshot: Snapshot,
     pub first_stored_height: u64,
     /// The synced blocks and confirmations above the snapshot, in log order.
-    pub records: Vec<Record>,
+    pub records: Vec<LogEntry>,
     /// The synced blocks that are not known to be finalized.
     unfinalized: FxHashMap<BlockId, Proposal>,
     finalized: BTreeMap<u64, Proposal>,
-    unsynced: VecDeque<Record>,
+    unsynced: VecDeque<LogEntry>,
     synced_count: u64,
 }
 
@@ -60,10 +52,8 @@ impl Disk {
         }
     }
 
-    /// Returns the log's length after the write.
-    pub fn append_record(&mut self, record: Record) -> u64 {
+    pub fn append_record(&mut self, record: LogEntry) {
         self.unsynced.push_back(record);
-        self.get_length()
     }
 
     pub fn get_length(&self) -> u64 {
@@ -80,9 +70,9 @@ impl Disk {
         {
             self.synced_count += 1;
             match record {
-                Record::State(state) => self.safety_state = Some(*state),
+                LogEntry::SafetyState(state) => self.safety_state = Some(*state),
                 record => {
-                    if let Record::Proposal(proposal) = &record {
+                    if let LogEntry::Proposal(proposal) = &record {
                         self.unfinalized.insert(proposal.block.get_id(), proposal.clone());
                     }
                     self.records.push(record);
@@ -105,7 +95,7 @@ impl Disk {
     /// Indexes a finalized block by height.
     pub fn index_finalized(&mut self, block_id: BlockId) {
         let unsynced = self.unsynced.iter().find_map(|record| match record {
-            Record::Proposal(proposal) if proposal.block.get_id() == block_id => Some(proposal),
+            LogEntry::Proposal(proposal) if proposal.block.get_id() == block_id => Some(proposal),
             _ => None,
         });
         if let Some(proposal) = self.unfinalized.get(&block_id).or(unsynced) {
@@ -121,7 +111,7 @@ impl Disk {
     pub fn install_snapshot(&mut self, snapshot: Snapshot, first_stored_height: u64) {
         self.sync_up_to(self.get_length());
         let height = snapshot.state.height;
-        self.records.retain(|record| record.get_height() > height);
+        self.records.retain(|record| get_entry_height(record) > height);
         self.unfinalized.retain(|_, proposal| proposal.block.get_header().height > height);
         self.first_stored_height = self.first_stored_height.max(first_stored_height);
         self.finalized = self.finalized.split_off(&self.first_stored_height);

@@ -1,10 +1,14 @@
 //! Applies faults to a running simulation.
 
+use std::time::Duration;
+
 use mesa_consensus::{RestartPlan, RestartPoint};
+use mesa_replica::LogEntry;
 use rand::Rng;
 
 use crate::checkers::Violation;
-use crate::disk::{Disk, Record};
+use crate::disk::Disk;
+use crate::network::PartitionKind;
 use crate::process::Process;
 use crate::scenario::{Fault, StallScope};
 use crate::simulation::Simulation;
@@ -13,13 +17,21 @@ impl Simulation {
     /// Applies `fault` now.
     pub fn inject_fault(&mut self, fault: Fault) -> Result<(), Violation> {
         match fault {
-            Fault::Partition(group) => self.network.partition = Some((group, false)),
-            Fault::OneWayPartition(group) => self.network.partition = Some((group, true)),
-            Fault::DegradeLinks(quality) => self.network.quality = quality,
-            Fault::HealNetwork => {
-                (self.network.quality, self.network.partition) = (self.scenario.links, None)
+            Fault::Partition(group) => self.network.set_partition(&group, PartitionKind::TwoWay),
+            Fault::OneWayPartition(group) => self.network.set_partition(&group, PartitionKind::OneWay),
+            Fault::Disconnect(group) => self.network.set_partition(&group, PartitionKind::Disconnected),
+            Fault::Delay(group, delay) => {
+                group.into_iter().for_each(|index| self.network.send_delays[index] = delay)
             }
+            Fault::DegradeLinks(quality) => self.network.quality = quality,
+            Fault::HealNetwork => self.network.heal_network(self.scenario.links),
             Fault::Kill(group) => group.into_iter().for_each(|index| self.kill_process(index)),
+            Fault::Silence(group) => {
+                for index in group {
+                    self.kill_process(index);
+                    self.processes[index].keeps_connections = true;
+                }
+            }
             Fault::CutPower(group) => group.into_iter().for_each(|index| self.cut_power(index)),
             Fault::Wipe(group) => group.into_iter().for_each(|index| self.wipe_disk(index)),
             Fault::WipeWithinBound(index) if self.can_lose_disk(index) => self.wipe_disk(index),
@@ -36,7 +48,7 @@ impl Simulation {
             }
             Fault::JumpClock(index, duration) => {
                 self.processes[index].clock_offset += duration;
-                return self.drain_outputs(index);
+                return self.advance_process(index);
             }
             Fault::SchedulerRace(group) => group
                 .into_iter()
@@ -61,26 +73,30 @@ impl Simulation {
                 self.processes[index].guard_faults.corrupts_result = true;
                 self.processes[index].is_honest = false;
             }
+            Fault::AuditorBug(index) => {
+                self.processes[index].guard_faults.is_auditor_refusing = true;
+                self.processes[index].is_honest = false;
+            }
             Fault::ApplyRestartPoint => self.apply_restart_point(),
         }
         Ok(())
     }
 
     fn kill_process(&mut self, index: usize) {
-        let Process { disk, running, .. } = &mut self.processes[index];
+        let disk = &mut self.processes[index].disk;
         disk.truncate(disk.get_length());
-        *running = None;
+        self.stop_process(index);
     }
 
     fn cut_power(&mut self, index: usize) {
-        let Process { disk, running, .. } = &mut self.processes[index];
+        let disk = &mut self.processes[index].disk;
         disk.truncate(self.random.random_range(disk.get_synced_length()..=disk.get_length()));
-        *running = None;
+        self.stop_process(index);
     }
 
     fn wipe_disk(&mut self, index: usize) {
+        self.stop_process(index);
         let process = &mut self.processes[index];
-        process.running = None;
         process.disk = Disk::new(self.genesis_state, None);
         process.is_recovering = true;
         self.report.wipe_count += 1;
@@ -94,17 +110,20 @@ impl Simulation {
         (0..stakes.len()).filter(is_lost).map(|other| stakes[other]).sum::<u64>() * 3 < stakes.iter().sum()
     }
 
-    fn stall_process(&mut self, index: usize, scope: StallScope, duration: std::time::Duration) {
+    fn stall_process(&mut self, index: usize, scope: StallScope, duration: Duration) {
         let Some(running) = &mut self.processes[index].running else { return };
         let until = self.now + duration;
-        if matches!(scope, StallScope::Executor | StallScope::Process) {
-            running.guard.busy_until = running.guard.busy_until.max(until);
-        }
-        if matches!(scope, StallScope::Consensus | StallScope::Process) {
-            running.paused_until = running.paused_until.max(until);
-        }
-        if scope == StallScope::Disk {
-            running.disk_busy_until = running.disk_busy_until.max(until);
+        let extend_stall = |time: &mut Duration| *time = until.max(*time);
+        match scope {
+            StallScope::Executor => extend_stall(&mut running.guard_stalled_until),
+            StallScope::Committer => extend_stall(&mut running.committer_stalled_until),
+            StallScope::Disk => extend_stall(&mut running.disk_busy_until),
+            StallScope::Consensus => [&mut running.consensus_busy_until, &mut running.unavailable_until]
+                .into_iter()
+                .for_each(extend_stall),
+            StallScope::Process => {
+                [&mut running.frozen_until, &mut running.unavailable_until].into_iter().for_each(extend_stall)
+            }
         }
     }
 
@@ -113,7 +132,7 @@ impl Simulation {
         (0..self.processes.len()).for_each(|index| self.kill_process(index));
         let export_point = |Process { disk, .. }: &Process| {
             let stored = disk.records.iter().filter_map(|record| match record {
-                Record::Proposal(proposal) => Some(proposal.clone()),
+                LogEntry::Proposal(proposal) => Some(proposal.clone()),
                 _ => None,
             });
             let point = RestartPoint::new(disk.safety_state.as_ref()?, &stored.collect::<Vec<_>>());
@@ -124,7 +143,7 @@ impl Simulation {
             .expect("the survivors' points are valid");
         for Process { disk, .. } in &mut self.processes {
             for proposal in plan.get_proposals() {
-                disk.append_record(Record::Proposal(proposal.clone()));
+                disk.append_record(LogEntry::Proposal(proposal.clone()));
             }
             disk.sync_up_to(disk.get_length());
             disk.safety_state =

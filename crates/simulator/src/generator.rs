@@ -40,6 +40,9 @@ pub fn generate_scenario(seed: u64, size: Size) -> Scenario {
     scenario.prunes_history = random.random_bool(0.3);
     scenario.skips_silent_leaders = random.random_bool(0.8);
     scenario.uses_collectors = Some(seed % 2 == 1);
+    if seed % 4 >= 2 {
+        scenario.dissemination.direct_max_validators = 0;
+    }
     if random.random_bool(0.7) {
         add_byzantine_validators(&mut scenario, random);
     }
@@ -77,8 +80,11 @@ fn add_byzantine_validators(scenario: &mut Scenario, random: &mut Random) {
         if (byzantine_stake + scenario.stakes[validator]) * 3 < scenario.stakes.iter().sum() {
             byzantine_stake += scenario.stakes[validator];
             let behavior_count = random.random_range(1..=3);
-            let kinds = BehaviorKind::ALL.choose_multiple(random, behavior_count);
-            scenario.byzantine.extend(kinds.map(|kind| (validator, *kind)));
+            let (safety_kinds, latency_kinds) =
+                BehaviorKind::ALL.split_at(BehaviorKind::SAFETY_BEHAVIOR_COUNT);
+            let latency_kind = random.random_bool(0.3).then(|| choose_item(random, latency_kinds));
+            let kinds = safety_kinds.choose_multiple(random, behavior_count).copied().chain(latency_kind);
+            scenario.byzantine.extend(kinds.map(|kind| (validator, kind)));
         }
     }
 }
@@ -90,7 +96,7 @@ fn generate_fault(random: &mut Random, process_count: usize, length: Duration) -
     let group: Vec<_> =
         (0..process_count).filter(|index| *index == process || random.random_bool(share)).collect();
     let start = Some(Fault::Start(group.clone()));
-    match random.random_range(0..16) {
+    match random.random_range(0..18) {
         0..=2 => (Fault::Partition(group), Some(Fault::HealNetwork)),
         3 => (Fault::OneWayPartition(group), Some(Fault::HealNetwork)),
         4..=5 => {
@@ -111,6 +117,10 @@ fn generate_fault(random: &mut Random, process_count: usize, length: Duration) -
         }
         13 => (Fault::JumpClock(process, length * 10), None),
         14 => (Fault::SchedulerRace(group), None),
+        15 => (Fault::Stall(group, StallScope::Committer, length), None),
+        16 => {
+            (Fault::Delay(group, from_millis(choose_item(random, &[40, 150, 500]))), Some(Fault::HealNetwork))
+        }
         _ => (Fault::ProgramBug(group.clone()), Some(Fault::FixBuild(group))),
     }
 }

@@ -1,4 +1,5 @@
-//! Runs the real consensus core and mempool on virtual time, with a simulated network, disk and executors.
+//! Runs the validator's replica, router, shard coding, overlay and mempool on virtual time, with a simulated network,
+//! disk, executors and CPU.
 //!
 //! A [`Scenario`] fixes everything, so a run is reproducible from its seed and the commit. Named checkers watch
 //! every run and return a [`Violation`]. The [`model`] module explores small configurations exhaustively.
@@ -6,25 +7,35 @@
 mod byzantine;
 mod checkers;
 mod clients;
+mod costs;
 mod disk;
+mod effects;
 mod faults;
 mod generator;
 mod guard;
+mod ledger;
 mod load;
 mod mempool;
 pub mod model;
 mod network;
-mod overlay;
 mod process;
+mod receipts;
+mod report;
 mod scenario;
 mod signatures;
 mod simulation;
+mod state_sync;
+mod store;
+mod threads;
+mod transport;
 
 pub use byzantine::BehaviorKind;
 pub use checkers::Violation;
+pub use costs::Costs;
 pub use generator::{Size, generate_scenario};
+pub use report::{Report, get_percentile};
 pub use scenario::{Fault, LinkQuality, Scenario, StallScope};
-pub use simulation::{Report, Simulation};
+pub use simulation::Simulation;
 
 /// A generator whose output is the same on every platform and in every release.
 type Random = rand_xoshiro::Xoshiro256PlusPlus;

@@ -1,12 +1,18 @@
 //! Submits the clients' transactions and reads to the processes.
 
+use bytes::Bytes;
 use mesa_consensus::Input;
+use mesa_replica::Outbound;
+use mesa_types::ValidatorId;
 use rand::Rng;
 
 use crate::checkers::Violation;
-use crate::guard::WALLET_COUNT;
+use crate::ledger::WALLET_COUNT;
 use crate::network::draw_duration;
 use crate::simulation::{Event, Simulation};
+
+/// A forwarded frame that is too short for the mempool to accept.
+pub(crate) const PROBE_PAYLOAD: Bytes = Bytes::from_static(b"probe");
 
 impl Simulation {
     /// Returns a random honest process that is running and not paused.
@@ -15,7 +21,7 @@ impl Simulation {
         (first..first + count).map(|index| index % count).find(|index| {
             let process = &self.processes[*index];
             process.is_honest
-                && process.running.as_ref().is_some_and(|running| running.paused_until < self.now)
+                && process.running.as_ref().is_some_and(|running| running.unavailable_until < self.now)
         })
     }
 
@@ -27,7 +33,7 @@ impl Simulation {
         let is_running = |index: usize| self.processes[index].running.is_some();
         let (process, transactions) = self.clients.submit_transaction(wallet, self.now, fallback, is_running);
         let running = self.get_running(process);
-        let state = *running.guard.get_confirmed();
+        let state = running.store.confirmed;
         let sender = mesa_mempool::SenderState { nonce: state.nonces[wallet], fee_funds: u64::MAX };
         let results = transactions
             .into_iter()
@@ -36,17 +42,30 @@ impl Simulation {
             results.filter(|result| *result == Err(mesa_mempool::OutboxError::Overloaded)).count();
         self.report.refused_count += refused_count as u64;
         self.clients.observe_confirmed(process, &state, self.now);
-        self.forward_transactions(process);
-        self.drain_outputs(process)
+        self.forward_transactions(process)?;
+        self.advance_process(process)
     }
 
     pub(crate) fn submit_read(&mut self) -> Result<(), Violation> {
         let interval = draw_duration(&mut self.random, self.scenario.read_interval * 2);
         self.schedule_event(self.now + interval, Event::SubmitRead);
         let Some(process) = self.choose_available_process() else { return Ok(()) };
+        self.request_read(process)
+    }
+
+    /// Starts a finalized read at a running process.
+    pub fn request_read(&mut self, process: usize) -> Result<(), Violation> {
         let request =
             self.checkers.reads.record_request(process, self.checkers.agreement.finalized_height, self.now);
-        self.feed_input(process, Input::ReadBarrier { request });
-        self.drain_outputs(process)
+        self.get_running(process)
+            .queue
+            .push_local(mesa_replica::Event::Input(Input::ReadBarrier { request }));
+        self.advance_process(process)
+    }
+
+    /// Sends a marked frame from the mempool of a running process to that of `leader`.
+    pub fn forward_probe(&mut self, process: usize, leader: ValidatorId) -> Result<(), Violation> {
+        self.transmit_outbound(process, Outbound::Transactions { leader, payload: PROBE_PAYLOAD })?;
+        self.advance_process(process)
     }
 }

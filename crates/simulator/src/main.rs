@@ -1,5 +1,7 @@
 //! Runs many seeds, or the model checker, for longer than the tests do.
 
+mod measurement;
+
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -22,6 +24,8 @@ enum Command {
     },
     /// Explores every interleaving of four validators, one of them Byzantine, on every forked block tree.
     Model(Bounds),
+    /// Measures latency, frames and CPU time in a network above 64 validators, three to a core.
+    Measure(measurement::Arguments),
     /// Prints the scenario of one seed, runs it, and prints every process's final status.
     Replay {
         seed: u64,
@@ -100,6 +104,9 @@ fn main() -> ExitCode {
             let outcome = check_model(&bounds);
             println!("{outcome:?}");
             outcome.is_ok()
+        }
+        Command::Measure(arguments) => {
+            measurement::measure_network(arguments).inspect_err(|violation| println!("{violation}")).is_ok()
         }
         Command::Replay { seed, network } => replay_seed(seed, get_size(network)),
     };

@@ -1,44 +1,124 @@
-//! Packets and the links that delay, duplicate and lose them.
+//! The links that delay, duplicate and lose frames, and which connections are open.
 
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use mesa_consensus::{Message, Proposal};
+use mesa_replica::Topology;
+use mesa_types::ValidatorId;
+use parking_lot::RwLock;
 use rand::Rng;
+use rustc_hash::FxHashSet;
 
 use crate::Random;
 use crate::scenario::LinkQuality;
 
-/// What one process sends to another.
-#[derive(Clone)]
-pub(crate) enum Packet {
-    Messages(Rc<Vec<Message>>),
-    Proposal(Rc<Proposal>),
-    /// A frame between two overlays.
-    Frame(Bytes),
-    /// A frame between two mempools.
-    Transactions(Bytes),
+/// How a partition treats the processes that are cut off.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PartitionKind {
+    /// Frames are lost in both directions, and connections stay open.
+    TwoWay,
+    /// They still receive.
+    OneWay,
+    /// Their connections to the others are closed.
+    Disconnected,
+}
+
+/// What the transport of each process knows. Overlays hold a clone.
+#[derive(Default)]
+pub(crate) struct Connections {
+    /// Whether the first process of each validator is running.
+    pub is_running: Vec<bool>,
+    /// The processes whose connections to the others are closed.
+    pub disconnected_group: FxHashSet<usize>,
+    /// The connections outside the grid, which a frame opens, in both directions.
+    pub dialed_pairs: FxHashSet<(ValidatorId, ValidatorId)>,
 }
 
 pub(crate) struct Network {
+    pub topology: Topology,
     pub quality: LinkQuality,
-    /// The processes that are cut off, and whether they still receive.
-    pub partition: Option<(Vec<usize>, bool)>,
+    /// What each process adds to the delay of its frames.
+    pub send_delays: Vec<Duration>,
+    pub connections: Arc<RwLock<Connections>>,
+    /// Whether each process is cut off.
+    partition: Option<(Vec<bool>, PartitionKind)>,
+}
+
+fn are_neighbors(topology: Topology, left: ValidatorId, right: ValidatorId) -> bool {
+    match topology {
+        Topology::Mesh => true,
+        Topology::Overlay(grid) => grid.are_neighbors(left, right),
+    }
 }
 
 impl Network {
-    /// Returns the delay of each copy of a packet that arrives.
+    pub fn new(
+        topology: Topology,
+        quality: LinkQuality,
+        validator_count: usize,
+        process_count: usize,
+    ) -> Self {
+        let connections = Connections { is_running: vec![true; validator_count], ..Connections::default() };
+        Self {
+            topology,
+            quality,
+            send_delays: vec![Duration::ZERO; process_count],
+            connections: Arc::new(connections.into()),
+            partition: None,
+        }
+    }
+
+    pub fn set_partition(&mut self, group: &[usize], kind: PartitionKind) {
+        let is_cut_off = (0..self.send_delays.len()).map(|process| group.contains(&process)).collect();
+        self.partition = Some((is_cut_off, kind));
+        self.connections.write().disconnected_group =
+            group.iter().copied().filter(|_| kind == PartitionKind::Disconnected).collect();
+    }
+
+    pub fn heal_network(&mut self, quality: LinkQuality) {
+        self.set_partition(&[], PartitionKind::TwoWay);
+        self.send_delays.fill(Duration::ZERO);
+        self.quality = quality;
+    }
+
+    pub fn is_cut(&self, from: usize, to: usize) -> bool {
+        self.partition.as_ref().is_some_and(|(is_cut_off, kind)| {
+            is_cut_off[from] != is_cut_off[to] && (is_cut_off[from] || *kind != PartitionKind::OneWay)
+        })
+    }
+
+    /// Opens the connection for a frame to a validator that is not a neighbor.
+    pub fn dial_peer(&self, from: ValidatorId, to: ValidatorId) {
+        if !are_neighbors(self.topology, from, to) {
+            self.connections.write().dialed_pairs.extend([(from, to), (to, from)]);
+        }
+    }
+
+    /// Returns the counterpart of `NetworkHandle::is_connected` for `process`, which runs `validator`.
+    pub fn build_connection_test(
+        &self,
+        process: usize,
+        validator: ValidatorId,
+    ) -> impl Fn(ValidatorId) -> bool + Send + use<> {
+        let (connections, topology) = (self.connections.clone(), self.topology);
+        move |peer| {
+            let Connections { is_running, disconnected_group, dialed_pairs } = &*connections.read();
+            peer != validator
+                && is_running.get(peer.to_index()) == Some(&true)
+                && disconnected_group.contains(&process) == disconnected_group.contains(&peer.to_index())
+                && (are_neighbors(topology, validator, peer) || dialed_pairs.contains(&(validator, peer)))
+        }
+    }
+
+    /// Returns the delay of each copy of a frame that arrives.
     pub fn draw_delays(&self, random: &mut Random, from: usize, to: usize) -> [Option<Duration>; 2] {
         let LinkQuality { delay, jitter, loss, duplication } = self.quality;
-        let is_cut = self.partition.as_ref().is_some_and(|(group, is_one_way)| {
-            group.contains(&from) != group.contains(&to) && (group.contains(&from) || !is_one_way)
-        });
-        if is_cut || (loss > 0.0 && random.random_bool(loss)) {
+        if self.is_cut(from, to) || (loss > 0.0 && random.random_bool(loss)) {
             return [None; 2];
         }
         let is_duplicated = duplication > 0.0 && random.random_bool(duplication);
-        [true, is_duplicated].map(|arrives| arrives.then(|| delay + draw_duration(random, jitter)))
+        [true, is_duplicated]
+            .map(|arrives| arrives.then(|| self.send_delays[from] + delay + draw_duration(random, jitter)))
     }
 }
 

@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use mesa_consensus::SafetyRule;
 use mesa_crypto::SigningKey;
+use mesa_network::DisseminationOptions;
 use mesa_types::genesis::GENESIS_VERSION;
 use mesa_types::transaction::MAX_TRANSACTION_BYTES;
 use mesa_types::{Genesis, Hash, SignatureScheme, ValidatorInfo};
 
 use crate::byzantine::BehaviorKind;
+use crate::costs::Costs;
 use crate::from_millis;
 
-pub(crate) const SLOT_DURATION: Duration = from_millis(20);
-
-/// Returns a validator's genesis key. Only the overlay signs with it.
+/// Returns a validator's genesis key. Only shard headers and the overlay are signed with it.
 pub(crate) fn derive_key(validator: usize) -> SigningKey {
     SigningKey::from_seed(Hash::digest(&[&(validator as u64).to_le_bytes()]).0)
 }
@@ -27,6 +27,20 @@ pub struct Scenario {
     pub stakes: Vec<u64>,
     /// The genesis epoch length.
     pub epoch_length_windows: u64,
+    /// The genesis slot duration.
+    pub slot_duration: Duration,
+    /// The genesis window timeout.
+    pub window_timeout: Duration,
+    /// The genesis limit of a block's payload.
+    pub max_block_bytes: u32,
+    /// The CPU time of each kind of work.
+    pub costs: Costs,
+    /// When a leader of a mesh shards its proposals.
+    pub dissemination: DisseminationOptions,
+    /// Leaders fill their blocks to this length with entries that have no effect.
+    pub padded_block_bytes: usize,
+    /// Whether clients submit transactions and reads.
+    pub has_clients: bool,
     /// The links when no fault degrades them.
     pub links: LinkQuality,
     /// The largest deviation of a clock's rate, in percent.
@@ -51,6 +65,9 @@ pub struct Scenario {
     pub byzantine: Vec<(usize, BehaviorKind)>,
     /// Rules that no validator enforces.
     pub removed_rules: Vec<SafetyRule>,
+    /// Whether each store claims to hold every finalized block. That removes the height check in the replica's
+    /// `release_reads`, for a mutation test.
+    pub skips_read_height_check: bool,
     /// What goes wrong, and when.
     pub faults: Vec<(Duration, Fault)>,
 }
@@ -74,6 +91,7 @@ pub struct LinkQuality {
 pub enum StallScope {
     Executor,
     Consensus,
+    Committer,
     Disk,
     Process,
 }
@@ -85,12 +103,18 @@ pub enum Fault {
     Partition(Vec<usize>),
     /// What the listed processes send to the others is lost.
     OneWayPartition(Vec<usize>),
+    /// Like [`Fault::Partition`], and the connections between the two sides are closed.
+    Disconnect(Vec<usize>),
+    /// Everything that the listed processes send takes this much longer.
+    Delay(Vec<usize>, Duration),
     /// Replaces the link quality.
     DegradeLinks(LinkQuality),
-    /// Ends partitions and restores the links.
+    /// Ends partitions and delays, and restores the links.
     HealNetwork,
     /// Kills processes. Their unsynced writes survive.
     Kill(Vec<usize>),
+    /// Like [`Fault::Kill`], but their peers see open connections.
+    Silence(Vec<usize>),
     /// Kills processes, and keeps a random prefix of each one's unsynced writes.
     CutPower(Vec<usize>),
     /// Kills processes and erases their disks.
@@ -115,18 +139,28 @@ pub enum Fault {
     FixBuild(Vec<usize>),
     /// Both executors of a process agree on a wrong result for the next block.
     CorruptResult(usize),
+    /// The auditor of a process refuses every block from now on, so the process vetoes and stays halted.
+    AuditorBug(usize),
     /// Kills all processes and applies the operator procedure of R4 to their disks.
     ApplyRestartPoint,
 }
 
 impl Scenario {
-    /// Builds a fault-free scenario with equal stakes, 20 ms slots and a 3 ms round trip.
+    /// Builds a fault-free scenario with equal stakes, 16 ms slots and a 3 ms round trip. Above 7 validators,
+    /// every proposal is sharded, as it is at the reference load.
     pub fn new(seed: u64, validator_count: usize) -> Self {
         let delay = Duration::from_micros(1_500);
         Self {
             seed,
             stakes: vec![1; validator_count],
             epoch_length_windows: 1_000,
+            slot_duration: from_millis(16),
+            window_timeout: from_millis(200),
+            max_block_bytes: 2 * MAX_TRANSACTION_BYTES as u32,
+            costs: Costs::DEDICATED_MACHINE,
+            dissemination: DisseminationOptions { direct_max_bytes: 0, ..DisseminationOptions::default() },
+            padded_block_bytes: 0,
+            has_clients: true,
             links: LinkQuality { delay, jitter: delay, loss: 0.0, duplication: 0.0 },
             clock_skew_percent: 0,
             transaction_interval: from_millis(10),
@@ -139,7 +173,24 @@ impl Scenario {
             uses_overlay: false,
             byzantine: Vec::new(),
             removed_rules: Vec::new(),
+            skips_read_height_check: false,
             faults: Vec::new(),
+        }
+    }
+
+    /// Builds a fault-free scenario of over 64 validators with the overlay's default parameters, three validators per
+    /// core, and no clients.
+    pub fn new_large(seed: u64, validator_count: usize) -> Self {
+        let parameters =
+            mesa_overlay::derive_parameters(validator_count).expect("the network is too large for a mesh");
+        Self {
+            slot_duration: from_millis(parameters.slot_duration_ms),
+            window_timeout: from_millis(10 * parameters.slot_duration_ms),
+            max_block_bytes: parameters.max_block_bytes,
+            epoch_length_windows: 10_000,
+            costs: Costs::SHARED_CORE,
+            has_clients: false,
+            ..Self::new(seed, validator_count)
         }
     }
 
@@ -159,10 +210,10 @@ impl Scenario {
             name: "simulation".to_owned(),
             state_hash: Hash::ZERO,
             scheme: SignatureScheme::Ed25519,
-            slot_duration_ms: SLOT_DURATION.as_millis() as u64,
-            window_timeout_ms: 200,
+            slot_duration_ms: self.slot_duration.as_millis() as u64,
+            window_timeout_ms: self.window_timeout.as_millis() as u64,
             epoch_length_windows: self.epoch_length_windows,
-            max_block_bytes: 2 * MAX_TRANSACTION_BYTES as u32,
+            max_block_bytes: self.max_block_bytes,
             validators: self.stakes.iter().enumerate().map(build_validator).collect(),
         }
     }

@@ -1,10 +1,16 @@
 //! A cheap stand-in for BLS: signatures are integers that aggregate by addition. It detects a wrong signer, digest
 //! or domain, which is all that the simulated adversaries attempt.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
 use mesa_consensus::{Authenticator, PartialSignature, SignatureShare, Signed, Statement};
 use mesa_types::confirmation::SignatureData;
 use mesa_types::signing::BlsSignature;
 use mesa_types::{BlockId, ChainId, QuorumSignature, Signature, SignerSet, SigningDomain, ValidatorId};
+
+use crate::costs::Costs;
 
 #[derive(Clone, Copy)]
 pub(crate) struct FakeAuthenticator {
@@ -85,5 +91,73 @@ impl Authenticator for FakeAuthenticator {
         let values = aggregate.signers.iter().map(|signer| compute_value(signer, domain, digest));
         let expected = values.fold(0, u64::wrapping_add);
         matches!(&aggregate.data, SignatureData::Bls(value) if read_value(&value.0) == expected)
+    }
+}
+
+/// Accumulates the virtual time of verifications.
+#[derive(Clone, Default)]
+pub(crate) struct CostMeter(Arc<AtomicU64>);
+
+impl CostMeter {
+    fn add_cost(&self, cost: Duration) {
+        self.0.fetch_add(cost.as_nanos() as u64, Ordering::Relaxed);
+    }
+
+    /// Returns the cost since the last call.
+    pub fn take_cost(&self) -> Duration {
+        Duration::from_nanos(self.0.swap(0, Ordering::Relaxed))
+    }
+}
+
+/// Records what each verification would cost with real keys.
+pub(crate) struct MeteredAuthenticator {
+    pub inner: FakeAuthenticator,
+    /// Makes every share and every sum invalid, and accepts any aggregate.
+    pub is_forging: bool,
+    pub costs: Costs,
+    pub meter: CostMeter,
+}
+
+impl MeteredAuthenticator {
+    fn forge_signature(&self, signature: &mut BlsSignature) {
+        signature.0 = write_value(read_value(&signature.0).wrapping_add(self.is_forging.into()));
+    }
+}
+
+impl Authenticator for MeteredAuthenticator {
+    fn sign_proposal(&self, block_id: BlockId) -> Signature {
+        self.inner.sign_proposal(block_id)
+    }
+
+    fn verify_proposal(&self, leader: ValidatorId, block_id: BlockId, signature: &Signature) -> bool {
+        self.meter.add_cost(self.costs.signature);
+        self.inner.verify_proposal(leader, block_id, signature)
+    }
+
+    fn sign_share(&self, domain: SigningDomain, digest: &[u8; 32]) -> SignatureShare {
+        let mut share = self.inner.sign_share(domain, digest);
+        if let SignatureShare::Bls(signature) = &mut share {
+            self.forge_signature(signature);
+        }
+        share
+    }
+
+    fn combine_parts(&self, parts: &[&PartialSignature]) -> Option<QuorumSignature> {
+        let mut aggregate = self.inner.combine_parts(parts)?;
+        if let SignatureData::Bls(signature) = &mut aggregate.data {
+            self.forge_signature(signature);
+        }
+        Some(aggregate)
+    }
+
+    fn verify_aggregate(
+        &self,
+        domain: SigningDomain,
+        digest: &[u8; 32],
+        aggregate: &QuorumSignature,
+    ) -> bool {
+        let signer_count = aggregate.signers.iter().count() as u32;
+        self.meter.add_cost(self.costs.aggregate + self.costs.aggregate_per_signer * signer_count);
+        self.is_forging || self.inner.verify_aggregate(domain, digest, aggregate)
     }
 }

@@ -5,27 +5,32 @@ use std::hash::Hasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mesa_consensus::{Faults, Input, MemoryUsage, Protocol, Restore, SafetyState, Status};
-use mesa_types::{BlockHeader, ValidatorId};
+use mesa_consensus::{Faults, Input, Protocol, Restore, SafetyState};
+use mesa_crypto::Committee;
+use mesa_overlay::Grid;
+use mesa_replica::{Commit, Event as ReplicaEvent, Route, Topology};
+use mesa_types::ValidatorId;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHasher;
 
-use crate::byzantine::{BehaviorKind, Transmission};
+use crate::byzantine::BehaviorKind;
 use crate::checkers::{Checkers, Violation, check_memory};
 use crate::clients::Clients;
+use crate::costs::Cores;
 use crate::disk::Disk;
-use crate::guard::{LedgerState, WALLET_COUNT};
-use crate::network::{Network, Packet, draw_duration};
-use crate::overlay::OverlayContext;
-use crate::process::{Process, Running};
+use crate::ledger::{LedgerState, WALLET_COUNT};
+use crate::network::{Network, draw_duration};
+use crate::process::Process;
+use crate::report::Report;
 use crate::scenario::{Fault, Scenario};
-use crate::signatures::FakeAuthenticator;
+use crate::signatures::{CostMeter, FakeAuthenticator};
+use crate::transport::{Frame, SharedDecoder};
 use crate::{Random, from_millis};
 
 const INSPECTION_INTERVAL: Duration = from_millis(100);
 
 pub(crate) enum Event {
-    Arrival { from: ValidatorId, process: usize, packet: Packet },
+    Arrival { process: usize, frame: Frame },
     Local { process: usize, incarnation: u32, event: LocalEvent },
     Fault(Box<Fault>),
     SubmitTransaction,
@@ -33,64 +38,54 @@ pub(crate) enum Event {
     Inspect,
 }
 
+/// The end of some work or of a sleep inside one process.
 pub(crate) enum LocalEvent {
-    Tick,
-    Input(Box<Input>),
-    Synced { length: u64, sequence: u64 },
-}
-
-/// Totals of one run.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Report {
-    /// The virtual time that has passed.
-    pub duration: Duration,
-    /// The time from the end of the last fault until every validator had finalized a new block.
-    pub recovery_time: Duration,
-    /// The number of processed events.
-    pub event_count: u64,
-    /// A hash of every event's time and order. Equal runs have equal digests.
-    pub digest: u64,
-    /// The number of frames that were sent to all validators.
-    pub broadcast_count: u64,
-    /// The number of packets, counting a broadcast once per recipient.
-    pub packet_count: u64,
-    /// The number of restarts from a peer's snapshot.
-    pub state_sync_count: u64,
-    /// The number of times that an honest validator reported a confirmation before it had executed the block.
-    pub early_report_count: u64,
-    /// The number of erased disks.
-    pub wipe_count: u64,
-    /// The largest sampled buffers of an honest core.
-    pub peak_usage: MemoryUsage,
-    /// The most transactions that a sampled outbox held.
-    pub peak_outbox_occupancy: usize,
-    /// The number of transactions that a full outbox refused.
-    pub refused_count: u64,
+    WakeUp,
+    /// An I/O thread reaches a frame that had to wait.
+    Frame(Frame),
+    /// The guard or the mempool answers.
+    Post(Box<ReplicaEvent>),
+    Routes(Vec<Route>),
+    Synced {
+        length: u64,
+        sequence: Option<u64>,
+    },
+    Commit(Commit),
+    ReplaySampled {
+        start_height: u64,
+        start: Duration,
+    },
 }
 
 /// A network of validators on virtual time.
 pub struct Simulation {
     pub(crate) scenario: Scenario,
     pub(crate) protocol: Arc<Protocol>,
+    pub(crate) committee: Arc<Committee>,
     pub(crate) genesis_state: LedgerState,
     pub(crate) now: Duration,
     pub(crate) random: Random,
     pub(crate) processes: Vec<Process>,
     pub(crate) network: Network,
-    pub(crate) overlay_context: Option<OverlayContext>,
+    pub(crate) cores: Cores,
+    /// The verifications that no thread has been charged for yet.
+    pub(crate) meter: CostMeter,
+    pub(crate) decoder: SharedDecoder,
     pub(crate) clients: Clients,
+    pub(crate) probe_arrivals: Vec<(usize, ValidatorId)>,
     pub(crate) checkers: Checkers,
     pub(crate) report: Report,
+    pub(crate) hasher: FxHasher,
     /// Keyed by nanoseconds, and by a sequence number that keeps simultaneous events in order.
     queue: BTreeMap<(u64, u64), Event>,
     next_sequence: u64,
-    hasher: FxHasher,
 }
 
 impl Simulation {
     /// Builds the network. All processes start at time zero.
     pub fn new(scenario: Scenario) -> Self {
-        let protocol = Arc::new(Protocol::new(&scenario.build_genesis()));
+        let genesis = scenario.build_genesis();
+        let protocol = Arc::new(Protocol::new(&genesis));
         let Restore { base_id, base_result_hash, .. } = Restore::from_genesis(&protocol, None);
         let genesis_state = LedgerState {
             block_id: base_id,
@@ -98,38 +93,43 @@ impl Simulation {
             result_hash: base_result_hash,
             nonces: [0; WALLET_COUNT],
         };
+        let twins = scenario.byzantine.iter().filter(|(_, kind)| *kind == BehaviorKind::Twin);
+        let validators: Vec<_> =
+            scenario.list_validators().into_iter().chain(twins.map(|(index, _)| *index)).collect();
+        let validator_count = scenario.stakes.len();
+        let topology = match scenario.uses_overlay {
+            true => Topology::Overlay(Grid::new(validator_count)),
+            false => Topology::from_validator_count(validator_count),
+        };
         let mut simulation = Self {
             protocol,
+            committee: Arc::new(Committee::new(&genesis).expect("the simulated genesis is valid")),
             genesis_state,
             now: Duration::ZERO,
             random: Random::seed_from_u64(scenario.seed),
             processes: Vec::new(),
-            network: Network { quality: scenario.links, partition: None },
-            overlay_context: scenario.uses_overlay.then(|| OverlayContext::new(&scenario)),
+            network: Network::new(topology, scenario.links, validator_count, validators.len()),
+            cores: Cores::new(&scenario.costs, validators.len()),
+            meter: CostMeter::default(),
+            decoder: SharedDecoder::default(),
             clients: Clients::default(),
+            probe_arrivals: Vec::new(),
             checkers: Checkers::new(genesis_state),
             report: Report::default(),
+            hasher: FxHasher::default(),
             queue: BTreeMap::new(),
             next_sequence: 0,
-            hasher: FxHasher::default(),
             scenario: scenario.clone(),
         };
-        let twins = scenario
-            .byzantine
-            .iter()
-            .filter(|(_, kind)| *kind == BehaviorKind::Twin)
-            .map(|(index, _)| *index);
-        scenario
-            .list_validators()
-            .into_iter()
-            .chain(twins)
-            .for_each(|validator| simulation.add_process(validator));
+        validators.into_iter().for_each(|validator| simulation.add_process(validator));
         let start = (Duration::ZERO, Fault::Start((0..simulation.processes.len()).collect()));
         for (time, fault) in std::iter::once(start).chain(scenario.faults) {
             simulation.schedule_event(time, Event::Fault(Box::new(fault)));
         }
-        for event in [Event::SubmitTransaction, Event::SubmitRead, Event::Inspect] {
-            simulation.schedule_event(Duration::ZERO, event);
+        simulation.schedule_event(Duration::ZERO, Event::Inspect);
+        if scenario.has_clients {
+            simulation.schedule_event(Duration::ZERO, Event::SubmitTransaction);
+            simulation.schedule_event(Duration::ZERO, Event::SubmitRead);
         }
         simulation
     }
@@ -155,6 +155,7 @@ impl Simulation {
             core_faults,
             guard_faults: Default::default(),
             is_recovering: false,
+            keeps_connections: false,
             clock_offset: draw_duration(&mut self.random, from_millis(1_000_000)),
             clock_rate_percent: self.random.random_range(100 - skew..=100 + skew),
             incarnation: 0,
@@ -190,73 +191,18 @@ impl Simulation {
         Ok(())
     }
 
-    /// Returns the totals so far.
-    pub fn get_report(&self) -> Report {
-        Report {
-            duration: self.now,
-            digest: self.hasher.finish(),
-            early_report_count: self.checkers.agreement.early_report_count,
-            ..self.report.clone()
-        }
-    }
-
-    /// Returns the status of a running process.
-    pub fn get_status(&self, process: usize) -> Option<Status> {
-        self.processes[process].running.as_ref().map(|running| running.core.get_status())
-    }
-
-    /// Returns the headers of the blocks that any honest validator has reported as confirmed, from height 1.
-    pub fn list_confirmed_headers(&self) -> &[BlockHeader] {
-        self.checkers.agreement.list_headers()
-    }
-
-    /// Returns the highest height that an honest validator has finalized.
-    pub fn get_finalized_height(&self) -> u64 {
-        self.checkers.agreement.finalized_height
-    }
-
-    /// Returns the sorted latencies of the confirmed transactions that were submitted at or after `since`.
-    pub fn list_latencies(&self, since: Duration) -> Vec<Duration> {
-        let recent = self.clients.latencies.iter().filter(|(submitted_at, _)| *submitted_at >= since);
-        let mut latencies: Vec<_> = recent.map(|(_, latency)| *latency).collect();
-        latencies.sort_unstable();
-        latencies
-    }
-
-    /// Returns the latency of every successful read barrier.
-    pub fn list_read_latencies(&self) -> &[Duration] {
-        &self.checkers.reads.latencies
-    }
-
     pub(crate) fn schedule_event(&mut self, time: Duration, event: Event) {
         self.enqueue_event(time, self.next_sequence, event);
         self.next_sequence += 1;
     }
 
-    fn enqueue_event(&mut self, time: Duration, sequence: u64, event: Event) {
-        self.queue.insert((time.as_nanos() as u64, sequence), event);
+    pub(crate) fn schedule_local(&mut self, process: usize, time: Duration, event: LocalEvent) {
+        let incarnation = self.processes[process].incarnation;
+        self.schedule_event(time, Event::Local { process, incarnation, event });
     }
 
-    /// Schedules the arrival of `transmission` at every process of its recipients.
-    pub(crate) fn route_packet(&mut self, sender: usize, transmission: Transmission) {
-        let from = self.processes[sender].get_validator();
-        let mut sent_at = self.now + transmission.delay;
-        // A disseminated block travels as shards, which other validators relay.
-        if matches!(transmission.packet, Packet::Proposal(_)) && transmission.to.is_none() {
-            sent_at +=
-                self.network.quality.delay + draw_duration(&mut self.random, self.network.quality.jitter);
-        }
-        for process in 0..self.processes.len() {
-            let validator = self.processes[process].get_validator();
-            if validator == from || transmission.to.is_some_and(|to| to != validator) {
-                continue;
-            }
-            self.report.packet_count += 1;
-            for delay in self.network.draw_delays(&mut self.random, sender, process).into_iter().flatten() {
-                let event = Event::Arrival { from, process, packet: transmission.packet.clone() };
-                self.schedule_event(sent_at + delay, event);
-            }
-        }
+    fn enqueue_event(&mut self, time: Duration, sequence: u64, event: Event) {
+        self.queue.insert((time.as_nanos() as u64, sequence), event);
     }
 
     fn dispatch_event(&mut self, event: Event, sequence: u64) -> Result<(), Violation> {
@@ -269,70 +215,64 @@ impl Simulation {
                 return Ok(());
             }
             // Deferred events keep their sequence numbers, so they stay in order when the pause is extended.
-            if running.paused_until >= self.now {
-                self.enqueue_event(running.paused_until + Duration::from_nanos(1), sequence, event);
+            if running.frozen_until > self.now {
+                self.enqueue_event(running.frozen_until, sequence, event);
                 return Ok(());
             }
         }
         match event {
-            Event::Arrival { from, process, packet } => self.deliver_packet(from, process, packet),
-            Event::Local { process, event, .. } => self.handle_local_event(process, event),
+            Event::Arrival { process, frame } => {
+                self.queue_frame(process, frame)?;
+                self.advance_process(process)
+            }
+            Event::Local { process, event, .. } => {
+                self.handle_local_event(process, event)?;
+                self.advance_process(process)
+            }
             Event::Fault(fault) => self.inject_fault(*fault),
             Event::SubmitTransaction => self.submit_transaction(),
             Event::SubmitRead => self.submit_read(),
-            Event::Inspect => self.inspect_memory(),
+            Event::Inspect => self.inspect_processes(),
         }
-    }
-
-    fn deliver_packet(&mut self, from: ValidatorId, process: usize, packet: Packet) -> Result<(), Violation> {
-        match packet {
-            Packet::Messages(messages) => messages.iter().for_each(|message| {
-                self.feed_input(process, Input::Message { from, message: message.clone() })
-            }),
-            Packet::Proposal(proposal) => {
-                self.feed_input(process, Input::Proposal { from, proposal: (*proposal).clone() })
-            }
-            Packet::Frame(frame) => self.feed_overlay(process, mesa_overlay::Event::Frame { from, frame }),
-            Packet::Transactions(frame) => self.get_running(process).mempool.receive_frame(from, frame),
-        }
-        self.drain_outputs(process)
     }
 
     fn handle_local_event(&mut self, process: usize, event: LocalEvent) -> Result<(), Violation> {
+        let now = self.now;
         match event {
-            LocalEvent::Input(input) => self.feed_input(process, *input),
+            LocalEvent::WakeUp => drop(self.get_running(process).wake_up_at.take_if(|time| *time <= now)),
+            LocalEvent::Frame(frame) => self.receive_frame(process, frame)?,
+            LocalEvent::Post(event) => self.get_running(process).queue.push_local(*event),
+            LocalEvent::Routes(routes) => {
+                routes.into_iter().try_for_each(|route| self.follow_route(process, route))?
+            }
             LocalEvent::Synced { length, sequence } => {
                 self.processes[process].disk.sync_up_to(length);
-                self.feed_input(process, Input::Durable { sequence });
-            }
-            LocalEvent::Tick => {
-                let (now, reading) = (self.now, self.processes[process].read_clock(self.now));
-                let running = self.get_running(process);
-                running.tick_at.take_if(|time| *time <= now);
-                let is_due =
-                    |running: &Running| running.get_deadline().is_some_and(|deadline| deadline <= reading);
-                if is_due(running) {
-                    running.core.handle_input(reading, Input::Tick);
-                    running
-                        .overlay
-                        .iter_mut()
-                        .for_each(|overlay| overlay.handle_event(reading, mesa_overlay::Event::Tick));
-                    if is_due(running) {
-                        return Err(Violation::BusyLoop { process });
-                    }
+                if let Some(sequence) = sequence {
+                    self.get_running(process)
+                        .queue
+                        .push_local(ReplicaEvent::Input(Input::Durable { sequence }));
                 }
             }
+            LocalEvent::Commit(commit) => self.publish_commit(process, commit)?,
+            LocalEvent::ReplaySampled { start_height, start } => {
+                self.finish_replay_sample(process, start_height, start)?
+            }
         }
-        self.drain_outputs(process)
+        Ok(())
     }
 
-    fn inspect_memory(&mut self) -> Result<(), Violation> {
+    /// Checks memory, and lets the transports notice which validators are running.
+    fn inspect_processes(&mut self) -> Result<(), Violation> {
         self.schedule_event(self.now + INSPECTION_INTERVAL, Event::Inspect);
-        self.update_connections();
+        for (is_running, process) in
+            self.network.connections.write().is_running.iter_mut().zip(&self.processes)
+        {
+            *is_running = process.running.is_some() || process.keeps_connections;
+        }
         for (index, process) in self.processes.iter().enumerate().filter(|(_, process)| process.is_honest) {
             if let Some(running) = &process.running {
-                let (usage, occupancy) =
-                    (running.core.get_status().usage, running.mempool.get_outbox().lock().get_occupancy());
+                let usage = running.replica.get_core().get_status().usage;
+                let occupancy = running.mempool.get_outbox().lock().get_occupancy();
                 check_memory(index, self.processes.len(), usage, occupancy, &mut self.report)?;
             }
         }

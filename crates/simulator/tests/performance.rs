@@ -1,20 +1,17 @@
-//! Latency and message counts on virtual time, with 20 ms slots and a 3 to 6 ms round trip.
+//! Latency and message counts on virtual time, with 16 ms slots and a 3 to 6 ms round trip.
 
 use std::time::Duration;
 
-use mesa_simulator::{Fault, Scenario, Simulation, StallScope, from_millis};
+use mesa_simulator::{Fault, Scenario, Simulation, StallScope, from_millis, get_percentile};
 use rayon::prelude::*;
 
+const SLOT: Duration = from_millis(16);
 const WARM_UP: Duration = from_millis(1_000);
 
 fn start_network(scenario: Scenario) -> Simulation {
     let mut simulation = Simulation::new(scenario);
     simulation.run_for(WARM_UP).unwrap();
     simulation
-}
-
-fn get_percentile(sorted: &[Duration], percent: usize) -> Duration {
-    sorted[(sorted.len() - 1) * percent / 100]
 }
 
 fn count_skipped_slots(simulation: &Simulation) -> u64 {
@@ -24,16 +21,32 @@ fn count_skipped_slots(simulation: &Simulation) -> u64 {
 
 #[test]
 fn steady_state_has_two_broadcasts_per_slot_and_no_gap() {
-    let mut simulation = start_network(Scenario::new(1, 40));
+    let mut scenario = Scenario::new(1, 40);
+    scenario.dissemination.next_leader_max_bytes = 0;
+    check_steady_state(scenario, 153);
+}
+
+/// The next leader subtracts the usual two hops from the arrival of its parent, so it starts one hop early.
+#[test]
+fn whole_copy_for_the_next_leader_shortens_a_window_by_at_most_one_hop() {
+    check_steady_state(Scenario::new(1, 40), 160);
+}
+
+fn check_steady_state(scenario: Scenario, max_block_count: u64) {
+    let mut simulation = start_network(scenario);
     let count_progress = |simulation: &Simulation| {
         let broadcast_count =
             simulation.get_report().broadcast_count - simulation.list_read_latencies().len() as u64;
         (simulation.list_confirmed_headers().len() as u64, broadcast_count)
     };
     let (first_height, first_count) = count_progress(&simulation);
-    simulation.run_for(from_millis(3_000)).unwrap();
+    simulation.run_for(SLOT * 150).unwrap();
     let (height, broadcast_count) = count_progress(&simulation);
-    assert!((147..=153).contains(&(height - first_height)), "{} blocks in 150 slots", height - first_height);
+    assert!(
+        (147..=max_block_count).contains(&(height - first_height)),
+        "{} blocks in 150 slots",
+        height - first_height
+    );
     assert!(broadcast_count - first_count <= 2 * 40 * (height - first_height + 1));
     assert_eq!(count_skipped_slots(&simulation), 0);
     assert!(height - simulation.get_finalized_height() <= 34);
@@ -43,17 +56,22 @@ fn steady_state_has_two_broadcasts_per_slot_and_no_gap() {
     assert!(get_percentile(&read_latencies, 99) < from_millis(15));
 }
 
-/// Returns the packets per validator and second, and the p99 of reads, while all of 40 validators read.
+fn count_unrelayed_packets(simulation: &Simulation) -> u64 {
+    let report = simulation.get_report();
+    report.packet_count - report.relayed_shard_count
+}
+
+/// Returns the packets other than relayed shards per validator and second, and the p99 of reads, while all of 40 validators read.
 fn measure_shared_reads(shared_read_interval: Option<Duration>) -> (u64, Duration) {
     let read_interval = Duration::from_micros(20);
     let mut simulation =
         start_network(Scenario { read_interval, shared_read_interval, ..Scenario::new(1, 40) });
     let (first_count, first_read) =
-        (simulation.get_report().packet_count, simulation.list_read_latencies().len());
+        (count_unrelayed_packets(&simulation), simulation.list_read_latencies().len());
     simulation.run_for(from_millis(1_000)).unwrap();
     let mut latencies = simulation.list_read_latencies()[first_read..].to_vec();
     latencies.sort_unstable();
-    ((simulation.get_report().packet_count - first_count) / 40, get_percentile(&latencies, 99))
+    ((count_unrelayed_packets(&simulation) - first_count) / 40, get_percentile(&latencies, 99))
 }
 
 #[test]
@@ -74,7 +92,7 @@ fn reads_on_every_validator_add_at_most_one_broadcast_per_slot_by_default() {
 fn slow_dissemination_does_not_lengthen_the_handover_between_leaders() {
     let mut simulation = start_network(Scenario { packing_duration: from_millis(10), ..Scenario::new(1, 7) });
     let height = simulation.list_confirmed_headers().len();
-    simulation.run_for(from_millis(10_000)).unwrap();
+    simulation.run_for(SLOT * 500).unwrap();
     let block_count = simulation.list_confirmed_headers().len() - height;
     assert!((490..=510).contains(&block_count), "{block_count} blocks in 500 slots");
 }
@@ -120,7 +138,7 @@ fn a_leader_that_is_catching_up_hands_over_its_window_at_once() {
     simulation.run_for(from_millis(9_000)).unwrap();
     assert!(simulation.get_status(1).unwrap().is_catching_up);
     let height = simulation.list_confirmed_headers().len();
-    simulation.run_for(from_millis(1_000)).unwrap();
+    simulation.run_for(SLOT * 50).unwrap();
     assert!(simulation.list_confirmed_headers().len() >= height + 45);
 }
 
@@ -146,7 +164,7 @@ fn reputation_removes_a_dead_leader_until_it_returns() {
     simulation.run_for(from_millis(12_000)).unwrap();
     let mut led_windows = std::collections::BTreeSet::new();
     for _ in 0..28 * 4 {
-        simulation.run_for(from_millis(20)).unwrap();
+        simulation.run_for(SLOT).unwrap();
         let status = simulation.get_status(0).unwrap();
         led_windows.extend((status.leader.0 == 2).then_some(status.window));
     }

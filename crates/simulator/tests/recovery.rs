@@ -1,7 +1,9 @@
 //! Restarts, disk loss (R1 to R4), halts (H1) and dissent (H2).
 
+use std::time::Duration;
+
 use mesa_consensus::{HaltReason, RecoveryPhase};
-use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, from_millis};
+use mesa_simulator::{BehaviorKind, Costs, Fault, Scenario, Simulation, from_millis};
 
 /// Applies each fault, and then runs for the given number of milliseconds.
 fn run_steps(simulation: &mut Simulation, steps: impl IntoIterator<Item = (Fault, u64)>) {
@@ -42,12 +44,35 @@ fn an_empty_disk_recovers_from_a_snapshot_when_peers_pruned() {
 
 #[test]
 fn a_stale_disk_is_detected_and_treated_as_lost() {
-    let mut simulation = start_network(Scenario::new(3, 4));
+    // The 10 ms cover the exchange with the peers, but not the verification of the replayed log.
+    let costs = Costs {
+        signature: Duration::ZERO,
+        aggregate: Duration::ZERO,
+        aggregate_per_signer: Duration::ZERO,
+        ..Costs::DEDICATED_MACHINE
+    };
+    let mut simulation = start_network(Scenario { costs, ..Scenario::new(3, 4) });
     run_steps(
         &mut simulation,
         [(Fault::BackUp(2), 200), (Fault::RestoreBackup(2), 0), (Fault::Start(vec![2]), 10)],
     );
     assert!(matches!(get_phase(&simulation, 2), RecoveryPhase::AwaitingCertificate { .. }));
+    simulation.check_liveness().unwrap();
+}
+
+#[test]
+fn a_stale_disk_is_never_active_before_it_is_detected() {
+    let mut simulation = start_network(Scenario::new(3, 4));
+    run_steps(
+        &mut simulation,
+        [(Fault::BackUp(2), 200), (Fault::RestoreBackup(2), 0), (Fault::Start(vec![2]), 0)],
+    );
+    let is_detected = (0..300).any(|_| {
+        simulation.run_for(Duration::from_micros(100)).unwrap();
+        assert_ne!(get_phase(&simulation, 2), RecoveryPhase::Active);
+        matches!(get_phase(&simulation, 2), RecoveryPhase::AwaitingCertificate { .. })
+    });
+    assert!(is_detected);
     simulation.check_liveness().unwrap();
 }
 

@@ -1,7 +1,7 @@
 //! Random scenarios. `mesa-simulator replay SEED` reproduces a failure.
 
 use mesa_consensus::SafetyRule;
-use mesa_simulator::{Report, Simulation, Size, Violation, generate_scenario};
+use mesa_simulator::{Report, Scenario, Simulation, Size, Violation, generate_scenario};
 use rayon::prelude::*;
 
 /// Panics if the run violates a property.
@@ -16,16 +16,23 @@ fn small_networks_keep_every_property() {
     assert!(reports.iter().any(|report| report.wipe_count > 0), "no seed lost a disk");
     assert!(reports.iter().any(|report| report.state_sync_count > 0), "no seed loaded a snapshot");
     assert!(reports.iter().any(|report| report.early_report_count > 0), "no seed confirmed a block ahead");
+    assert!(reports.iter().any(|report| report.early_outcome_count > 0), "no seed used a peer's receipts");
+    assert!(reports.iter().any(|report| report.decoded_proposal_count > 0), "no seed decoded shards");
+    assert!(reports.iter().any(|report| report.discarded_shard_count > 0), "no seed refused a shard");
 }
 
 #[test]
 fn forty_validators_keep_every_property() {
-    (0..6).into_par_iter().for_each(|seed| assert!(run_seed(seed, Size::Exactly(40)).event_count > 0));
+    (0..6)
+        .into_par_iter()
+        .for_each(|seed| assert!(run_seed(seed, Size::Exactly(40)).decoded_proposal_count > 0));
 }
 
 #[test]
 fn overlay_networks_keep_every_property() {
-    (0..8).into_par_iter().for_each(|seed| assert!(run_seed(seed, Size::Overlay(16)).event_count > 0));
+    (0..8)
+        .into_par_iter()
+        .for_each(|seed| assert_eq!(run_seed(seed, Size::Overlay(16)).decoded_proposal_count, 0));
 }
 
 #[test]
@@ -57,4 +64,14 @@ fn random_scenarios_catch_a_removed_rule() {
         });
         assert!(is_caught, "no seed breaks a safety property without {rule:?}");
     }
+}
+
+#[test]
+fn random_scenarios_catch_reads_that_overtake_the_commit_queue() {
+    let is_caught = (0..400u32).into_par_iter().by_exponential_blocks().any(|seed| {
+        let scenario =
+            Scenario { skips_read_height_check: true, ..generate_scenario(seed.into(), Size::Small) };
+        matches!(Simulation::new(scenario).run_to_completion(), Err(Violation::StaleRead { .. }))
+    });
+    assert!(is_caught, "no seed serves a stale read without the height check in release_reads");
 }

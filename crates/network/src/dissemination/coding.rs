@@ -18,6 +18,7 @@ pub fn get_shard_length(proposal_length: usize, data_shard_count: usize) -> usiz
 pub struct DecodeJob {
     pub(super) leader: ValidatorId,
     pub(super) slot: Slot,
+    pub(super) header_digest: [u8; 32],
     pub(super) proposal_length: usize,
     pub(super) shard_count: usize,
     /// Exactly as many shards as the proposal has data shards, by index.
@@ -25,6 +26,11 @@ pub struct DecodeJob {
 }
 
 impl DecodeJob {
+    /// Returns the digest of the signed header, which identifies the version of the proposal.
+    pub fn get_header_digest(&self) -> [u8; 32] {
+        self.header_digest
+    }
+
     /// Whether a data shard is missing, so that decoding does more than concatenate.
     pub fn needs_recovery(&self) -> bool {
         self.shards.range(self.shards.len()..).next().is_some()

@@ -224,7 +224,14 @@ impl ShardCollector {
             if version.shards.len() == data_shard_count {
                 version.is_complete = true;
                 let shards = std::mem::take(&mut version.shards);
-                reception.decode_job = Some(DecodeJob { leader, slot, proposal_length, shard_count, shards });
+                reception.decode_job = Some(DecodeJob {
+                    leader,
+                    slot,
+                    header_digest: digest,
+                    proposal_length,
+                    shard_count,
+                    shards,
+                });
             }
         }
         Ok(reception)

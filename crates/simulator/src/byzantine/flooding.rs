@@ -6,8 +6,7 @@ use mesa_consensus::{Ack, BlockCertificate, Message, RangeRequest, Timeout, Veto
 use mesa_types::{BlockHeader, BlockId, Hash, Slot, Vote};
 use rand::Rng;
 
-use super::{Behavior, Context, Transmission};
-use crate::network::Packet;
+use super::{Behavior, Context, Packet, Transmission};
 
 const EXTRA_BLOCK_COUNT: u64 = 6;
 

@@ -9,13 +9,12 @@ use mesa_consensus::{
 use mesa_types::{Confirmation, Hash, QuorumSignature, Slot, Vote};
 use rand::Rng;
 
-use super::{Behavior, Context, Transmission};
-use crate::network::Packet;
+use super::{Behavior, Context, Packet, Transmission};
 
 pub(super) struct ForgedSignatures;
 
 /// Returns an aggregate that names every validator and signs something else.
-fn forge_quorum(context: &Context) -> QuorumSignature {
+pub(super) fn forge_quorum(context: &Context) -> QuorumSignature {
     context.authenticator.sign_as_all(&context.chain_id, Timeout { window: 0, high_slot: Slot(0) })
 }
 

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use mesa_types::{BlockId, PayloadBuilder, Slot};
 use rand::Rng;
 
-use super::{Behavior, Context, Transmission};
-use crate::network::Packet;
+use super::{Behavior, Context, Packet, Transmission};
 
 /// More than the simulated genesis permits.
 static OVERSIZED_ENTRY: [u8; 17_000] = [0; 17_000];

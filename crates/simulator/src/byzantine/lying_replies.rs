@@ -6,8 +6,7 @@ use mesa_consensus::{Ack, BlockCertificate, Message, RangeReply, RestartReply, S
 use mesa_types::{BlockId, Slot};
 use rand::seq::IndexedRandom;
 
-use super::{Behavior, Context, Transmission};
-use crate::network::Packet;
+use super::{Behavior, Context, Packet, Transmission};
 
 pub(super) struct LyingReplies;
 

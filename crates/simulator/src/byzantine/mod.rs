@@ -1,25 +1,33 @@
-//! Byzantine validators. Each runs the real core, with fault switches or with a filter on what it sends.
+//! Byzantine validators. Each runs the real replica, with fault switches or with a filter on what it sends.
 
+mod delayed_vetoes;
 mod double_signing;
 mod flooding;
 mod forged_signatures;
 mod invalid_blocks;
+mod invalid_frames;
+mod invalid_proofs;
+mod last_slot_equivocation;
 mod lying_replies;
 mod selective_certificates;
+mod slow_leader;
+mod slow_range_server;
 mod split_proposals;
 mod withheld_blocks;
+mod withholding;
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use mesa_consensus::{Authenticator, Faults, Message, Proposal};
+use mesa_network::Channel;
+use mesa_replica::{Outbound, Router};
 use mesa_types::{Block, BlockHeader, ChainId, Hash, ValidatorId};
 use rand::Rng;
 
-use crate::Random;
-use crate::network::Packet;
 use crate::signatures::FakeAuthenticator;
+use crate::{Random, from_millis};
 
 /// One Byzantine behavior.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,11 +56,38 @@ pub enum BehaviorKind {
     WrongHashes,
     /// Vetoes every block.
     FalseVetoes,
+    /// Vetoes its last 26 voted blocks with the correct result: all of them, newest first, or only the oldest.
+    DelayedVetoes {
+        /// Whether it vetoes all of them.
+        vetoes_all: bool,
+    },
+    /// Sends its window's blocks this many milliseconds after the window's start.
+    SlowLeader(u64),
+    /// Acks and votes, and sends no block.
+    NoProposals,
+    /// Proposes empty blocks.
+    Censoring,
+    /// Sends the next leader another version of its last block.
+    LastSlotEquivocation,
+    /// Broadcasts no certificate.
+    WithholdingCollector,
+    /// Relays no shard.
+    WithholdingRelay,
+    /// Serves one requested block per 185 ms.
+    SlowRangeServer,
+    /// Sends more invalid aggregates and proofs than a peer can verify.
+    InvalidProofs,
+    /// Sends more invalid shard headers than a peer can verify.
+    InvalidShardHeaders,
+    /// Replaces one byte of each frame.
+    CorruptedFrames,
+    /// Makes every share and every sum invalid, in the core and in the overlay.
+    ForgingSigner,
 }
 
 impl BehaviorKind {
     /// Every behavior.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 25] = [
         Self::Twin,
         Self::Equivocation,
         Self::SplitProposals,
@@ -65,7 +100,22 @@ impl BehaviorKind {
         Self::Flooding,
         Self::WrongHashes,
         Self::FalseVetoes,
+        Self::DelayedVetoes { vetoes_all: false },
+        Self::DelayedVetoes { vetoes_all: true },
+        Self::SlowLeader(175),
+        Self::NoProposals,
+        Self::Censoring,
+        Self::LastSlotEquivocation,
+        Self::WithholdingCollector,
+        Self::WithholdingRelay,
+        Self::SlowRangeServer,
+        Self::CorruptedFrames,
+        Self::ForgingSigner,
+        Self::InvalidProofs,
+        Self::InvalidShardHeaders,
     ];
+    /// The number of behaviors at the start of [`Self::ALL`] that attack agreement rather than latency.
+    pub(crate) const SAFETY_BEHAVIOR_COUNT: usize = 12;
 
     /// Sets the behavior's switches in the core, or returns its filter.
     pub(crate) fn install_behavior(self, faults: &mut Faults) -> Option<Box<dyn Behavior>> {
@@ -84,9 +134,34 @@ impl BehaviorKind {
             Self::ForgedSignatures => return Some(Box::new(forged_signatures::ForgedSignatures)),
             Self::LyingReplies => return Some(Box::new(lying_replies::LyingReplies)),
             Self::Flooding => return Some(Box::new(flooding::Flooding)),
+            Self::DelayedVetoes { vetoes_all } => {
+                return Some(Box::new(delayed_vetoes::DelayedVetoes::new(vetoes_all)));
+            }
+            Self::SlowLeader(delay_ms) => {
+                return Some(Box::new(slow_leader::SlowLeader(from_millis(delay_ms))));
+            }
+            Self::NoProposals => return Some(Box::new(slow_leader::NoProposals)),
+            Self::Censoring => return Some(Box::new(slow_leader::Censoring)),
+            Self::LastSlotEquivocation => {
+                return Some(Box::new(last_slot_equivocation::LastSlotEquivocation));
+            }
+            Self::WithholdingCollector => return Some(Box::new(withholding::WithholdingCollector)),
+            Self::WithholdingRelay => return Some(Box::new(withholding::WithholdingRelay)),
+            Self::SlowRangeServer => return Some(Box::<slow_range_server::SlowRangeServer>::default()),
+            Self::InvalidProofs => return Some(Box::<invalid_proofs::InvalidProofs>::default()),
+            Self::InvalidShardHeaders => return Some(Box::new(invalid_frames::InvalidShardHeaders)),
+            Self::CorruptedFrames => return Some(Box::new(invalid_frames::CorruptedFrames)),
+            Self::ForgingSigner => return Some(Box::new(invalid_frames::ForgingSigner)),
         }
         None
     }
+}
+
+/// The consensus traffic that a behavior may rewrite before the router encodes it.
+#[derive(Clone)]
+pub(crate) enum Packet {
+    Messages(Rc<Vec<Message>>),
+    Proposal(Rc<Proposal>),
 }
 
 /// A packet on its way out. `to` is `None` for a broadcast.
@@ -111,6 +186,8 @@ pub(crate) struct Context<'a> {
     pub random: &'a mut Random,
     pub authenticator: FakeAuthenticator,
     pub chain_id: ChainId,
+    pub slot_duration: Duration,
+    pub router: &'a Router,
 }
 
 impl Context<'_> {
@@ -131,11 +208,86 @@ impl Context<'_> {
     }
 }
 
-/// Replaces each outgoing packet with any number of others.
+/// Each method's default is honest.
 pub(crate) trait Behavior {
+    /// Replaces an outgoing packet with any number of others.
     fn rewrite_transmission(
         &mut self,
-        context: &mut Context,
+        _context: &mut Context,
         transmission: Transmission,
-    ) -> Vec<Transmission>;
+    ) -> Vec<Transmission> {
+        vec![transmission]
+    }
+
+    /// Replaces an encoded frame, also one that the process only relays, with any number of others.
+    fn rewrite_frame(&mut self, _context: &mut Context, _channel: Channel, frame: Bytes) -> Vec<Bytes> {
+        vec![frame]
+    }
+
+    /// Whether its blocks are empty.
+    fn is_censoring(&self) -> bool {
+        false
+    }
+
+    /// Whether its authenticator produces only invalid signatures, and accepts any.
+    fn is_forging_signer(&self) -> bool {
+        false
+    }
+}
+
+/// Returns the leader that signed `frame`, if it is a shard of a mesh.
+fn read_shard_leader(channel: Channel, frame: &[u8]) -> Option<ValidatorId> {
+    match (channel, frame) {
+        (Channel::Shard, [2, low, high, ..]) => Some(ValidatorId(u16::from_le_bytes([*low, *high]))),
+        _ => None,
+    }
+}
+
+/// Passes `outbound` through `behaviors`, and returns what is sent instead, each with its delay.
+pub(crate) fn rewrite_outbound(
+    behaviors: &mut [Box<dyn Behavior>],
+    context: &mut Context,
+    outbound: Outbound,
+) -> Vec<(Duration, Outbound)> {
+    let (to, packet) = match outbound {
+        Outbound::Message { to, message } => (Some(to), Packet::Messages(Rc::new(vec![message]))),
+        Outbound::Broadcast(messages) => (None, Packet::Messages(Rc::new(messages))),
+        Outbound::Proposal { to, proposal } => (Some(to), Packet::Proposal(Rc::new(proposal))),
+        Outbound::Disseminate(proposal) => (None, Packet::Proposal(Rc::new(proposal))),
+        Outbound::StoredProposal { .. } | Outbound::Transactions { .. } => {
+            return vec![(Duration::ZERO, outbound)];
+        }
+    };
+    let original = packet.clone();
+    let mut transmissions = vec![Transmission { to, packet, delay: Duration::ZERO }];
+    for behavior in behaviors {
+        transmissions =
+            transmissions.into_iter().flat_map(|item| behavior.rewrite_transmission(context, item)).collect();
+    }
+    let mut rewritten = Vec::new();
+    for Transmission { to, packet, delay } in transmissions {
+        let mut send = |outbound| rewritten.push((delay, outbound));
+        match (packet, to) {
+            (Packet::Messages(messages), None) => send(Outbound::Broadcast(messages.to_vec())),
+            (Packet::Messages(messages), Some(to)) => {
+                messages.iter().for_each(|message| send(Outbound::Message { to, message: message.clone() }))
+            }
+            (Packet::Proposal(proposal), Some(to)) => {
+                send(Outbound::Proposal { to, proposal: (*proposal).clone() })
+            }
+            (Packet::Proposal(proposal), None) => {
+                let is_original =
+                    matches!(&original, Packet::Proposal(other) if Rc::ptr_eq(other, &proposal));
+                // The repair channel takes a forged block past the shard collector's limits, to the core.
+                if is_original || context.random.random_bool(0.5) {
+                    send(Outbound::Disseminate((*proposal).clone()));
+                } else {
+                    context
+                        .iter_validators()
+                        .for_each(|to| send(Outbound::Proposal { to, proposal: (*proposal).clone() }));
+                }
+            }
+        }
+    }
+    rewritten
 }

@@ -2,9 +2,9 @@
 
 use mesa_consensus::Message;
 
-use super::{Behavior, Context, Transmission};
+use super::{Behavior, Context, Packet, Transmission};
 use crate::from_millis;
-use crate::network::{Packet, draw_duration};
+use crate::network::draw_duration;
 
 pub(super) struct SelectiveCertificates;
 

@@ -4,9 +4,9 @@ use mesa_consensus::{Ack, Message};
 use mesa_types::{BlockHeader, BlockId};
 use rand::Rng;
 
-use super::{Behavior, Context, Transmission};
+use super::{Behavior, Context, Packet, Transmission};
 use crate::from_millis;
-use crate::network::{Packet, draw_duration};
+use crate::network::draw_duration;
 
 const VERSION_COUNT: usize = 3;
 

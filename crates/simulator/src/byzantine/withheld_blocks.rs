@@ -2,9 +2,9 @@
 
 use rand::Rng;
 
-use super::{Behavior, Context, Transmission};
+use super::{Behavior, Context, Packet, Transmission};
 use crate::from_millis;
-use crate::network::{Packet, draw_duration};
+use crate::network::draw_duration;
 
 pub(super) struct WithheldBlocks;
 

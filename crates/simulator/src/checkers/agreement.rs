@@ -3,11 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use mesa_consensus::SettledBlock;
-use mesa_types::{Block, BlockHeader, BlockId, Hash};
+use mesa_types::{Block, BlockHeader, BlockId, ExecutedBlock, Hash, Vote};
 
 use super::Violation;
-use crate::guard::LedgerState;
+use crate::ledger::LedgerState;
 
 pub(crate) struct Agreement {
     /// Indexed by height.
@@ -34,8 +33,13 @@ impl Agreement {
         &self.headers
     }
 
-    pub fn check_confirmed(&mut self, process: usize, settled: &SettledBlock) -> Result<(), Violation> {
-        let header = settled.block.get_header();
+    pub fn check_confirmed(
+        &mut self,
+        process: usize,
+        block: &Block,
+        result_hash: Hash,
+    ) -> Result<(), Violation> {
+        let header = block.get_header();
         let parent = self.states[header.height as usize - 1];
         if header.parent_id != parent.block_id {
             return Err(Violation::Agreement {
@@ -46,12 +50,12 @@ impl Agreement {
             });
         }
         if header.height == self.states.len() as u64 {
-            self.states.push(parent.apply_block(&settled.block));
+            self.states.push(LedgerState::from_executed(&parent.execute_block(block)));
             self.headers.push(*header);
         }
         let reports = self.early_reports.remove(&header.height).unwrap_or_default();
         for (process, block_id, result_hash) in
-            reports.into_iter().chain([(process, settled.block.get_id(), settled.result_hash)])
+            reports.into_iter().chain([(process, block.get_id(), result_hash)])
         {
             self.check_result(process, header.height, block_id, result_hash)?;
         }
@@ -66,12 +70,22 @@ impl Agreement {
         result_hash: Hash,
     ) -> Result<(), Violation> {
         let height = block.get_header().height;
-        self.early_report_count += 1;
         if height < self.states.len() as u64 {
             return self.check_result(process, height, block.get_id(), result_hash);
         }
         self.early_reports.entry(height).or_default().push((process, block.get_id(), result_hash));
         Ok(())
+    }
+
+    /// Checks the receipts of a peer that `process` gives to its clients.
+    pub fn check_early_receipts(
+        &mut self,
+        process: usize,
+        executed: &ExecutedBlock,
+    ) -> Result<(), Violation> {
+        let receipts_hash = mesa_ledger::compute_receipts_hash(&executed.receipts);
+        let result = mesa_types::BlockResult { receipts_hash, ..executed.result };
+        self.check_confirmed_ahead(process, &executed.block, result.compute_hash())
     }
 
     fn check_result(
@@ -88,10 +102,17 @@ impl Agreement {
         (result_hash == state.result_hash).then_some(()).ok_or(Violation::WrongResult { process, height })
     }
 
-    pub fn check_finalized(&mut self, process: usize, settled: &SettledBlock) -> Result<(), Violation> {
-        let (height, vote) = (settled.block.get_header().height, settled.confirmation.vote);
+    /// Checks the finalization of `block_id`, after which the executors of `process` hold `state`.
+    pub fn check_finalized(
+        &mut self,
+        process: usize,
+        block_id: BlockId,
+        state: &LedgerState,
+        vote: &Vote,
+    ) -> Result<(), Violation> {
+        let height = state.height;
         self.finalized_height = self.finalized_height.max(height);
-        self.check_confirmed(process, settled)?;
+        self.check_result(process, height, block_id, state.result_hash)?;
         // Fresh reads rely on a quorum having voted for a root at or above every finalized block.
         let is_root = |state: &LedgerState| {
             (state.block_id, state.result_hash) == (vote.root_id, vote.root_result_hash)

@@ -1,17 +1,21 @@
-//! The properties that every run must keep. They see only what honest validators output.
+//! The properties that every run must keep. They see only the effects of honest validators.
 
 mod agreement;
 mod liveness;
 mod reads;
 mod signing;
 
-use mesa_consensus::{HaltReason, MemoryUsage, Output, RestoreError};
-use mesa_types::BlockId;
+use std::time::Duration;
+
+use mesa_consensus::{HaltReason, MemoryUsage, RestoreError};
+use mesa_replica::{Commit, Effect, Outbound, ReceiptEvent, ResultError};
+use mesa_types::{Block, BlockId};
+use rustc_hash::FxHashMap;
 
 use crate::disk::Disk;
-use crate::guard::LedgerState;
+use crate::ledger::LedgerState;
 use crate::mempool::OUTBOX_CAPACITY;
-use crate::simulation::Report;
+use crate::report::Report;
 
 /// A broken property.
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +37,12 @@ pub enum Violation {
     FalseHalt { process: usize, reason: HaltReason },
     #[error("executor contract: {description}")]
     ExecutorContract { description: String },
+    #[error("executor contract: process {process}: {error}")]
+    LostResult { process: usize, error: ResultError },
+    #[error(
+        "commit order: process {process} published {block_id} as finalized before it was the lowest confirmed block"
+    )]
+    CommitOrder { process: usize, block_id: BlockId },
     #[error("bounded memory: process {process} holds {usage:?} and {outbox_occupancy} transactions")]
     Memory { process: usize, usage: MemoryUsage, outbox_occupancy: usize },
     #[error("no busy loop: process {process} has an expired deadline after a tick")]
@@ -47,6 +57,9 @@ pub(crate) struct Checkers {
     pub agreement: agreement::Agreement,
     pub reads: reads::FreshReads,
     signing: signing::ConsistentSigning,
+    /// The block of each honest leader, and when it was sent.
+    pub honest_proposals: FxHashMap<BlockId, (Block, Duration)>,
+    pub confirmation_delays: Vec<Duration>,
 }
 
 impl Checkers {
@@ -55,24 +68,46 @@ impl Checkers {
             agreement: agreement::Agreement::new(genesis_state),
             reads: Default::default(),
             signing: Default::default(),
+            honest_proposals: FxHashMap::default(),
+            confirmation_delays: Vec::new(),
         }
     }
 
-    pub fn check_output(&mut self, process: usize, disk: &Disk, output: &Output) -> Result<(), Violation> {
-        match output {
-            Output::Broadcast(messages) => {
+    /// `finalized` is the state of the process's executors after the last [`Effect::DropUndo`].
+    pub fn check_effect(
+        &mut self,
+        process: usize,
+        now: Duration,
+        disk: &Disk,
+        finalized: &LedgerState,
+        effect: &Effect,
+    ) -> Result<(), Violation> {
+        match effect {
+            Effect::Transmit(Outbound::Broadcast(messages)) => {
                 messages.iter().try_for_each(|message| self.signing.check_message(process, disk, message))
             }
             // Most ACKs and votes go only to their collectors.
-            Output::Send { message, .. } => self.signing.check_message(process, disk, message),
-            Output::Disseminate(proposal) => self.signing.check_proposal(process, proposal),
-            Output::Confirmed(settled) => self.agreement.check_confirmed(process, settled),
-            Output::ConfirmedAhead { block, confirmation } => {
+            Effect::Transmit(Outbound::Message { message, .. }) => {
+                self.signing.check_message(process, disk, message)
+            }
+            Effect::Transmit(Outbound::Disseminate(proposal)) => {
+                self.honest_proposals.insert(proposal.block.get_id(), (proposal.block.clone(), now));
+                self.signing.check_proposal(process, proposal)
+            }
+            Effect::Commit(Commit::Confirmed(executed, _)) => {
+                let proposal = self.honest_proposals.get(&executed.block.get_id());
+                self.confirmation_delays.extend(proposal.map(|(_, time)| now - *time));
+                self.agreement.check_confirmed(process, &executed.block, executed.result.compute_hash())
+            }
+            Effect::NotifyReceipts(ReceiptEvent::ConfirmedAhead(block, confirmation)) => {
+                self.agreement.early_report_count += 1;
                 self.agreement.check_confirmed_ahead(process, block, confirmation.vote.result_hash)
             }
-            Output::Finalized(settled) => self.agreement.check_finalized(process, settled),
+            Effect::Commit(Commit::Finalized(block_id, confirmation)) => {
+                self.agreement.check_finalized(process, *block_id, finalized, &confirmation.vote)
+            }
             // Only injected executor faults may halt an honest validator.
-            Output::Halted(reason) if reason.get_replayable_block().is_none() => {
+            Effect::HaltChanged(Some(reason)) if reason.get_replayable_block().is_none() => {
                 Err(Violation::FalseHalt { process, reason: reason.clone() })
             }
             _ => Ok(()),

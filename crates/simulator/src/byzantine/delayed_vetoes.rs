@@ -1,0 +1,50 @@
+//! Vetoes old, unfinalized blocks with the correct result, so that its peers re-run them and their descendants.
+
+use mesa_consensus::{Message, Veto};
+use mesa_types::{Slot, Vote};
+
+use super::{Behavior, Context, Packet, Transmission};
+
+/// Just under the depth at which a block is finalized.
+const VETO_DEPTH: usize = 26;
+
+#[derive(Default)]
+pub(super) struct DelayedVetoes {
+    vetoes_all: bool,
+    last_voted_slot: Slot,
+    votes: Vec<Vote>,
+}
+
+impl DelayedVetoes {
+    pub fn new(vetoes_all: bool) -> Self {
+        Self { vetoes_all, ..Self::default() }
+    }
+}
+
+impl Behavior for DelayedVetoes {
+    fn rewrite_transmission(
+        &mut self,
+        context: &mut Context,
+        transmission: Transmission,
+    ) -> Vec<Transmission> {
+        let Packet::Messages(messages) = &transmission.packet else { return vec![transmission] };
+        for message in messages.iter() {
+            if let Message::Vote(signed) = message
+                && signed.statement.slot > self.last_voted_slot
+            {
+                self.last_voted_slot = signed.statement.slot;
+                self.votes.push(signed.statement);
+            }
+        }
+        if self.votes.len() < VETO_DEPTH {
+            return vec![transmission];
+        }
+        let veto_count = if self.vetoes_all { VETO_DEPTH } else { 1 };
+        let vetoes = self.votes.drain(..).take(veto_count).rev().map(|vote| {
+            let veto =
+                Veto { slot: vote.slot, block_id: vote.block_id, auditor_result_hash: vote.result_hash };
+            Message::Veto(context.authenticator.sign_statement(&context.chain_id, veto))
+        });
+        vec![Transmission { to: None, ..transmission.with_messages(vetoes.collect()) }, transmission]
+    }
+}

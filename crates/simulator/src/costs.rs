@@ -1,0 +1,142 @@
+//! The CPU time of a validator's work, and the threads that it occupies.
+
+use std::time::Duration;
+
+use mesa_types::ValidatorId;
+
+const IO_THREAD_COUNT: usize = 4;
+const THREADS_PER_PROCESS: usize = IO_THREAD_COUNT + 4;
+
+/// What work costs in virtual time. `journal/replica.md` gives the source of each figure.
+#[derive(Clone, Copy, Debug)]
+pub struct Costs {
+    /// Verifying the Ed25519 signature of a proposal or a shard header.
+    pub signature: Duration,
+    /// Verifying an aggregate, apart from its signers.
+    pub aggregate: Duration,
+    /// Each signer of an aggregate.
+    pub aggregate_per_signer: Duration,
+    /// Sending or receiving one frame.
+    pub frame: Duration,
+    /// Sending or receiving one byte.
+    pub byte: Duration,
+    /// The least time in which both executors run a block.
+    pub min_execution: Duration,
+    /// The most. The time is uniformly distributed.
+    pub max_execution: Duration,
+    /// Running a block again, serially and without pipelining.
+    pub rerun: Duration,
+    /// Publishing a confirmed or a finalized block to the store and to clients.
+    pub commit: Duration,
+    /// How many processes share one core for all their threads. `None` gives each thread its own core.
+    pub processes_per_core: Option<usize>,
+}
+
+impl Costs {
+    /// An 8-core machine with Ed25519 keys, at 50,000 transactions a second.
+    pub const DEDICATED_MACHINE: Self = Self {
+        signature: Duration::from_micros(57),
+        aggregate: Duration::from_micros(47),
+        aggregate_per_signer: Duration::from_micros(10),
+        frame: Duration::from_micros(27),
+        byte: Duration::from_nanos(1),
+        min_execution: Duration::ZERO,
+        max_execution: Duration::from_millis(6),
+        rerun: Duration::from_micros(6_400),
+        commit: Duration::from_micros(300),
+        processes_per_core: None,
+    };
+
+    /// Three validators with BLS keys on one core, at 1,000 transactions a second.
+    pub const SHARED_CORE: Self = Self {
+        signature: Duration::from_micros(57),
+        aggregate: Duration::from_micros(1_700),
+        aggregate_per_signer: Duration::ZERO,
+        frame: Duration::from_micros(80),
+        byte: Duration::from_nanos(8),
+        min_execution: Duration::from_millis(5),
+        max_execution: Duration::from_millis(5),
+        rerun: Duration::from_micros(6_400),
+        commit: Duration::ZERO,
+        processes_per_core: Some(3),
+    };
+
+    /// Multiplies every cost by `factor`.
+    pub fn scale_costs(self, factor: f64) -> Self {
+        Self {
+            signature: self.signature.mul_f64(factor),
+            aggregate: self.aggregate.mul_f64(factor),
+            aggregate_per_signer: self.aggregate_per_signer.mul_f64(factor),
+            frame: self.frame.mul_f64(factor),
+            byte: self.byte.mul_f64(factor),
+            min_execution: self.min_execution.mul_f64(factor),
+            max_execution: self.max_execution.mul_f64(factor),
+            rerun: self.rerun.mul_f64(factor),
+            commit: self.commit.mul_f64(factor),
+            processes_per_core: self.processes_per_core,
+        }
+    }
+
+    pub(crate) fn compute_frame_cost(&self, byte_count: usize) -> Duration {
+        self.frame + self.byte * byte_count as u32
+    }
+}
+
+/// A thread of the validator that the simulator charges.
+#[derive(Clone, Copy)]
+pub(crate) enum Thread {
+    /// The I/O thread that owns the connection to this peer.
+    Io(ValidatorId),
+    Consensus,
+    Overlay,
+    Guard,
+    Committer,
+}
+
+/// Each core runs its work in the order of submission.
+pub(crate) struct Cores {
+    processes_per_core: Option<usize>,
+    busy_until: Vec<Duration>,
+    pub total_cost: Duration,
+}
+
+impl Cores {
+    pub fn new(costs: &Costs, process_count: usize) -> Self {
+        Self {
+            processes_per_core: costs.processes_per_core,
+            busy_until: vec![Duration::ZERO; process_count * THREADS_PER_PROCESS],
+            total_cost: Duration::ZERO,
+        }
+    }
+
+    /// Queues work of `cost` on a thread of `process`, and returns the time at which it ends.
+    pub fn charge_thread(
+        &mut self,
+        process: usize,
+        thread: Thread,
+        now: Duration,
+        cost: Duration,
+    ) -> Duration {
+        let thread_index = match thread {
+            Thread::Io(peer) => peer.to_index() % IO_THREAD_COUNT,
+            Thread::Consensus => IO_THREAD_COUNT,
+            Thread::Overlay => IO_THREAD_COUNT + 1,
+            Thread::Guard => IO_THREAD_COUNT + 2,
+            Thread::Committer => IO_THREAD_COUNT + 3,
+        };
+        let core = match self.processes_per_core {
+            Some(process_count) => process / process_count,
+            None => process * THREADS_PER_PROCESS + thread_index,
+        };
+        self.total_cost += cost;
+        self.busy_until[core] = self.busy_until[core].max(now) + cost;
+        self.busy_until[core]
+    }
+
+    /// Forgets the work that a killed process had queued on its own cores.
+    pub fn reset_process(&mut self, process: usize) {
+        if self.processes_per_core.is_none() {
+            self.busy_until[process * THREADS_PER_PROCESS..][..THREADS_PER_PROCESS].fill(Duration::ZERO);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Carries out the replica's effects on the simulated disk, guard and network, and on the real mempool.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use mesa_consensus::{BlockTemplate, Input, Message};
+use mesa_replica::{Commit, Effect, Event, LogBatch, Outbound};
+use mesa_types::{PayloadBuilder, ValidatorId};
+
+use crate::checkers::Violation;
+use crate::costs::Thread;
+use crate::from_millis;
+use crate::guard::GuardStep;
+use crate::mempool::BLOCK_COST_TARGET;
+use crate::network::draw_duration;
+use crate::process::Process;
+use crate::simulation::{LocalEvent, Simulation};
+
+const MAX_FSYNC_DURATION: Duration = from_millis(3);
+/// An entry of the length of a transfer, which no wallet executes.
+const PADDING_ENTRY: [u8; 148] = [0xFF; 148];
+
+fn has_vote(outbound: &Outbound) -> bool {
+    match outbound {
+        Outbound::Message { message, .. } => matches!(message, Message::Vote(_)),
+        Outbound::Broadcast(messages) => messages.iter().any(|message| matches!(message, Message::Vote(_))),
+        _ => false,
+    }
+}
+
+impl Simulation {
+    pub(crate) fn run_effect(&mut self, index: usize, effect: Effect) -> Result<(), Violation> {
+        let Process { running: Some(running), disk, guard_faults, is_honest, is_recovering, .. } =
+            &mut self.processes[index]
+        else {
+            return Ok(());
+        };
+        if *is_honest {
+            self.checkers.check_effect(index, self.now, disk, running.guard.get_finalized(), &effect)?;
+        }
+        match effect {
+            Effect::Transmit(outbound) => {
+                *is_recovering &= !has_vote(&outbound);
+                self.report.broadcast_count += u64::from(matches!(outbound, Outbound::Broadcast(_)));
+                self.transmit_outbound(index, outbound)?;
+            }
+            Effect::ServeStored { to, heights } => {
+                let proposals: Vec<_> =
+                    heights.map_while(|height| disk.read_finalized(height).cloned()).collect();
+                for proposal in proposals {
+                    self.transmit_outbound(index, Outbound::Proposal { to, proposal })?;
+                }
+            }
+            Effect::BuildPayload(template) => self.build_block(index, &template),
+            Effect::BlockStored(block) => running.mempool.insert_block(block),
+            Effect::ViewChanged(view) => {
+                let (route, mut frames) = (running.router.route_view(&view), Vec::new());
+                running.mempool.change_view(view, |leader, frame| frames.push((leader, frame)));
+                route.into_iter().try_for_each(|route| self.follow_route(index, route))?;
+                self.transmit_transactions(index, frames)?;
+            }
+            Effect::AppendLog(LogBatch { entries, sequence }) => {
+                entries.into_iter().for_each(|entry| disk.append_record(entry));
+                // Batches that queue behind an fsync share the next one.
+                let time = running
+                    .disk_busy_until
+                    .max(self.now + draw_duration(&mut self.random, MAX_FSYNC_DURATION));
+                running.disk_busy_until = time;
+                let length = disk.get_length();
+                self.schedule_local(index, time, LocalEvent::Synced { length, sequence });
+            }
+            Effect::Execute(block) => {
+                let costs = &self.scenario.costs;
+                let duration = costs.min_execution
+                    + draw_duration(&mut self.random, costs.max_execution - costs.min_execution);
+                let steps = running.guard.execute_block(&block, guard_faults, duration)?;
+                self.run_guard_steps(index, steps);
+            }
+            Effect::Recheck(block_id) => {
+                let steps = running.guard.recheck_block(block_id)?;
+                self.run_guard_steps(index, steps);
+            }
+            Effect::DropUndo(block_id) => running.guard.finalize_block(block_id)?,
+            Effect::NotifyReceipts(event) => self.handle_receipt_event(index, event)?,
+            Effect::Commit(commit) => {
+                if let Commit::Confirmed(executed, _) = &commit {
+                    running.guard.confirm_block(executed.block.get_id())?;
+                }
+                self.queue_commit(index, commit);
+            }
+            Effect::ReleaseReads { request } => self.answer_reads(index, request)?,
+            Effect::CompareSnapshots => self.start_replay_sample(index),
+            Effect::RecordReadTiming(_) | Effect::HaltChanged(_) => {}
+        }
+        Ok(())
+    }
+
+    fn run_guard_steps(&mut self, index: usize, steps: Vec<GuardStep>) {
+        for GuardStep { duration, events } in steps {
+            let start = self.now.max(self.get_running(index).guard_stalled_until);
+            let time = self.cores.charge_thread(index, Thread::Guard, start, duration);
+            for event in events {
+                self.schedule_local(index, time, LocalEvent::Post(Box::new(Event::Guard(event))));
+            }
+        }
+    }
+
+    fn build_block(&mut self, index: usize, template: &BlockTemplate) {
+        let process = &self.processes[index];
+        let timestamp_ms = process.read_clock(self.now).as_millis() as u64;
+        let mut payload = match process.behaviors.iter().any(|behavior| behavior.is_censoring()) {
+            true => Bytes::new(),
+            false => self.get_running(index).mempool.pack_block(template, BLOCK_COST_TARGET),
+        };
+        let padding_limit =
+            self.scenario.padded_block_bytes.min(template.max_payload_bytes).saturating_sub(payload.len());
+        let mut padding = PayloadBuilder::default();
+        while padding.get_byte_count() + size_of::<u16>() + PADDING_ENTRY.len() <= padding_limit {
+            padding.push(&PADDING_ENTRY);
+        }
+        payload = [payload, padding.finish()].concat().into();
+        let block = template.build_block(&self.protocol.get_chain_id(), payload, timestamp_ms);
+        let event = Event::Input(Input::PayloadReady(block.expect("the mempool packs a valid payload")));
+        self.schedule_local(
+            index,
+            self.now + self.scenario.packing_duration,
+            LocalEvent::Post(Box::new(event)),
+        );
+    }
+
+    pub(crate) fn forward_transactions(&mut self, index: usize) -> Result<(), Violation> {
+        let mut frames = Vec::new();
+        self.get_running(index).mempool.forward_transactions(|leader, frame| frames.push((leader, frame)));
+        self.transmit_transactions(index, frames)
+    }
+
+    fn transmit_transactions(
+        &mut self,
+        index: usize,
+        frames: Vec<(ValidatorId, Bytes)>,
+    ) -> Result<(), Violation> {
+        frames.into_iter().try_for_each(|(leader, payload)| {
+            self.transmit_outbound(index, Outbound::Transactions { leader, payload })
+        })
+    }
+}

@@ -1,0 +1,206 @@
+//! Networks above the mesh limit, with three validators per core and the cost of BLS.
+
+use std::ops::Range;
+
+use mesa_consensus::{RecoveryPhase, Status};
+use mesa_overlay::{Grid, Overlay};
+use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation};
+use mesa_types::{Hash, ValidatorId};
+use rayon::prelude::*;
+
+struct Network {
+    simulation: Simulation,
+    scenario: Scenario,
+}
+
+/// Selects exactly `faulty_count` scattered validators.
+fn choose_faulty(validator_count: usize, faulty_count: usize) -> Vec<usize> {
+    let mut indexes: Vec<_> = (0..validator_count).collect();
+    indexes.sort_by_key(|index| Hash::digest(&[b"faulty", &index.to_le_bytes()]));
+    indexes[..faulty_count].to_vec()
+}
+
+impl Network {
+    fn start(scenario: Scenario) -> Self {
+        let mut network = Self { simulation: Simulation::new(scenario.clone()), scenario };
+        network.run_slots(0);
+        network
+    }
+
+    fn start_with_fault(validator_count: usize, fault: Fault) -> Self {
+        Self::start(Scenario {
+            faults: vec![(Default::default(), fault)],
+            ..Scenario::new_large(1, validator_count)
+        })
+    }
+
+    fn start_with_byzantine(validator_count: usize, indexes: Vec<usize>, kind: BehaviorKind) -> Self {
+        let byzantine = indexes.into_iter().map(|index| (index, kind)).collect();
+        Self::start(Scenario { byzantine, ..Scenario::new_large(1, validator_count) })
+    }
+
+    fn inject_fault(&mut self, fault: Fault) {
+        self.simulation.inject_fault(fault).unwrap();
+    }
+
+    fn run_slots(&mut self, slot_count: u32) {
+        self.simulation.run_for(self.scenario.slot_duration * slot_count).unwrap();
+    }
+
+    #[track_caller]
+    fn run_until(&mut self, slot_limit: u32, condition: impl Fn(&Self) -> bool) {
+        for _ in 0..slot_limit {
+            if condition(self) {
+                return;
+            }
+            self.run_slots(1);
+        }
+        panic!("the condition is false after {slot_limit} slots, at height {}", self.get_confirmed_height());
+    }
+
+    fn iter_statuses(&self) -> impl Iterator<Item = Status> {
+        self.simulation
+            .list_honest_processes()
+            .into_iter()
+            .filter_map(|index| self.simulation.get_status(index))
+    }
+
+    fn iter_overlays(&self) -> impl Iterator<Item = &Overlay> {
+        self.simulation
+            .list_honest_processes()
+            .into_iter()
+            .map(|index| self.simulation.get_overlay(index).unwrap())
+    }
+
+    /// Returns the height that every honest validator has confirmed.
+    fn get_confirmed_height(&self) -> u64 {
+        self.iter_statuses().map(|status| status.confirmed_height).min().unwrap()
+    }
+}
+
+#[test]
+fn fault_free_network_finalizes_with_a_constant_number_of_frames() {
+    [65, 301].into_par_iter().for_each(|validator_count| {
+        let mut network =
+            Network::start(Scenario { padded_block_bytes: 3_000, ..Scenario::new_large(1, validator_count) });
+        network.run_slots(5);
+        let first_count = network.simulation.get_report().packet_count;
+        network.run_slots(35);
+        assert!(network.get_confirmed_height() >= 37, "height {}", network.get_confirmed_height());
+        assert!(network.iter_statuses().all(|status| status.finalized_height > 0));
+        assert!(network.iter_overlays().all(|overlay| overlay.get_counters().retry_count == 0));
+        let report = network.simulation.get_report();
+        assert_eq!(report.dialed_connection_count, 0);
+        let frames_per_slot = (report.packet_count - first_count) / 35 / validator_count as u64;
+        assert!(frames_per_slot <= 25, "{frames_per_slot} frames per validator and slot");
+    });
+}
+
+#[test]
+fn network_confirms_with_just_under_a_third_faulty() {
+    let faulty = choose_faulty(100, 33);
+    let networks = [
+        (Network::start_with_fault(100, Fault::Kill(faulty.clone())), false),
+        (Network::start_with_fault(100, Fault::Silence(faulty.clone())), false),
+        (Network::start_with_byzantine(100, faulty, BehaviorKind::ForgingSigner), true),
+    ];
+    for (mut network, is_forging) in networks {
+        network.run_until(1_500, |network| network.get_confirmed_height() >= 12);
+        let has_traced = network.iter_overlays().any(|overlay| overlay.get_counters().invalid_item_count > 0);
+        assert_eq!(has_traced, is_forging);
+        // No invalid share, aggregate or certificate passes through the overlay to the core.
+        let simulation = &network.simulation;
+        for index in simulation.list_honest_processes() {
+            let expected = if is_forging { simulation.count_embedded_invalid_signatures(index) } else { 0 };
+            assert_eq!(simulation.get_status(index).unwrap().counters.invalid_signature_count, expected);
+        }
+    }
+}
+
+#[test]
+fn exact_quorum_starts_although_many_lack_two_thirds_of_their_neighbors() {
+    let mut network = Network::start_with_fault(70, Fault::Kill(choose_faulty(70, 23)));
+    network.run_until(40, |network| {
+        network.iter_statuses().all(|status| status.recovery == RecoveryPhase::Active)
+    });
+}
+
+#[test]
+fn corrupted_frames_neither_stop_the_network_nor_grow_its_state() {
+    let mut network =
+        Network::start_with_byzantine(100, choose_faulty(100, 20), BehaviorKind::CorruptedFrames);
+    network.run_until(1_500, |network| network.get_confirmed_height() >= 40);
+    for overlay in network.iter_overlays() {
+        assert!(overlay.get_counters().invalid_item_count > 0 && overlay.count_statements() < 200);
+    }
+}
+
+#[test]
+fn honest_validators_without_an_honest_path_use_shortcuts() {
+    // The first two rows and columns are silent, except for the four validators where they cross.
+    let grid = Grid::new(145);
+    let is_silent = |index: &usize| {
+        let validator = ValidatorId(*index as u16);
+        (grid.get_row(validator) < 2) != (grid.get_column(validator) < 2) || *index >= 138
+    };
+    let silent: Vec<_> = (0..145).filter(is_silent).collect();
+    assert_eq!(silent.len(), 47, "a quorum of 97 must need some of the four");
+    let mut network = Network::start_with_fault(145, Fault::Silence(silent));
+    network.run_until(3_000, |network| network.get_confirmed_height() >= 4);
+}
+
+#[test]
+fn network_resumes_after_losing_a_tenth_and_after_a_partition() {
+    let mut network = Network::start(Scenario::new_large(1, 150));
+    network.run_slots(10);
+    network.inject_fault(Fault::Kill((0..150).step_by(10).collect()));
+    network.run_until(60, |network| network.get_confirmed_height() >= 25);
+    for group in [0..75, 0..20].map(Range::collect) {
+        network.inject_fault(Fault::Disconnect(group));
+        network.run_slots(60);
+        assert!(network.iter_overlays().all(|overlay| overlay.count_statements() <= 24));
+        let height = network.iter_statuses().map(|status| status.confirmed_height).max().unwrap();
+        network.inject_fault(Fault::HealNetwork);
+        network.run_until(60, |network| network.get_confirmed_height() >= height + 8);
+    }
+}
+
+#[test]
+fn one_dissenter_makes_every_validator_recheck() {
+    let dissenter = choose_faulty(100, 1)[0];
+    for fault in [Fault::CorruptResult(dissenter), Fault::AuditorBug(dissenter)] {
+        let mut network = Network::start_with_fault(100, fault);
+        network
+            .run_until(20, |network| network.iter_statuses().all(|status| status.counters.recheck_count > 0));
+        network.run_until(80, |network| network.iter_statuses().all(|status| status.finalized_height > 0));
+    }
+}
+
+#[test]
+fn reads_and_disk_recovery_reach_a_quorum_past_silent_relays() {
+    for silent_count in [0, 25] {
+        let mut network = Network::start_with_fault(100, Fault::Silence(choose_faulty(100, silent_count)));
+        let index = network.simulation.list_honest_processes()[0];
+        network.run_until(400, |network| network.get_confirmed_height() >= 4);
+        network.simulation.request_read(index).unwrap();
+        let slot_limit = if silent_count == 0 { 2 } else { 50 };
+        network.run_until(slot_limit, |network| !network.simulation.list_read_latencies().is_empty());
+        network.inject_fault(Fault::Wipe(vec![index]));
+        network.inject_fault(Fault::Start(vec![index]));
+        network.run_slots(1);
+        network.run_until(600, |network| {
+            network.simulation.get_status(index).unwrap().recovery == RecoveryPhase::Active
+        });
+    }
+}
+
+#[test]
+fn transactions_reach_every_validator_past_crashed_relays() {
+    let mut network = Network::start_with_fault(101, Fault::Kill(choose_faulty(101, 10)));
+    (0..100).for_each(|leader| network.simulation.forward_probe(100, ValidatorId(leader)).unwrap());
+    network.run_slots(2);
+    let mut arrivals = network.simulation.list_probe_arrivals().to_vec();
+    arrivals.sort_unstable();
+    let recipients = network.simulation.list_honest_processes().into_iter().filter(|index| *index < 100);
+    assert_eq!(arrivals, Vec::from_iter(recipients.map(|index| (index, ValidatorId(100)))));
+}
