@@ -51,6 +51,8 @@ pub(crate) struct Collector<S> {
     /// Senders of an invalid part. Their parts are verified on arrival, so they invalidate no further batch.
     suspects: FxHashSet<ValidatorId>,
     invalid_count: u64,
+    /// The senders of the invalid parts that were found since the last [`Collector::take_offenders`].
+    offenders: Vec<ValidatorId>,
 }
 
 impl<S: Statement> Collector<S> {
@@ -64,6 +66,7 @@ impl<S: Statement> Collector<S> {
             arrivals: FxHashMap::default(),
             suspects: FxHashSet::default(),
             invalid_count: 0,
+            offenders: Vec::new(),
         }
     }
 
@@ -84,7 +87,7 @@ impl<S: Statement> Collector<S> {
         if !self.is_well_formed(&signature)
             || (is_suspect && self.build_verifier(&statement).verify_sum(&[&signature]).is_none())
         {
-            self.invalid_count += 1;
+            self.record_invalid_part(sender);
             return None;
         }
         if previous_stake.is_none() {
@@ -190,6 +193,21 @@ impl<S: Statement> Collector<S> {
         self.invalid_count
     }
 
+    pub fn is_suspect(&self, sender: ValidatorId) -> bool {
+        self.suspects.contains(&sender)
+    }
+
+    /// Returns the sender of each invalid part that was found since the last call.
+    pub fn take_offenders(&mut self) -> Vec<ValidatorId> {
+        std::mem::take(&mut self.offenders)
+    }
+
+    fn record_invalid_part(&mut self, sender: ValidatorId) {
+        self.invalid_count += 1;
+        self.suspects.insert(sender);
+        self.offenders.push(sender);
+    }
+
     fn get_entry(&self, statement: &S) -> Option<&Entry> {
         self.entries.get(&statement.get_position())?.get(statement)
     }
@@ -278,8 +296,7 @@ impl<S: Statement> Collector<S> {
             if is_valid {
                 self.get_entry_mut(statement)?.parts.get_mut(&key)?.is_verified = true;
             } else {
-                self.invalid_count += 1;
-                self.suspects.insert(key.sender);
+                self.record_invalid_part(key.sender);
                 self.remove_part(statement, key);
             }
         }

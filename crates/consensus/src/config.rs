@@ -1,10 +1,10 @@
 //! The core's parameters, and what it restores from disk.
 
-use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
 use mesa_types::{BlockHeader, BlockId, ChainId, Genesis, Hash, Slot, ValidatorId};
 
 use crate::safety_state::SafetyState;
@@ -62,9 +62,19 @@ impl Protocol {
         self.chain_id
     }
 
-    /// Returns the leader of `window` in the base schedule (S1).
+    /// Returns the leader of `window` in the base schedule of rules version 1 (S1).
     pub fn get_base_leader(&self, window: u64) -> ValidatorId {
         self.schedule.get_base_leader(window)
+    }
+
+    /// Returns the leader of `window` in the base schedule from rules version 2 on (S3).
+    pub fn get_shuffled_leader(&self, window: u64) -> ValidatorId {
+        self.schedule.get_shuffled_leader(window)
+    }
+
+    /// Whether `validator` leads `window` in the base schedule of some rules version.
+    pub fn is_base_leader(&self, window: u64, validator: ValidatorId) -> bool {
+        validator == self.get_base_leader(window) || validator == self.get_shuffled_leader(window)
     }
 
     /// Whether `headers` (a finalized block, then its parent, and so on) must be extended with the next older
@@ -90,17 +100,18 @@ pub struct Config {
     pub validator: ValidatorId,
     /// A random number, fresh on every start, from which nonces derive.
     pub nonce_seed: u64,
+    /// The highest rules version that the executors implement.
+    pub supported_rules_version: u8,
+    /// How long a quorum that supports a new rules version waits for the live validators that do not (U3).
+    pub activation_grace: Duration,
     /// The peers that are asked for missing blocks. With an overlay, list the direct neighbors.
     pub repair_peers: Vec<ValidatorId>,
     /// With an overlay, the neighbors: only they see our signatures, so only they can reveal a stale disk. A start
     /// with an intact disk then needs replies from over 2/3 of their stake, or soon over 1/3, and asks everyone only
     /// if those do not come. `None` asks everyone. R3 always needs a real quorum.
     pub restart_peers: Option<Vec<ValidatorId>>,
-    /// Whether to sign TIMEOUT at once in the window of a leader that has been silent for a window timeout.
-    /// It needs a full mesh, where silence is observable.
+    /// Whether to abandon the windows of late leaders early (W4 to W6). It needs a full mesh, where lateness is observable.
     pub skips_silent_leaders: bool,
-    /// Lengthens the slot after a block in proportion to its payload, to double at this many bytes. `None` fixes it.
-    pub slot_doubling_bytes: Option<NonZeroU32>,
     /// Whether most ACKs and votes go through collectors instead of to everyone. It needs a full mesh.
     pub uses_collectors: bool,
     /// The lag, in blocks, above which the core asks for a snapshot.
@@ -111,8 +122,6 @@ pub struct Config {
     pub shared_read_interval: Duration,
     /// Whether read-barrier requests and replies may share broadcasts. It needs a full mesh.
     pub coalesces_read_rounds: bool,
-    /// Whether a confirmation finalizes its root before our executors have run the confirmed block itself.
-    pub finalizes_early: bool,
     /// The time after which a read barrier fails.
     pub read_timeout: Duration,
 }
@@ -123,17 +132,17 @@ impl Config {
         Self {
             validator,
             nonce_seed,
+            supported_rules_version: MAX_SUPPORTED_RULES_VERSION,
+            activation_grace: Duration::from_secs(3_600),
             repair_peers: protocol.stakes.iter_validators().filter(|peer| *peer != validator).collect(),
             skips_silent_leaders: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
             restart_peers: None,
             uses_collectors: COLLECTING_VALIDATOR_COUNTS.contains(&protocol.stakes.get_validator_count()),
-            slot_doubling_bytes: None,
             snapshot_lag_blocks: 500,
             read_round_interval: protocol.slot_duration / 4,
             shared_read_interval: (protocol.slot_duration / 4)
                 .max(SHARED_READ_INTERVAL_PER_VALIDATOR * protocol.stakes.get_validator_count() as u32),
             coalesces_read_rounds: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
-            finalizes_early: true,
             read_timeout: protocol.window_timeout * 5,
             protocol,
         }

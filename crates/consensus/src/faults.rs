@@ -1,5 +1,7 @@
 //! Deliberate misbehavior for tests. Without the feature `fault-injection`, nothing can switch it on.
 
+use std::time::Duration;
+
 /// A rule that a mutation test removes, to show that the checkers notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum SafetyRule {
@@ -44,6 +46,18 @@ pub struct Faults {
     pub vote_wrong_hash: bool,
     /// Veto every certified block. Odd validators claim a wrong auditor result, even ones the correct one.
     pub send_false_vetoes: bool,
+    /// Veto every unfinalized block, newest first, once in 26 slots.
+    pub send_deep_vetoes: bool,
+    /// Send every peer several proposals with forged proofs in every slot.
+    pub send_invalid_proofs: bool,
+    /// As leader, send every block this much later.
+    pub proposal_delay: Duration,
+    /// As leader, propose only empty blocks.
+    pub censor: bool,
+    /// As leader, send no block, but keep acking and voting.
+    pub withhold_blocks: bool,
+    /// As leader, send the next leader another version of the window's last block.
+    pub split_last_block: bool,
     /// Rules that are not enforced.
     pub removed_rules: Vec<SafetyRule>,
 }
@@ -53,8 +67,44 @@ impl Faults {
         !self.is_active(|faults| faults.removed_rules.contains(&rule))
     }
 
+    pub(crate) fn get_proposal_delay(&self) -> Duration {
+        if cfg!(feature = "fault-injection") { self.proposal_delay } else { Duration::ZERO }
+    }
+
     /// Reads a switch. It is constant `false` in default builds, so the compiler removes the faulty code.
     pub(crate) fn is_active(&self, select: impl Fn(&Self) -> bool) -> bool {
         cfg!(feature = "fault-injection") && select(self)
+    }
+}
+
+/// A name that is not that of a consensus misbehavior.
+#[cfg(feature = "fault-injection")]
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?} is not a consensus misbehavior")]
+pub struct UnknownFault(String);
+
+/// Parses the name that `mesa admin inject-fault` takes.
+#[cfg(feature = "fault-injection")]
+impl std::str::FromStr for Faults {
+    type Err = UnknownFault;
+
+    fn from_str(name: &str) -> Result<Self, UnknownFault> {
+        let mut faults = Self::default();
+        match name {
+            "equivocate" => faults.equivocate = true,
+            "wrong-hash" => faults.vote_wrong_hash = true,
+            "false-veto" => faults.send_false_vetoes = true,
+            "deep-veto" => faults.send_deep_vetoes = true,
+            "invalid-proofs" => faults.send_invalid_proofs = true,
+            "censor" => faults.censor = true,
+            "withhold-blocks" => faults.withhold_blocks = true,
+            "split-last-block" => faults.split_last_block = true,
+            _ => {
+                let delay_ms = name.strip_prefix("slow-leader:").and_then(|delay_ms| delay_ms.parse().ok());
+                faults.proposal_delay =
+                    Duration::from_millis(delay_ms.ok_or_else(|| UnknownFault(name.into()))?);
+            }
+        }
+        Ok(faults)
     }
 }

@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::{Block, BlockError, BlockHeader, BlockId, ChainId, Confirmation, Hash, Slot, ValidatorId};
 
 use crate::message::{Message, Proposal};
@@ -113,6 +112,8 @@ pub struct SettledBlock {
 /// The block that a leader is about to propose.
 #[derive(Clone, Debug)]
 pub struct BlockTemplate {
+    /// The block's rules version.
+    pub rules_version: u8,
     /// The block's slot.
     pub slot: Slot,
     /// The block's height.
@@ -136,7 +137,7 @@ impl BlockTemplate {
         timestamp_ms: u64,
     ) -> Result<Block, BlockError> {
         let header = BlockHeader {
-            rules_version: FIRST_RULES_VERSION,
+            rules_version: self.rules_version,
             slot: self.slot,
             height: self.height,
             parent_id: self.parent_id,
@@ -157,8 +158,11 @@ pub struct LeaderView {
     pub tip_slot: Slot,
     /// The lowest slot that has no block yet and was not skipped.
     pub next_slot: Slot,
-    /// The next windows with their leaders, from the window of `next_slot`. Leaders that are silent, and whose
-    /// windows will therefore be skipped, are left out.
+    /// The number of times that the tip has moved to another fork. Transactions in the abandoned blocks must be
+    /// forwarded again.
+    pub fork_switch_count: u64,
+    /// The next windows with their leaders, from the window of `next_slot`. Windows that this validator has abandoned,
+    /// or will abandon on entry (W4), are left out.
     pub leaders: Vec<(Window, ValidatorId)>,
 }
 
@@ -230,6 +234,10 @@ pub struct Counters {
     pub veto_count: u64,
     /// Re-runs that peers' dissent caused.
     pub recheck_count: u64,
+    /// Peers' vetoes whose auditor result equals our own result. They need no re-run.
+    pub agreeing_veto_count: u64,
+    /// Messages and proposals that were dropped because their sender had exhausted its verification budget.
+    pub over_budget_count: u64,
 }
 
 /// Buffer sizes. `docs/consensus.md` lists their bounds.

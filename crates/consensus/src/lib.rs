@@ -5,13 +5,16 @@
 //! entropy belong to the caller, so the validator and the simulator run the same code. The core holds every
 //! signed message until the state that it depends on is durable, and every buffer in it is bounded.
 
+mod activation;
 mod authenticator;
+mod budget;
 mod collector;
 mod config;
 mod faults;
 mod interface;
 mod lockout;
 mod message;
+mod pacing;
 mod restart_point;
 mod safety_state;
 mod schedule;
@@ -23,10 +26,11 @@ mod tree;
 mod verification;
 pub mod window;
 
+pub use activation::Announcement;
 pub use authenticator::{Authenticator, CommitteeAuthenticator};
 pub use config::{Config, MAX_FULL_MESH_VALIDATORS, Protocol, Restore, RestoreError, TOWER_DEPTH};
 #[cfg(feature = "fault-injection")]
-pub use faults::{Faults, SafetyRule};
+pub use faults::{Faults, SafetyRule, UnknownFault};
 pub use interface::{
     BlockTemplate, Counters, Input, LeaderView, MemoryUsage, Output, ReadTiming, RecoveryPhase, SettledBlock,
     Status,

@@ -4,14 +4,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::{Block, BlockId, Hash, Slot, ValidatorId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::config::{Protocol, Restore};
 use crate::lockout::Lineage;
 use crate::message::Proposal;
-use crate::schedule::Exclusions;
-use crate::window::{Window, get_first_slot, get_next_slot, get_window, is_first_slot, is_last_slot};
+use crate::schedule::Reputation;
+use crate::window::{Window, get_next_slot, get_window, is_first_slot};
 
 /// A block further above its `confirmed` ancestor has no transactions (B3).
 const MAX_LOADED_DEPTH: u64 = 32;
@@ -21,6 +22,7 @@ const RETAINED_ANCESTORS: u64 = 32;
 #[derive(Clone, Debug)]
 pub(crate) struct Node {
     pub id: BlockId,
+    pub rules_version: u8,
     pub slot: Slot,
     pub height: u64,
     pub parent_id: BlockId,
@@ -39,8 +41,7 @@ pub(crate) struct Node {
     pub is_rechecked: bool,
     /// False once the block conflicts with a confirmed block.
     pub is_viable: bool,
-    /// The exclusions of this chain for the block's epoch and the next one.
-    exclusions: [Arc<Exclusions>; 2],
+    pub reputation: Reputation,
 }
 
 impl Node {
@@ -83,8 +84,12 @@ impl BlockTree {
         let confirmed_id = header.map_or(restore.base_id, |header| header.confirmed_id);
         let trunk_first_height = height + 1 - trunk.len() as u64;
         let confirmed_index = trunk.iter().position(|(_, id)| *id == confirmed_id).unwrap_or(0);
+        let mut blocks: Vec<_> =
+            restore.headers.iter().map(|header| (header.slot, header.rules_version)).collect();
+        blocks.extend((trunk_first_height == 0).then_some((Slot::GENESIS, FIRST_RULES_VERSION)));
         let base = Node {
             id: restore.base_id,
+            rules_version: blocks[0].1,
             slot,
             height,
             parent_id: header.map_or(BlockId::ZERO, |header| header.parent_id),
@@ -97,7 +102,7 @@ impl BlockTree {
             is_acked: true,
             is_rechecked: false,
             is_viable: true,
-            exclusions: Default::default(),
+            reputation: Reputation::new(&protocol, blocks.iter().copied()),
         };
         let (nodes, by_slot, recent_results) = Default::default();
         let mut tree = Self {
@@ -109,16 +114,15 @@ impl BlockTree {
             base_id: restore.base_id,
             recent_results,
         };
-        let exclusions = tree.compute_exclusions(&base, slot);
-        let base = Node { exclusions, ..base };
-        let leader = tree.compute_base_leader(&base, restore);
+        let leader = tree.compute_base_leader(restore, &blocks);
         tree.add_node(Node { leader, ..base });
         tree
     }
 
-    /// Applies S1 to the base's own window, whose remaining blocks have the same leader.
-    fn compute_base_leader(&self, base: &Node, restore: &Restore) -> ValidatorId {
-        let (schedule, window) = (&self.protocol.schedule, get_window(base.slot));
+    /// Returns the leader of the base's own window, who also leads its remaining slots. `blocks` are the slots and rules
+    /// versions of the base and its ancestors.
+    fn compute_base_leader(&self, restore: &Restore, blocks: &[(Slot, u8)]) -> ValidatorId {
+        let window = get_window(blocks[0].0);
         let parent = restore.headers.iter().find(|header| get_window(header.slot) < window);
         // The headers cover every root that S1 accepts, so a root that they lack is too old.
         let confirmed_index =
@@ -126,11 +130,8 @@ impl BlockTree {
         let root_index =
             confirmed_index.and_then(|index| (index + 1).checked_sub(self.protocol.tower_depth as usize));
         let root_slot = root_index.map_or(Slot(0), |index| self.trunk[index].0);
-        if schedule.get_epoch(root_slot) + 1 >= schedule.get_epoch(base.slot) {
-            schedule.get_leader(window, &base.exclusions[0])
-        } else {
-            schedule.get_base_leader(window)
-        }
+        let ancestors = blocks.iter().copied().skip_while(|(slot, _)| get_window(*slot) == window);
+        Reputation::new(&self.protocol, ancestors).get_leader(&self.protocol, window, root_slot)
     }
 
     pub fn get(&self, id: BlockId) -> Option<&Node> {
@@ -217,17 +218,9 @@ impl BlockTree {
 
     /// Returns the leader of `window` on the chain where its first block is a child of `parent` (S1).
     pub fn get_leader(&self, window: Window, parent: &Node) -> ValidatorId {
-        let schedule = &self.protocol.schedule;
-        let epoch = schedule.get_epoch(get_first_slot(window));
         let root_slot =
             self.get_ancestor(parent, self.get_root_height(parent)).map_or(Slot(0), |(slot, _)| slot);
-        let epoch_offset = epoch.saturating_sub(schedule.get_epoch(parent.slot));
-        match parent.exclusions.get(epoch_offset as usize) {
-            Some(exclusions) if schedule.get_epoch(root_slot) + 1 >= epoch => {
-                schedule.get_leader(window, exclusions)
-            }
-            _ => schedule.get_base_leader(window),
-        }
+        parent.reputation.get_leader(&self.protocol, window, root_slot)
     }
 
     /// Adds `proposal`, whose signature is valid and whose parent is in the tree, if it obeys B1 to B4.
@@ -243,6 +236,9 @@ impl BlockTree {
         if !follows_parent || header.height != parent.height + 1 || proposal.leader != leader {
             return None; // B1
         }
+        if header.rules_version < parent.rules_version {
+            return None; // U1
+        }
         let mut candidates =
             self.iter_entries(parent).take_while(|(height, ..)| *height >= parent.confirmed_height);
         let (confirmed_height, ..) = candidates.find(|(.., id)| *id == header.confirmed_id)?; // B2
@@ -250,14 +246,12 @@ impl BlockTree {
         if proposal.block.get_payload().len() > self.get_payload_limit(header.height, confirmed_height) {
             return None;
         }
-        let schedule = &self.protocol.schedule;
-        let exclusions = if schedule.get_epoch(header.slot) == schedule.get_epoch(parent.slot) {
-            parent.exclusions.clone()
-        } else {
-            self.compute_exclusions(parent, header.slot)
-        };
+        let ancestor_slots = self.iter_entries(parent).map(|(_, slot, _)| slot);
+        let reputation =
+            parent.reputation.extend_chain(&self.protocol, header.slot, header.rules_version, ancestor_slots);
         let node = Node {
             id: proposal.block.get_id(),
+            rules_version: header.rules_version,
             slot: header.slot,
             height: header.height,
             parent_id: header.parent_id,
@@ -270,7 +264,7 @@ impl BlockTree {
             is_acked: false,
             is_rechecked: false,
             is_viable: parent.is_viable && parent.height >= self.get_trunk_tip().height,
-            exclusions,
+            reputation,
         };
         Some(self.add_node(node))
     }
@@ -278,18 +272,6 @@ impl BlockTree {
     /// Returns the payload limit of a block (B3, B4).
     pub fn get_payload_limit(&self, height: u64, confirmed_height: u64) -> usize {
         if height - confirmed_height > MAX_LOADED_DEPTH { 0 } else { self.protocol.max_block_bytes }
-    }
-
-    fn compute_exclusions(&self, ancestor: &Node, slot: Slot) -> [Arc<Exclusions>; 2] {
-        let Protocol { schedule, stakes, .. } = &*self.protocol;
-        let first_slot = schedule.get_first_relevant_slot(slot);
-        let slots =
-            self.iter_entries(ancestor).map(|(_, slot, _)| slot).take_while(|slot| *slot >= first_slot);
-        let complete: FxHashSet<Window> = slots.filter(|slot| is_last_slot(*slot)).map(get_window).collect();
-        let epoch = schedule.get_epoch(slot);
-        [epoch, epoch + 1].map(|epoch| {
-            Arc::new(schedule.compute_exclusions(stakes, epoch, |window| complete.contains(&window)))
-        })
     }
 
     fn add_node(&mut self, node: Node) -> &mut Node {

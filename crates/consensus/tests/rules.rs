@@ -296,30 +296,6 @@ fn the_base_schedule_is_proportional_to_stake() {
 }
 
 #[test]
-fn an_adaptive_slot_grows_with_the_parents_payload_up_to_a_limit() {
-    // The slot is 20 ms and the window timeout 200 ms, so the limit is 33.3 ms.
-    for (doubling_bytes, expected_ms) in [(0, 20), (4_000, 25), (100, 34)] {
-        let mut harness = Harness::new(SignatureScheme::Ed25519, 1, |config| {
-            config.slot_doubling_bytes = std::num::NonZeroU32::new(doubling_bytes)
-        });
-        harness.handle_input(Input::ReplayFinished);
-        let wait_for_template = |harness: &mut Harness| {
-            let find_template =
-                |output| if let Output::BuildPayload(template) = output { Some(template) } else { None };
-            (1..100)
-                .find_map(|elapsed_ms| {
-                    Some((elapsed_ms, harness.advance_time(1).into_iter().find_map(find_template)?))
-                })
-                .expect("the leader proposes within 100 ms")
-        };
-        let (_, template) = wait_for_template(&mut harness);
-        let block = harness.sign_block(&template, 990).block;
-        harness.handle_input(Input::PayloadReady(block));
-        assert_eq!(wait_for_template(&mut harness).0, expected_ms, "doubling_bytes {doubling_bytes}");
-    }
-}
-
-#[test]
 fn a_confirmation_that_precedes_execution_is_reported_once() {
     let mut harness = start();
     let proposal = harness.sign_block(&harness.build_template(4, None), 10);

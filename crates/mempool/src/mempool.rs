@@ -78,6 +78,10 @@ impl Mempool {
         if view.next_slot != self.view.next_slot {
             outbox.start_slot();
         }
+        if view.fork_switch_count != self.view.fork_switch_count {
+            // The open targets were not sent the transactions of the abandoned blocks.
+            outbox.set_targets(&[], &[]);
+        }
         outbox.set_targets(targets, &unconfirmed_blocks);
         drop(outbox);
         self.pool.retain_from(view.next_slot.0 / Slot::PER_WINDOW);

@@ -43,7 +43,7 @@ impl RecentLeaders {
     pub fn is_plausible(&self, leader: ValidatorId, slot: Slot) -> bool {
         let window = get_window(slot);
         self.is_recent(slot)
-            && (leader == self.protocol.get_base_leader(window)
+            && (self.protocol.is_base_leader(window, leader)
                 || self.get_predicted_leader(window) == Some(leader))
     }
 }

@@ -70,9 +70,7 @@ pub fn build_core_config(
     let defaults = Config::new(protocol, validator, nonce_seed);
     let common = Config {
         snapshot_lag_blocks: SNAPSHOT_LAG_BLOCKS,
-        finalizes_early: tuning.finalizes_early,
         shared_read_interval: tuning.shared_read_interval.unwrap_or(defaults.shared_read_interval),
-        slot_doubling_bytes: tuning.slot_doubling_bytes,
         ..defaults
     };
     match topology {

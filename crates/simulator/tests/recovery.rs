@@ -181,8 +181,8 @@ fn thirteen_false_dissenters_are_ignored_after_a_rerun() {
 }
 
 #[test]
-fn vetoes_with_the_correct_auditor_result_are_never_ignored_and_cannot_stop_finalization() {
-    assert!(count_rechecks((0..).step_by(2), BehaviorKind::FalseVetoes) > 75);
+fn vetoes_with_the_correct_auditor_result_cause_no_rerun_and_cannot_stop_finalization() {
+    assert_eq!(count_rechecks((0..).step_by(2), BehaviorKind::FalseVetoes), 0);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use mesa_types::{BlockId, Slot, ValidatorId};
 use rustc_hash::FxHashMap;
 
 use super::Core;
+use crate::budget::{Service, Waste};
 use crate::interface::Output;
 use crate::message::Proposal;
 use crate::window::get_window;
@@ -57,17 +58,33 @@ impl Orphans {
 
 impl Core {
     pub(super) fn handle_proposal(&mut self, from: ValidatorId, proposal: Proposal) {
-        let Some(proposal) = self.catch_up.claim_proposal(from, proposal, self.now) else { return };
-        let is_duplicate = self.orphans.iter().any(|orphan| {
-            orphan.block.get_id() == proposal.block.get_id() && orphan.leader == proposal.leader
-        });
-        if self.examine_proposal(&proposal) && !is_duplicate {
+        let Some(proposal) = self.catch_up.claim_proposal(from, proposal, self.now) else {
+            self.needs_advance = true;
+            return;
+        };
+        let block_id = proposal.block.get_id();
+        let is_requested = self.repair.is_fetching(block_id);
+        if !self.admit_input(from, if is_requested { Service::Messages } else { Service::Proposals }) {
+            return;
+        }
+        let is_duplicate = self
+            .orphans
+            .iter()
+            .any(|orphan| orphan.block.get_id() == block_id && orphan.leader == proposal.leader);
+        if is_duplicate {
+            self.apply_proofs(from, &proposal);
+        } else if self.authenticate_proposal(from, &proposal) {
             self.orphans.insert(Orphan { proposal, received_at: self.now });
+            self.link_orphans();
+            self.needs_advance = true;
+            if self.tree.get(block_id).is_none() && !is_requested {
+                self.charge_waste(from, Waste::UnlinkedProposal);
+            }
         }
     }
 
     pub(super) fn handle_stored_proposal(&mut self, proposal: Proposal) {
-        if !self.examine_proposal(&proposal) {
+        if !self.authenticate_proposal(self.config.validator, &proposal) {
             return;
         }
         // A halted validator reads its whole log without executing it, so it must not keep all of it.
@@ -79,28 +96,40 @@ impl Core {
         }
     }
 
-    /// Applies the attached proofs, and returns whether the block is new and signed by the validator that it names.
-    fn examine_proposal(&mut self, proposal: &Proposal) -> bool {
-        let Proposal { block, leader, signature, proofs } = proposal;
-        if block.get_header().slot <= self.tree.get_base().slot {
+    /// Returns whether the block is new and signed by the validator that it names. The attached proofs, which cost
+    /// more to verify, are applied only if the signature is valid or the block is known.
+    fn authenticate_proposal(&mut self, from: ValidatorId, proposal: &Proposal) -> bool {
+        if proposal.block.get_header().slot <= self.tree.get_base().slot {
             return false;
         }
+        let is_new = self.tree.get(proposal.block.get_id()).is_none();
+        if is_new && !self.get_verifier().verify_proposal(proposal) {
+            self.counters.invalid_signature_count += 1;
+            self.charge_waste(from, Waste::Forgery);
+            return false;
+        }
+        if is_new {
+            self.peers.record_proposal(proposal);
+        }
+        self.apply_proofs(from, proposal);
+        is_new
+    }
+
+    /// Applies the proofs of `proposal`. They are outside its signature, so an honest peer may serve invalid ones.
+    fn apply_proofs(&mut self, from: ValidatorId, Proposal { proofs, .. }: &Proposal) {
+        if !self.admit_input(from, Service::Proofs) {
+            return;
+        }
+        let invalid_count = self.counters.invalid_signature_count;
         proofs.confirmation.iter().for_each(|confirmation| self.absorb_confirmation(confirmation));
         proofs.certificate.iter().for_each(|certificate| self.absorb_certificate(certificate));
         proofs
             .timeout_certificate
             .iter()
             .for_each(|certificate| self.absorb_timeout_certificate(certificate));
-        if self.tree.get(block.get_id()).is_some() {
-            return false;
+        if self.counters.invalid_signature_count > invalid_count {
+            self.charge_waste(from, Waste::InvalidProof);
         }
-        let is_signed = self.authenticator.verify_proposal(*leader, block.get_id(), signature);
-        if is_signed {
-            self.peers.record_proposal(proposal);
-        } else {
-            self.counters.invalid_signature_count += 1;
-        }
-        is_signed
     }
 
     /// Moves every admissible orphan into the tree.
@@ -140,9 +169,9 @@ impl Core {
     }
 
     /// Links a block that catch-up fetched, and returns whether the tree now covers it.
-    pub(super) fn link_fetched_proposal(&mut self, proposal: Proposal) -> bool {
+    pub(super) fn link_fetched_proposal(&mut self, from: ValidatorId, proposal: Proposal) -> bool {
         let (id, header) = (proposal.block.get_id(), *proposal.block.get_header());
-        if self.examine_proposal(&proposal)
+        if self.authenticate_proposal(from, &proposal)
             && get_window(header.slot) <= self.state.get_window() + 1
             && self.count_blocks_in(header.slot) < MAX_FETCHED_PER_SLOT
             && self.tree.get(header.parent_id).is_some()

@@ -15,6 +15,10 @@ use crate::interface::Output;
 use crate::message::{Message, Proposal, RangeReply, RangeRequest};
 
 const MAX_CHUNKS: usize = 4;
+/// A chunk's timeout grows by this much per payload byte received, which assumes 100 Mbit/s.
+const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(80);
+/// A chunk is requested again once it has taken this many times as long as the last one that completed.
+const STRAGGLER_FACTOR: u32 = 4;
 /// We ask for a snapshot after this many replies that our next block is pruned, with no new block in between.
 const PRUNED_REPLY_LIMIT: usize = 3;
 const SNAPSHOT_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,7 +31,9 @@ struct Chunk {
     /// The heights that have not joined the tree.
     heights: Range<u64>,
     received: BTreeMap<u64, Proposal>,
-    last_progress_at: Duration,
+    requested_at: Duration,
+    /// The payload bytes that `peer` has sent.
+    byte_count: u32,
 }
 
 impl Chunk {
@@ -43,6 +49,8 @@ pub(super) struct CatchUp {
     chunks: VecDeque<Chunk>,
     /// The height that the last reply reported. It only decides how far to pipeline.
     peer_tip_height: u64,
+    /// How long the last completed request took.
+    last_chunk_duration: Option<Duration>,
     /// Expired requests, and restarts from the confirmed chain, since a block last joined the tree.
     expiry_count: u32,
     restart_count: u32,
@@ -78,8 +86,11 @@ impl CatchUp {
         let height = proposal.block.get_header().height;
         match self.chunks.iter_mut().find(|chunk| chunk.peer == from && chunk.heights.contains(&height)) {
             Some(chunk) if !chunk.received.contains_key(&height) => {
+                chunk.byte_count += proposal.block.get_payload().len() as u32;
                 chunk.received.insert(height, proposal);
-                chunk.last_progress_at = now;
+                if chunk.find_missing_height().is_none() {
+                    self.last_chunk_duration = Some(now - chunk.requested_at);
+                }
                 None
             }
             _ => Some(proposal),
@@ -90,18 +101,18 @@ impl CatchUp {
 impl Core {
     pub(super) fn advance_catch_up(&mut self) -> Option<Duration> {
         self.link_chunks();
-        let timeout = self.protocol.window_timeout * (1 << (self.catch_up.expiry_count / 2).min(4));
         for index in 0..self.catch_up.chunks.len() {
             let chunk = &self.catch_up.chunks[index];
             if let Some(height) =
-                chunk.find_missing_height().filter(|_| chunk.last_progress_at + timeout <= self.now)
+                chunk.find_missing_height().filter(|_| self.compute_chunk_deadline(chunk) <= self.now)
             {
                 let (failed_peer, end_height) = (chunk.peer, chunk.heights.end);
                 self.avoid_repair_peer(failed_peer);
-                self.catch_up.expiry_count += 1;
+                self.catch_up.expiry_count += u32::from(index == 0);
                 let peer = self.request_range(height..end_height)?;
                 let chunk = &mut self.catch_up.chunks[index];
-                (chunk.peer, chunk.requested_height, chunk.last_progress_at) = (peer, height, self.now);
+                (chunk.peer, chunk.requested_height, chunk.requested_at, chunk.byte_count) =
+                    (peer, height, self.now, 0);
             }
         }
         let anchor_height = self.get_anchor().height;
@@ -126,12 +137,25 @@ impl Core {
                 requested_height,
                 heights,
                 received,
-                last_progress_at: self.now,
+                requested_at: self.now,
+                byte_count: 0,
             });
         }
         let waiting = self.catch_up.chunks.iter().filter(|chunk| chunk.find_missing_height().is_some());
         let retry_at = Some(self.catch_up.retry_at).filter(|time| *time > self.now);
-        waiting.map(|chunk| chunk.last_progress_at + timeout).chain(retry_at).min()
+        waiting.map(|chunk| self.compute_chunk_deadline(chunk)).chain(retry_at).min()
+    }
+
+    /// Returns when another peer is asked for the rest of `chunk`. The deadline covers the whole chunk, so a peer cannot
+    /// hold it by sending one block at a time.
+    fn compute_chunk_deadline(&self, chunk: &Chunk) -> Duration {
+        let limit = self.protocol.window_timeout + TRANSFER_TIME_PER_BYTE * chunk.byte_count;
+        let floor = self.protocol.window_timeout / 4 + TRANSFER_TIME_PER_BYTE * chunk.byte_count / 4;
+        let timeout = self
+            .catch_up
+            .last_chunk_duration
+            .map_or(limit, |duration| (duration * STRAGGLER_FACTOR).clamp(floor, limit.max(duration * 2)));
+        chunk.requested_at + timeout * (1 << (self.catch_up.expiry_count / 2).min(4))
     }
 
     fn request_range(&mut self, heights: Range<u64>) -> Option<ValidatorId> {
@@ -156,7 +180,7 @@ impl Core {
             let Some(proposal) = chunk.received.remove(&chunk.heights.start) else { return };
             chunk.heights.start += 1;
             let (peer, is_new) = (chunk.peer, self.tree.get(proposal.block.get_id()).is_none());
-            if !self.link_fetched_proposal(proposal) {
+            if !self.link_fetched_proposal(peer, proposal) {
                 return self.restart_catch_up(peer);
             }
             (self.catch_up.expiry_count, self.catch_up.restart_count) = (0, 0);

@@ -89,6 +89,7 @@ impl Core {
             BlockCertificate::Votes(confirmation) => self.absorb_confirmation(confirmation),
             BlockCertificate::Acks(ack, quorum) => {
                 if self.is_new_certificate(ack.slot, ack.block_id) && self.verify_quorum(ack, quorum) {
+                    self.publish_collected(certificate);
                     self.record_certificate(certificate.clone());
                 }
             }
@@ -103,6 +104,7 @@ impl Core {
         if (is_new || slot > self.state.highest_certificate.get_slot())
             && self.verify_quorum(&confirmation.vote, &confirmation.signature)
         {
+            self.publish_collected(&Arc::new(BlockCertificate::Votes(confirmation.clone())));
             self.record_confirmation(confirmation.clone());
         }
     }
@@ -141,6 +143,7 @@ impl Core {
             self.rebroadcast_proof(Message::Certificate(certificate));
         }
         if enters_window {
+            self.measure_completed_window(previous_window, block_id);
             self.enter_window();
         }
     }
@@ -206,7 +209,7 @@ impl Core {
         certified.rev().filter_map(|(_, id)| self.tree.get(*id)).find(|node| node.is_viable).unwrap_or(tip)
     }
 
-    /// Returns the newest block that extends the anchor: our guess at the chain's future.
+    /// Returns the block with the highest slot that descends from the anchor.
     pub(super) fn get_head(&self) -> &Node {
         let anchor = self.get_anchor();
         self.tree

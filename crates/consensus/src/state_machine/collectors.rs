@@ -10,29 +10,40 @@ use mesa_types::{Slot, ValidatorId};
 use super::Core;
 use crate::message::Message;
 use crate::statement::BlockCertificate;
-use crate::window::is_last_slot;
+use crate::window::{get_window, is_last_slot};
 
 /// They are a third of the validators apart, so one site's outage leaves a collector.
 const COLLECTOR_COUNT: usize = 3;
+/// The distance to a late collector's replacement varies with the slot, so no validator replaces a whole run.
+const REPLACEMENT_STRIDE_COUNT: usize = 13;
 /// Later votes are not retained, because their results derive from the retained ones.
 const MAX_RETAINED_VOTES: usize = 64;
 
 impl Core {
-    /// Lists the collectors of `slot`, or none if its signatures are broadcast.
-    fn list_collectors(&self, slot: Slot) -> impl Iterator<Item = ValidatorId> + use<> {
+    /// Lists the collectors of `slot`, or none if its signatures are broadcast. A late validator is replaced. Validators
+    /// need not agree on who is late, since any one common collector suffices.
+    fn list_collectors(&self, slot: Slot) -> Vec<ValidatorId> {
         let is_collected = self.config.uses_collectors && !is_last_slot(slot);
         let validator_count = self.protocol.stakes.get_validator_count();
-        (0..if is_collected { COLLECTOR_COUNT.min(validator_count) } else { 0 }).map(move |index| {
+        let stride = 1 + slot.to_index() % REPLACEMENT_STRIDE_COUNT;
+        let choose_collector = |index: usize| {
             let offset = slot.to_index() % validator_count + index * validator_count / COLLECTOR_COUNT;
-            ValidatorId((offset % validator_count) as u16)
-        })
+            (0..validator_count)
+                .map(|attempt| ValidatorId(((offset + attempt * stride) % validator_count) as u16))
+                .find(|candidate| !self.is_late(*candidate))
+        };
+        let mut collectors: Vec<_> =
+            (0..COLLECTOR_COUNT).filter(|_| is_collected).filter_map(choose_collector).collect();
+        collectors.sort_unstable();
+        collectors.dedup();
+        collectors
     }
 
     /// Sends our own signed `message` to its collectors if it has any, and otherwise to everyone.
     pub(super) fn send_signed(&mut self, message: &Message) {
         let collectors: Vec<_> = match message {
-            Message::Ack(signed) => self.list_collectors(signed.statement.slot).collect(),
-            Message::Vote(signed) => self.list_collectors(signed.statement.slot).collect(),
+            Message::Ack(signed) => self.list_collectors(signed.statement.slot),
+            Message::Vote(signed) => self.list_collectors(signed.statement.slot),
             _ => Vec::new(),
         };
         // A halted validator's vote may be dissent, which everyone must see (H2).
@@ -55,9 +66,12 @@ impl Core {
         }
     }
 
-    /// Broadcasts a certificate that we formed from single signatures, if we are one of its collectors.
+    /// Broadcasts a new certificate of a recent window if we are one of its collectors, even if we received it
+    /// whole: a Byzantine collector may have sent it to the other collectors only.
     pub(super) fn publish_collected(&mut self, certificate: &Arc<BlockCertificate>) {
-        if self.list_collectors(certificate.get_slot()).any(|collector| collector == self.config.validator) {
+        let slot = certificate.get_slot();
+        let is_recent = self.recovery.is_replayed && get_window(slot) + 1 >= self.state.get_window();
+        if is_recent && self.list_collectors(slot).contains(&self.config.validator) {
             self.outbox.broadcast_message(Some(Message::Certificate(certificate.clone())));
         }
     }

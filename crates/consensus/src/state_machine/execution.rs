@@ -146,6 +146,7 @@ impl Core {
         let votable = self.voting.votable.keys().filter_map(|(_, id)| self.tree.get(*id));
         votable
             .chain(std::iter::once_with(|| self.get_head()))
+            .filter(|node| self.is_supported(node))
             .find(|node| node.is_viable && node.result_hash.is_none() && !self.execution.is_in_use(node))
     }
 
@@ -245,7 +246,7 @@ impl Core {
 
     /// Returns the lowest pending confirmation whose root is reported as confirmed, with our result, but not finalized.
     fn find_early_finality(&self) -> Option<(u64, &Confirmation)> {
-        if !self.config.finalizes_early || self.state.halt.is_some() || !self.recovery.is_replayed {
+        if self.state.halt.is_some() || !self.recovery.is_replayed {
             return None;
         }
         let max_slot = Slot(self.execution.reported_slot.0 + MAX_EARLY_FINALITY_SLOTS);

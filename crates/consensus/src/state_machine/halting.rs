@@ -15,6 +15,9 @@ use crate::statement::{Signed, Veto};
 use crate::tree::Node;
 use crate::window::Window;
 
+/// A dissenter whose result a re-run has refuted causes no re-run for this many windows: about 2 hours at 16 ms slots.
+const IGNORED_DISSENT_WINDOWS: u64 = 100_000;
+
 #[derive(Clone, Default)]
 pub(super) struct Disputes {
     /// Blocks that hold finalization, and whether their re-run has been requested.
@@ -35,6 +38,8 @@ impl Disputes {
 
 impl Core {
     pub(super) fn restore_halt(&mut self) {
+        // U4 halts again if this build lacks the version too.
+        self.state.halt.take_if(|reason| matches!(reason, HaltReason::UnsupportedRulesVersion { .. }));
         if let Some(reason) = &self.state.halt {
             self.disputes.awaits_replay = reason.get_replayable_block().is_some();
             self.outbox.push(Output::Halted(reason.clone()));
@@ -71,7 +76,7 @@ impl Core {
             self.state.halt = None;
             self.disputes.awaits_replay = false;
             self.disputes.own_veto = None;
-            self.timer.restart(self.now);
+            self.restart_timer();
             self.outbox.request_persist();
             self.outbox.push(Output::Resumed);
         }
@@ -120,18 +125,25 @@ impl Core {
             self.record_result(block_id, result_hash);
         }
         if self.state.halt.is_none() {
-            let until = self.state.get_window() + self.protocol.schedule.get_epoch_length();
+            let until = self.state.get_window() + IGNORED_DISSENT_WINDOWS;
             for (dissenter, claimed_hash) in self.list_verified_dissent(block_id) {
                 if claimed_hash != result_hash {
                     self.disputes.ignored_until.insert(dissenter, until);
                 }
             }
+            let mut open = std::mem::take(&mut self.disputes.open);
+            open.retain(|id, is_requested| {
+                *is_requested || self.tree.get(*id).is_some_and(|node| self.has_counted_dissenter(node))
+            });
+            self.disputes.open = open;
         }
     }
 
     pub(super) fn handle_veto(&mut self, from: ValidatorId, signed: Signed<Veto>) {
-        let block_id = signed.statement.block_id;
-        if self.vetoes.insert(from, signed).is_some() {
+        let Veto { block_id, auditor_result_hash, .. } = signed.statement;
+        if self.tree.get(block_id).is_some_and(|node| node.result_hash == Some(auditor_result_hash)) {
+            self.counters.agreeing_veto_count += 1;
+        } else if self.vetoes.insert(from, signed).is_some() {
             self.review_dissent(block_id);
         }
     }
@@ -174,16 +186,26 @@ impl Core {
     /// Whether the claims, if genuine, would halt us or open a dispute.
     fn has_effective_dissent(&self, node: &Node, local_hash: Hash) -> bool {
         let voters = self.tally_differing_votes(node.slot.0, node.id, local_hash);
-        let vetoes = self.vetoes.iter_claims(node.slot.0).filter(|(veto, _)| veto.block_id == node.id);
-        let window = self.state.get_window();
-        let is_counted =
-            |dissenter| self.disputes.ignored_until.get(&dissenter).is_none_or(|until| *until <= window);
         let can_open = !node.is_rechecked
             && !self.disputes.is_open(node.id)
             && node.height > self.tree.get_base().height;
         self.protocol.stakes.exceeds_one_third(voters.get_stake())
-            || (can_open
-                && voters.iter().chain(vetoes.flat_map(|(_, signers)| signers.iter())).any(is_counted))
+            || (can_open && self.has_counted_dissenter(node))
+    }
+
+    /// Whether a validator that is not ignored claims another result than ours. A veto that claims our result is no
+    /// dissent: its signer's auditor agrees with both of our executors.
+    fn has_counted_dissenter(&self, node: &Node) -> bool {
+        let differs = |block_id, hash| block_id == node.id && Some(hash) != node.result_hash;
+        let votes =
+            self.votes.iter_claims(node.slot.0).filter(|(vote, _)| differs(vote.block_id, vote.result_hash));
+        let vetoes = self.vetoes.iter_claims(node.slot.0);
+        let vetoes = vetoes.filter(|(veto, _)| differs(veto.block_id, veto.auditor_result_hash));
+        let claims = votes.map(|(_, signers)| signers).chain(vetoes.map(|(_, signers)| signers));
+        let window = self.state.get_window();
+        claims
+            .flat_map(Tally::iter)
+            .any(|dissenter| self.disputes.ignored_until.get(&dissenter).is_none_or(|until| *until <= window))
     }
 
     /// Drops forged dissent for `block_id`, and returns each real dissenter with the result that it claims.
@@ -194,7 +216,9 @@ impl Core {
             .filter(|vote| vote.block_id == block_id && Some(vote.result_hash) != node.result_hash)
             .collect();
         let vetoes = self.vetoes.iter_claims(node.slot.0).map(|(veto, _)| *veto);
-        let vetoes: Vec<_> = vetoes.filter(|veto| veto.block_id == block_id).collect();
+        let vetoes: Vec<_> = vetoes
+            .filter(|veto| veto.block_id == block_id && Some(veto.auditor_result_hash) != node.result_hash)
+            .collect();
         let mut dissent = Vec::new();
         for vote in votes {
             dissent.extend(
@@ -214,20 +238,19 @@ impl Core {
         disputed.any(|disputed| disputed.height <= height && self.tree.descends_from(node, disputed))
     }
 
-    /// Requests re-runs of disputed blocks that are on the executors' chain, and resends our veto.
+    /// Requests the re-run of the lowest disputed block on the executors' chain, and resends our veto. One re-run is
+    /// outstanding at a time, because it may refute the dissenter of all the others.
     pub(super) fn advance_disputes(&mut self) -> Option<Duration> {
         self.resume_if_superseded();
         let mut open = std::mem::take(&mut self.disputes.open);
         open.retain(|id, _| self.tree.get(*id).is_some_and(|node| node.is_viable));
-        for (id, is_requested) in &mut open {
-            if !*is_requested
-                && self.state.halt.is_none()
-                && self.tree.get(*id).is_some_and(|node| self.is_scheduled(node))
-            {
-                *is_requested = true;
-                self.counters.recheck_count += 1;
-                self.outbox.push(Output::Recheck(*id));
-            }
+        let scheduled =
+            open.keys().filter_map(|id| self.tree.get(*id)).filter(|node| self.is_scheduled(node));
+        let next = scheduled.min_by_key(|node| (!open[&node.id], node.height)).map(|node| node.id);
+        if let Some(block_id) = next.filter(|id| !open[id] && self.state.halt.is_none()) {
+            open.insert(block_id, true);
+            self.counters.recheck_count += 1;
+            self.outbox.push(Output::Recheck(block_id));
         }
         self.disputes.open = open;
         let (veto, resend_at) = self.disputes.own_veto.as_mut()?;

@@ -70,7 +70,12 @@ pub(super) struct Leader {
     early_parent: Option<(Slot, BlockId, ValidatorId)>,
     /// Leaders after whom we do not start early, and the epoch for which that holds (P3).
     suspensions: FxHashMap<ValidatorId, u64>,
+    /// The last window of ours that we abandoned, and the last one of our base windows that completed.
+    missed_window: Option<Window>,
+    completed_window: Window,
     transit: TransitEstimate,
+    /// The last window that we had abandoned when `view` was published.
+    view_timeout_window: Window,
     view: LeaderView,
 }
 
@@ -82,6 +87,9 @@ impl Leader {
             last_draft: None,
             early_parent: None,
             suspensions: FxHashMap::default(),
+            missed_window: None,
+            completed_window: 0,
+            view_timeout_window: 0,
             transit: TransitEstimate::default(),
             view: LeaderView::default(),
         }
@@ -89,6 +97,14 @@ impl Leader {
 
     pub fn forfeit_up_to(&mut self, slot: Slot) {
         self.forfeited_slot = self.forfeited_slot.max(slot);
+    }
+
+    pub fn record_missed_window(&mut self, window: Window) {
+        self.missed_window = Some(window);
+    }
+
+    pub fn record_completed_window(&mut self, window: Window) {
+        self.completed_window = window;
     }
 
     pub fn has_forfeited(&self, window: Window) -> bool {
@@ -142,8 +158,12 @@ impl Core {
         let scheduled_at =
             if self.now - due_at < self.protocol.slot_duration / 2 { due_at } else { self.now };
         let (template, proofs) = self.build_template(slot, parent);
+        let raises_version = template.rules_version > parent.rules_version;
         if is_first_slot(slot) && !self.certificates.is_certified(parent) {
             self.leader.early_parent = Some((parent.slot, parent.id, parent.leader));
+        }
+        if raises_version {
+            self.upgrade.support.restart_grace_period();
         }
         let BlockTemplate { parent_id, confirmed_id, .. } = template;
         self.leader.last_draft =
@@ -162,6 +182,26 @@ impl Core {
             self.leader.early_parent = None;
             self.leader.suspensions.insert(leader, self.protocol.schedule.get_epoch(slot));
         }
+    }
+
+    /// Whether we started `window` early on a block, and another block of that slot is certified.
+    pub(super) fn has_lost_early_parent(&self, window: Window) -> bool {
+        let certificate = &self.state.highest_certificate;
+        self.leader.early_parent.is_some_and(|(slot, block_id, _)| {
+            get_window(slot) + 1 == window
+                && certificate.get_slot() == slot
+                && certificate.get_block_id() != block_id
+        })
+    }
+
+    /// Whether missing `window` could be the second miss that S4 needs. We then do not start early, so a predecessor
+    /// that splits its last block cannot get us demoted (P3).
+    fn risks_demotion(&self, window: Window) -> bool {
+        let get_epoch = |window| self.protocol.schedule.get_epoch(get_first_slot(window));
+        let (completed, epoch) = (self.leader.completed_window, get_epoch(window));
+        self.leader.missed_window.is_some_and(|missed| {
+            completed < missed || (get_epoch(completed) < epoch && get_epoch(missed) + 1 == epoch)
+        })
     }
 
     fn reserve_window(&mut self, window: Window) {
@@ -185,7 +225,9 @@ impl Core {
         let certified = self.tree.get(self.state.highest_certificate.get_block_id()); // P2
         let acked = self.tree.get(self.state.last_acked.block_id).filter(|node| {
             let epoch = self.protocol.schedule.get_epoch(node.slot);
-            node.slot == get_last_slot(window) && self.leader.suspensions.get(&node.leader) != Some(&epoch) // P3
+            node.slot == get_last_slot(window)
+                && self.leader.suspensions.get(&node.leader) != Some(&epoch)
+                && !self.risks_demotion(window + 1) // P3
         });
         [(window, certified), (window + 1, acked)].into_iter().find_map(|(window, parent)| {
             let (slot, parent) = (get_first_slot(window), parent?);
@@ -204,18 +246,7 @@ impl Core {
                 .received_at
                 .saturating_sub(self.leader.transit.get_duration().min(self.protocol.slot_duration)),
         };
-        built_at + self.compute_slot_duration(parent)
-    }
-
-    /// Returns the length of the slot that follows `parent`. A window never takes over 2/3 of its timeout.
-    fn compute_slot_duration(&self, parent: &Node) -> Duration {
-        let base = self.protocol.slot_duration;
-        let Some((doubling_bytes, proposal)) = self.config.slot_doubling_bytes.zip(parent.proposal.as_ref())
-        else {
-            return base;
-        };
-        let limit = (self.protocol.window_timeout * 2 / 3 / Slot::PER_WINDOW as u32).clamp(base, base * 2);
-        limit.min(base + base * proposal.block.get_payload().len() as u32 / doubling_bytes.get())
+        built_at + self.protocol.slot_duration
     }
 
     fn build_template(&self, slot: Slot, parent: &Node) -> (BlockTemplate, Proofs) {
@@ -240,9 +271,14 @@ impl Core {
         let mut pending_ancestors: Vec<Block> = pending.map(Node::clone_block).collect();
         pending_ancestors.reverse();
         let height = parent.height + 1;
-        let max_payload_bytes = self.tree.get_payload_limit(height, confirmed_height);
+        let max_payload_bytes = if self.faults.is_active(|faults| faults.censor) {
+            0
+        } else {
+            self.tree.get_payload_limit(height, confirmed_height)
+        };
         (
             BlockTemplate {
+                rules_version: self.choose_rules_version(slot, parent),
                 slot,
                 height,
                 parent_id: parent.id,
@@ -274,18 +310,26 @@ impl Core {
     pub(super) fn publish_view(&mut self) {
         let head = self.get_head();
         let next_slot = get_next_slot(head.slot).max(get_first_slot(self.state.get_window()));
-        if (head.id, next_slot) == (self.leader.view.tip_id, self.leader.view.next_slot) {
+        let (view, timeout_window) = (&self.leader.view, self.state.last_timeout_window);
+        if (head.id, next_slot, timeout_window)
+            == (view.tip_id, view.next_slot, self.leader.view_timeout_window)
+        {
             return;
         }
+        let is_switch = self.tree.get(view.tip_id).is_some_and(|tip| !self.tree.descends_from(head, tip));
+        let fork_switch_count = view.fork_switch_count + u64::from(is_switch);
         let windows = get_window(next_slot)..get_window(next_slot) + VIEW_WINDOW_COUNT;
         let leaders = windows
             .map(|window| (window, self.predict_leader_after(head, window)))
             .filter(|(window, leader)| {
-                self.get_skip_time(*leader, *window).is_none_or(|time| time > self.now)
+                let is_abandoned = *window <= timeout_window && self.uses_early_timeouts();
+                !is_abandoned && !self.is_skipped(*leader, *window)
             })
             .take(VIEW_LEADER_COUNT)
             .collect();
-        self.leader.view = LeaderView { tip_id: head.id, tip_slot: head.slot, next_slot, leaders };
+        self.leader.view =
+            LeaderView { tip_id: head.id, tip_slot: head.slot, next_slot, fork_switch_count, leaders };
+        self.leader.view_timeout_window = timeout_window;
         self.outbox.push(Output::ViewChanged(self.leader.view.clone()));
     }
 }

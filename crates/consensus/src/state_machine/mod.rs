@@ -4,6 +4,7 @@ mod blocks;
 mod catch_up;
 mod certificates;
 mod collectors;
+mod early_timeouts;
 mod execution;
 #[cfg(feature = "fault-injection")]
 mod fingerprint;
@@ -17,6 +18,7 @@ mod recovery;
 mod repair;
 mod restart_block;
 mod timeouts;
+mod upgrade;
 mod voting;
 
 use std::sync::Arc;
@@ -24,12 +26,14 @@ use std::time::Duration;
 
 use mesa_types::{Slot, ValidatorId, Vote};
 
+use crate::activation::Announcement;
 use crate::authenticator::Authenticator;
 use crate::collector::Collector;
 use crate::config::{Config, Protocol, Restore, RestoreError};
 use crate::faults::Faults;
 use crate::interface::{Counters, Input, MemoryUsage, Output, Status};
 use crate::message::Message;
+use crate::pacing::Pacing;
 use crate::safety_state::SafetyState;
 use crate::statement::{Ack, PartialSignature, Signed, Statement, Timeout, Veto};
 use crate::tree::BlockTree;
@@ -60,17 +64,20 @@ pub struct Core {
 
     catch_up: catch_up::CatchUp,
     certificates: certificates::Certificates,
+    delayed_proposals: misbehavior::DelayedProposals,
     disputes: halting::Disputes,
     execution: execution::Execution,
     leader: leader::Leader,
     orphans: blocks::Orphans,
     outbox: outbox::Outbox,
+    pacing: Pacing,
     peers: peers::Peers,
     reads: read_barrier::ReadBarrier,
     recovery: recovery::Recovery,
     repair: repair::Repair,
     restart: restart_block::RestartCandidates,
     timer: timeouts::WindowTimer,
+    upgrade: upgrade::Upgrade,
     voting: voting::Voting,
 }
 
@@ -101,6 +108,9 @@ impl Core {
             vetoes: Collector::new(protocol.clone(), authenticator.clone()),
             catch_up: Default::default(),
             certificates: certificates::Certificates::new(tree.get_base()),
+            delayed_proposals: Default::default(),
+            pacing: Pacing::new(&protocol),
+            upgrade: Default::default(),
             disputes: Default::default(),
             execution: execution::Execution::new(tree.get_base()),
             leader: leader::Leader::new(&state),
@@ -126,8 +136,13 @@ impl Core {
 
     /// Applies one input.
     pub fn handle_input(&mut self, now: Duration, input: Input) {
-        self.now = self.now.max(now);
-        self.needs_advance |= !matches!(input, Input::Message { .. } | Input::ReadBarrier { .. });
+        let elapsed = now.saturating_sub(self.now);
+        self.now += elapsed;
+        if !self.is_disk_stalled() {
+            self.pacing.advance_clock(elapsed);
+        }
+        self.needs_advance |=
+            !matches!(input, Input::Message { .. } | Input::Proposal { .. } | Input::ReadBarrier { .. });
         match input {
             Input::Message { from, message } if self.is_peer(from) => self.handle_peer_message(from, message),
             Input::Proposal { from, proposal } if self.protocol.stakes.contains(from) => {
@@ -157,11 +172,12 @@ impl Core {
         while std::mem::take(&mut self.needs_advance) {
             self.advance_rules();
         }
+        self.charge_invalid_shares();
     }
 
     /// Returns the next command or notification. Execute them in order.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outbox.poll_output(&self.state)
+        self.outbox.poll_output(&self.state, self.now)
     }
 
     /// Returns the time at which [`Input::Tick`] is due.
@@ -232,7 +248,10 @@ impl Core {
             Message::TimeoutCertificate(certificate) => self.absorb_timeout_certificate(&certificate),
             Message::BlockRequest(block_id) => self.serve_block(from, block_id),
             Message::RangeRequest(request) => self.serve_range(from, request),
-            Message::RangeReply(reply) => self.handle_range_reply(from, reply),
+            Message::RangeReply(reply) => match Announcement::from_reply(&reply) {
+                Some(announcement) => self.upgrade.support.record_announcement(from, announcement, self.now),
+                None => self.handle_range_reply(from, reply),
+            },
             Message::RestartRequest { nonce } => self.serve_restart_request(from, nonce),
             Message::RestartReply(reply) => self.handle_restart_reply(from, &reply),
             Message::RootRequest { nonce } => self.serve_root_request(from, nonce),
@@ -246,6 +265,7 @@ impl Core {
         self.link_orphans();
         self.link_restart_proposals();
         self.extend_trunk();
+        self.halt_if_unsupported();
         let recovery_deadline = self.advance_recovery();
         self.advance_execution();
         self.sign_acks();
@@ -257,6 +277,8 @@ impl Core {
             self.advance_leader(),
             self.advance_repair(),
             self.advance_reads(),
+            self.advance_upgrade(),
+            self.advance_delayed_proposals(),
             self.advance_outbox(),
         ];
         self.deadline = deadlines.into_iter().flatten().min();

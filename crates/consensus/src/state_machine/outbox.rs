@@ -32,6 +32,8 @@ pub(super) struct Outbox {
     is_persist_requested: bool,
     emitted_sequence: u64,
     durable_sequence: u64,
+    /// When each persist above `durable_sequence` was emitted.
+    persist_times: VecDeque<Duration>,
     /// W1's rebroadcasts, which wait for the next broadcast so that they cost no message of their own.
     deferred_proofs: VecDeque<Message>,
     deferred_since: Option<Duration>,
@@ -71,15 +73,20 @@ impl Outbox {
     }
 
     /// A requested persist comes last, so it follows the blocks that it covers and absorbs all changes in a batch.
-    pub fn poll_output(&mut self, state: &SafetyState) -> Option<Output> {
+    pub fn poll_output(&mut self, state: &SafetyState, now: Duration) -> Option<Output> {
         self.ready.pop_front().or_else(|| {
             let has_capacity = self.emitted_sequence - self.durable_sequence < MAX_PENDING_PERSISTS;
             (self.is_persist_requested && has_capacity).then(|| {
                 self.is_persist_requested = false;
                 self.emitted_sequence += 1;
+                self.persist_times.push_back(now);
                 Output::Persist { sequence: self.emitted_sequence, state: Box::new(state.clone()) }
             })
         })
+    }
+
+    pub fn get_oldest_persist_time(&self) -> Option<Duration> {
+        self.persist_times.front().copied()
     }
 
     /// Drops everything that was signed and not sent.
@@ -109,8 +116,9 @@ impl Core {
     }
 
     pub(super) fn handle_durable(&mut self, sequence: u64) {
-        self.outbox.durable_sequence =
-            sequence.clamp(self.outbox.durable_sequence, self.outbox.emitted_sequence);
+        let sequence = sequence.clamp(self.outbox.durable_sequence, self.outbox.emitted_sequence);
+        self.outbox.persist_times.drain(..(sequence - self.outbox.durable_sequence) as usize);
+        self.outbox.durable_sequence = sequence;
         for (sequence, item) in std::mem::take(&mut self.outbox.held) {
             self.send_after(sequence, item);
         }
@@ -130,8 +138,7 @@ impl Core {
                 self.handle_message(self.config.validator, message);
             }
             Held::Proposal(proposal) => {
-                self.inject_equivocation(&proposal);
-                self.outbox.push(Output::Disseminate(proposal.clone()));
+                self.disseminate_proposal(&proposal);
                 self.link_own_proposal(proposal);
             }
         }

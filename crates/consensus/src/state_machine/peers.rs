@@ -1,4 +1,4 @@
-//! What we have heard from each peer.
+//! Each peer's latest messages, verification budget and serving rate.
 
 use std::time::Duration;
 
@@ -6,11 +6,12 @@ use mesa_types::ValidatorId;
 use rustc_hash::FxHashMap;
 
 use super::Core;
+use crate::budget::{Service, VerificationBudget, Waste};
 use crate::config::Config;
 use crate::interface::Output;
 use crate::message::{Message, Proposal, SignedHistory};
 use crate::statement::{Signed, Statement};
-use crate::window::{Window, get_window};
+use crate::window::{Window, get_window, is_last_slot};
 
 /// A peer that failed a repair request is avoided for this many window timeouts.
 const PENALTY_TIMEOUTS: u32 = 16;
@@ -25,14 +26,17 @@ const SERVING_BURST_BLOCKS: u32 = 32;
 struct Peer {
     /// Unverified: only the peer itself reads it, and it verifies its own signatures (R2).
     history: SignedHistory,
-    /// When it last sent an ACK or a TIMEOUT, and for which window.
-    last_participation: Option<(Duration, Window)>,
     last_heard_at: Option<Duration>,
     avoided_until: Duration,
-    /// Its messages are dropped until then, because it sent a forged certificate.
-    muted_until: Duration,
+    budget: VerificationBudget,
     /// When the blocks that we sent it from memory are paid for, at the serving rate.
     served_until: Duration,
+}
+
+impl Peer {
+    fn has_abandoned(&self, window: Window) -> bool {
+        self.history.timeout.as_ref().is_some_and(|signed| signed.statement.window == window)
+    }
 }
 
 #[derive(Clone)]
@@ -51,14 +55,15 @@ impl Peers {
         self.records.get(&peer).map(|record| record.history.clone()).unwrap_or_default()
     }
 
-    pub fn get_last_participation(&self, peer: ValidatorId) -> Option<(Duration, Window)> {
-        self.records.get(&peer)?.last_participation
+    /// Iterates over the peers whose latest TIMEOUT is for `window`.
+    pub fn iter_abandoning(&self, window: Window) -> impl Iterator<Item = ValidatorId> {
+        let records = self.records.iter().filter(move |(_, record)| record.has_abandoned(window));
+        records.map(|(peer, _)| *peer)
     }
 
     /// Whether the latest TIMEOUT of `peer` is for `window`.
     pub fn has_abandoned(&self, peer: ValidatorId, window: Window) -> bool {
-        let timeout = self.records.get(&peer).and_then(|record| record.history.timeout.as_ref());
-        timeout.is_some_and(|signed| signed.statement.window == window)
+        self.records.get(&peer).is_some_and(|record| record.has_abandoned(window))
     }
 
     /// Records a proposal whose signature is valid.
@@ -81,18 +86,60 @@ fn keep_latest<S: Statement>(latest: &mut Option<Signed<S>>, peer: ValidatorId, 
 }
 
 impl Core {
-    /// Applies a peer's message. Honest validators send only certificates that they verified, so a forged one mutes
-    /// its sender for a window timeout, which bounds the verification time that a faulty peer can waste.
+    /// Applies a peer's message, if its verification budget pays for it.
     pub(super) fn handle_peer_message(&mut self, from: ValidatorId, message: Message) {
-        if self.peers.records.get(&from).is_some_and(|record| record.muted_until > self.now) {
+        let is_verified_alone = match &message {
+            Message::Ack(_) => self.acks.is_suspect(from),
+            Message::Vote(_) => self.votes.is_suspect(from),
+            Message::Timeout(..) => self.timeouts.is_suspect(from),
+            Message::Veto(_) => self.vetoes.is_suspect(from),
+            _ => false,
+        };
+        if !self.admit_input(from, if is_verified_alone { Service::Proofs } else { Service::Messages }) {
             return;
         }
         let invalid_count = self.counters.invalid_signature_count;
         self.record_message(from, &message);
         self.handle_message(from, message);
         if self.counters.invalid_signature_count > invalid_count {
-            self.peers.records.entry(from).or_default().muted_until = self.now + self.protocol.window_timeout;
+            self.charge_waste(from, Waste::Forgery);
+        } else if is_verified_alone {
+            self.charge_waste(from, Waste::SuspectShare);
         }
+    }
+
+    /// Whether the budget of `peer` pays for `service`. A refusal is counted.
+    pub(super) fn admit_input(&mut self, peer: ValidatorId, service: Service) -> bool {
+        let record = self.peers.records.get(&peer);
+        let is_admitted =
+            record.is_none_or(|record| record.budget.get_service(&self.protocol, self.now) >= service);
+        self.counters.over_budget_count += u64::from(!is_admitted);
+        is_admitted
+    }
+
+    pub(super) fn charge_waste(&mut self, peer: ValidatorId, waste: Waste) {
+        if peer != self.config.validator {
+            self.peers.records.entry(peer).or_default().budget.charge_waste(&self.protocol, waste, self.now);
+        }
+    }
+
+    /// Charges the senders of the invalid shares that batch verification has found.
+    pub(super) fn charge_invalid_shares(&mut self) {
+        let offenders = [
+            self.acks.take_offenders(),
+            self.votes.take_offenders(),
+            self.timeouts.take_offenders(),
+            self.vetoes.take_offenders(),
+        ];
+        offenders.into_iter().flatten().for_each(|peer| self.charge_waste(peer, Waste::InvalidProof));
+    }
+
+    /// Whether `peer` has sent a message recently. An overlay hides most messages, so there any since our start counts.
+    pub(super) fn is_live(&self, peer: ValidatorId) -> bool {
+        let max_silence = self.protocol.window_timeout * DEAD_PEER_TIMEOUTS;
+        let last_heard_at = self.peers.records.get(&peer).and_then(|record| record.last_heard_at);
+        last_heard_at
+            .is_some_and(|time| self.config.restart_peers.is_some() || self.now - time <= max_silence)
     }
 
     /// Sends a block from memory, unless `to` has exceeded its serving rate.
@@ -112,11 +159,13 @@ impl Core {
         record.last_heard_at = Some(self.now);
         match message {
             Message::Ack(signed) => {
-                record.last_participation = Some((self.now, get_window(signed.statement.slot)));
+                if is_last_slot(signed.statement.slot) {
+                    self.pacing.record_finish(from, get_window(signed.statement.slot));
+                }
                 keep_latest(&mut record.history.ack, from, signed);
             }
             Message::Timeout(signed, _) => {
-                record.last_participation = Some((self.now, signed.statement.window));
+                self.pacing.record_finish(from, signed.statement.window);
                 keep_latest(&mut record.history.timeout, from, signed);
             }
             Message::Vote(signed) => keep_latest(&mut record.history.vote, from, signed),

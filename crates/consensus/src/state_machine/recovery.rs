@@ -67,6 +67,8 @@ impl Recovery {
 
 impl Core {
     pub(super) fn serve_restart_request(&mut self, from: ValidatorId, nonce: u64) {
+        self.upgrade.support.forget_peer(from);
+        self.announce_support(&[from]);
         if self.state.is_recovering {
             return; // R3
         }
@@ -196,7 +198,7 @@ impl Core {
 
     fn start_signing(&mut self) {
         self.recovery.phase = RecoveryPhase::Active;
-        self.timer.restart(self.now);
+        self.restart_timer();
     }
 
     /// Asks the peers that have not replied, with exponential backoff, and returns the time of the next attempt.
@@ -219,6 +221,8 @@ impl Core {
                     }
                 }
             }
+            // A request makes its receiver forget our announcement.
+            self.announce_support(&self.config.clone().repair_peers);
             let interval = self.protocol.window_timeout / 2 * (1 << self.recovery.request_count.min(2));
             self.recovery.next_request_at = self.now + interval;
             self.recovery.request_count += 1;

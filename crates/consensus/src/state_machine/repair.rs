@@ -42,6 +42,11 @@ impl Repair {
     pub fn new(first_stored_height: u64) -> Self {
         Self { first_stored_height, fetch: None, stalled_since: None }
     }
+
+    /// Whether `block_id` is the block that is being fetched by id.
+    pub fn is_fetching(&self, block_id: BlockId) -> bool {
+        self.fetch.is_some_and(|fetch| fetch.block_id == block_id && fetch.attempt_count > 0)
+    }
 }
 
 impl Core {
@@ -58,7 +63,12 @@ impl Core {
         // A certificate often overtakes the block's shards, so wait one slot for them.
         let stalled_since = self.repair.stalled_since.filter(|(id, _)| self.tree.get(*id).is_none());
         let (_, since) = *self.repair.stalled_since.insert(stalled_since.unwrap_or((gap.block_id, self.now)));
-        let start_at = since + self.protocol.slot_duration;
+        // The window's leader cannot propose without the block, and its predecessor may have withheld it on purpose.
+        let is_urgent = gap.is_certified
+            && self.uses_early_timeouts()
+            && self.predict_leader(self.state.get_window()) == self.config.validator;
+        let slot_duration = self.protocol.slot_duration;
+        let start_at = since + if is_urgent { slot_duration / 2 } else { slot_duration };
         let fetch = self.repair.fetch.filter(|fetch| fetch.block_id == gap.block_id);
         let mut fetch =
             fetch.unwrap_or(Fetch { block_id: gap.block_id, attempt_count: 0, next_attempt_at: start_at });
@@ -79,11 +89,17 @@ impl Core {
             return None;
         }
         if fetch.next_attempt_at <= self.now {
-            let peer = self.choose_repair_peer()?;
-            self.counters.repair_request_count += 1;
-            self.outbox.send_message(peer, Message::BlockRequest(gap.block_id));
             fetch.attempt_count += 1;
-            fetch.next_attempt_at = self.now + self.protocol.window_timeout / 4;
+            // The urgent attempts ask 2, 4 and 8 peers, which is over 1/3 of 40.
+            let peer_count = if is_urgent { 1 << fetch.attempt_count } else { 1 };
+            for _ in 0..self.config.repair_peers.len().clamp(1, peer_count) {
+                let peer = self.choose_repair_peer()?;
+                self.counters.repair_request_count += 1;
+                self.outbox.send_message(peer, Message::BlockRequest(gap.block_id));
+            }
+            let is_repeated_soon = is_urgent && fetch.attempt_count < MAX_ATTEMPTS;
+            fetch.next_attempt_at = self.now
+                + if is_repeated_soon { slot_duration / 2 } else { self.protocol.window_timeout / 4 };
         }
         self.repair.fetch = Some(fetch);
         Some(fetch.next_attempt_at)

@@ -1,4 +1,4 @@
-//! The window timer, TIMEOUTs and timeout certificates (W1 to W4).
+//! The window timer, TIMEOUTs and timeout certificates (W1 to W3).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,15 +18,10 @@ use crate::window::Window;
 const MAX_BACKOFF_STEPS: u32 = 13;
 /// Timeout certificates are kept for this many windows below the current one.
 const RETAINED_WINDOWS: u64 = 4;
-/// A leader's window is skipped outright only if the leader also signed nothing in this many windows, so a stall of
-/// the whole network skips no leader.
-const SILENT_WINDOWS: u64 = 2;
 
 #[derive(Clone, Default)]
 pub(super) struct WindowTimer {
     started_at: Duration,
-    /// Silence is measured from here for a peer that we have never heard.
-    listening_since: Duration,
     /// TIMEOUTs signed since the last new confirmation.
     backoff_steps: u32,
     /// Our TIMEOUT for the current window, and when to resend it.
@@ -45,19 +40,24 @@ impl WindowTimer {
         self.backoff_steps = 0;
     }
 
-    /// Gives the window a full timeout after a period in which we could not sign.
-    pub fn restart(&mut self, now: Duration) {
-        self.started_at = now;
-        self.listening_since = now;
+    pub fn get_backoff_steps(&self) -> u32 {
+        self.backoff_steps
     }
 }
 
 impl Core {
+    /// Gives the window a full timeout after a period in which we could not sign.
+    pub(super) fn restart_timer(&mut self) {
+        self.timer.started_at = self.now;
+        self.pacing.restart_window();
+    }
+
     /// Reacts to a higher entry proof (W1).
     pub(super) fn enter_window(&mut self) {
         let lowest_window = self.state.get_window().saturating_sub(RETAINED_WINDOWS);
         self.timer.started_at = self.now;
         self.timer.signed = None;
+        self.pacing.end_window(self.state.get_window() - 1);
         self.timer.switch_slots.retain(|window, _| *window >= lowest_window);
         self.timeouts.raise_floor(lowest_window);
         if self.recovery.is_replayed && !self.catch_up.is_active() {
@@ -74,8 +74,10 @@ impl Core {
             return self.ack_restart_block(ack);
         }
         let window = self.state.get_window();
-        let deadline =
-            self.timer.signed.as_ref().map_or_else(|| self.compute_expiry(window), |(_, time)| *time);
+        let deadline = match &self.timer.signed {
+            Some((_, resend_at)) => *resend_at,
+            None => self.compute_expiry(window),
+        };
         if deadline > self.now {
             return Some(deadline);
         }
@@ -96,6 +98,7 @@ impl Core {
     }
 
     fn sign_timeout(&mut self, window: Window) -> Signed<Timeout> {
+        self.record_abandoned_window(window);
         self.state.last_timeout_window = window;
         self.timer.backoff_steps += 1;
         self.counters.timeout_count += 1;
@@ -112,36 +115,7 @@ impl Core {
 
     fn compute_expiry(&self, window: Window) -> Duration {
         let expiry = self.timer.started_at + self.compute_timeout();
-        self.get_skip_time(self.predict_leader(window), window).map_or(expiry, |time| time.min(expiry))
-    }
-
-    /// Returns the time from which `window` is abandoned without waiting, because `leader` is silent or cannot lead (W4).
-    ///
-    /// An early TIMEOUT never affects safety. After more consecutive TIMEOUTs than faulty leaders can explain,
-    /// every leader gets the full timeout again, which preserves the liveness argument.
-    pub(super) fn get_skip_time(&self, leader: ValidatorId, window: Window) -> Option<Duration> {
-        let max_skip_count = self.protocol.stakes.get_validator_count() / 3 + 3;
-        if !self.config.skips_silent_leaders || self.timer.backoff_steps as usize > max_skip_count {
-            return None;
-        }
-        if leader == self.config.validator {
-            let cannot_lead = self.leader.has_forfeited(window)
-                || self.is_backlogged()
-                || self.is_distant(self.state.highest_certificate.get_slot());
-            return cannot_lead.then_some(Duration::ZERO);
-        }
-        if self.peers.has_abandoned(leader, window) {
-            return Some(Duration::ZERO);
-        }
-        let (heard_at, heard_window) = self.peers.get_last_participation(leader).unwrap_or_default();
-        let heard_at = heard_at.max(self.timer.listening_since);
-        if heard_window.saturating_add(SILENT_WINDOWS) < self.state.get_window() {
-            return Some(heard_at + self.protocol.window_timeout);
-        }
-        // It may have been silent only because the whole network was, so it gets a part of the timeout to show up.
-        let timeout = self.compute_timeout();
-        (window == self.state.get_window())
-            .then(|| (heard_at + timeout).max(self.timer.started_at + timeout / 4))
+        self.check_early_timeout(window).map_or(expiry, |time| time.min(expiry))
     }
 
     pub(super) fn handle_timeout(
@@ -152,9 +126,8 @@ impl Core {
     ) {
         let Timeout { window, high_slot } = signed.statement;
         self.absorb_certificate(certificate);
-        self.needs_advance |= self.config.skips_silent_leaders
-            && window == self.state.get_window()
-            && from == self.predict_leader(window);
+        self.needs_advance |=
+            self.uses_early_timeouts() && window == self.state.get_window() && self.timer.signed.is_none();
         let is_backed = high_slot <= self.state.highest_certificate.get_slot();
         if is_backed
             && !self.timer.switch_slots.contains_key(&window)
@@ -183,6 +156,14 @@ impl Core {
             self.timeouts.iter_claims(window).map(|(statement, _)| *statement).collect();
         let (mut signers, mut groups) = (Tally::new(stakes), Vec::new());
         for statement in statements {
+            let is_new = |claimed: &Tally| claimed.iter().any(|signer| !signers.contains(signer));
+            if !self
+                .timeouts
+                .iter_claims(window)
+                .any(|(other, claimed)| *other == statement && is_new(claimed))
+            {
+                continue;
+            }
             let Some(aggregate) = self.timeouts.aggregate_parts(&statement, |stake| stake > 0) else {
                 continue;
             };

@@ -73,7 +73,7 @@ impl Core {
             parent.id == self.state.last_acked.block_id
                 || !self.faults.enforces_rule(SafetyRule::AckExtendsLastAck) // A2
         };
-        is_confirmed_proven && is_justified && self.is_lockout_respected(node)
+        self.is_supported(node) && is_confirmed_proven && is_justified && self.is_lockout_respected(node)
     }
 
     /// A3.

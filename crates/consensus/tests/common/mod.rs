@@ -53,6 +53,7 @@ impl Harness {
         let restore =
             Restore::from_genesis(&protocol, Some(SafetyState::for_genesis(&protocol.get_chain_id())));
         let mut config = Config::new(protocol.clone(), ValidatorId(0), NONCE);
+        config.supported_rules_version = 1;
         configure(&mut config);
         let authenticator = Arc::new(CommitteeAuthenticator::new(committee.clone(), build_keys(0)));
         let core = Core::new(config, authenticator, restore, Duration::ZERO).unwrap();
@@ -114,6 +115,7 @@ impl Harness {
     /// Builds a valid template for a child of `parent`, or of genesis.
     pub fn build_template(&self, slot: u64, parent: Option<&Proposal>) -> BlockTemplate {
         BlockTemplate {
+            rules_version: parent.map_or(1, |parent| parent.block.get_header().rules_version),
             slot: Slot(slot),
             height: parent.map_or(0, |parent| parent.block.get_header().height) + 1,
             parent_id: parent.map_or(self.get_genesis_id(), |parent| parent.block.get_id()),

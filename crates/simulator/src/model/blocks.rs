@@ -8,6 +8,7 @@ use mesa_consensus::{
     Ack, Authenticator, BlockCertificate, BlockTemplate, Proposal, Protocol, Restore, Timeout,
     TimeoutCertificate,
 };
+use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::{BlockId, Confirmation, Hash, Slot, ValidatorId, Vote};
 
 use super::{Bounds, HONEST_COUNT};
@@ -96,6 +97,7 @@ impl Universe {
         for (index, shape) in tree.into_iter().enumerate().skip(1) {
             let parent = &entries[usize::from(shape.parent)];
             let template = BlockTemplate {
+                rules_version: FIRST_RULES_VERSION,
                 slot: Slot(shape.slot.into()),
                 height: parent.lineage.count_ones().into(),
                 parent_id: parent.id,

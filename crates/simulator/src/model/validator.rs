@@ -197,6 +197,7 @@ impl<'a> StateTable<'a> {
         let config = Config {
             repair_peers: Vec::new(),
             skips_silent_leaders: false,
+            supported_rules_version: mesa_types::block::FIRST_RULES_VERSION,
             ..Config::new(protocol.clone(), SIGNER.validator, NONCE)
         };
         let mut core =

@@ -1,0 +1,143 @@
+//! Measures how long windows take and which peers finish them late (W4, W5).
+//!
+//! Everything here is local and only makes a TIMEOUT earlier, so it cannot affect safety.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mesa_types::{Slot, ValidatorId};
+
+use crate::config::Protocol;
+use crate::window::Window;
+
+/// The typical delay is the median of this many completed windows, so a minority of slow leaders does not raise it.
+const DELAY_SAMPLE_COUNT: usize = 15;
+/// There are no slot deadlines until this many windows have completed.
+const MIN_DELAY_SAMPLE_COUNT: usize = 8;
+const RETAINED_WINDOW_ENDS: usize = 32;
+/// A peer is late once its score reaches this value, so a single slow fsync does not count.
+const LATE_SCORE: usize = 2;
+const MAX_LATE_SCORE: usize = 4;
+const MAX_MISS_STEPS: u32 = 6;
+
+#[derive(Clone, Copy, Default)]
+struct PeerPace {
+    /// The highest window for which the peer sent the last slot's ACK or a TIMEOUT.
+    finished_window: Window,
+    /// A late window adds 1, and a prompt one halves it.
+    late_score: usize,
+    /// Whether the last window that it led missed a slot deadline.
+    has_missed_deadline: bool,
+}
+
+/// Timing measurements on the *running clock*, which stops while this validator's thread or disk is stalled. A stall
+/// that all validators share therefore makes no leader and no peer late.
+#[derive(Clone)]
+pub(crate) struct Pacing {
+    slot_duration: Duration,
+    clock: Duration,
+    entered_at: Duration,
+    window_ends: VecDeque<(Window, Duration)>,
+    delays: VecDeque<Duration>,
+    median_delay: Duration,
+    /// A missed slot deadline adds 1, and a completed window subtracts 1. It follows a sudden rise of all delays.
+    miss_steps: u32,
+    peers: Vec<PeerPace>,
+}
+
+impl Pacing {
+    pub fn new(protocol: &Protocol) -> Self {
+        Self {
+            slot_duration: protocol.slot_duration,
+            clock: Duration::ZERO,
+            entered_at: Duration::ZERO,
+            window_ends: VecDeque::new(),
+            delays: VecDeque::new(),
+            median_delay: Duration::ZERO,
+            miss_steps: 0,
+            peers: vec![PeerPace::default(); protocol.stakes.get_validator_count()],
+        }
+    }
+
+    /// Returns the interval at which the core must run for the running clock to keep up with real time.
+    pub fn get_heartbeat_interval(&self) -> Duration {
+        self.slot_duration / 2
+    }
+
+    /// Adds the time between two inputs. A gap well above the heartbeat interval was a stall.
+    pub fn advance_clock(&mut self, elapsed: Duration) {
+        self.clock += elapsed.min(self.slot_duration * 3 / 4);
+    }
+
+    /// Starts the current window again after a period in which we did not follow the network.
+    pub fn restart_window(&mut self) {
+        self.entered_at = self.clock;
+        self.window_ends.clear();
+    }
+
+    /// Records that a quorum has finished `window`.
+    pub fn end_window(&mut self, window: Window) {
+        self.entered_at = self.clock;
+        self.window_ends.push_back((window, self.clock));
+        if self.window_ends.len() > RETAINED_WINDOW_ENDS {
+            self.window_ends.pop_front();
+        }
+    }
+
+    /// Records that the current window's last block was certified `certificate_delay` after it arrived.
+    pub fn record_completion(&mut self, leader: ValidatorId, certificate_delay: Duration) {
+        let overrun =
+            (self.clock - self.entered_at).saturating_sub(self.slot_duration * Slot::PER_WINDOW as u32);
+        self.delays.push_back(certificate_delay + overrun);
+        if self.delays.len() > DELAY_SAMPLE_COUNT {
+            self.delays.pop_front();
+        }
+        let mut sorted = Vec::from(self.delays.clone());
+        sorted.sort_unstable();
+        self.median_delay = sorted[sorted.len() / 2];
+        self.miss_steps = self.miss_steps.saturating_sub(1);
+        self.peers[leader.to_index()].has_missed_deadline = false;
+    }
+
+    /// Records a missed slot deadline. A leader that misses repeatedly says nothing about the network's delay.
+    pub fn record_miss(&mut self, leader: ValidatorId) {
+        if !std::mem::replace(&mut self.peers[leader.to_index()].has_missed_deadline, true) {
+            self.miss_steps = (self.miss_steps + 1).min(MAX_MISS_STEPS);
+        }
+    }
+
+    /// W5: returns the running time left for the next block, after `block_count` blocks of the current window. After
+    /// all of them, it is the time left for the last one's certificate. `None` while the delay is not measured.
+    pub fn get_time_to_deadline(&self, block_count: u64) -> Option<Duration> {
+        let allowance = self.slot_duration + (self.slot_duration * 2).max(self.median_delay * 3);
+        let allowance = (1..self.miss_steps).fold(allowance, |allowance, _| allowance * 3 / 2);
+        let deadline = self.entered_at + self.slot_duration * block_count as u32 + allowance;
+        (self.delays.len() >= MIN_DELAY_SAMPLE_COUNT).then(|| deadline.saturating_sub(self.clock))
+    }
+
+    /// Records that `peer` has sent the ACK of the last slot of `window`, or a TIMEOUT for it.
+    pub fn record_finish(&mut self, peer: ValidatorId, window: Window) {
+        let pace = self.peers[peer.to_index()];
+        if window > pace.finished_window {
+            let overdue = self.iter_overdue_windows(pace).take_while(|overdue| *overdue <= window);
+            let (late_count, last_late) = overdue.fold((0, None), |(count, _), late| (count + 1, Some(late)));
+            let late_score = (pace.late_score + late_count).min(MAX_LATE_SCORE);
+            let late_score = if last_late == Some(window) { late_score } else { late_score / 2 };
+            self.peers[peer.to_index()] = PeerPace { finished_window: window, late_score, ..pace };
+        }
+    }
+
+    /// W4: whether `peer` has finished the recent windows well after the quorum, or not at all.
+    pub fn is_late(&self, peer: ValidatorId) -> bool {
+        let pace = self.peers[peer.to_index()];
+        pace.late_score + self.iter_overdue_windows(pace).take(LATE_SCORE).count() >= LATE_SCORE
+    }
+
+    /// Iterates over the windows that the peer has not finished and that ended longer ago than the tolerance.
+    fn iter_overdue_windows(&self, pace: PeerPace) -> impl Iterator<Item = Window> {
+        let tolerance = (self.slot_duration * 3 / 2).max(self.median_delay * 2);
+        let first_index = self.window_ends.partition_point(|(window, _)| *window <= pace.finished_window);
+        let ends = self.window_ends.range(first_index..);
+        ends.take_while(move |(_, ended_at)| *ended_at + tolerance < self.clock).map(|(window, _)| *window)
+    }
+}

@@ -1,0 +1,103 @@
+//! What a chain's missed windows imply for its next leaders, under the rule of the chain's rules version.
+
+use std::sync::Arc;
+
+use mesa_types::{Slot, ValidatorId};
+use rustc_hash::FxHashSet;
+
+use super::demotions::{Demotions, SHUFFLED_RULES_VERSION};
+use super::exclusions::Exclusions;
+use crate::config::Protocol;
+use crate::window::{Window, get_first_slot, get_next_slot, get_window, is_last_slot};
+
+/// A function of one block's chain. Cloning shares the tables.
+#[derive(Clone, Debug)]
+pub(crate) enum Reputation {
+    /// S2, for the block's epoch and the next one.
+    Exclusions { epoch: u64, tables: [Arc<Exclusions>; 2] },
+    /// S4.
+    Demotions(Arc<Demotions>),
+}
+
+impl Reputation {
+    /// Computes the reputation of the chain whose blocks have the slots and rules versions `blocks`, newest first.
+    /// They reach back to genesis or to `Schedule::get_first_relevant_slot`.
+    pub fn new(protocol: &Protocol, blocks: impl Iterator<Item = (Slot, u8)> + Clone) -> Self {
+        let slots = blocks.clone().map(|(slot, _)| slot);
+        match blocks.take_while(|(_, version)| *version >= SHUFFLED_RULES_VERSION).last() {
+            Some((oldest_slot, _)) => Self::compute_demotions(protocol, get_window(oldest_slot) + 1, slots),
+            None => Self::compute_exclusions(protocol, slots.clone().next().unwrap_or(Slot::GENESIS), slots),
+        }
+    }
+
+    /// Returns the reputation of a child at `slot`. `self` is its parent's, and `ancestor_slots` start at the parent.
+    pub fn extend_chain(
+        &self,
+        protocol: &Protocol,
+        slot: Slot,
+        rules_version: u8,
+        ancestor_slots: impl Iterator<Item = Slot>,
+    ) -> Self {
+        let mut ancestor_slots = ancestor_slots.peekable();
+        let has_gap = ancestor_slots.peek().is_some_and(|parent_slot| get_next_slot(*parent_slot) < slot);
+        let slots = std::iter::once(slot).chain(ancestor_slots);
+        match self {
+            Self::Demotions(demotions) if has_gap => {
+                Self::compute_demotions(protocol, demotions.first_window, slots)
+            }
+            Self::Exclusions { .. } if rules_version >= SHUFFLED_RULES_VERSION => {
+                Self::compute_demotions(protocol, get_window(slot) + 1, slots)
+            }
+            Self::Exclusions { epoch, .. } if *epoch != protocol.schedule.get_epoch(slot) => {
+                Self::compute_exclusions(protocol, slot, slots)
+            }
+            _ => self.clone(),
+        }
+    }
+
+    /// Returns the leader of a later `window` whose first block is a child of this chain's tip. `root_slot` is the slot
+    /// of the tip's root: once finality has stalled for two epochs, every fork follows the base schedule.
+    pub fn get_leader(&self, protocol: &Protocol, window: Window, root_slot: Slot) -> ValidatorId {
+        let schedule = &protocol.schedule;
+        let window_epoch = schedule.get_epoch(get_first_slot(window));
+        let is_root_recent = schedule.get_epoch(root_slot) + 1 >= window_epoch;
+        match self {
+            Self::Exclusions { epoch, tables } => {
+                match tables.get(window_epoch.saturating_sub(*epoch) as usize) {
+                    Some(exclusions) if is_root_recent => schedule.get_unexcluded_leader(window, exclusions),
+                    _ => schedule.get_base_leader(window),
+                }
+            }
+            Self::Demotions(demotions) if is_root_recent => schedule.get_undemoted_leader(window, demotions),
+            Self::Demotions(_) => schedule.get_shuffled_leader(window),
+        }
+    }
+
+    /// Returns the leader of `window` if nobody is excluded or demoted.
+    pub fn get_base_leader(&self, protocol: &Protocol, window: Window) -> ValidatorId {
+        match self {
+            Self::Exclusions { .. } => protocol.schedule.get_base_leader(window),
+            Self::Demotions(_) => protocol.schedule.get_shuffled_leader(window),
+        }
+    }
+
+    fn compute_demotions(
+        protocol: &Protocol,
+        first_window: Window,
+        slots: impl Iterator<Item = Slot>,
+    ) -> Self {
+        Self::Demotions(Arc::new(protocol.schedule.compute_demotions(&protocol.stakes, first_window, slots)))
+    }
+
+    fn compute_exclusions(protocol: &Protocol, tip_slot: Slot, slots: impl Iterator<Item = Slot>) -> Self {
+        let Protocol { schedule, stakes, .. } = protocol;
+        let first_slot = schedule.get_first_relevant_slot(tip_slot);
+        let slots = slots.take_while(|slot| *slot >= first_slot);
+        let complete: FxHashSet<Window> = slots.filter(|slot| is_last_slot(*slot)).map(get_window).collect();
+        let epoch = schedule.get_epoch(tip_slot);
+        let tables = [epoch, epoch + 1].map(|epoch| {
+            Arc::new(schedule.compute_exclusions(stakes, epoch, |window| complete.contains(&window)))
+        });
+        Self::Exclusions { epoch, tables }
+    }
+}

@@ -1,0 +1,112 @@
+//! Abandons the window of a late, dead or Byzantine leader before the window timeout (W4 to W6).
+//!
+//! An early TIMEOUT never affects safety. After more consecutive TIMEOUTs than faulty leaders can explain, every
+//! leader gets the whole timeout again, which preserves the liveness argument.
+
+use std::time::Duration;
+
+use mesa_types::{BlockId, Slot, ValidatorId};
+
+use super::Core;
+use crate::window::{Window, get_first_slot, get_last_slot, get_next_slot};
+
+impl Core {
+    pub(super) fn uses_early_timeouts(&self) -> bool {
+        let max_skip_count = self.protocol.stakes.get_validator_count() / 3 + 3;
+        self.config.skips_silent_leaders && self.timer.get_backoff_steps() as usize <= max_skip_count
+    }
+
+    /// Whether `validator` is a peer that finishes windows late. Lateness is observable only in a full mesh.
+    pub(super) fn is_late(&self, validator: ValidatorId) -> bool {
+        self.config.skips_silent_leaders
+            && validator != self.config.validator
+            && self.pacing.is_late(validator)
+    }
+
+    /// W4: whether we abandon `window` as soon as we are in it.
+    pub(super) fn is_skipped(&self, leader: ValidatorId, window: Window) -> bool {
+        if !self.uses_early_timeouts() {
+            false
+        } else if leader == self.config.validator {
+            self.leader.has_forfeited(window)
+                || self.is_backlogged()
+                || self.is_distant(self.state.highest_certificate.get_slot())
+                || self.has_lost_early_parent(window)
+        } else {
+            self.peers.has_abandoned(leader, window)
+                || (self.is_late(leader) && self.count_received_blocks(window) == 0)
+        }
+    }
+
+    /// Returns the number of slots of `window` up to our last ACK or our highest certificate.
+    fn count_received_blocks(&self, window: Window) -> u64 {
+        let slot = self.state.last_acked.slot.max(self.state.highest_certificate.get_slot());
+        get_next_slot(slot).0.saturating_sub(get_first_slot(window).0).min(Slot::PER_WINDOW)
+    }
+
+    /// Whether the tree holds two blocks that `leader` signed for one slot of `window`.
+    fn has_equivocated(&self, leader: ValidatorId, window: Window) -> bool {
+        let nodes =
+            self.tree.iter_from(get_first_slot(window)).take_while(|node| node.slot <= get_last_slot(window));
+        let mut previous_slot = None;
+        nodes
+            .filter(|node| node.leader == leader)
+            .any(|node| previous_slot.replace(node.slot) == Some(node.slot))
+    }
+
+    /// W6: whether over 1/3 of stake has abandoned `window`, so that none of its later blocks can be confirmed in it.
+    fn is_abandoned_by_one_third(&self, window: Window) -> bool {
+        let stakes = &self.protocol.stakes;
+        stakes.exceeds_one_third(stakes.sum_stake(self.peers.iter_abandoning(window)))
+    }
+
+    /// Returns when to look at the current `window` again. A time that is not in the future abandons it.
+    pub(super) fn check_early_timeout(&self, window: Window) -> Option<Duration> {
+        if !self.uses_early_timeouts() {
+            return None;
+        }
+        let leader = self.predict_leader(window);
+        if self.is_skipped(leader, window)
+            || self.has_equivocated(leader, window)
+            || self.is_abandoned_by_one_third(window)
+        {
+            return Some(self.now);
+        }
+        let heartbeat = self.pacing.get_heartbeat_interval();
+        let remaining = self.pacing.get_time_to_deadline(self.count_received_blocks(window));
+        let remaining = remaining.filter(|_| !self.is_disk_stalled()).unwrap_or(heartbeat);
+        Some(self.now + remaining.min(heartbeat))
+    }
+
+    /// Records a missed deadline, if the window that we are abandoning has used most of its allowance. Peers that
+    /// entered it earlier reach their deadlines first, and W6 then precedes ours.
+    pub(super) fn record_abandoned_window(&mut self, window: Window) {
+        let leader = self.predict_leader(window);
+        if leader == self.config.validator {
+            self.leader.record_missed_window(window);
+        }
+        let remaining = self.pacing.get_time_to_deadline(self.count_received_blocks(window));
+        if remaining.is_some_and(|remaining| remaining < self.protocol.slot_duration) {
+            self.pacing.record_miss(leader);
+        }
+    }
+
+    /// Takes a delay sample if `block_id`, whose certificate has just ended `window`, is that window's last block.
+    pub(super) fn measure_completed_window(&mut self, window: Window, block_id: BlockId) {
+        let node = self.tree.get(block_id).filter(|node| node.slot == get_last_slot(window));
+        let Some(node) = node.filter(|_| self.recovery.is_active()) else { return };
+        self.pacing.record_completion(node.leader, self.now - node.received_at);
+        if node.leader == self.config.validator
+            && node.reputation.get_base_leader(&self.protocol, window) == node.leader
+        {
+            self.leader.record_completed_window(window);
+        }
+    }
+
+    /// Whether an fsync has been outstanding for over a slot, which stops the running clock.
+    pub(super) fn is_disk_stalled(&self) -> bool {
+        self.outbox
+            .get_oldest_persist_time()
+            .is_some_and(|time| time + self.protocol.slot_duration < self.now)
+    }
+}
