@@ -2,40 +2,7 @@
 
 use std::time::Duration;
 
-/// A rule that a mutation test removes, to show that the checkers notice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum SafetyRule {
-    /// A1: ACK only above the last acked slot.
-    AckSlotIncreases,
-    /// A2: inside a window, ACK only a child of the last acked block.
-    AckExtendsLastAck,
-    /// A3: the parent of a window's first block is certified.
-    ParentIsCertified,
-    /// A3: a slot gap needs a timeout certificate.
-    GapNeedsTimeoutCertificate,
-    /// A3: the parent is at or above every `high_slot`.
-    ParentReachesHighSlot,
-    /// V1: vote only for a certified block.
-    VoteNeedsCertificate,
-    /// V1: a certificate obtained after a TIMEOUT gives no vote.
-    NoVoteAfterTimeout,
-    /// V1: a certificate raises the `high_slot` of later TIMEOUTs.
-    TimeoutReportsCertificate,
-    /// L2: the lockouts.
-    Lockout,
-    /// H1: halt on a certificate that conflicts with a confirmed block.
-    HaltOnConflict,
-    /// R1: fsync before sending.
-    PersistBeforeSend,
-    /// R3: recover after a disk loss.
-    RecoverAfterDiskLoss,
-    /// R3: the recovery quorum does not count the recovering validator.
-    RecoveryExcludesSelf,
-    /// R3: the fence is one above the highest proven window.
-    FenceAboveProvenWindow,
-    /// R3: wait for a certificate above the fence.
-    RecoveryAwaitsCertificate,
-}
+use crate::rules::{SafetyRule, Violations};
 
 /// The misbehavior of one validator. It can change at run time.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -63,8 +30,17 @@ pub struct Faults {
 }
 
 impl Faults {
-    pub(crate) fn enforces_rule(&self, rule: SafetyRule) -> bool {
-        !self.is_active(|faults| faults.removed_rules.contains(&rule))
+    /// Whether every rule in `violations` is removed. In default builds, whether there is no violation.
+    pub(crate) fn permits(&self, violations: Violations) -> bool {
+        violations.is_empty()
+            || self.is_active(|faults| {
+                faults.removed_rules.iter().copied().fold(violations, Violations::remove_rule).is_empty()
+            })
+    }
+
+    /// Returns `correct`, or what `mutate` makes of it if `rule` is removed.
+    pub(crate) fn apply_mutation<T>(&self, rule: SafetyRule, correct: T, mutate: impl FnOnce(T) -> T) -> T {
+        if self.is_active(|faults| faults.removed_rules.contains(&rule)) { mutate(correct) } else { correct }
     }
 
     pub(crate) fn get_proposal_delay(&self) -> Duration {

@@ -4,11 +4,14 @@
 //! [`Core`] takes an [`Input`] and the current time, and queues [`Output`]s. Threads, clocks, disks, sockets and
 //! entropy belong to the caller, so the validator and the simulator run the same code. The core holds every
 //! signed message until the state that it depends on is durable, and every buffer in it is bounded.
+//!
+//! Safety rests on `rules.rs` and `lockout.rs`, which are pure. `state_machine` gathers their facts and acts on their
+//! answers. `pacing.rs`, `schedule` and `budget.rs` affect only latency and cost.
 
 mod activation;
+mod aggregator;
 mod authenticator;
 mod budget;
-mod collector;
 mod config;
 mod faults;
 mod interface;
@@ -16,12 +19,14 @@ mod lockout;
 mod message;
 mod pacing;
 mod restart_point;
+mod rules;
 mod safety_state;
 mod schedule;
 mod stake;
 mod state_machine;
 mod statement;
 mod sum_verifier;
+mod timers;
 mod tree;
 mod verification;
 pub mod window;
@@ -30,7 +35,7 @@ pub use activation::Announcement;
 pub use authenticator::{Authenticator, CommitteeAuthenticator};
 pub use config::{Config, MAX_FULL_MESH_VALIDATORS, Protocol, Restore, RestoreError, TOWER_DEPTH};
 #[cfg(feature = "fault-injection")]
-pub use faults::{Faults, SafetyRule, UnknownFault};
+pub use faults::{Faults, UnknownFault};
 pub use interface::{
     BlockTemplate, Counters, Input, LeaderView, MemoryUsage, Output, ReadTiming, RecoveryPhase, SettledBlock,
     Status,
@@ -41,10 +46,13 @@ pub use message::{
     SignedHistory,
 };
 pub use restart_point::{RestartError, RestartPlan, RestartPoint};
+#[cfg(feature = "fault-injection")]
+pub use rules::SafetyRule;
 pub use safety_state::{HaltReason, SafetyState};
 pub use state_machine::Core;
 pub use statement::{
     Ack, BlockCertificate, PartialSignature, Signed, Statement, Timeout, TimeoutCertificate, Veto,
 };
 pub use sum_verifier::SumVerifier;
+pub use timers::Timer;
 pub use window::Window;

@@ -11,6 +11,7 @@ use mesa_types::{BlockId, ChainId, Slot};
 use crate::authenticator::Authenticator;
 use crate::config::Protocol;
 use crate::message::{DecodeError, Proposal, strip_version};
+use crate::rules::{BlockFacts, check_switch_proof};
 use crate::safety_state::{MAX_RESTART_BLOCKS, RestartBlocks, SafetyState};
 use crate::statement::{Ack, BlockCertificate, TimeoutCertificate, encode};
 use crate::verification::Verifier;
@@ -215,10 +216,17 @@ fn extends_confirmed_blocks(
     }) else {
         return false;
     };
-    is_first_slot(header.slot)
-        && point.timeout_certificate.iter().chain(&proofs.timeout_certificate).any(|proof| {
-            proof.window.checked_add(1) == Some(get_window(header.slot))
-                && proof.get_high_slot() <= parent.get_slot()
-                && verifier.verify_timeout_groups(proof)
-        })
+    let is_valid = |proof: &&Arc<TimeoutCertificate>| {
+        proof.window.checked_add(1) == Some(get_window(header.slot)) && verifier.verify_timeout_groups(proof)
+    };
+    let timeout_certificates =
+        point.timeout_certificate.iter().chain(&proofs.timeout_certificate).filter(is_valid);
+    let block = BlockFacts {
+        slot: header.slot,
+        parent_id: header.parent_id,
+        parent_slot: parent.get_slot(),
+        is_parent_certified: true,
+        switch_slot: timeout_certificates.map(|proof| proof.get_high_slot()).min(),
+    };
+    is_first_slot(header.slot) && check_switch_proof(&block).is_empty()
 }

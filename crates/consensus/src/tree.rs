@@ -63,9 +63,10 @@ pub(crate) struct BlockTree {
     nodes: FxHashMap<BlockId, Node>,
     by_slot: BTreeSet<(Slot, BlockId)>,
     /// The confirmed chain, from the oldest finalized block that the schedule or a tower reads.
-    trunk: VecDeque<(Slot, BlockId)>,
-    trunk_first_height: u64,
+    confirmed_chain: VecDeque<(Slot, BlockId)>,
+    confirmed_first_height: u64,
     base_id: BlockId,
+    insertion_count: u64,
     /// The results of the blocks just below the base, newest first. A late vote names one of them as its root.
     recent_results: VecDeque<Option<Hash>>,
 }
@@ -74,19 +75,19 @@ impl BlockTree {
     /// `restore` has been validated.
     pub fn new(protocol: Arc<Protocol>, restore: &Restore) -> Self {
         let chain_id = protocol.chain_id;
-        let mut trunk: VecDeque<_> =
+        let mut confirmed_chain: VecDeque<_> =
             restore.headers.iter().rev().map(|header| (header.slot, header.compute_id(&chain_id))).collect();
         if restore.headers.last().is_none_or(|oldest| oldest.height == 1) {
-            trunk.push_front((Slot::GENESIS, BlockId(chain_id.0)));
+            confirmed_chain.push_front((Slot::GENESIS, BlockId(chain_id.0)));
         }
         let header = restore.headers.first();
         let (slot, height) = header.map_or((Slot::GENESIS, 0), |header| (header.slot, header.height));
         let confirmed_id = header.map_or(restore.base_id, |header| header.confirmed_id);
-        let trunk_first_height = height + 1 - trunk.len() as u64;
-        let confirmed_index = trunk.iter().position(|(_, id)| *id == confirmed_id).unwrap_or(0);
+        let confirmed_first_height = height + 1 - confirmed_chain.len() as u64;
+        let confirmed_index = confirmed_chain.iter().position(|(_, id)| *id == confirmed_id).unwrap_or(0);
         let mut blocks: Vec<_> =
             restore.headers.iter().map(|header| (header.slot, header.rules_version)).collect();
-        blocks.extend((trunk_first_height == 0).then_some((Slot::GENESIS, FIRST_RULES_VERSION)));
+        blocks.extend((confirmed_first_height == 0).then_some((Slot::GENESIS, FIRST_RULES_VERSION)));
         let base = Node {
             id: restore.base_id,
             rules_version: blocks[0].1,
@@ -94,7 +95,7 @@ impl BlockTree {
             height,
             parent_id: header.map_or(BlockId::ZERO, |header| header.parent_id),
             confirmed_id,
-            confirmed_height: trunk_first_height + confirmed_index as u64,
+            confirmed_height: confirmed_first_height + confirmed_index as u64,
             leader: ValidatorId(0),
             proposal: None,
             received_at: Duration::ZERO,
@@ -109,9 +110,10 @@ impl BlockTree {
             protocol,
             nodes,
             by_slot,
-            trunk,
-            trunk_first_height,
+            confirmed_chain,
+            confirmed_first_height,
             base_id: restore.base_id,
+            insertion_count: 0,
             recent_results,
         };
         let leader = tree.compute_base_leader(restore, &blocks);
@@ -125,17 +127,22 @@ impl BlockTree {
         let window = get_window(blocks[0].0);
         let parent = restore.headers.iter().find(|header| get_window(header.slot) < window);
         // The headers cover every root that S1 accepts, so a root that they lack is too old.
-        let confirmed_index =
-            parent.and_then(|parent| self.trunk.iter().position(|(_, id)| *id == parent.confirmed_id));
+        let confirmed_index = parent
+            .and_then(|parent| self.confirmed_chain.iter().position(|(_, id)| *id == parent.confirmed_id));
         let root_index =
             confirmed_index.and_then(|index| (index + 1).checked_sub(self.protocol.tower_depth as usize));
-        let root_slot = root_index.map_or(Slot(0), |index| self.trunk[index].0);
+        let root_slot = root_index.map_or(Slot(0), |index| self.confirmed_chain[index].0);
         let ancestors = blocks.iter().copied().skip_while(|(slot, _)| get_window(*slot) == window);
         Reputation::new(&self.protocol, ancestors).get_leader(&self.protocol, window, root_slot)
     }
 
     pub fn get(&self, id: BlockId) -> Option<&Node> {
         self.nodes.get(&id)
+    }
+
+    /// Returns the number of blocks that have joined the tree since the start.
+    pub fn count_insertions(&self) -> u64 {
+        self.insertion_count
     }
 
     pub fn get_mut(&mut self, id: BlockId) -> Option<&mut Node> {
@@ -148,17 +155,19 @@ impl BlockTree {
     }
 
     /// Returns the highest block in the tree that is known to be confirmed.
-    pub fn get_trunk_tip(&self) -> &Node {
-        &self.nodes[&self.trunk[self.trunk.len() - 1].1]
+    pub fn get_confirmed_tip(&self) -> &Node {
+        &self.nodes[&self.confirmed_chain[self.confirmed_chain.len() - 1].1]
     }
 
     /// Returns the confirmed block at `height`, unless that is below the base.
-    pub fn get_trunk_node(&self, height: u64) -> Option<&Node> {
-        self.get(self.get_trunk_entry(height)?.1)
+    pub fn get_confirmed_node(&self, height: u64) -> Option<&Node> {
+        self.get(self.get_confirmed_entry(height)?.1)
     }
 
-    fn get_trunk_entry(&self, height: u64) -> Option<(Slot, BlockId)> {
-        self.trunk.get(usize::try_from(height.checked_sub(self.trunk_first_height)?).ok()?).copied()
+    fn get_confirmed_entry(&self, height: u64) -> Option<(Slot, BlockId)> {
+        self.confirmed_chain
+            .get(usize::try_from(height.checked_sub(self.confirmed_first_height)?).ok()?)
+            .copied()
     }
 
     /// Returns our result for the block `id` at `height`, which is in the tree or a recent ancestor of the base.
@@ -169,8 +178,8 @@ impl BlockTree {
         }
     }
 
-    pub fn is_on_trunk(&self, node: &Node) -> bool {
-        self.get_trunk_entry(node.height).is_some_and(|(_, id)| id == node.id)
+    pub fn is_confirmed(&self, node: &Node) -> bool {
+        self.get_confirmed_entry(node.height).is_some_and(|(_, id)| id == node.id)
     }
 
     /// Iterates over the blocks at or above `slot`, in slot order.
@@ -186,19 +195,19 @@ impl BlockTree {
     /// Iterates over the height, slot and id of `node` and its ancestors, including those below the base.
     fn iter_entries<'a>(&'a self, node: &'a Node) -> impl Iterator<Item = (u64, Slot, BlockId)> {
         let base_height = self.get(self.base_id).map_or(node.height, |base| base.height);
-        let finalized = (self.trunk_first_height..base_height).rev();
-        let finalized =
-            finalized.filter_map(|height| self.get_trunk_entry(height).map(|(slot, id)| (height, slot, id)));
+        let finalized = (self.confirmed_first_height..base_height).rev();
+        let finalized = finalized
+            .filter_map(|height| self.get_confirmed_entry(height).map(|(slot, id)| (height, slot, id)));
         self.iter_ancestors(node).map(|node| (node.height, node.slot, node.id)).chain(finalized)
     }
 
     /// Returns the slot and id of `node` or of its ancestor at `height`.
     pub fn get_ancestor(&self, node: &Node, height: u64) -> Option<(Slot, BlockId)> {
-        let node = self.iter_ancestors(node).find(|node| node.height <= height || self.is_on_trunk(node))?;
+        let node = self.iter_ancestors(node).find(|node| node.height <= height || self.is_confirmed(node))?;
         match node.height.cmp(&height) {
             std::cmp::Ordering::Less => None,
             std::cmp::Ordering::Equal => Some((node.slot, node.id)),
-            std::cmp::Ordering::Greater => self.get_trunk_entry(height),
+            std::cmp::Ordering::Greater => self.get_confirmed_entry(height),
         }
     }
 
@@ -263,7 +272,7 @@ impl BlockTree {
             result_hash: None,
             is_acked: false,
             is_rechecked: false,
-            is_viable: parent.is_viable && parent.height >= self.get_trunk_tip().height,
+            is_viable: parent.is_viable && parent.height >= self.get_confirmed_tip().height,
             reputation,
         };
         Some(self.add_node(node))
@@ -275,6 +284,7 @@ impl BlockTree {
     }
 
     fn add_node(&mut self, node: Node) -> &mut Node {
+        self.insertion_count += 1;
         self.by_slot.insert((node.slot, node.id));
         self.nodes.entry(node.id).or_insert(node)
     }
@@ -285,18 +295,18 @@ impl BlockTree {
         }
     }
 
-    /// Extends the trunk to the viable block `id`, and marks the blocks that conflict with it.
+    /// Extends the confirmed chain to the viable block `id`, and marks the blocks that conflict with it.
     pub fn confirm_block(&mut self, id: BlockId) {
-        let previous_tip_slot = self.get_trunk_tip().slot;
-        let new_nodes = self.iter_ancestors(&self.nodes[&id]).take_while(|node| !self.is_on_trunk(node));
+        let previous_tip_slot = self.get_confirmed_tip().slot;
+        let new_nodes = self.iter_ancestors(&self.nodes[&id]).take_while(|node| !self.is_confirmed(node));
         let new_entries: Vec<_> = new_nodes.map(|node| (node.slot, node.id)).collect();
-        self.trunk.extend(new_entries.into_iter().rev());
-        let tip_height = self.get_trunk_tip().height;
+        self.confirmed_chain.extend(new_entries.into_iter().rev());
+        let tip_height = self.get_confirmed_tip().height;
         let affected: Vec<_> = self.iter_from(previous_tip_slot).map(|node| node.id).collect();
         for id in affected {
             let node = &self.nodes[&id];
             let is_viable = if node.height <= tip_height {
-                self.is_on_trunk(node)
+                self.is_confirmed(node)
             } else {
                 self.nodes[&node.parent_id].is_viable
             };
@@ -304,11 +314,11 @@ impl BlockTree {
         }
     }
 
-    /// Makes the trunk block `id` the base, and drops everything that does not descend from it.
+    /// Makes the confirmed block `id` the base, and drops everything that does not descend from it.
     pub fn finalize_block(&mut self, id: BlockId) {
         let base_height = self.nodes[&id].height;
         for height in self.get_base().height..base_height {
-            self.recent_results.push_front(self.get_trunk_node(height).and_then(|node| node.result_hash));
+            self.recent_results.push_front(self.get_confirmed_node(height).and_then(|node| node.result_hash));
         }
         self.recent_results.truncate(RETAINED_ANCESTORS as usize);
         self.base_id = id;
@@ -319,16 +329,16 @@ impl BlockTree {
         obsolete.into_iter().for_each(|id| self.remove_node(id));
         let first_slot = self.protocol.schedule.get_first_relevant_slot(self.get_base().slot);
         let root_height = self.get_root_height(self.get_base());
-        while self.trunk_first_height < root_height && self.trunk[0].0 < first_slot {
-            self.trunk.pop_front();
-            self.trunk_first_height += 1;
+        while self.confirmed_first_height < root_height && self.confirmed_chain[0].0 < first_slot {
+            self.confirmed_chain.pop_front();
+            self.confirmed_first_height += 1;
         }
     }
 
     /// Drops the forks in which `is_expendable` holds for every block.
     pub fn prune_forks(&mut self, is_expendable: impl Fn(&Node) -> bool) {
         let (mut parents, mut expendable) = (FxHashSet::default(), Vec::new());
-        for node in self.iter_from(Slot(0)).rev().filter(|node| !self.is_on_trunk(node)) {
+        for node in self.iter_from(Slot(0)).rev().filter(|node| !self.is_confirmed(node)) {
             if !parents.contains(&node.id) && is_expendable(node) {
                 expendable.push(node.id);
             } else {

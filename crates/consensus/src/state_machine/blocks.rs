@@ -26,11 +26,14 @@ struct Orphan {
 
 /// Signed proposals that lack a parent, are ahead of our window, or arrived during an execution backlog.
 #[derive(Clone, Default)]
-pub(super) struct Orphans(Vec<Orphan>);
+pub(super) struct Orphans {
+    entries: Vec<Orphan>,
+    insertion_count: u64,
+}
 
 impl Orphans {
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Proposal> {
-        self.0.iter().map(|orphan| &orphan.proposal)
+        self.entries.iter().map(|orphan| &orphan.proposal)
     }
 
     /// Iterates over `id` and its ancestors, for as long as they are orphans.
@@ -39,19 +42,26 @@ impl Orphans {
         std::iter::successors(find(id), move |proposal| find(proposal.block.get_header().parent_id))
     }
 
+    /// Returns the number of insertions since the start, and the current number of orphans.
+    pub fn get_counts(&self) -> (u64, usize) {
+        (self.insertion_count, self.entries.len())
+    }
+
     pub fn remove_children(&mut self, parent_id: BlockId) {
-        self.0.retain(|orphan| orphan.proposal.block.get_header().parent_id != parent_id);
+        self.entries.retain(|orphan| orphan.proposal.block.get_header().parent_id != parent_id);
     }
 
     /// When full, evicts the oldest orphan of the leader that has the most, so a flood displaces only its own.
     fn insert(&mut self, orphan: Orphan) {
-        self.0.push(orphan);
-        if self.0.len() > MAX_ORPHANS {
+        self.insertion_count += 1;
+        self.entries.push(orphan);
+        if self.entries.len() > MAX_ORPHANS {
             let mut counts: FxHashMap<ValidatorId, usize> = FxHashMap::default();
             self.iter().for_each(|proposal| *counts.entry(proposal.leader).or_default() += 1);
-            let evicted_index =
-                (0..self.0.len()).rev().max_by_key(|index| counts[&self.0[*index].proposal.leader]);
-            self.0.remove(evicted_index.unwrap_or(0));
+            let evicted_index = (0..self.entries.len())
+                .rev()
+                .max_by_key(|index| counts[&self.entries[*index].proposal.leader]);
+            self.entries.remove(evicted_index.unwrap_or(0));
         }
     }
 }
@@ -59,7 +69,6 @@ impl Orphans {
 impl Core {
     pub(super) fn handle_proposal(&mut self, from: ValidatorId, proposal: Proposal) {
         let Some(proposal) = self.catch_up.claim_proposal(from, proposal, self.now) else {
-            self.needs_advance = true;
             return;
         };
         let block_id = proposal.block.get_id();
@@ -76,7 +85,6 @@ impl Core {
         } else if self.authenticate_proposal(from, &proposal) {
             self.orphans.insert(Orphan { proposal, received_at: self.now });
             self.link_orphans();
-            self.needs_advance = true;
             if self.tree.get(block_id).is_none() && !is_requested {
                 self.charge_waste(from, Waste::UnlinkedProposal);
             }
@@ -121,12 +129,9 @@ impl Core {
             return;
         }
         let invalid_count = self.counters.invalid_signature_count;
-        proofs.confirmation.iter().for_each(|confirmation| self.absorb_confirmation(confirmation));
-        proofs.certificate.iter().for_each(|certificate| self.absorb_certificate(certificate));
-        proofs
-            .timeout_certificate
-            .iter()
-            .for_each(|certificate| self.absorb_timeout_certificate(certificate));
+        proofs.confirmation.iter().for_each(|confirmation| self.apply_confirmation(confirmation));
+        proofs.certificate.iter().for_each(|certificate| self.apply_certificate(certificate));
+        proofs.timeout_certificate.iter().for_each(|certificate| self.apply_timeout_certificate(certificate));
         if self.counters.invalid_signature_count > invalid_count {
             self.charge_waste(from, Waste::InvalidProof);
         }
@@ -136,12 +141,13 @@ impl Core {
     pub(super) fn link_orphans(&mut self) {
         let base_slot = self.tree.get_base().slot;
         let tree = &self.tree;
-        self.orphans.0.retain(|Orphan { proposal: Proposal { block, .. }, .. }| {
+        self.orphans.entries.retain(|Orphan { proposal: Proposal { block, .. }, .. }| {
             block.get_header().slot > base_slot && tree.get(block.get_id()).is_none()
         });
-        while let Some(index) = self.orphans.0.iter().position(|orphan| self.is_admissible(&orphan.proposal))
+        while let Some(index) =
+            self.orphans.entries.iter().position(|orphan| self.is_admissible(&orphan.proposal))
         {
-            let Orphan { proposal, received_at } = self.orphans.0.remove(index);
+            let Orphan { proposal, received_at } = self.orphans.entries.remove(index);
             self.link_proposal(proposal, received_at);
         }
     }
@@ -190,8 +196,7 @@ impl Core {
             return;
         }
         if self.tree.insert(proposal.clone(), received_at).is_some() {
-            self.outbox.push(Output::StoreProposal(proposal));
-            self.needs_advance = true;
+            self.outputs.push(Output::StoreProposal(proposal));
         } else {
             self.counters.invalid_block_count += 1;
         }

@@ -72,6 +72,10 @@ impl CatchUp {
         *self = Self { next_snapshot_request_at: self.next_snapshot_request_at, ..Self::default() };
     }
 
+    pub fn count_buffered(&self) -> usize {
+        self.chunks.iter().map(|chunk| chunk.received.len()).sum()
+    }
+
     pub fn iter_buffered(&self) -> impl Iterator<Item = &Proposal> {
         self.chunks.iter().flat_map(|chunk| chunk.received.values())
     }
@@ -120,7 +124,7 @@ impl Core {
         next_height = if self.catch_up.has_requests() {
             next_height
         } else {
-            next_height.max(self.tree.get_trunk_tip().height + 1)
+            next_height.max(self.tree.get_confirmed_tip().height + 1)
         };
         while self.catch_up.retry_at <= self.now
             && !self.is_backlogged()
@@ -164,7 +168,7 @@ impl Core {
         let request =
             RangeRequest { tip_id, first_height: heights.start, block_count: heights.end - heights.start };
         self.counters.repair_request_count += 1;
-        self.outbox.send_message(peer, Message::RangeRequest(request));
+        self.outputs.send_message(peer, Message::RangeRequest(request));
         Some(peer)
     }
 
@@ -195,7 +199,7 @@ impl Core {
         self.avoid_repair_peer(peer);
         self.prune_forks();
         self.catch_up.chunks.clear();
-        self.catch_up.next_height = Some(self.tree.get_trunk_tip().height + 1);
+        self.catch_up.next_height = Some(self.tree.get_confirmed_tip().height + 1);
         self.catch_up.peer_tip_height = 0;
         self.catch_up.restart_count += 1;
         self.catch_up.retry_at = self.now + self.protocol.slot_duration * self.catch_up.restart_count.min(8);
@@ -204,8 +208,7 @@ impl Core {
     pub(super) fn handle_range_reply(&mut self, from: ValidatorId, reply: RangeReply) {
         let is_answered = |chunk: &Chunk| chunk.peer == from && chunk.requested_height == reply.first_height;
         let Some(index) = self.catch_up.chunks.iter().position(is_answered) else { return };
-        self.needs_advance = true;
-        self.consider_snapshot(from, reply);
+        self.request_snapshot_if_behind(from, reply);
         self.catch_up.peer_tip_height = reply.tip_height;
         let end_height = reply.first_height.saturating_add(reply.block_count);
         if reply.block_count == 0 && index == 0 {
@@ -218,11 +221,11 @@ impl Core {
         }
     }
 
-    fn consider_snapshot(&mut self, peer: ValidatorId, reply: RangeReply) {
+    fn request_snapshot_if_behind(&mut self, peer: ValidatorId, reply: RangeReply) {
         let is_pruned = reply.first_stored_height > reply.first_height;
         self.catch_up.pruned_reply_count += usize::from(is_pruned);
         // The peer's height is unverified, but the verified slot of a confirmation bounds it.
-        let tip = self.tree.get_trunk_tip();
+        let tip = self.tree.get_confirmed_tip();
         let slot_lag = self.certificates.highest_confirmed_slot.0.saturating_sub(tip.slot.0);
         let is_far_behind =
             reply.tip_height.saturating_sub(tip.height).min(slot_lag) > self.config.snapshot_lag_blocks;
@@ -232,7 +235,7 @@ impl Core {
             && self.catch_up.next_snapshot_request_at <= self.now
         {
             self.catch_up.next_snapshot_request_at = self.now + SNAPSHOT_REQUEST_INTERVAL;
-            self.outbox.push(Output::NeedSnapshot { peer });
+            self.outputs.push(Output::NeedSnapshot { peer });
         }
     }
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use mesa_types::{BlockId, Confirmation, QuorumSignature, Slot, ValidatorId, Vote};
 
 use super::Core;
-use crate::faults::SafetyRule;
 use crate::message::Message;
+use crate::rules::{SafetyRule, require};
 use crate::safety_state::HaltReason;
 use crate::statement::{Ack, BlockCertificate, Signed, Statement};
 use crate::tree::Node;
@@ -22,9 +22,11 @@ pub(super) struct Certificates {
     pub certified: BTreeSet<(Slot, BlockId)>,
     /// Confirmations of blocks that have not been reported as confirmed.
     pub pending_confirmations: BTreeMap<(Slot, BlockId), Confirmation>,
-    /// The confirmation of the trunk's tip, unless that is the block that the core started from.
-    pub trunk_confirmation: Option<Confirmation>,
+    /// The confirmation of the confirmed tip, unless that is the block that the core started from.
+    pub tip_confirmation: Option<Confirmation>,
     pub highest_confirmed_slot: Slot,
+    /// The number of certificates of any kind that were recorded since the start.
+    pub obtained_count: u64,
 }
 
 impl Certificates {
@@ -32,8 +34,9 @@ impl Certificates {
         Self {
             certified: BTreeSet::new(),
             pending_confirmations: BTreeMap::new(),
-            trunk_confirmation: None,
+            tip_confirmation: None,
             highest_confirmed_slot: base.slot,
+            obtained_count: 0,
         }
     }
 
@@ -78,15 +81,15 @@ impl Core {
         }
         let local_hash = self.tree.get(vote.block_id).and_then(|node| node.result_hash);
         if local_hash.is_some_and(|local_hash| local_hash != vote.result_hash) {
-            self.review_dissent(vote.block_id);
+            self.compare_results(vote.block_id);
         }
     }
 
     /// Verifies and applies a peer's certificate, unless it tells us nothing new.
-    pub(super) fn absorb_certificate(&mut self, certificate: &Arc<BlockCertificate>) {
+    pub(super) fn apply_certificate(&mut self, certificate: &Arc<BlockCertificate>) {
         match &**certificate {
             BlockCertificate::Genesis(_) => {}
-            BlockCertificate::Votes(confirmation) => self.absorb_confirmation(confirmation),
+            BlockCertificate::Votes(confirmation) => self.apply_confirmation(confirmation),
             BlockCertificate::Acks(ack, quorum) => {
                 if self.is_new_certificate(ack.slot, ack.block_id) && self.verify_quorum(ack, quorum) {
                     self.publish_collected(certificate);
@@ -97,7 +100,7 @@ impl Core {
     }
 
     /// Verifies and applies a confirmation, unless it tells us nothing new.
-    pub(super) fn absorb_confirmation(&mut self, confirmation: &Confirmation) {
+    pub(super) fn apply_confirmation(&mut self, confirmation: &Confirmation) {
         let Vote { slot, block_id, .. } = confirmation.vote;
         let is_new = slot > self.execution.reported_slot
             && !self.certificates.pending_confirmations.contains_key(&(slot, block_id));
@@ -126,7 +129,7 @@ impl Core {
         if !self.is_new_certificate(slot, block_id) {
             return;
         }
-        self.needs_advance = true;
+        self.certificates.obtained_count += 1;
         self.certificates.certified.insert((slot, block_id));
         self.acks.complete_statement(Ack { slot, block_id });
         let previous_window = self.state.get_window();
@@ -135,9 +138,9 @@ impl Core {
             self.state.highest_certificate = certificate.clone();
             self.acks.raise_floor(slot.0.saturating_sub(RETAINED_SLOTS));
         }
-        self.mark_votable(slot, block_id);
+        self.mark_votable(slot, block_id, true);
         self.measure_transit(block_id);
-        self.review_dissent(block_id);
+        self.compare_results(block_id);
         let enters_window = self.state.get_window() > previous_window;
         if enters_window || is_last_slot(slot) {
             self.rebroadcast_proof(Message::Certificate(certificate));
@@ -151,13 +154,13 @@ impl Core {
     /// W1. Proofs from our own log are already known to our peers.
     pub(super) fn rebroadcast_proof(&mut self, proof: Message) {
         if self.recovery.is_replayed {
-            self.outbox.defer_proof(proof, self.now);
+            self.outputs.defer_proof(proof, self.now);
         }
     }
 
     fn record_confirmation(&mut self, confirmation: Confirmation) {
         let Vote { slot, block_id, .. } = confirmation.vote;
-        self.needs_advance = true;
+        self.certificates.obtained_count += 1;
         self.votes.complete_statement(confirmation.vote);
         if self.is_new_certificate(slot, block_id) {
             self.record_certificate(Arc::new(BlockCertificate::Votes(confirmation.clone())));
@@ -182,29 +185,29 @@ impl Core {
         }
     }
 
-    /// Extends the trunk to the highest confirmed block in the tree, and halts on a conflict (H1).
-    pub(super) fn extend_trunk(&mut self) {
-        let tip = self.tree.get_trunk_tip();
+    /// Extends the confirmed chain to the highest confirmed block in the tree, and halts on a conflict (H1).
+    pub(super) fn extend_confirmed_chain(&mut self) {
+        let tip = self.tree.get_confirmed_tip();
         let pending = self.certificates.pending_confirmations.range((tip.slot, BlockId::ZERO)..);
         let highest =
             pending.rev().find(|((_, id), _)| self.tree.get(*id).is_some_and(|node| node.is_viable));
         if let Some(((_, id), confirmation)) = highest.filter(|((_, id), _)| *id != tip.id) {
-            self.certificates.trunk_confirmation = Some(confirmation.clone());
+            self.certificates.tip_confirmation = Some(confirmation.clone());
             self.tree.confirm_block(*id);
         }
-        let tip = self.tree.get_trunk_tip();
+        let tip = self.tree.get_confirmed_tip();
         let mut certified = self.certificates.certified.range((tip.slot, BlockId::ZERO)..);
         if let Some((_, block_id)) =
             certified.find(|(_, id)| self.tree.get(*id).is_some_and(|node| !node.is_viable))
-            && self.faults.enforces_rule(SafetyRule::HaltOnConflict)
+            && !self.faults.permits(require(false, SafetyRule::HaltOnConflict))
         {
             self.enter_halt(HaltReason::ConflictingCertificate { block_id: *block_id, confirmed_id: tip.id });
         }
     }
 
-    /// Returns the highest certified block in the tree, or the trunk's tip if that is higher.
+    /// Returns the highest certified block in the tree, or the confirmed tip if that is higher.
     pub(super) fn get_anchor(&self) -> &Node {
-        let tip = self.tree.get_trunk_tip();
+        let tip = self.tree.get_confirmed_tip();
         let certified = self.certificates.certified.range((tip.slot, BlockId::ZERO)..);
         certified.rev().filter_map(|(_, id)| self.tree.get(*id)).find(|node| node.is_viable).unwrap_or(tip)
     }

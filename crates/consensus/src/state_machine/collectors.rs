@@ -51,11 +51,11 @@ impl Core {
             if matches!(message, Message::Vote(_)) {
                 self.broadcast_collected_votes();
             }
-            self.outbox.broadcast_message(Some(message.clone()));
+            self.outputs.broadcast_message(Some(message.clone()));
             return self.piggyback_read_messages();
         }
         for collector in collectors.into_iter().filter(|collector| *collector != self.config.validator) {
-            self.outbox.send_message(collector, message.clone());
+            self.outputs.send_message(collector, message.clone());
         }
         if let Message::Vote(signed) = message {
             let (votes, reported_slot) = (&mut self.voting.collected_votes, self.execution.reported_slot);
@@ -72,7 +72,7 @@ impl Core {
         let slot = certificate.get_slot();
         let is_recent = self.recovery.is_replayed && get_window(slot) + 1 >= self.state.get_window();
         if is_recent && self.list_collectors(slot).contains(&self.config.validator) {
-            self.outbox.broadcast_message(Some(Message::Certificate(certificate.clone())));
+            self.outputs.broadcast_message(Some(Message::Certificate(certificate.clone())));
         }
     }
 
@@ -81,7 +81,7 @@ impl Core {
     pub(super) fn broadcast_collected_votes(&mut self) {
         for vote in std::mem::take(&mut self.voting.collected_votes) {
             if vote.statement.slot > self.execution.reported_slot {
-                self.outbox.broadcast_message(Some(Message::Vote(vote)));
+                self.outputs.broadcast_message(Some(Message::Vote(vote)));
             }
         }
     }

@@ -105,7 +105,7 @@ impl Core {
 
     /// Whether an fsync has been outstanding for over a slot, which stops the running clock.
     pub(super) fn is_disk_stalled(&self) -> bool {
-        self.outbox
+        self.outputs
             .get_oldest_persist_time()
             .is_some_and(|time| time + self.protocol.slot_duration < self.now)
     }

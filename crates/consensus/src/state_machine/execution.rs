@@ -66,7 +66,7 @@ impl Execution {
 
 impl Core {
     pub(super) fn is_backlogged(&self) -> bool {
-        self.tree.get_trunk_tip().height - self.execution.reported_height >= MAX_BACKLOG_BLOCKS
+        self.tree.get_confirmed_tip().height - self.execution.reported_height >= MAX_BACKLOG_BLOCKS
     }
 
     /// Returns the highest height that may be reported as confirmed (H1).
@@ -77,7 +77,7 @@ impl Core {
     /// Whether `node` is the last block given to the executors, or an ancestor of it.
     pub(super) fn is_scheduled(&self, node: &Node) -> bool {
         self.execution.is_on_path(node)
-            || (node.height <= self.execution.reported_height && self.tree.is_on_trunk(node))
+            || (node.height <= self.execution.reported_height && self.tree.is_confirmed(node))
     }
 
     pub(super) fn handle_executed(&mut self, block_id: BlockId, result_hash: Hash) {
@@ -94,8 +94,8 @@ impl Core {
                 self.enter_halt(HaltReason::ResultChanged { block_id, expected, actual: result_hash })
             }
             _ => {
-                self.resume_if_settled(block_id);
-                self.review_dissent(block_id);
+                self.resume_if_resolved(block_id);
+                self.compare_results(block_id);
             }
         }
     }
@@ -117,7 +117,7 @@ impl Core {
                     .truncate((block.get_header().height - self.execution.reported_height - 1) as usize);
                 self.execution.path.push_back(block.get_id());
                 self.execution.outstanding.push_back(block.get_id());
-                self.outbox.push(Output::Execute(block));
+                self.outputs.push(Output::Execute(block));
             }
         }
     }
@@ -126,8 +126,9 @@ impl Core {
     /// that await our vote (V2), then the newest block, which runs while its ACKs are collected.
     fn choose_execution_target(&self) -> Option<&Node> {
         if let Some(reason) = &self.state.halt {
-            let replayed =
-                self.tree.get_trunk_node(self.get_confirmed_limit().min(self.tree.get_trunk_tip().height));
+            let replayed = self
+                .tree
+                .get_confirmed_node(self.get_confirmed_limit().min(self.tree.get_confirmed_tip().height));
             if let Some(node) = replayed.filter(|node| !self.is_scheduled(node)) {
                 return Some(node);
             }
@@ -135,13 +136,13 @@ impl Core {
             let is_ready = self.execution.reported_height >= self.get_confirmed_limit()
                 && self
                     .tree
-                    .get_trunk_node(self.execution.reported_height)
+                    .get_confirmed_node(self.execution.reported_height)
                     .is_some_and(|reported| self.tree.descends_from(node, reported));
             return (self.disputes.awaits_replay && is_ready && !self.is_scheduled(node)).then_some(node);
         }
-        let trunk_tip = self.tree.get_trunk_tip();
-        if !self.is_scheduled(trunk_tip) {
-            return Some(trunk_tip);
+        let confirmed_tip = self.tree.get_confirmed_tip();
+        if !self.is_scheduled(confirmed_tip) {
+            return Some(confirmed_tip);
         }
         let votable = self.voting.votable.keys().filter_map(|(_, id)| self.tree.get(*id));
         votable
@@ -161,14 +162,14 @@ impl Core {
             }
             for height in self.execution.reported_height + 1..=height {
                 let settled = self.build_settled_block(height, &confirmation);
-                self.review_dissent(settled.block.get_id());
+                self.compare_results(settled.block.get_id());
                 if height > self.get_confirmed_limit() {
                     return;
                 }
                 self.execution.reported_height = height;
                 self.execution.reported_slot = settled.block.get_header().slot;
                 self.execution.path.pop_front();
-                self.outbox.push(Output::Confirmed(settled));
+                self.outputs.push(Output::Confirmed(settled));
             }
             let pending = &mut self.certificates.pending_confirmations;
             while pending
@@ -178,7 +179,6 @@ impl Core {
                 pending.pop_first();
             }
             self.execution.finality = Some((root_height, confirmation));
-            self.needs_advance = true;
         }
     }
 
@@ -188,25 +188,25 @@ impl Core {
         }
         let first_key = (Slot(self.execution.reported_ahead_slot.0 + 1), BlockId([0; 32]));
         for ((slot, block_id), confirmation) in self.certificates.pending_confirmations.range(first_key..) {
-            let Some(node) = self.tree.get(*block_id).filter(|node| self.tree.is_on_trunk(node)) else {
+            let Some(node) = self.tree.get(*block_id).filter(|node| self.tree.is_confirmed(node)) else {
                 break;
             };
             self.execution.reported_ahead_slot = *slot;
             if node.result_hash.is_none() && node.height > self.execution.reported_height {
                 let confirmation = Box::new(confirmation.clone());
-                self.outbox.push(Output::ConfirmedAhead { block: node.clone_block(), confirmation });
+                self.outputs.push(Output::ConfirmedAhead { block: node.clone_block(), confirmation });
             }
         }
     }
 
-    /// Returns the lowest confirmation on the trunk, if the executors' chain already holds its block.
+    /// Returns the lowest confirmation on the confirmed chain, if the executors' chain already holds its block.
     fn find_reportable_confirmation(&self) -> Option<(&Node, &Confirmation)> {
-        let tip_slot = self.tree.get_trunk_tip().slot;
+        let tip_slot = self.tree.get_confirmed_tip().slot;
         let pending =
             self.certificates.pending_confirmations.iter().take_while(|((slot, _), _)| *slot <= tip_slot);
         pending
             .filter_map(|((_, id), confirmation)| Some((self.tree.get(*id)?, confirmation)))
-            .find(|(node, _)| self.tree.is_on_trunk(node))
+            .find(|(node, _)| self.tree.is_confirmed(node))
             .filter(|(node, _)| {
                 self.execution.is_on_path(node) && !self.execution.outstanding.contains(&node.id)
             })
@@ -222,7 +222,7 @@ impl Core {
                 break; // H1, H2
             }
             base_id = Some(settled.block.get_id());
-            self.outbox.push(Output::Finalized(settled));
+            self.outputs.push(Output::Finalized(settled));
         }
         if let Some(base_id) = base_id {
             self.tree.finalize_block(base_id);
@@ -255,14 +255,15 @@ impl Core {
         pending.take_while(|confirmation| confirmation.vote.slot <= max_slot).find_map(|confirmation| {
             let root = self.tree.get(confirmation.vote.root_id)?;
             let is_verified = heights.contains(&root.height)
-                && self.tree.is_on_trunk(root)
+                && self.tree.is_confirmed(root)
                 && root.result_hash == Some(confirmation.vote.root_result_hash);
             is_verified.then_some((root.height, confirmation))
         })
     }
 
     fn build_settled_block(&self, height: u64, confirmation: &Confirmation) -> SettledBlock {
-        let node = self.tree.get_trunk_node(height).expect("a confirmed block above the base is in the tree");
+        let node =
+            self.tree.get_confirmed_node(height).expect("a confirmed block above the base is in the tree");
         let result_hash = node.result_hash.expect("the ancestors of an executed block are executed");
         SettledBlock { block: node.clone_block(), result_hash, confirmation: confirmation.clone() }
     }

@@ -17,7 +17,7 @@ impl Core {
         self.voting.votable.keys().collect::<Vec<_>>().hash(hasher);
         self.orphans.iter().map(|orphan| orphan.block.get_id()).collect::<Vec<_>>().hash(hasher);
         for node in self.tree.iter_from(Slot(0)) {
-            (node.id, self.tree.is_on_trunk(node)).hash(hasher);
+            (node.id, self.tree.is_confirmed(node)).hash(hasher);
         }
     }
 }

@@ -31,6 +31,10 @@ pub(super) struct Disputes {
 }
 
 impl Disputes {
+    pub fn count_open(&self) -> usize {
+        self.open.len()
+    }
+
     pub fn is_open(&self, block_id: BlockId) -> bool {
         self.open.contains_key(&block_id)
     }
@@ -42,7 +46,7 @@ impl Core {
         self.state.halt.take_if(|reason| matches!(reason, HaltReason::UnsupportedRulesVersion { .. }));
         if let Some(reason) = &self.state.halt {
             self.disputes.awaits_replay = reason.get_replayable_block().is_some();
-            self.outbox.push(Output::Halted(reason.clone()));
+            self.outputs.push(Output::Halted(reason.clone()));
         }
     }
 
@@ -56,29 +60,28 @@ impl Core {
             }
             self.state.halt = Some(reason.clone());
             self.disputes.awaits_replay = false;
-            self.outbox.request_persist();
-            self.outbox.push(Output::Halted(reason));
+            self.outputs.request_persist();
+            self.outputs.push(Output::Halted(reason));
             self.broadcast_collected_votes();
-            self.needs_advance = true;
         }
     }
 
     /// Ends the halt if it is about `block_id`, on which both executors have just agreed.
-    pub(super) fn resume_if_settled(&mut self, block_id: BlockId) {
-        let is_settled = match &self.state.halt {
+    pub(super) fn resume_if_resolved(&mut self, block_id: BlockId) {
+        let is_resolved = match &self.state.halt {
             Some(HaltReason::ExecutorMismatch { block_id: halted_id }) => *halted_id == block_id,
             Some(HaltReason::TieBreakFailed { block_id: halted_id }) => {
                 *halted_id == block_id && self.disputes.awaits_replay
             }
             _ => false,
         };
-        if is_settled {
+        if is_resolved {
             self.state.halt = None;
             self.disputes.awaits_replay = false;
             self.disputes.own_veto = None;
             self.restart_timer();
-            self.outbox.request_persist();
-            self.outbox.push(Output::Resumed);
+            self.outputs.request_persist();
+            self.outputs.push(Output::Resumed);
         }
     }
 
@@ -91,8 +94,7 @@ impl Core {
             && let Some(block_id) = self.state.halt.as_ref().and_then(HaltReason::get_replayable_block)
             && self.tree.get(block_id).is_none_or(|node| node.id == self.tree.get_base().id)
         {
-            self.resume_if_settled(block_id);
-            self.needs_advance = true;
+            self.resume_if_resolved(block_id);
         }
     }
 
@@ -144,17 +146,17 @@ impl Core {
         if self.tree.get(block_id).is_some_and(|node| node.result_hash == Some(auditor_result_hash)) {
             self.counters.agreeing_veto_count += 1;
         } else if self.vetoes.insert(from, signed).is_some() {
-            self.review_dissent(block_id);
+            self.compare_results(block_id);
         }
     }
 
     /// Applies H1 and H2 to the vetoes and differing votes for `block_id`. Signatures are verified only if the
     /// claims would have an effect, so ignored dissenters cost no verification.
-    pub(super) fn review_dissent(&mut self, block_id: BlockId) {
+    pub(super) fn compare_results(&mut self, block_id: BlockId) {
         let Some(node) = self.tree.get(block_id) else { return };
         let Some(local_hash) = node.result_hash else { return };
         let (slot, is_rechecked) = (node.slot, node.is_rechecked);
-        let is_certified = self.certificates.is_certified(node) || self.tree.is_on_trunk(node);
+        let is_certified = self.certificates.is_certified(node) || self.tree.is_confirmed(node);
         if self.has_effective_dissent(node, local_hash) {
             self.list_verified_dissent(block_id);
         } else {
@@ -171,7 +173,6 @@ impl Core {
             self.tree.get(block_id).is_some_and(|node| self.has_effective_dissent(node, local_hash));
         if has_dissent && is_certified && !is_rechecked {
             self.disputes.open.entry(block_id).or_default();
-            self.needs_advance = true;
         }
     }
 
@@ -250,13 +251,13 @@ impl Core {
         if let Some(block_id) = next.filter(|id| !open[id] && self.state.halt.is_none()) {
             open.insert(block_id, true);
             self.counters.recheck_count += 1;
-            self.outbox.push(Output::Recheck(block_id));
+            self.outputs.push(Output::Recheck(block_id));
         }
         self.disputes.open = open;
         let (veto, resend_at) = self.disputes.own_veto.as_mut()?;
         if *resend_at <= self.now {
             *resend_at = self.now + self.protocol.window_timeout;
-            self.outbox.broadcast_message(Some(Message::Veto(veto.clone())));
+            self.outputs.broadcast_message(Some(Message::Veto(veto.clone())));
         }
         Some(*resend_at)
     }

@@ -7,7 +7,7 @@ use mesa_types::{Block, BlockId, Slot, ValidatorId};
 use rustc_hash::FxHashMap;
 
 use super::Core;
-use super::outbox::Held;
+use super::output_queue::Held;
 use crate::interface::{BlockTemplate, LeaderView, Output};
 use crate::message::{Proofs, Proposal};
 use crate::safety_state::SafetyState;
@@ -142,7 +142,7 @@ impl Core {
             return None;
         }
         let window = self.state.get_window();
-        self.review_early_start(window);
+        self.suspend_failed_early_start(window);
         if let Some(own_window) = [window + 1, window]
             .into_iter()
             .find(|window| self.predict_leader(*window) == self.config.validator)
@@ -169,12 +169,12 @@ impl Core {
         self.leader.last_draft =
             Some(Draft { slot, parent_id, confirmed_id, proofs, scheduled_at, block_id: None });
         self.reserve_window(get_window(slot));
-        self.outbox.push(Output::BuildPayload(template));
+        self.outputs.push(Output::BuildPayload(template));
         None
     }
 
     /// Suspends early starts after a leader whose last block cost us a window (P3).
-    fn review_early_start(&mut self, window: Window) {
+    fn suspend_failed_early_start(&mut self, window: Window) {
         let Some((slot, block_id, leader)) = self.leader.early_parent else { return };
         if self.certificates.certified.contains(&(slot, block_id)) {
             self.leader.early_parent = None;
@@ -207,7 +207,7 @@ impl Core {
     fn reserve_window(&mut self, window: Window) {
         if self.state.reserved_slot < get_last_slot(window) {
             self.state.reserved_slot = get_last_slot(window);
-            self.leader.reservation_sequence = self.outbox.request_persist();
+            self.leader.reservation_sequence = self.outputs.request_persist();
         }
     }
 
@@ -218,7 +218,7 @@ impl Core {
             last_draft.filter(|draft| get_window(draft.slot) >= window && !is_last_slot(draft.slot))
         {
             let parent = self.tree.get(draft.block_id?)?;
-            let depth = parent.height.saturating_sub(self.tree.get_trunk_tip().height);
+            let depth = parent.height.saturating_sub(self.tree.get_confirmed_tip().height);
             return (parent.is_viable && depth < MAX_STREAMED_DEPTH)
                 .then_some((get_next_slot(draft.slot), parent)); // P1
         }
@@ -250,9 +250,9 @@ impl Core {
     }
 
     fn build_template(&self, slot: Slot, parent: &Node) -> (BlockTemplate, Proofs) {
-        let tip = self.tree.get_trunk_tip();
+        let tip = self.tree.get_confirmed_tip();
         let advances_confirmed = tip.height > parent.confirmed_height && tip.height <= parent.height;
-        let confirmation = self.certificates.trunk_confirmation.clone().filter(|_| advances_confirmed);
+        let confirmation = self.certificates.tip_confirmation.clone().filter(|_| advances_confirmed);
         let (confirmed_id, confirmed_height) = if confirmation.is_some() {
             (tip.id, tip.height)
         } else {
@@ -330,6 +330,6 @@ impl Core {
         self.leader.view =
             LeaderView { tip_id: head.id, tip_slot: head.slot, next_slot, fork_switch_count, leaders };
         self.leader.view_timeout_window = timeout_window;
-        self.outbox.push(Output::ViewChanged(self.leader.view.clone()));
+        self.outputs.push(Output::ViewChanged(self.leader.view.clone()));
     }
 }

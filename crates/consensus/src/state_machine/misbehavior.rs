@@ -47,14 +47,14 @@ impl Core {
         }
         match delay {
             _ if self.faults.is_active(|faults| faults.withhold_blocks) => {}
-            Duration::ZERO => self.outbox.push(Output::Disseminate(proposal.clone())),
+            Duration::ZERO => self.outputs.push(Output::Disseminate(proposal.clone())),
             _ => self.delayed_proposals.0.push_back((self.now + delay, proposal.clone())),
         }
     }
 
     pub(super) fn advance_delayed_proposals(&mut self) -> Option<Duration> {
         while let Some((_, proposal)) = self.delayed_proposals.0.pop_front_if(|(time, _)| *time <= self.now) {
-            self.outbox.push(Output::Disseminate(proposal));
+            self.outputs.push(Output::Disseminate(proposal));
         }
         self.delayed_proposals.0.front().map(|(time, _)| *time)
     }
@@ -82,12 +82,12 @@ impl Core {
     }
 
     fn broadcast_veto(&mut self, veto: Veto) {
-        self.outbox.broadcast_message(Some(Message::Veto(self.sign_statement(veto))));
+        self.outputs.broadcast_message(Some(Message::Veto(self.sign_statement(veto))));
     }
 
     /// Vetoes the confirmed chain above the base, newest first, with the correct result and with a wrong one.
     fn veto_unfinalized_blocks(&mut self) {
-        let nodes = self.tree.iter_ancestors(self.tree.get_trunk_tip());
+        let nodes = self.tree.iter_ancestors(self.tree.get_confirmed_tip());
         let results = nodes.filter_map(|node| Some((node.slot, node.id, node.result_hash?)));
         for (slot, block_id, hash) in results.take(DEEP_VETO_INTERVAL_SLOTS as usize).collect::<Vec<_>>() {
             for auditor_result_hash in [hash, compute_wrong_hash(hash)] {
@@ -120,7 +120,7 @@ impl Core {
         if vote.slot.0.is_multiple_of(INVALID_ACK_INTERVAL_SLOTS) {
             let statement = Ack { slot: Slot(vote.slot.0 + 8), block_id: vote.block_id };
             let signature = PartialSignature::Aggregate(forged);
-            self.outbox.broadcast_message(Some(Message::Ack(Signed { statement, signature })));
+            self.outputs.broadcast_message(Some(Message::Ack(Signed { statement, signature })));
         }
     }
 
@@ -134,7 +134,7 @@ impl Core {
 
     fn send_proposal_to(&mut self, recipients: &[ValidatorId], proposal: Proposal) {
         for to in recipients {
-            self.outbox.push(Output::SendProposal { to: *to, proposal: proposal.clone() });
+            self.outputs.push(Output::SendProposal { to: *to, proposal: proposal.clone() });
         }
     }
 }

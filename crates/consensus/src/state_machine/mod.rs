@@ -1,5 +1,6 @@
 //! The state machine. Each submodule implements one group of rules on the shared [`Core`].
 
+mod advance;
 mod blocks;
 mod catch_up;
 mod certificates;
@@ -11,7 +12,7 @@ mod fingerprint;
 mod halting;
 mod leader;
 mod misbehavior;
-mod outbox;
+mod output_queue;
 mod peers;
 mod read_barrier;
 mod recovery;
@@ -27,8 +28,8 @@ use std::time::Duration;
 use mesa_types::{Slot, ValidatorId, Vote};
 
 use crate::activation::Announcement;
+use crate::aggregator::SignatureAggregator;
 use crate::authenticator::Authenticator;
-use crate::collector::Collector;
 use crate::config::{Config, Protocol, Restore, RestoreError};
 use crate::faults::Faults;
 use crate::interface::{Counters, Input, MemoryUsage, Output, Status};
@@ -36,6 +37,7 @@ use crate::message::Message;
 use crate::pacing::Pacing;
 use crate::safety_state::SafetyState;
 use crate::statement::{Ack, PartialSignature, Signed, Statement, Timeout, Veto};
+use crate::timers::{Timer, TimerTable};
 use crate::tree::BlockTree;
 use crate::verification::Verifier;
 
@@ -50,17 +52,15 @@ pub struct Core {
     authenticator: Arc<dyn Authenticator>,
     faults: Faults,
     now: Duration,
-    /// Set by any event that may enable a rule. Most messages only add a signature, and leave it clear.
-    needs_advance: bool,
-    deadline: Option<Duration>,
+    timers: TimerTable,
     counters: Counters,
 
     state: SafetyState,
     tree: BlockTree,
-    acks: Collector<Ack>,
-    votes: Collector<Vote>,
-    timeouts: Collector<Timeout>,
-    vetoes: Collector<Veto>,
+    acks: SignatureAggregator<Ack>,
+    votes: SignatureAggregator<Vote>,
+    timeouts: SignatureAggregator<Timeout>,
+    vetoes: SignatureAggregator<Veto>,
 
     catch_up: catch_up::CatchUp,
     certificates: certificates::Certificates,
@@ -69,7 +69,7 @@ pub struct Core {
     execution: execution::Execution,
     leader: leader::Leader,
     orphans: blocks::Orphans,
-    outbox: outbox::Outbox,
+    outputs: output_queue::OutputQueue,
     pacing: Pacing,
     peers: peers::Peers,
     reads: read_barrier::ReadBarrier,
@@ -99,13 +99,12 @@ impl Core {
         let mut core = Self {
             faults: Faults::default(),
             now,
-            needs_advance: false,
-            deadline: Some(now),
+            timers: TimerTable::default(),
             counters: Counters::default(),
-            acks: Collector::new(protocol.clone(), authenticator.clone()),
-            votes: Collector::new(protocol.clone(), authenticator.clone()),
-            timeouts: Collector::new(protocol.clone(), authenticator.clone()),
-            vetoes: Collector::new(protocol.clone(), authenticator.clone()),
+            acks: SignatureAggregator::new(protocol.clone(), authenticator.clone()),
+            votes: SignatureAggregator::new(protocol.clone(), authenticator.clone()),
+            timeouts: SignatureAggregator::new(protocol.clone(), authenticator.clone()),
+            vetoes: SignatureAggregator::new(protocol.clone(), authenticator.clone()),
             catch_up: Default::default(),
             certificates: certificates::Certificates::new(tree.get_base()),
             delayed_proposals: Default::default(),
@@ -115,7 +114,7 @@ impl Core {
             execution: execution::Execution::new(tree.get_base()),
             leader: leader::Leader::new(&state),
             orphans: Default::default(),
-            outbox: Default::default(),
+            outputs: Default::default(),
             peers: peers::Peers::new(&config),
             reads: read_barrier::ReadBarrier::new(&config),
             recovery: recovery::Recovery::new(&config, &state, now),
@@ -129,6 +128,7 @@ impl Core {
             state,
             tree,
         };
+        core.timers.set_expiry(Timer::Recovery, Some(now));
         core.restore_certificates();
         core.restore_halt();
         Ok(core)
@@ -141,8 +141,7 @@ impl Core {
         if !self.is_disk_stalled() {
             self.pacing.advance_clock(elapsed);
         }
-        self.needs_advance |=
-            !matches!(input, Input::Message { .. } | Input::Proposal { .. } | Input::ReadBarrier { .. });
+        let (always_runs_rules, progress) = (self.always_runs_rules(&input), self.summarize_progress());
         match input {
             Input::Message { from, message } if self.is_peer(from) => self.handle_peer_message(from, message),
             Input::Proposal { from, proposal } if self.protocol.stakes.contains(from) => {
@@ -166,23 +165,28 @@ impl Core {
                 self.repair.first_stored_height = first_stored_height
             }
             Input::StoredProposal(proposal) => self.handle_stored_proposal(proposal),
-            Input::StoredConfirmation(confirmation) => self.absorb_confirmation(&confirmation),
+            Input::StoredConfirmation(confirmation) => self.apply_confirmation(&confirmation),
             Input::ReplayFinished => self.recovery.is_replayed = true,
         }
-        while std::mem::take(&mut self.needs_advance) {
-            self.advance_rules();
+        if always_runs_rules || self.summarize_progress() != progress {
+            self.run_rules();
         }
         self.charge_invalid_shares();
     }
 
     /// Returns the next command or notification. Execute them in order.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outbox.poll_output(&self.state, self.now)
+        self.outputs.poll_output(&self.state, self.now)
     }
 
     /// Returns the time at which [`Input::Tick`] is due.
     pub fn get_next_deadline(&self) -> Option<Duration> {
-        self.deadline
+        self.get_next_timer().map(|(expiry, _)| expiry)
+    }
+
+    /// Returns the same time, with the timer that expires then.
+    pub fn get_next_timer(&self) -> Option<(Duration, Timer)> {
+        self.timers.get_next_expiry()
     }
 
     /// Whether execution has caught up enough for another [`Input::StoredProposal`].
@@ -193,17 +197,17 @@ impl Core {
     /// Summarizes the state, in time linear in the number of unfinalized blocks.
     pub fn get_status(&self) -> Status {
         let (window, base) = (self.state.get_window(), self.tree.get_base());
-        let collectors = [
+        let aggregators = [
             (self.acks.count_statements(), self.acks.get_invalid_count()),
             (self.votes.count_statements(), self.votes.get_invalid_count()),
             (self.timeouts.count_statements(), self.timeouts.get_invalid_count()),
             (self.vetoes.count_statements(), self.vetoes.get_invalid_count()),
         ];
         let mut counters = self.counters;
-        counters.invalid_signature_count += collectors.iter().map(|(_, count)| count).sum::<u64>();
+        counters.invalid_signature_count += aggregators.iter().map(|(_, count)| count).sum::<u64>();
         let mut usage = MemoryUsage {
-            statement_count: collectors.iter().map(|(count, _)| count).sum(),
-            held_output_count: self.outbox.count_held(),
+            statement_count: aggregators.iter().map(|(count, _)| count).sum(),
+            held_output_count: self.outputs.count_held(),
             ..MemoryUsage::default()
         };
         let linked = self.tree.iter_from(Slot(0)).filter_map(|node| node.proposal.as_ref());
@@ -244,8 +248,8 @@ impl Core {
             Message::Vote(signed) => self.handle_vote(from, signed),
             Message::Timeout(signed, certificate) => self.handle_timeout(from, signed, &certificate),
             Message::Veto(signed) => self.handle_veto(from, signed),
-            Message::Certificate(certificate) => self.absorb_certificate(&certificate),
-            Message::TimeoutCertificate(certificate) => self.absorb_timeout_certificate(&certificate),
+            Message::Certificate(certificate) => self.apply_certificate(&certificate),
+            Message::TimeoutCertificate(certificate) => self.apply_timeout_certificate(&certificate),
             Message::BlockRequest(block_id) => self.serve_block(from, block_id),
             Message::RangeRequest(request) => self.serve_range(from, request),
             Message::RangeReply(reply) => match Announcement::from_reply(&reply) {
@@ -260,31 +264,6 @@ impl Core {
         }
     }
 
-    /// Applies every rule that the current state enables. Each step returns the time at which it is next due.
-    fn advance_rules(&mut self) {
-        self.link_orphans();
-        self.link_restart_proposals();
-        self.extend_trunk();
-        self.halt_if_unsupported();
-        let recovery_deadline = self.advance_recovery();
-        self.advance_execution();
-        self.sign_acks();
-        self.sign_votes();
-        let deadlines = [
-            recovery_deadline,
-            self.advance_disputes(),
-            self.advance_timer(),
-            self.advance_leader(),
-            self.advance_repair(),
-            self.advance_reads(),
-            self.advance_upgrade(),
-            self.advance_delayed_proposals(),
-            self.advance_outbox(),
-        ];
-        self.deadline = deadlines.into_iter().flatten().min();
-        self.publish_view();
-    }
-
     fn get_verifier(&self) -> Verifier<'_> {
         Verifier { protocol: &self.protocol, authenticator: self.authenticator.as_ref() }
     }
@@ -295,7 +274,7 @@ impl Core {
 
     /// Whether ACKs, votes, TIMEOUTs and proposals may be signed (H1, R2, R3).
     fn can_sign(&self) -> bool {
-        self.recovery.is_active() && self.state.halt.is_none() && !self.outbox.is_full()
+        self.recovery.is_active() && self.state.halt.is_none() && !self.outputs.is_full()
     }
 
     fn sign_statement<S: Statement>(&self, statement: S) -> Signed<S> {

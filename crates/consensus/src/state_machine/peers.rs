@@ -150,7 +150,7 @@ impl Core {
             let cost =
                 block_time * proposal.block.get_payload().len() as u32 / self.protocol.max_block_bytes as u32;
             *served_until = self.now.max(*served_until) + cost;
-            self.outbox.push(Output::SendProposal { to, proposal });
+            self.outputs.push(Output::SendProposal { to, proposal });
         }
     }
 

@@ -73,6 +73,11 @@ impl ReadBarrier {
             defers_replies_until: Duration::ZERO,
         }
     }
+
+    /// Returns whether a request awaits its round, whether a reply is deferred, and the number of open rounds.
+    pub fn summarize_load(&self) -> (bool, bool, usize) {
+        (self.waiting.is_some(), !self.deferred_replies.is_empty(), self.rounds.len())
+    }
 }
 
 impl Core {
@@ -103,7 +108,6 @@ impl Core {
     }
 
     pub(super) fn enqueue_read_request(&mut self, request: u64) {
-        self.needs_advance |= self.reads.waiting.is_none();
         self.reads.waiting = Some((request, self.reads.waiting.map_or(self.now, |(_, since)| since)));
     }
 
@@ -123,9 +127,8 @@ impl Core {
             self.reads.defers_replies_until = self.now + 2 * self.config.shared_read_interval;
         }
         if !self.defers_replies() {
-            self.outbox.send_message(from, Message::RootReply { nonce, root_height });
+            self.outputs.send_message(from, Message::RootReply { nonce, root_height });
         } else {
-            self.needs_advance |= self.reads.deferred_replies.is_empty();
             self.reads.deferred_replies.insert(from, (nonce, root_height));
         }
     }
@@ -159,7 +162,6 @@ impl Core {
         let finalized_height = self.tree.get_base().height;
         let has_quorum = |round: &Round| self.protocol.stakes.is_quorum(round.sum_stake(finalized_height));
         if let Some(index) = self.reads.rounds.iter().rposition(has_quorum) {
-            self.needs_advance |= self.reads.rounds.len() == MAX_OPEN_ROUNDS;
             for round in self.reads.rounds.drain(..=index) {
                 let quorum_at = round.quorum_at.unwrap_or(self.now);
                 let timing = ReadTiming {
@@ -167,7 +169,7 @@ impl Core {
                     round: quorum_at - round.started_at,
                     root: self.now - quorum_at,
                 };
-                self.outbox.push(Output::ReadReady { request: round.last_request, timing });
+                self.outputs.push(Output::ReadReady { request: round.last_request, timing });
             }
         }
     }
@@ -175,7 +177,7 @@ impl Core {
     pub(super) fn advance_reads(&mut self) -> Option<Duration> {
         self.release_reads();
         while let Some(round) = self.reads.rounds.pop_front_if(|round| round.deadline <= self.now) {
-            self.outbox.push(Output::ReadFailed { request: round.last_request });
+            self.outputs.push(Output::ReadFailed { request: round.last_request });
         }
         if self.get_read_send_time() <= self.now {
             self.send_read_messages(false);
@@ -187,7 +189,7 @@ impl Core {
     /// Returns when read messages leave in a frame of their own, if no ACK or vote has carried them.
     fn get_read_send_time(&self) -> Duration {
         let Config { read_round_interval, shared_read_interval, .. } = *self.config;
-        let interval = match (self.defers_replies(), self.outbox.count_held()) {
+        let interval = match (self.defers_replies(), self.outputs.count_held()) {
             (false, _) => read_round_interval,
             (true, 0) => shared_read_interval,
             // A held ACK or vote leaves when its fsync ends.
@@ -216,7 +218,6 @@ impl Core {
             return;
         }
         self.reads.last_sent_at = Some(self.now);
-        self.needs_advance = true;
         let starts_round = self.can_start_read_round();
         if let Some((last_request, since)) = self.reads.waiting.take_if(|_| starts_round) {
             self.start_read_round(last_request, since);
@@ -224,11 +225,11 @@ impl Core {
         let replies = std::mem::take(&mut self.reads.deferred_replies);
         if !has_broadcast && !starts_round {
             for (to, (nonce, root_height)) in replies {
-                self.outbox.send_message(to, Message::RootReply { nonce, root_height });
+                self.outputs.send_message(to, Message::RootReply { nonce, root_height });
             }
         } else if !replies.is_empty() {
             let entries = replies.into_iter().map(|(to, (nonce, root_height))| (to, nonce, root_height));
-            self.outbox.broadcast_message(Some(Message::RootReplies(Arc::new(entries.collect()))));
+            self.outputs.broadcast_message(Some(Message::RootReplies(Arc::new(entries.collect()))));
         }
     }
 
@@ -245,7 +246,7 @@ impl Core {
             replied: Tally::new(&self.protocol.stakes),
             stake_by_root_height: BTreeMap::new(),
         });
-        self.outbox.broadcast_message(Some(Message::RootRequest { nonce }));
+        self.outputs.broadcast_message(Some(Message::RootRequest { nonce }));
         if let Some(root_height) = self.get_voted_root_height() {
             self.handle_root_reply(self.config.validator, nonce, root_height);
         }

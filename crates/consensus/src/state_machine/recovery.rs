@@ -7,14 +7,14 @@ use mesa_types::{Slot, ValidatorId};
 
 use super::Core;
 use crate::config::Config;
-use crate::faults::SafetyRule;
 use crate::interface::RecoveryPhase;
 use crate::lockout::Tower;
 use crate::message::{Message, RestartReply, SignedHistory};
+use crate::rules::{SafetyRule, check_resumption, compute_fence, require};
 use crate::safety_state::SafetyState;
 use crate::stake::Tally;
 use crate::statement::{Signed, Statement};
-use crate::window::{Window, get_last_slot, get_window};
+use crate::window::{Window, get_last_slot};
 
 /// From this request on, 1.5 window timeouts after the start, over 1/3 of the stake of `Config::restart_peers` suffices.
 /// With nearly 1/3 of all validators down, many have more than 1/3 of their neighbors down.
@@ -31,7 +31,7 @@ pub(super) struct Recovery {
     pub phase: RecoveryPhase,
     pub is_replayed: bool,
     replied: Tally,
-    request_count: u32,
+    pub request_count: u32,
     next_request_at: Duration,
     /// When the wait for the remaining peers ends, once a quorum has replied.
     grace_deadline: Option<Duration>,
@@ -78,7 +78,7 @@ impl Core {
             timeout_certificate: self.state.get_entry_timeout_certificate().cloned(),
             history: self.peers.get_history(from),
         };
-        self.outbox.send_message(from, Message::RestartReply(Arc::new(reply)));
+        self.outputs.send_message(from, Message::RestartReply(Arc::new(reply)));
     }
 
     pub(super) fn handle_restart_reply(&mut self, from: ValidatorId, reply: &RestartReply) {
@@ -86,17 +86,16 @@ impl Core {
         {
             return;
         }
-        self.needs_advance = true;
-        self.absorb_certificate(&reply.certificate);
-        reply.timeout_certificate.iter().for_each(|proof| self.absorb_timeout_certificate(proof));
+        self.apply_certificate(&reply.certificate);
+        reply.timeout_certificate.iter().for_each(|proof| self.apply_timeout_certificate(proof));
         // A reply that arrives after we have started to sign proves a stale disk all the same.
         if !self.state.is_recovering && self.is_ahead_of_disk(&reply.history) {
             self.recovery.phase = RecoveryPhase::CollectingReplies;
             self.state.is_recovering = true;
             self.state.tower = Tower::default();
             self.voting.voted_root_height = None;
-            self.outbox.discard_held();
-            self.outbox.request_persist();
+            self.outputs.discard_held();
+            self.outputs.request_persist();
         }
     }
 
@@ -136,20 +135,9 @@ impl Core {
         let has_all_replies = stake_with_self == stakes.get_total_stake()
             || (has_neighbor_quorum && replied_neighbor_stake == neighbor_stake);
         if self.recovery.phase == RecoveryPhase::CollectingReplies {
-            if !self.faults.enforces_rule(SafetyRule::RecoverAfterDiskLoss) {
-                self.state.is_recovering = false;
-                self.recovery.phase = RecoveryPhase::Starting;
-            } else if stakes.is_quorum(if self.faults.enforces_rule(SafetyRule::RecoveryExcludesSelf) {
-                peer_stake
-            } else {
-                stake_with_self
-            }) {
-                let margin = u64::from(self.faults.enforces_rule(SafetyRule::FenceAboveProvenWindow));
-                self.recovery.phase =
-                    RecoveryPhase::AwaitingCertificate { fence: self.state.get_window() + margin };
-            }
+            self.set_fence();
         }
-        let mut grace_deadline = None;
+        let (stakes, mut grace_deadline) = (&self.protocol.stakes, None);
         match self.recovery.phase {
             RecoveryPhase::Starting if stakes.is_quorum(stake_with_self) || has_neighbor_quorum => {
                 let deadline =
@@ -181,17 +169,34 @@ impl Core {
         (self.protocol.stakes.sum_stake(neighbors), self.protocol.stakes.sum_stake(replied))
     }
 
-    /// Ends R3 once the highest certificate is above `fence`, and so above every vote that the lost disk held.
+    /// Moves on from [`RecoveryPhase::CollectingReplies`] once a quorum of other validators has replied (R3).
+    fn set_fence(&mut self) {
+        let (faults, stakes) = (&self.faults, &self.protocol.stakes);
+        if faults.permits(require(false, SafetyRule::RecoverAfterDiskLoss)) {
+            self.state.is_recovering = false;
+            self.recovery.phase = RecoveryPhase::Starting;
+            return;
+        }
+        let count_self = |stake| stake + stakes.get_stake(self.config.validator);
+        let stake = faults.apply_mutation(
+            SafetyRule::RecoveryExcludesSelf,
+            self.recovery.replied.get_stake(),
+            count_self,
+        );
+        if let Some(fence) = compute_fence(stakes, &self.state, stake) {
+            let fence = faults.apply_mutation(SafetyRule::FenceAboveProvenWindow, fence, |fence| fence - 1);
+            self.recovery.phase = RecoveryPhase::AwaitingCertificate { fence };
+        }
+    }
+
+    /// Ends R3 once the highest certificate is above `fence`.
     fn resume_above(&mut self, fence: Window) {
-        let has_certificate = get_window(self.state.highest_certificate.get_slot()) > fence;
-        if self.recovery.is_replayed
-            && (has_certificate || !self.faults.enforces_rule(SafetyRule::RecoveryAwaitsCertificate))
-        {
+        if self.recovery.is_replayed && self.faults.permits(check_resumption(&self.state, fence)) {
             self.state.is_recovering = false;
             self.state.raise_fence(fence);
             self.state.reserved_slot = self.state.reserved_slot.max(get_last_slot(self.state.get_window()));
             self.leader.forfeit_up_to(self.state.reserved_slot);
-            self.outbox.request_persist();
+            self.outputs.request_persist();
             self.start_signing();
         }
     }
@@ -206,18 +211,18 @@ impl Core {
         if self.recovery.next_request_at <= self.now {
             let request = Message::RestartRequest { nonce: self.config.nonce_seed };
             if self.recovery.request_count == 0 && self.state.is_recovering {
-                self.outbox.request_persist(); // R3's marker.
+                self.outputs.request_persist(); // R3's marker.
             }
             let request_limit = get_neighbor_request_limit(self.protocol.stakes.get_validator_count());
             let neighbors = self.get_restart_peers().filter(|_| self.recovery.request_count < request_limit);
             if neighbors.is_none() && self.recovery.replied.get_stake() == 0 {
-                self.outbox.broadcast_message(Some(request));
+                self.outputs.broadcast_message(Some(request));
             } else {
                 for peer in
                     neighbors.map_or_else(|| self.protocol.stakes.iter_validators().collect(), <[_]>::to_vec)
                 {
                     if self.is_peer(peer) && !self.recovery.replied.contains(peer) {
-                        self.outbox.send_message(peer, request.clone());
+                        self.outputs.send_message(peer, request.clone());
                     }
                 }
             }
@@ -226,7 +231,6 @@ impl Core {
             let interval = self.protocol.window_timeout / 2 * (1 << self.recovery.request_count.min(2));
             self.recovery.next_request_at = self.now + interval;
             self.recovery.request_count += 1;
-            self.needs_advance = true;
         }
         self.recovery.next_request_at
     }

@@ -43,6 +43,10 @@ impl Repair {
         Self { first_stored_height, fetch: None, stalled_since: None }
     }
 
+    pub fn has_fetch(&self) -> bool {
+        self.fetch.is_some()
+    }
+
     /// Whether `block_id` is the block that is being fetched by id.
     pub fn is_fetching(&self, block_id: BlockId) -> bool {
         self.fetch.is_some_and(|fetch| fetch.block_id == block_id && fetch.attempt_count > 0)
@@ -85,7 +89,6 @@ impl Core {
         if is_exhausted {
             self.orphans.remove_children(gap.block_id);
             self.repair.fetch = None;
-            self.needs_advance = true;
             return None;
         }
         if fetch.next_attempt_at <= self.now {
@@ -95,7 +98,7 @@ impl Core {
             for _ in 0..self.config.repair_peers.len().clamp(1, peer_count) {
                 let peer = self.choose_repair_peer()?;
                 self.counters.repair_request_count += 1;
-                self.outbox.send_message(peer, Message::BlockRequest(gap.block_id));
+                self.outputs.send_message(peer, Message::BlockRequest(gap.block_id));
             }
             let is_repeated_soon = is_urgent && fetch.attempt_count < MAX_ATTEMPTS;
             fetch.next_attempt_at = self.now
@@ -155,9 +158,9 @@ impl Core {
         let in_memory = in_memory.take_while(|node| node.height >= first_in_memory);
         let proposals: Vec<_> = in_memory.map(|node| node.get_proposal().clone()).collect();
         let reply = RangeReply { first_height, block_count, first_stored_height, tip_height: tip.height };
-        self.outbox.send_message(to, Message::RangeReply(reply));
+        self.outputs.send_message(to, Message::RangeReply(reply));
         if first_height < first_in_memory {
-            self.outbox.push(Output::ServeStored { to, heights: first_height..first_in_memory });
+            self.outputs.push(Output::ServeStored { to, heights: first_height..first_in_memory });
         }
         for proposal in proposals.into_iter().rev() {
             self.serve_proposal(to, proposal);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use mesa_types::BlockId;
 
 use super::Core;
-use super::outbox::Held;
+use super::output_queue::Held;
 use crate::message::{Message, Proposal};
 use crate::statement::Ack;
 
@@ -76,12 +76,11 @@ impl Core {
         self.tree.get(self.state.highest_certificate.get_block_id())?;
         if !self.is_lockout_respected(node) {
             self.state.restart_blocks.0.pop();
-            self.needs_advance = true;
             return None;
         }
         if self.restart.resend_at <= self.now {
             self.restart.resend_at = self.now + self.protocol.window_timeout;
-            let sequence = self.outbox.request_persist();
+            let sequence = self.outputs.request_persist();
             self.send_after(sequence, Held::Message(Message::Ack(self.sign_statement(ack))));
         }
         Some(self.restart.resend_at)

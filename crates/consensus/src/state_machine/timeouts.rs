@@ -7,9 +7,9 @@ use std::time::Duration;
 use mesa_types::{Slot, ValidatorId};
 
 use super::Core;
-use super::outbox::Held;
-use crate::faults::SafetyRule;
+use super::output_queue::Held;
 use crate::message::Message;
+use crate::rules::{SafetyRule, build_timeout};
 use crate::stake::Tally;
 use crate::statement::{BlockCertificate, Signed, Timeout, TimeoutCertificate};
 use crate::window::Window;
@@ -90,9 +90,9 @@ impl Core {
         // The entry proof is one of these two certificates. Either may be newer than the TIMEOUT.
         let message = Message::Timeout(signed, self.state.highest_certificate.clone());
         if let Some(proof) = self.state.get_entry_timeout_certificate() {
-            self.outbox.defer_proof(Message::TimeoutCertificate(proof.clone()), self.now);
+            self.outputs.defer_proof(Message::TimeoutCertificate(proof.clone()), self.now);
         }
-        let sequence = self.outbox.request_persist();
+        let sequence = self.outputs.request_persist();
         self.send_after(sequence, Held::Message(message));
         Some(resend_at)
     }
@@ -102,10 +102,13 @@ impl Core {
         self.state.last_timeout_window = window;
         self.timer.backoff_steps += 1;
         self.counters.timeout_count += 1;
-        let reports_certificate = self.faults.enforces_rule(SafetyRule::TimeoutReportsCertificate);
-        let high_slot =
-            if reports_certificate { self.state.highest_certificate.get_slot() } else { Slot::GENESIS };
-        self.sign_statement(Timeout { window, high_slot })
+        let hide_certificate = |timeout| Timeout { high_slot: Slot::GENESIS, ..timeout };
+        let timeout = build_timeout(&self.state, window);
+        self.sign_statement(self.faults.apply_mutation(
+            SafetyRule::TimeoutReportsCertificate,
+            timeout,
+            hide_certificate,
+        ))
     }
 
     fn compute_timeout(&self) -> Duration {
@@ -125,9 +128,7 @@ impl Core {
         certificate: &Arc<BlockCertificate>,
     ) {
         let Timeout { window, high_slot } = signed.statement;
-        self.absorb_certificate(certificate);
-        self.needs_advance |=
-            self.uses_early_timeouts() && window == self.state.get_window() && self.timer.signed.is_none();
+        self.apply_certificate(certificate);
         let is_backed = high_slot <= self.state.highest_certificate.get_slot();
         if is_backed
             && !self.timer.switch_slots.contains_key(&window)
@@ -183,13 +184,13 @@ impl Core {
     }
 
     /// Verifies and applies a peer's timeout certificate, unless it tells us nothing new.
-    pub(super) fn absorb_timeout_certificate(&mut self, proof: &Arc<TimeoutCertificate>) {
+    pub(super) fn apply_timeout_certificate(&mut self, proof: &Arc<TimeoutCertificate>) {
         let (window, high_slot) = (proof.window, proof.get_high_slot());
         let is_known = self.timer.switch_slots.get(&window).is_some_and(|slot| *slot <= high_slot);
         if is_known || window.saturating_add(RETAINED_WINDOWS) < self.state.get_window() {
             return;
         }
-        self.absorb_certificate(&Arc::new(proof.certificate.clone()));
+        self.apply_certificate(&Arc::new(proof.certificate.clone()));
         let is_valid = high_slot <= self.state.highest_certificate.get_slot()
             && self.get_verifier().verify_timeout_groups(proof);
         if !is_valid {
@@ -206,7 +207,7 @@ impl Core {
     }
 
     pub(super) fn record_timeout_certificate(&mut self, proof: Arc<TimeoutCertificate>) {
-        self.needs_advance = true;
+        self.certificates.obtained_count += 1;
         let previous_window = self.state.get_window();
         if self.timer.switch_slots.insert(proof.window, proof.get_high_slot()).is_none() {
             self.rebroadcast_proof(Message::TimeoutCertificate(proof.clone()));

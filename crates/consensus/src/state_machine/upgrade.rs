@@ -29,7 +29,7 @@ impl Core {
     }
 
     fn awaits_activation(&self) -> bool {
-        self.tree.get_trunk_tip().rules_version < self.config.supported_rules_version
+        self.tree.get_confirmed_tip().rules_version < self.config.supported_rules_version
     }
 
     /// Whether a live direct peer has not announced our version.
@@ -44,7 +44,7 @@ impl Core {
         if self.awaits_activation() {
             let rules_version = self.config.supported_rules_version;
             let announcement = Announcement { rules_version, has_outdated_peer: self.has_outdated_peer() };
-            recipients.iter().for_each(|to| self.outbox.send_message(*to, announcement.to_message()));
+            recipients.iter().for_each(|to| self.outputs.send_message(*to, announcement.to_message()));
         }
     }
 

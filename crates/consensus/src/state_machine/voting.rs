@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use mesa_types::{BlockId, Slot, Vote};
 
 use super::Core;
-use super::outbox::Held;
-use crate::faults::SafetyRule;
+use super::output_queue::Held;
 use crate::message::Message;
+use crate::rules::{BlockFacts, SafetyRule, check_ack, check_votable, require};
 use crate::safety_state::SafetyState;
 use crate::statement::{Ack, Signed};
 use crate::tree::Node;
-use crate::window::{get_first_slot, get_next_slot, get_window, is_first_slot};
+use crate::window::{get_first_slot, get_window};
 
 #[derive(Clone)]
 pub(super) struct Voting {
@@ -42,61 +42,54 @@ impl Core {
     pub(super) fn sign_acks(&mut self) {
         while self.can_sign() {
             // An ACK below the window of the highest certificate cannot help any later block.
-            let mut lowest_slot = get_first_slot(get_window(self.state.highest_certificate.get_slot()));
-            if self.faults.enforces_rule(SafetyRule::AckSlotIncreases) {
-                lowest_slot = lowest_slot.max(get_next_slot(self.state.last_acked.slot)); // A1
-            }
+            let lowest_slot = get_first_slot(get_window(self.state.highest_certificate.get_slot()));
             let Some(node) = self.tree.iter_from(lowest_slot).find(|node| self.can_ack(node)) else { return };
             let ack = Ack { slot: node.slot, block_id: node.id };
             self.state.last_acked = ack;
             if let Some(node) = self.tree.get_mut(ack.block_id) {
                 node.is_acked = true;
             }
-            if !self.faults.enforces_rule(SafetyRule::VoteNeedsCertificate) {
-                self.mark_votable(ack.slot, ack.block_id);
-            }
-            let sequence = self.outbox.request_persist();
+            self.mark_votable(ack.slot, ack.block_id, false);
+            let sequence = self.outputs.request_persist();
             self.send_after(sequence, Held::Message(Message::Ack(self.sign_statement(ack))));
         }
     }
 
     fn can_ack(&self, node: &Node) -> bool {
         let Some(parent) = self.tree.get(node.parent_id) else { return false };
-        if !self.faults.enforces_rule(SafetyRule::AckSlotIncreases) && node.is_acked {
-            return false;
-        }
-        let is_confirmed_proven = node.confirmed_height == parent.confirmed_height
-            || (node.is_viable && node.confirmed_height <= self.tree.get_trunk_tip().height); // B2
-        let is_justified = if is_first_slot(node.slot) {
-            self.has_switch_proof(node, parent)
-        } else {
-            parent.id == self.state.last_acked.block_id
-                || !self.faults.enforces_rule(SafetyRule::AckExtendsLastAck) // A2
+        let block = BlockFacts {
+            slot: node.slot,
+            parent_id: parent.id,
+            parent_slot: parent.slot,
+            is_parent_certified: self.certificates.is_certified(parent),
+            switch_slot: self.timer.switch_slots.get(&(get_window(node.slot) - 1)).copied(),
         };
-        self.is_supported(node) && is_confirmed_proven && is_justified && self.is_lockout_respected(node)
+        let violations = check_ack(&self.state, &block);
+        // Without A1, nothing else would keep a block from being acked forever.
+        let is_justified = violations.is_empty() || (!node.is_acked && self.faults.permits(violations));
+        is_justified
+            && self.is_supported(node)
+            && self.is_confirmed_ancestor_proven(node, parent)
+            && self.is_lockout_respected(node)
     }
 
-    /// A3.
-    fn has_switch_proof(&self, node: &Node, parent: &Node) -> bool {
-        let is_removed = |rule| !self.faults.enforces_rule(rule);
-        let is_gap_justified = match self.timer.switch_slots.get(&(get_window(node.slot) - 1)) {
-            Some(high_slot) => *high_slot <= parent.slot || is_removed(SafetyRule::ParentReachesHighSlot),
-            None => is_removed(SafetyRule::GapNeedsTimeoutCertificate),
-        };
-        (self.certificates.is_certified(parent) || is_removed(SafetyRule::ParentIsCertified))
-            && (get_next_slot(parent.slot) == node.slot || is_gap_justified)
+    /// B2.
+    fn is_confirmed_ancestor_proven(&self, node: &Node, parent: &Node) -> bool {
+        node.confirmed_height == parent.confirmed_height
+            || (node.is_viable && node.confirmed_height <= self.tree.get_confirmed_tip().height)
     }
 
+    /// L2.
     pub(super) fn is_lockout_respected(&self, node: &Node) -> bool {
-        self.state.tower.permits_block(&self.tree.get_lineage(node))
-            || !self.faults.enforces_rule(SafetyRule::Lockout)
+        self.faults.permits(require(
+            self.state.tower.permits_block(&self.tree.get_lineage(node)),
+            SafetyRule::Lockout,
+        ))
     }
 
-    /// V1, for a certificate that we have just obtained.
-    pub(super) fn mark_votable(&mut self, slot: Slot, block_id: BlockId) {
-        if get_window(slot) > self.state.last_timeout_window
-            || !self.faults.enforces_rule(SafetyRule::NoVoteAfterTimeout)
-        {
+    /// Applies V1 to a block that we have just acked, or whose certificate we have just obtained.
+    pub(super) fn mark_votable(&mut self, slot: Slot, block_id: BlockId, has_new_certificate: bool) {
+        if self.faults.permits(check_votable(&self.state, slot, has_new_certificate)) {
             self.voting.votable.entry((slot, block_id)).or_default();
         }
     }
@@ -121,7 +114,7 @@ impl Core {
             }
             let sequence = sequence.unwrap_or_else(|| {
                 self.state.tower.adopt_tower(&self.tree.get_lineage(node), self.protocol.tower_depth);
-                self.outbox.request_persist()
+                self.outputs.request_persist()
             });
             self.voting.votable.insert(key, Some(sequence));
             let root_height = self.tree.get_root_height(node);

@@ -40,7 +40,7 @@ struct Entry {
 
 /// Signatures of one type of statement.
 #[derive(Clone)]
-pub(crate) struct Collector<S> {
+pub(crate) struct SignatureAggregator<S> {
     protocol: Arc<Protocol>,
     authenticator: Arc<dyn Authenticator>,
     entries: BTreeMap<u64, BTreeMap<S, Entry>>,
@@ -51,11 +51,11 @@ pub(crate) struct Collector<S> {
     /// Senders of an invalid part. Their parts are verified on arrival, so they invalidate no further batch.
     suspects: FxHashSet<ValidatorId>,
     invalid_count: u64,
-    /// The senders of the invalid parts that were found since the last [`Collector::take_offenders`].
+    /// The senders of the invalid parts that were found since the last [`SignatureAggregator::take_offenders`].
     offenders: Vec<ValidatorId>,
 }
 
-impl<S: Statement> Collector<S> {
+impl<S: Statement> SignatureAggregator<S> {
     pub fn new(protocol: Arc<Protocol>, authenticator: Arc<dyn Authenticator>) -> Self {
         Self {
             protocol,

@@ -6,9 +6,9 @@ use std::time::Duration;
 use mesa_types::ValidatorId;
 
 use super::Core;
-use crate::faults::SafetyRule;
 use crate::interface::Output;
 use crate::message::{Message, Proposal};
+use crate::rules::check_release;
 use crate::safety_state::SafetyState;
 
 /// Signing pauses at this many held items, which only a stalled disk causes.
@@ -26,7 +26,7 @@ pub(super) enum Held {
 }
 
 #[derive(Clone, Default)]
-pub(super) struct Outbox {
+pub(super) struct OutputQueue {
     ready: VecDeque<Output>,
     held: Vec<(u64, Held)>,
     is_persist_requested: bool,
@@ -39,7 +39,7 @@ pub(super) struct Outbox {
     deferred_since: Option<Duration>,
 }
 
-impl Outbox {
+impl OutputQueue {
     pub fn push(&mut self, output: Output) {
         self.ready.push_back(output);
     }
@@ -106,20 +106,18 @@ impl Outbox {
 impl Core {
     /// Sends `item` once `sequence` is durable.
     pub(super) fn send_after(&mut self, sequence: u64, item: Held) {
-        if sequence <= self.outbox.durable_sequence
-            || !self.faults.enforces_rule(SafetyRule::PersistBeforeSend)
-        {
+        if self.faults.permits(check_release(sequence, self.outputs.durable_sequence)) {
             self.release_output(item);
         } else {
-            self.outbox.held.push((sequence, item));
+            self.outputs.held.push((sequence, item));
         }
     }
 
     pub(super) fn handle_durable(&mut self, sequence: u64) {
-        let sequence = sequence.clamp(self.outbox.durable_sequence, self.outbox.emitted_sequence);
-        self.outbox.persist_times.drain(..(sequence - self.outbox.durable_sequence) as usize);
-        self.outbox.durable_sequence = sequence;
-        for (sequence, item) in std::mem::take(&mut self.outbox.held) {
+        let sequence = sequence.clamp(self.outputs.durable_sequence, self.outputs.emitted_sequence);
+        self.outputs.persist_times.drain(..(sequence - self.outputs.durable_sequence) as usize);
+        self.outputs.durable_sequence = sequence;
+        for (sequence, item) in std::mem::take(&mut self.outputs.held) {
             self.send_after(sequence, item);
         }
     }
@@ -145,12 +143,12 @@ impl Core {
     }
 
     /// Sends deferred proofs that found no broadcast within one slot.
-    pub(super) fn advance_outbox(&mut self) -> Option<Duration> {
-        let deadline = self.outbox.deferred_since? + self.protocol.slot_duration;
+    pub(super) fn advance_rebroadcasts(&mut self) -> Option<Duration> {
+        let deadline = self.outputs.deferred_since? + self.protocol.slot_duration;
         if deadline > self.now {
             return Some(deadline);
         }
-        self.outbox.broadcast_message(None);
+        self.outputs.broadcast_message(None);
         None
     }
 }

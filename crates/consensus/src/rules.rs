@@ -1,0 +1,131 @@
+//! The safety rules as pure functions of the [`SafetyState`] and of facts about one block.
+//!
+//! Nothing here depends on time, on who leads, or on fault injection. A check returns every rule that it finds
+//! violated, so a mutation test can overlook one of them from outside (`Faults::permits`).
+
+use mesa_types::{BlockId, Slot};
+
+use crate::safety_state::SafetyState;
+use crate::stake::StakeTable;
+use crate::statement::Timeout;
+use crate::window::{Window, get_next_slot, get_window, is_first_slot};
+
+/// A rule on which safety depends. A mutation test removes one, to show that the checkers notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SafetyRule {
+    /// A1: ACK only above the last acked slot.
+    AckSlotIncreases,
+    /// A2: inside a window, ACK only a child of the last acked block.
+    AckExtendsLastAck,
+    /// A3: the parent of a window's first block is certified.
+    ParentIsCertified,
+    /// A3: a slot gap needs a timeout certificate.
+    GapNeedsTimeoutCertificate,
+    /// A3: the parent is at or above every `high_slot`.
+    ParentReachesHighSlot,
+    /// V1: vote only for a certified block.
+    VoteNeedsCertificate,
+    /// V1: a certificate obtained after a TIMEOUT gives no vote.
+    NoVoteAfterTimeout,
+    /// V1: a certificate raises the `high_slot` of later TIMEOUTs.
+    TimeoutReportsCertificate,
+    /// L2: the lockouts.
+    Lockout,
+    /// H1: halt on a certificate that conflicts with a confirmed block.
+    HaltOnConflict,
+    /// R1: fsync before sending.
+    PersistBeforeSend,
+    /// R3: recover after a disk loss.
+    RecoverAfterDiskLoss,
+    /// R3: the recovery quorum does not count the recovering validator.
+    RecoveryExcludesSelf,
+    /// R3: the fence is one above the highest proven window.
+    FenceAboveProvenWindow,
+    /// R3: wait for a certificate above the fence.
+    RecoveryAwaitsCertificate,
+}
+
+/// A set of violated rules.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[must_use]
+pub(crate) struct Violations(u32);
+
+impl Violations {
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn remove_rule(self, rule: SafetyRule) -> Self {
+        Self(self.0 & !(1 << rule as u32))
+    }
+}
+
+impl std::ops::BitOr for Violations {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+/// Returns `rule` as violated unless `condition` holds.
+pub(crate) fn require(condition: bool, rule: SafetyRule) -> Violations {
+    Violations(u32::from(!condition) << rule as u32)
+}
+
+/// What the ACK rules read about a valid block.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BlockFacts {
+    pub slot: Slot,
+    pub parent_id: BlockId,
+    pub parent_slot: Slot,
+    pub is_parent_certified: bool,
+    /// The highest `high_slot` of a timeout certificate for the preceding window, if one is known.
+    pub switch_slot: Option<Slot>,
+}
+
+/// A1, and A2 or A3.
+pub(crate) fn check_ack(state: &SafetyState, block: &BlockFacts) -> Violations {
+    require(block.slot > state.last_acked.slot, SafetyRule::AckSlotIncreases)
+        | if is_first_slot(block.slot) {
+            check_switch_proof(block)
+        } else {
+            require(block.parent_id == state.last_acked.block_id, SafetyRule::AckExtendsLastAck)
+        }
+}
+
+/// A3, for a block in the first slot of a window.
+pub(crate) fn check_switch_proof(block: &BlockFacts) -> Violations {
+    require(block.is_parent_certified, SafetyRule::ParentIsCertified)
+        | match block.switch_slot {
+            _ if block.slot == get_next_slot(block.parent_slot) => Violations::default(),
+            Some(high_slot) => require(block.parent_slot >= high_slot, SafetyRule::ParentReachesHighSlot),
+            None => require(false, SafetyRule::GapNeedsTimeoutCertificate),
+        }
+}
+
+/// V1: whether the block at `slot` becomes votable now.
+pub(crate) fn check_votable(state: &SafetyState, slot: Slot, has_new_certificate: bool) -> Violations {
+    require(has_new_certificate, SafetyRule::VoteNeedsCertificate)
+        | require(get_window(slot) > state.last_timeout_window, SafetyRule::NoVoteAfterTimeout)
+}
+
+/// W2, V1: the TIMEOUT for `window` reports the highest certificate.
+pub(crate) fn build_timeout(state: &SafetyState, window: Window) -> Timeout {
+    Timeout { window, high_slot: state.highest_certificate.get_slot() }
+}
+
+/// R1: whether a signed item that depends on the persist `sequence` may be sent.
+pub(crate) fn check_release(sequence: u64, durable_sequence: u64) -> Violations {
+    require(sequence <= durable_sequence, SafetyRule::PersistBeforeSend)
+}
+
+/// R3: returns the fence, once the other validators that have replied hold a quorum of `replied_stake`.
+pub(crate) fn compute_fence(stakes: &StakeTable, state: &SafetyState, replied_stake: u64) -> Option<Window> {
+    stakes.is_quorum(replied_stake).then(|| state.get_window() + 1)
+}
+
+/// R3: whether signing may resume. The certificate is then above every vote that the lost disk held.
+pub(crate) fn check_resumption(state: &SafetyState, fence: Window) -> Violations {
+    require(get_window(state.highest_certificate.get_slot()) > fence, SafetyRule::RecoveryAwaitsCertificate)
+}

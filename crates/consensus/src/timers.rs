@@ -1,0 +1,56 @@
+//! The core's named timers.
+
+use std::time::Duration;
+
+/// What the core waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Timer {
+    /// Repeats the R2 request, or ends the wait for the remaining replies.
+    Recovery,
+    /// Resends our veto (H1).
+    Veto,
+    /// Checks the slot deadline (W5), signs or resends TIMEOUT (W2), or resends the ACK of R4.
+    Window,
+    /// Builds our next block (P1).
+    Proposal,
+    /// Requests missing blocks, or asks another peer for them.
+    Repair,
+    /// Sends read-barrier messages that no ACK or vote carried, or fails a round.
+    ReadRound,
+    /// Repeats the announcement of our rules version (U2).
+    Announcement,
+    /// Sends a proposal that an injected fault has delayed.
+    InjectedDelay,
+    /// Sends entry proofs that no broadcast carried (W1).
+    Rebroadcast,
+}
+
+impl Timer {
+    const ALL: [Self; 9] = [
+        Self::Recovery,
+        Self::Veto,
+        Self::Window,
+        Self::Proposal,
+        Self::Repair,
+        Self::ReadRound,
+        Self::Announcement,
+        Self::InjectedDelay,
+        Self::Rebroadcast,
+    ];
+}
+
+/// The expiry of each running timer.
+#[derive(Clone, Default)]
+pub(crate) struct TimerTable([Option<Duration>; Timer::ALL.len()]);
+
+impl TimerTable {
+    /// Starts `timer`, or stops it if `expiry` is `None`.
+    pub fn set_expiry(&mut self, timer: Timer, expiry: Option<Duration>) {
+        self.0[timer as usize] = expiry;
+    }
+
+    /// Returns the earliest expiry with its timer.
+    pub fn get_next_expiry(&self) -> Option<(Duration, Timer)> {
+        Timer::ALL.into_iter().filter_map(|timer| Some((self.0[timer as usize]?, timer))).min()
+    }
+}
