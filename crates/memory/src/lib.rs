@@ -1,6 +1,7 @@
 //! [`MappedVec`], the storage of every table that grows with the state (`journal/table-growth.md`).
 #![allow(unsafe_code, reason = "mremap has no safe interface")]
 
+mod prefault;
 mod region;
 
 use std::marker::PhantomData;
@@ -60,7 +61,7 @@ impl<T> MappedVec<T> {
 }
 
 impl<T: Zeroable> MappedVec<T> {
-    /// Appends zeroed elements until there are at least `length`. It touches no page of a large vector.
+    /// Appends zeroed elements until there are at least `length`. A large vector takes no memory for them until they are written.
     #[inline]
     pub fn grow_zeroed(&mut self, length: usize) {
         self.reserve_elements(length);
@@ -124,6 +125,7 @@ impl<T> Drop for MappedVec<T> {
 #[cfg(test)]
 mod tests {
     use std::rc::Rc;
+    use std::time::{Duration, Instant};
 
     use super::*;
 
@@ -159,19 +161,30 @@ mod tests {
         assert_eq!(Rc::strong_count(&element), 1);
     }
 
+    /// Counts the resident pages among `byte_count` bytes from `offset`, which may be past the vector's length.
+    fn count_resident_pages(vector: &mut MappedVec<u8>, offset: usize, byte_count: usize) -> usize {
+        // SAFETY: `sysconf` has no precondition, `mincore` fails on an unmapped range, and `residency` has a byte
+        // for each page of the range.
+        unsafe {
+            let mut residency = vec![0u8; byte_count / libc::sysconf(libc::_SC_PAGESIZE) as usize];
+            let address = vector.get_start().wrapping_add(offset).cast();
+            assert_eq!(libc::mincore(address, byte_count, residency.as_mut_ptr()), 0);
+            residency.iter().filter(|flags| *flags & 1 == 1).count()
+        }
+    }
+
     #[test]
-    fn growth_makes_no_page_resident() {
-        const LENGTH: usize = 64 << 20;
+    fn growth_makes_only_the_huge_page_after_the_end_resident() {
+        const MIB: usize = 1 << 20;
         let mut vector = MappedVec::<u8>::new();
-        vector.grow_zeroed(LENGTH);
+        vector.grow_zeroed(64 * MIB);
         vector[0] = 1;
-        vector.grow_zeroed(4 * LENGTH);
-        let mut residency = vec![0u8; vector.len() / 4096];
-        // SAFETY: the range is mapped, and `residency` has a byte for each of its pages.
-        let status =
-            unsafe { libc::mincore(vector.as_mut_ptr().cast(), vector.len(), residency.as_mut_ptr()) };
-        let resident_page_count = residency.iter().filter(|flags| *flags & 1 == 1).count();
-        assert_eq!((status, vector[0]), (0, 1));
-        assert!((1..=512).contains(&resident_page_count), "{resident_page_count} pages are resident");
+        vector.grow_zeroed(256 * MIB);
+        assert_eq!((vector[0], count_resident_pages(&mut vector, 2 * MIB, 62 * MIB)), (1, 0));
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while count_resident_pages(&mut vector, 256 * MIB, 2 * MIB) == 0 {
+            assert!(Instant::now() < deadline, "the page after the end is not resident");
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 }

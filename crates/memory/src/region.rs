@@ -3,6 +3,8 @@
 use std::alloc::{Layout, alloc_zeroed, dealloc, handle_alloc_error};
 use std::ptr::{NonNull, null_mut};
 
+use crate::prefault::Prefaulter;
+
 /// Two cache lines, which the hardware fetches together.
 pub(crate) const ALIGNMENT_BYTES: usize = 128;
 /// A smaller region is on the heap, so that thousands of small tables need no mapping each. Growing one copies at
@@ -13,6 +15,9 @@ pub(crate) struct Region {
     start: NonNull<u8>,
     /// Zero or a power of two.
     byte_count: usize,
+    /// The length up to which [`Self::reserve_bytes`] has nothing to do.
+    reserved_byte_count: usize,
+    prefaulter: Option<Prefaulter>,
 }
 
 // SAFETY: a region owns its memory and hands out only a raw pointer.
@@ -24,6 +29,8 @@ impl Region {
     pub(crate) const EMPTY: Self = Self {
         start: NonNull::without_provenance(std::num::NonZero::new(ALIGNMENT_BYTES).unwrap()),
         byte_count: 0,
+        reserved_byte_count: 0,
+        prefaulter: None,
     };
 
     #[inline]
@@ -34,13 +41,28 @@ impl Region {
     /// Makes at least `byte_count` bytes addressable. The content is kept, and new bytes are zero.
     #[inline]
     pub(crate) fn reserve_bytes(&mut self, byte_count: usize) {
-        if byte_count > self.byte_count {
-            self.grow_region(byte_count.checked_next_power_of_two().expect("byte_count is below 2^63"));
+        if byte_count > self.reserved_byte_count {
+            self.extend_reservation(byte_count);
         }
     }
 
     #[cold]
+    fn extend_reservation(&mut self, byte_count: usize) {
+        assert!(byte_count < 1 << 62, "byte_count is {byte_count}, expected less than 2^62");
+        if byte_count.next_power_of_two() < HUGE_PAGE_BYTES {
+            return self.grow_region(byte_count.next_power_of_two());
+        }
+        let end = byte_count.next_multiple_of(HUGE_PAGE_BYTES);
+        if end >= self.byte_count {
+            self.grow_region((end + HUGE_PAGE_BYTES).next_power_of_two());
+        }
+        self.reserved_byte_count = end;
+        let address = self.get_start().addr() + end;
+        self.prefaulter.get_or_insert_with(Prefaulter::new).request_pages(address, HUGE_PAGE_BYTES);
+    }
+
     fn grow_region(&mut self, byte_count: usize) {
+        self.prefaulter = None;
         let target = Self::allocate_region(byte_count);
         if self.byte_count < HUGE_PAGE_BYTES {
             // SAFETY: the regions are distinct, and the target is the larger one.
@@ -69,12 +91,14 @@ impl Region {
             true => unsafe { alloc_zeroed(layout) },
             false => map_huge_pages(byte_count),
         };
-        Self { start: NonNull::new(start).unwrap_or_else(|| handle_alloc_error(layout)), byte_count }
+        let start = NonNull::new(start).unwrap_or_else(|| handle_alloc_error(layout));
+        Self { start, byte_count, reserved_byte_count: byte_count, prefaulter: None }
     }
 }
 
 impl Drop for Region {
     fn drop(&mut self) {
+        self.prefaulter = None;
         match self.byte_count {
             0 => {}
             // SAFETY: `allocate_region` allocated this address with this layout.

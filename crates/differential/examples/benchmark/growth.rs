@@ -1,17 +1,26 @@
 //! Times the primary's blocks while they open wallets and accounts.
 
+use std::time::Duration;
+
 use mesa_differential::{CHAIN_ID, Chain, Signing, get_key};
 use mesa_executor::{Executor, PreparedBlock, Strategy};
 use mesa_ledger::State;
 use mesa_types::{AccountId, AssetId, Code, Instruction, WalletId};
+use rustix::time::{ClockId, clock_gettime};
 
-use crate::{FINALITY_DEPTH, get_cpu_time, get_percentile};
+use crate::{FINALITY_DEPTH, get_percentile};
 
+/// Below the receipt count at which hashing moves to the pool.
 const ENTRIES_PER_BLOCK: usize = 2_000;
 /// The reference state has about this many accounts per wallet.
 const ACCOUNTS_PER_WALLET: usize = 7;
 
+fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
 /// Grows the state of `chain` to `account_count` accounts, and prints the distribution of the blocks' CPU times, which include page faults.
+/// Run it with `RAYON_NUM_THREADS=1`, so that one thread does all the work.
 pub fn measure_growth(mut chain: Chain, account_count: usize) {
     chain.tables.global.min_fee = 0;
     let mut executor = Executor::new(State::new(&chain.tables).unwrap(), chain.result);
@@ -39,9 +48,9 @@ pub fn measure_growth(mut chain: Chain, account_count: usize) {
         block_ids.push(block.get_id());
         let prepared =
             PreparedBlock::with_verifier(&CHAIN_ID, block, Strategy::Auto, |checks| vec![true; checks.len()]);
-        let start_time = get_cpu_time();
+        let start_time = get_thread_cpu_time();
         let (executed, _) = executor.execute_block(&prepared, false);
-        durations.push(get_cpu_time() - start_time);
+        durations.push(get_thread_cpu_time() - start_time);
         assert!(executed.receipts.iter().all(|receipt| receipt.get_code() == Code::Applied));
         (tip.result, tip.slot, tip.height) =
             (executed.result, executed.block.get_header().slot, tip.height + 1);
