@@ -2,8 +2,9 @@
 //!
 //! `executor` times the primary alone by thread count and strategy. `guard` streams blocks through both
 //! executors with the validator's thread setup; restrict its cores with `taskset`. `growth` times the primary
-//! while the state grows.
+//! while the state grows, and `forged` times its signature checks on blocks with invalid signatures.
 
+mod forged;
 mod growth;
 mod workload;
 
@@ -47,6 +48,7 @@ enum Mode {
         #[arg(long, value_delimiter = ',', default_value = "20,0")]
         interval_ms: Vec<u64>,
     },
+    Forged,
     Growth {
         /// The number of accounts at the end.
         #[arg(long, default_value_t = 45_000_000)]
@@ -168,6 +170,7 @@ fn main() {
         println!("{name:?}, blocks of {block_size}");
         let blocks = workload.build_blocks(&genesis, name, block_size);
         match &mode {
+            Mode::Forged => forged::measure_forged_blocks(&genesis, &blocks[0], repeats),
             Mode::Growth { .. } => unreachable!("this mode has returned"),
             Mode::Executor { threads } => measure_executor(&genesis, &blocks, threads, repeats),
             Mode::Guard { interval_ms } => {
