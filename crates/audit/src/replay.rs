@@ -1,9 +1,12 @@
 //! Checks consecutive blocks against the auditor's results and the validators' confirmations. It does no I/O.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use mesa_api::encoding::Base64;
 use mesa_auditor::{Auditor, BlockResult, CheckedBlock, Genesis, Hash, Head, Vote};
+use mesa_served_check::{Feed, Source};
 use rayon::prelude::*;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -64,6 +67,10 @@ pub struct Report {
     pub state_hash: Option<String>,
     /// The highest replayed block that a verified confirmation finalizes.
     pub finalized_height: Option<u64>,
+    /// The API answers that were compared with the replay.
+    pub answer_count: u64,
+    /// The requests for such answers that the validator refused or did not answer.
+    pub unanswered_count: u64,
 }
 
 /// The state of an audit.
@@ -72,6 +79,9 @@ pub struct Replay {
     auditor: Auditor,
     report: Report,
     replayed_entry_count: u64,
+    /// The rules version of the last replayed block, or 0 before the first.
+    rules_version: u8,
+    feed: Option<Arc<Feed>>,
     /// The last finalized block or the snapshot's, and every block after it.
     recent_heads: VecDeque<Head>,
 }
@@ -95,7 +105,28 @@ impl Replay {
             return Err(StartError::WrongGenesisState);
         }
         let report = Report { start_height: head.height, ..Report::default() };
-        Ok(Self { genesis, auditor, report, replayed_entry_count: 0, recent_heads: [head].into() })
+        Ok(Self {
+            genesis,
+            auditor,
+            report,
+            replayed_entry_count: 0,
+            rules_version: 0,
+            feed: None,
+            recent_heads: [head].into(),
+        })
+    }
+
+    /// Returns a feed that receives each later block.
+    pub(crate) fn attach_feed(&mut self) -> Arc<Feed> {
+        self.feed.insert(Feed::new(Source::Remote, self.get_height())).clone()
+    }
+
+    /// Copies the feed's counts of answers into the report.
+    pub(crate) fn update_answer_counts(&mut self) {
+        if let Some(counters) = self.feed.as_deref().map(Feed::get_counters) {
+            self.report.answer_count = counters.answer_count.load(Ordering::Relaxed);
+            self.report.unanswered_count = counters.unanswered_count.load(Ordering::Relaxed);
+        }
     }
 
     /// Returns what has been verified so far.
@@ -132,6 +163,7 @@ impl Replay {
                 self.accept_vote(&vote).map_err(build_finding)?;
             }
         }
+        self.update_answer_counts();
         Ok(())
     }
 
@@ -149,6 +181,13 @@ impl Replay {
         if header.slot <= parent.slot {
             return Err(format!("its slot is {}, expected more than {}", header.slot, parent.slot));
         }
+        if header.version < self.rules_version {
+            return Err(format!(
+                "its rules version is {}, expected at least {}",
+                header.version, self.rules_version
+            ));
+        }
+        self.rules_version = header.version;
         if self.recent_heads.len() > MAX_RECENT_BLOCKS {
             return Err(format!("none of the preceding {MAX_RECENT_BLOCKS} blocks was finalized"));
         }
@@ -158,7 +197,13 @@ impl Replay {
         let head = self.auditor.get_head();
         self.recent_heads.push_back(head);
         self.replayed_entry_count += checked.entry_count as u64;
-        compare_result(block, &head, &result)
+        compare_result(block, &head, &result)?;
+        if let Some(feed) = &self.feed {
+            let result_hash = result.result_hash;
+            feed.observe_block(&self.auditor, &block.header.0, block.payload.0.clone(), Arc::new(result));
+            feed.confirm_block(head.block_id, head.height, result_hash);
+        }
+        Ok(())
     }
 
     fn accept_vote(&mut self, vote: &Vote) -> Result<(), String> {
@@ -177,6 +222,7 @@ impl Replay {
                 &root.compute_result_hash(),
             )?;
             self.recent_heads.drain(..position);
+            self.feed.iter().for_each(|feed| feed.finalize_block(&root.block_id));
             self.report.finalized_height = Some(root.height);
         }
         self.report = Report {

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use mesa_api::methods::{GetRawBlocks, Method, ReadMethod};
 use mesa_api::{ErrorCode, ReadOptions, Response};
+use mesa_auditor::GenesisError;
 use mesa_client::{ClientError, Connection};
+use mesa_served_check::Mismatch;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -12,7 +14,8 @@ use tokio::task::JoinSet;
 
 use crate::replay::{EncodedBlock, Finding, Replay, Report};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// An answer about the state is compared only once the replay has reached its block.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Why an audit did not succeed.
@@ -21,6 +24,10 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub enum AuditError {
     #[error(transparent)]
     Finding(#[from] Finding),
+    #[error("the validator gave a wrong answer to {0}")]
+    WrongAnswer(Box<Mismatch>),
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
     #[error(transparent)]
     Client(ClientError),
     #[error("{0}; use a validator that stores more history, or start from a later snapshot")]

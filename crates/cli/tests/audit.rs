@@ -50,6 +50,7 @@ fn audit_verifies_a_cluster_and_refuses_another_chain() {
         assert_eq!(exit_code, Some(0), "{report}");
         assert_eq!(report["start_height"] == 0, snapshot_path.is_none(), "{report}");
         assert!(report["confirmed_height"].as_u64().unwrap() >= confirmed_height, "{report}");
+        assert!(report["answer_count"].as_u64().unwrap() > 0, "{report}");
     }
 
     let other_cluster = LocalCluster::create(PROGRAM, TestNetwork::new_local(4)).unwrap();

@@ -50,7 +50,8 @@ pub enum OutputFault {
 }
 
 impl OutputFault {
-    fn corrupt_output(self, executed: &mut ExecutedBlock) {
+    /// Applies the change to `executed`.
+    pub fn corrupt_output(self, executed: &mut ExecutedBlock) {
         let delta = Arc::make_mut(&mut executed.delta);
         match self {
             Self::MissingRecord => drop(delta.accounts.0.pop()),

@@ -9,6 +9,7 @@ use mesa_storage::ChainStore;
 
 use crate::mempool_service::MempoolHandle;
 use crate::read_barrier::ReadBarriers;
+use crate::served_check::ServedCheck;
 
 /// The number of queued commits at which the consensus thread blocks.
 pub(crate) const QUEUE_CAPACITY: usize = 512;
@@ -16,6 +17,7 @@ pub(crate) const QUEUE_CAPACITY: usize = 512;
 pub(crate) struct Committer {
     pub store: Arc<ChainStore>,
     pub server: RpcServer,
+    pub served_check: ServedCheck,
     pub mempool: MempoolHandle,
     pub read_barriers: Arc<ReadBarriers>,
 }
@@ -25,6 +27,9 @@ impl Committer {
         for commit in commits {
             match commit {
                 Commit::Confirmed(executed, confirmation) => {
+                    self.served_check.confirm_block(&executed);
+                    #[cfg(feature = "fault-injection")]
+                    let executed = self.served_check.apply_store_fault(executed);
                     self.store.confirm_block(executed.clone())?;
                     if let Some(confirmation) = confirmation {
                         self.store.record_confirmation(&confirmation);
@@ -34,6 +39,7 @@ impl Committer {
                 }
                 Commit::Finalized(block_id, confirmation) => {
                     self.store.record_confirmation(&confirmation);
+                    self.served_check.finalize_block(block_id);
                     self.store.finalize_block(&block_id)?;
                     self.server.notify_finalized();
                 }

@@ -69,6 +69,9 @@ pub struct Tuning {
     pub snapshot_min_interval_s: u64,
     /// History older than this many blocks is deleted. All history is kept if this is absent.
     pub history_retention_blocks: Option<u64>,
+    /// The share of `core_count`, in percent, that the served-answer check may use on its own thread. Answering it costs
+    /// the server about as much again. 0 turns it off, and wrong answers then go undetected (`docs/guard.md`).
+    pub served_check_cpu_percent: f64,
     /// How the primary executor schedules a block.
     pub execution_strategy: Strategy,
     /// Peer connections.
@@ -93,6 +96,7 @@ impl Default for Tuning {
             snapshot_min_interval_s: 30,
 
             history_retention_blocks: None,
+            served_check_cpu_percent: crate::served_check::DEFAULT_CPU_PERCENT,
             execution_strategy: Strategy::Auto,
             transport: TransportOptions::default(),
             dissemination: DisseminationOptions::default(),

@@ -40,6 +40,12 @@ pub(crate) fn inject_fault(
         ("false-veto", "") => {
             ConsensusFault::Misbehave(Faults { send_false_vetoes: true, ..Faults::default() })
         }
+        ("store", name) => {
+            let mesa_guard::FaultKind::Output(fault) = name.parse()? else {
+                anyhow::bail!("fault kind is {kind:?}, expected store: and a fault that changes no hash");
+            };
+            return node.served_check.store_fault.set(fault).ok().context("a store fault is already active");
+        }
         ("consensus-stall", duration_ms) => {
             ConsensusFault::Stall(Duration::from_millis(duration_ms.parse()?))
         }

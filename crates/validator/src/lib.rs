@@ -8,6 +8,7 @@
 //! 4. `driver` runs the replica, with `log_writer` for fsync and `execution` for both executors.
 //! 5. `committer` publishes the confirmed and the finalized block to storage and to clients.
 //!
+//! `served_check` compares what clients are then served with the auditor.
 //! `startup` connects them, after `identity` and `restore` have read the disk.
 
 pub mod admin;
@@ -34,6 +35,7 @@ mod read_barrier;
 mod receipt_exchange;
 mod restore;
 mod routing;
+mod served_check;
 mod startup;
 mod state_sync;
 mod status;

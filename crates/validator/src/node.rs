@@ -40,6 +40,7 @@ pub(crate) struct ValidatorNode {
     pub genesis_snapshot_path: std::path::PathBuf,
     pub mempool: MempoolHandle,
     pub execution: Execution,
+    pub served_check: crate::served_check::ServedCheck,
     pub health: Arc<Health>,
     #[cfg(feature = "fault-injection")]
     pub inbox: crate::inbox::Inbox,

@@ -29,6 +29,7 @@ use crate::read_barrier::ReadBarriers;
 use crate::receipt_exchange::{ReceiptHandle, ReceiptService};
 use crate::restore::{RestoredState, restore_state};
 use crate::routing::{Receivers, Router};
+use crate::served_check::{ServedCheck, run_pending_rebuild};
 use crate::state_sync::{StateSync, SyncHandle};
 use crate::threads::{Supervisor, start_worker_pool};
 use crate::{Config, block_server, committer, log_writer};
@@ -48,6 +49,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let (chain_id, validator) = (identity.chain_id, identity.validator);
     tracing::info!(%chain_id, %validator, core_count, signature_backend = mesa_crypto::get_backend_name(), "starting");
     let directory = DataDirectory::open(&config.data_directory, chain_id)?;
+    run_pending_rebuild(config, &directory)?;
     let protocol = Arc::new(Protocol::new(&identity.genesis));
     let (supervisor, fatal_errors) = Supervisor::new();
     let (inbox, metrics) = (Inbox::default(), Arc::new(Metrics::new()));
@@ -79,6 +81,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         store: store.clone(),
         mempool: mempool.clone(),
         execution: execution.clone(),
+        served_check: ServedCheck::new(config, &store, &execution.guard)?,
         health: Arc::new(Health::new(core.get_status())),
         #[cfg(feature = "fault-injection")]
         inbox: inbox.clone(),
@@ -98,6 +101,12 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         config.tuning.mempool_capacity,
     );
     let runtime = start_client_services(config, &server, monitor)?;
+    node.served_check.start_checker(
+        config,
+        &identity,
+        (server.clone(), runtime.handle().clone()),
+        &supervisor,
+    )?;
 
     let (log_batches, log_queue) = crossbeam_channel::bounded(log_writer::QUEUE_CAPACITY);
     let (commits, commit_queue) = crossbeam_channel::bounded(committer::QUEUE_CAPACITY);
@@ -111,6 +120,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let committer = Committer {
         store: store.clone(),
         server,
+        served_check: node.served_check.clone(),
         mempool: mempool.clone(),
         read_barriers: node.read_barriers.clone(),
     };

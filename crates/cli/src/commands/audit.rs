@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use mesa_audit::{AuditError, Finding, Progress, Replay, Report, audit_history};
+use mesa_audit::{AuditError, Finding, Progress, Replay, Report, audit_validator};
 use mesa_auditor::{Auditor, Genesis};
 
 use crate::output::OutputFormat;
@@ -32,11 +32,14 @@ struct Summary<'a> {
     #[serde(flatten)]
     report: &'a Report,
     finding: Option<&'a Finding>,
+    wrong_answer: Option<serde_json::Value>,
     error: Option<String>,
 }
 
 pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
-    let mut replay = start_replay(&arguments)?;
+    let path = &arguments.genesis;
+    let genesis_json = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut replay = start_replay(&arguments, &genesis_json)?;
     let mut last_print = Instant::now();
     let print_progress = |progress: Progress| match progress {
         Progress::Replayed { report, served_height } if last_print.elapsed() >= PROGRESS_INTERVAL => {
@@ -49,21 +52,24 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     };
     let outcome = tokio::runtime::Runtime::new()?.block_on(async {
         tokio::select! {
-            outcome = audit_history(&mut replay, &arguments.rpc, arguments.follow, print_progress) => outcome,
+            outcome = audit_validator(&mut replay, &genesis_json, &arguments.rpc, arguments.follow, print_progress) => outcome,
             Ok(()) = tokio::signal::ctrl_c(), if arguments.follow => Ok(()),
         }
     });
     let report = replay.get_report();
     let finding = if let Err(AuditError::Finding(finding)) = &outcome { Some(finding) } else { None };
+    let wrong_answer = match &outcome {
+        Err(AuditError::WrongAnswer(mismatch)) => Some(serde_json::to_value(mismatch)?),
+        _ => None,
+    };
     let error = outcome.as_ref().err().map(ToString::to_string);
-    output.print_result(&Summary { report, finding, error }, || format_report(report))?;
+    output.print_result(&Summary { report, finding, wrong_answer, error }, || format_report(report))?;
     Ok(outcome?)
 }
 
-fn start_replay(Arguments { genesis, snapshot, .. }: &Arguments) -> anyhow::Result<Replay> {
+fn start_replay(Arguments { genesis, snapshot, .. }: &Arguments, json: &[u8]) -> anyhow::Result<Replay> {
     let snapshot_path = snapshot.clone().unwrap_or_else(|| genesis.with_file_name("genesis.snapshot"));
-    let json = std::fs::read(genesis).with_context(|| format!("cannot read {}", genesis.display()))?;
-    let genesis = Genesis::parse_json(&json).with_context(|| format!("cannot use {}", genesis.display()))?;
+    let genesis = Genesis::parse_json(json).with_context(|| format!("cannot use {}", genesis.display()))?;
     let describe_snapshot = || format!("cannot start from {}", snapshot_path.display());
     let auditor = Auditor::load_snapshot_file(&snapshot_path).with_context(describe_snapshot)?;
     eprintln!("loaded the state at height {}", auditor.get_head().height);
@@ -71,7 +77,15 @@ fn start_replay(Arguments { genesis, snapshot, .. }: &Arguments) -> anyhow::Resu
 }
 
 fn format_report(report: &Report) -> String {
-    let Report { start_height, block_count, entry_count, confirmation_count, .. } = report;
+    let Report {
+        start_height,
+        block_count,
+        entry_count,
+        confirmation_count,
+        answer_count,
+        unanswered_count,
+        ..
+    } = report;
     let (Some(height), Some(slot), Some(state_hash)) =
         (report.confirmed_height, report.confirmed_slot, &report.state_hash)
     else {
@@ -80,6 +94,7 @@ fn format_report(report: &Report) -> String {
     let finalized_height = report.finalized_height.map_or("none".into(), |height| height.to_string());
     format!(
         "Verified {block_count} blocks after height {start_height}: {entry_count} entries, {confirmation_count} confirmations.\n\
-         Confirmed height: {height} (slot {slot})\nFinalized height: {finalized_height}\nState hash:       {state_hash}"
+         Confirmed height: {height} (slot {slot})\nFinalized height: {finalized_height}\nState hash:       {state_hash}\n\
+         API answers:      {answer_count} compared, {unanswered_count} requests unanswered"
     )
 }

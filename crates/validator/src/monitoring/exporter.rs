@@ -1,6 +1,7 @@
 //! Reads every metric and encodes them as OpenMetrics text. `docs/operations.md` lists the names.
 
 use std::collections::HashSet;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use mesa_consensus::HaltReason;
@@ -175,10 +176,34 @@ fn collect_guard(monitor: &Monitor, scrape: &mut Scrape) {
         ("primary_hash", times.primary_hash_us),
         ("auditor_verify", times.auditor_verify_us),
         ("auditor_execute", times.auditor_execute_us),
+        ("compare", times.compare_us),
         ("total", times.total_us),
     ];
     let stages = stages.map(|(name, microseconds)| (name, build_time_counter(microseconds)));
     scrape.add_family("guard_seconds", "Elapsed time in a stage of execution", "stage", stages);
+    let Some(counters) = monitor.node.served_check.get_counters() else { return };
+    let load = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
+    for (name, help, counter) in [
+        (
+            "served_check_answers",
+            "Answers that the served-answer check requested and examined",
+            &counters.answer_count,
+        ),
+        (
+            "served_check_unanswered",
+            "Its requests that got an error or no answer",
+            &counters.unanswered_count,
+        ),
+        ("served_check_client_answers", "Answers to clients that it examined", &counters.client_answer_count),
+        ("served_check_mismatches", "Answers that contradicted the auditor", &counters.mismatch_count),
+    ] {
+        scrape.add_counter(name, help, load(counter));
+    }
+    scrape.0.register(
+        "served_check_cpu_seconds",
+        "The CPU time of its thread",
+        build_time_counter(load(&counters.cpu_time_us)),
+    );
 }
 
 fn collect_network(monitor: &Monitor, scrape: &mut Scrape) {

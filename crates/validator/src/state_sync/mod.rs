@@ -35,16 +35,26 @@ use crate::threads::Supervisor;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Ends [`crate::run_validator`] once a downloaded snapshot is published. The caller starts the process again.
+/// Ends [`crate::run_validator`] so that the caller starts the process again.
 #[derive(Debug)]
-pub struct RestartRequired {
-    /// The height of the snapshot that the next start loads.
-    pub height: u64,
+pub enum RestartRequired {
+    /// A downloaded snapshot is published.
+    Snapshot {
+        /// The height of the snapshot that the next start loads.
+        height: u64,
+    },
+    /// An answer was wrong, and the next start rebuilds the derived data.
+    Rebuild,
 }
 
 impl std::fmt::Display for RestartRequired {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "a restart is required to load the snapshot at height {}", self.height)
+        match self {
+            Self::Snapshot { height } => {
+                write!(formatter, "a restart is required to load the snapshot at height {height}")
+            }
+            Self::Rebuild => write!(formatter, "a restart is required to rebuild the derived data"),
+        }
     }
 }
 
@@ -124,7 +134,7 @@ impl StateSync {
             SnapshotDownload { fetcher, directory, committee, protocol, verify_file: &verify_snapshot_file };
         match download.install_newest(offers)? {
             Some(height) if sample_replay().is_restart_faster(height) => {
-                return Err(RestartRequired { height }.into());
+                return Err(RestartRequired::Snapshot { height }.into());
             }
             Some(height) => {
                 tracing::info!(height, "replay will reach the downloaded snapshot before a restart would")

@@ -1,0 +1,118 @@
+//! Compares a validator's API answers with the replay, with the check that validators run on themselves.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::{SinkExt, StreamExt};
+use mesa_served_check::{Checker, Connection};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
+
+use crate::replay::Replay;
+use crate::source::{AuditError, Progress, audit_history};
+
+/// Enough rounds for each rarer method to have two turns.
+const SWEEP_ROUND_COUNT: u64 = 8;
+const SWEEP_TIMEOUT: Duration = Duration::from_secs(60);
+/// The share of a core that the check uses while it follows a validator.
+const FOLLOW_CPU_SHARE: f64 = 0.05;
+const QUORUM_READ_INTERVAL: Duration = Duration::from_secs(5);
+/// While following, answers are checked once the replay is this close to the validator.
+const MAX_LAG_BLOCKS: u64 = 64;
+const INGEST_TIMEOUT: Duration = Duration::from_millis(20);
+const SEND_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_ANSWER_BYTES: usize = 128 << 20;
+
+/// Like [`audit_history`]. Once the replay has caught up, it also requests answers about a receipt of every kind in
+/// the history and about random records, and compares them with the replay.
+pub async fn audit_validator(
+    replay: &mut Replay,
+    genesis_json: &[u8],
+    address: &str,
+    follow: bool,
+    mut report_progress: impl FnMut(Progress),
+) -> Result<(), AuditError> {
+    let connection = SocketConnection { address: address.into(), runtime: Handle::current(), socket: None };
+    let mut checker = Checker::new(replay.attach_feed(), genesis_json, Box::new(connection))?;
+    // The thread stops when this function drops the flag.
+    let has_caught_up = Arc::new(AtomicBool::new(false));
+    let flag = Arc::downgrade(&has_caught_up);
+    let check = tokio::task::spawn_blocking(move || {
+        while flag.upgrade().is_some_and(|has_caught_up| !has_caught_up.load(Ordering::Relaxed)) {
+            checker.ingest_blocks(INGEST_TIMEOUT);
+        }
+        let (is_stopping, start_time) = (|| flag.strong_count() == 0, Instant::now());
+        checker.run_sweep(SWEEP_ROUND_COUNT, || is_stopping() || start_time.elapsed() > SWEEP_TIMEOUT)?;
+        checker.run_continuously(FOLLOW_CPU_SHARE, QUORUM_READ_INTERVAL, || !follow || is_stopping())
+    });
+    if !follow {
+        audit_history(replay, address, false, &mut report_progress).await?;
+        has_caught_up.store(true, Ordering::Relaxed);
+    }
+    let report_progress = |progress: Progress| {
+        if let Progress::Replayed { report, served_height } = &progress
+            && report.confirmed_height.unwrap_or(report.start_height) + MAX_LAG_BLOCKS >= *served_height
+        {
+            has_caught_up.store(true, Ordering::Relaxed);
+        }
+        report_progress(progress);
+    };
+    let result = tokio::select! {
+        result = audit_history(replay, address, true, report_progress) => result,
+        result = check => result.expect("the check does not panic").map_err(AuditError::WrongAnswer),
+    };
+    replay.update_answer_counts();
+    result
+}
+
+/// A WebSocket whose messages no decoder of the client library touches.
+struct SocketConnection {
+    address: String,
+    runtime: Handle,
+    socket: Option<WebSocketStream<MaybeTlsStream<TcpStream>>>,
+}
+
+impl Connection for SocketConnection {
+    fn send_text(&mut self, text: String) -> io::Result<()> {
+        let send = async {
+            let mut socket = match self.socket.take() {
+                Some(socket) => socket,
+                None => {
+                    let location =
+                        self.address.split_once("://").map_or(&*self.address, |(_, location)| location);
+                    let limit = Some(MAX_ANSWER_BYTES);
+                    let config = WebSocketConfig::default().max_message_size(limit).max_frame_size(limit);
+                    tokio_tungstenite::connect_async_with_config(
+                        format!("ws://{location}"),
+                        Some(config),
+                        true,
+                    )
+                    .await?
+                    .0
+                }
+            };
+            socket.send(Message::text(text)).await.map(|()| self.socket = Some(socket))
+        };
+        self.runtime
+            .block_on(async { tokio::time::timeout(SEND_TIMEOUT, send).await })?
+            .map_err(io::Error::other)
+    }
+
+    fn receive_text(&mut self, timeout: Duration) -> io::Result<Option<Bytes>> {
+        let socket = self.socket.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        match self.runtime.block_on(async { tokio::time::timeout(timeout, socket.next()).await }) {
+            Ok(Some(Ok(Message::Text(text)))) => Ok(Some(text.into())),
+            Ok(Some(Ok(_))) | Err(_) => Ok(None),
+            Ok(_) => {
+                self.socket = None;
+                Err(io::ErrorKind::ConnectionAborted.into())
+            }
+        }
+    }
+}

@@ -1,0 +1,380 @@
+//! Decides what is checked when, within a budget of CPU time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use mesa_auditor::GenesisError;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::block::{AuditedBlock, Position};
+use crate::checks::{blocks, history, proofs, state, subscriptions, transactions};
+use crate::expected::Topic;
+use crate::feed::{ClientAnswer, Feed, Source};
+use crate::session::{Connection, Session, View, get_message_height};
+use crate::targets::Targets;
+use crate::verdict::{CheckResult, Failure, Mismatch, allow_inconclusive, require_known};
+
+/// The checks that do not depend on a new receipt run this often.
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// The budget accumulates for at most this long.
+const BURST_DURATION: Duration = Duration::from_secs(10);
+/// The longest wait for a block, and the pause while the server does not answer.
+const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+/// The sampled bytes of each class of client answers per second of the budget. Checking them takes about a fifth of it.
+const SAMPLED_BYTES_PER_CPU_SECOND: f64 = 10e6;
+/// A receipt is checked again when the finalized height exceeds its block's by these counts: once the store's base
+/// state has it, and once only the history does.
+const RECHECK_DISTANCES: [u64; 2] = [4, 48];
+const MAX_DELAYED_CHECKS: usize = 1024;
+/// Early outcomes precede the auditor's result. This many wait for it.
+const MAX_EARLY_ANSWERS: usize = 256;
+/// The holds of this many accounts that had one are listed again with later holds, which reuse their table indexes.
+const FORMER_HOLD_ACCOUNT_COUNT: usize = 32;
+
+/// A check that waits for the finalized height.
+enum DelayedCheck {
+    State(Targets),
+    Receipt(Position),
+}
+
+/// Requests answers from one server and compares them with its [`Feed`].
+pub struct Checker {
+    session: Session,
+    /// Keyed by the finalized height at which they are due, and by a unique number.
+    delayed_checks: BTreeMap<(u64, u64), DelayedCheck>,
+    /// The checked receipts that the rounds have yet to check again.
+    revisits: Vec<Position>,
+    early_answers: VecDeque<ClientAnswer>,
+    former_hold_accounts: VecDeque<u32>,
+    round_count: u64,
+}
+
+fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+fn draw_view() -> View {
+    if rand::random() { View::FINALIZED } else { View::CONFIRMED }
+}
+
+/// Returns a height from 1 to `last_height`, whose distance from that is log-uniform.
+fn draw_earlier_height(last_height: u64) -> u64 {
+    (last_height + 1).saturating_sub((last_height as f64).powf(rand::random()) as u64).max(1)
+}
+
+/// Returns a view that includes `block`.
+fn draw_view_of(block: &AuditedBlock) -> View {
+    View { min_slot: Some(block.head.slot), ..draw_view() }
+}
+
+impl Checker {
+    /// `connection` leads to the server whose blocks `feed` receives.
+    pub fn new(
+        feed: Arc<Feed>,
+        genesis_json: &[u8],
+        connection: Box<dyn Connection>,
+    ) -> Result<Self, GenesisError> {
+        Ok(Self {
+            session: Session::new(feed, genesis_json, connection)?,
+            delayed_checks: BTreeMap::new(),
+            revisits: Vec::new(),
+            early_answers: VecDeque::new(),
+            former_hold_accounts: VecDeque::new(),
+            round_count: 0,
+        })
+    }
+
+    /// Takes the feed's confirmed blocks without checking anything, and waits up to `timeout` for the first.
+    pub fn ingest_blocks(&mut self, timeout: Duration) {
+        self.session.ingest_blocks(timeout);
+        self.session.window.advance_base(self.get_finalized_height());
+    }
+
+    fn get_finalized_height(&self) -> u64 {
+        self.session.feed.get_bounds(true).published
+    }
+
+    /// Checks answers until one is wrong or `is_stopping` returns true. This thread uses at most `cpu_share` of one
+    /// core for that. Every `quorum_read_interval`, one read takes the round of a finalized read.
+    pub fn run_continuously(
+        &mut self,
+        cpu_share: f64,
+        quorum_read_interval: Duration,
+        is_stopping: impl Fn() -> bool,
+    ) -> Result<(), Box<Mismatch>> {
+        let max_budget_s = BURST_DURATION.as_secs_f64() * cpu_share;
+        let (mut budget_s, mut refill_time) = (max_budget_s, Instant::now());
+        let (mut round_time, mut quorum_read_time) = (Instant::now(), Instant::now());
+        let mut is_busy = false;
+        while !is_stopping() {
+            self.ingest_blocks(if is_busy { Duration::ZERO } else { IDLE_INTERVAL });
+            let refill_s =
+                std::mem::replace(&mut refill_time, Instant::now()).elapsed().as_secs_f64() * cpu_share;
+            budget_s = max_budget_s.min(budget_s + refill_s);
+            let start_cpu_time = get_thread_cpu_time();
+            self.session
+                .feed
+                .counters
+                .cpu_time_us
+                .store(start_cpu_time.as_micros() as u64, Ordering::Relaxed);
+            self.session.feed.allow_samples((refill_s * SAMPLED_BYTES_PER_CPU_SECOND) as usize);
+            self.check_client_answers()?;
+            is_busy = budget_s > 0.0;
+            let result = if !is_busy {
+                Ok(())
+            } else if quorum_read_time.elapsed() >= quorum_read_interval {
+                quorum_read_time = Instant::now();
+                self.check_quorum_read()
+            } else if round_time.elapsed() >= ROUND_INTERVAL {
+                let result = self.run_round();
+                round_time = Instant::now();
+                result
+            } else {
+                let result = self.run_next_check();
+                is_busy = result.is_some();
+                result.unwrap_or(Ok(()))
+            };
+            self.session.conclude_check(result)?;
+            budget_s -= (get_thread_cpu_time() - start_cpu_time).as_secs_f64();
+        }
+        Ok(())
+    }
+
+    /// Checks the latest receipt of every kind that has not been checked, then runs `round_count` rounds and every
+    /// delayed check. It has no budget, and ends early if `is_stopping` returns true.
+    pub fn run_sweep(
+        &mut self,
+        round_count: u64,
+        is_stopping: impl Fn() -> bool,
+    ) -> Result<(), Box<Mismatch>> {
+        self.ingest_blocks(Duration::ZERO);
+        self.check_client_answers()?;
+        self.session.feed.allow_samples(usize::MAX / 2);
+        // New blocks bring new candidates, so the sweep takes those of its start.
+        let candidates = Vec::from_iter(std::iter::from_fn(|| self.session.kinds.take_candidate(false)));
+        let mut positions = std::collections::BTreeSet::from_iter(candidates);
+        while let Some(position) = positions.pop_last().filter(|_| !is_stopping()) {
+            let result = self.check_new_receipt(position);
+            self.session.conclude_check(result)?;
+            self.ingest_blocks(Duration::ZERO);
+        }
+        for _ in (0..round_count).take_while(|_| !is_stopping()) {
+            self.ingest_blocks(Duration::ZERO);
+            let result = self.run_round();
+            self.session.conclude_check(result)?;
+        }
+        for check in std::mem::take(&mut self.delayed_checks).into_values().take_while(|_| !is_stopping()) {
+            self.ingest_blocks(Duration::ZERO);
+            let result = self.run_delayed_check(check);
+            self.session.conclude_check(result)?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if nothing is due.
+    fn run_next_check(&mut self) -> Option<CheckResult> {
+        let finalized_height = self.get_finalized_height();
+        if let Some(entry) =
+            self.delayed_checks.first_entry().filter(|entry| entry.key().0 <= finalized_height)
+        {
+            let check = entry.remove();
+            return Some(self.run_delayed_check(check));
+        }
+        let position = self.session.kinds.take_candidate(true)?;
+        Some(self.check_new_receipt(position))
+    }
+
+    fn delay_check(&mut self, finalized_height: u64, check: DelayedCheck) {
+        if self.delayed_checks.len() < MAX_DELAYED_CHECKS {
+            self.delayed_checks.insert((finalized_height, self.session.take_numbers(1)), check);
+        }
+    }
+
+    /// Has the auditor sample `targets`, and checks them once the sample is finalized.
+    fn delay_state_check(&mut self, targets: Targets) {
+        self.session.feed.request_samples(targets.iter_sample_requests());
+        self.delay_check(
+            self.session.window.get_tip_height() + RECHECK_DISTANCES[0],
+            DelayedCheck::State(targets),
+        );
+    }
+
+    fn run_delayed_check(&mut self, check: DelayedCheck) -> CheckResult {
+        match check {
+            DelayedCheck::State(targets) => state::check_targets(&mut self.session, draw_view(), &targets),
+            DelayedCheck::Receipt((height, index)) => {
+                let block = blocks::load_block(&mut self.session, height)?;
+                let is_finalized = height <= self.get_finalized_height();
+                let view = draw_view_of(&block);
+                self.check_receipt(
+                    View { is_finalized: view.is_finalized && is_finalized, ..view },
+                    &block,
+                    index,
+                    true,
+                )
+            }
+        }
+    }
+
+    /// Checks a receipt and its records while they are not finalized, and schedules the later checks.
+    fn check_new_receipt(&mut self, (height, index): Position) -> CheckResult {
+        let block = blocks::load_block(&mut self.session, height)?;
+        self.session.kinds.record_check(&block, index);
+        let mut targets = Targets::from_receipt(&block, index);
+        if !targets.hold_accounts.is_empty() {
+            let former = self.former_hold_accounts.iter().copied().choose_multiple(&mut rand::rng(), 3);
+            for &account in &targets.hold_accounts {
+                if !self.former_hold_accounts.contains(&account) {
+                    self.former_hold_accounts.push_front(account);
+                }
+            }
+            self.former_hold_accounts.truncate(FORMER_HOLD_ACCOUNT_COUNT);
+            targets.hold_accounts.extend(former);
+        }
+        self.delay_state_check(targets.clone());
+        self.delay_check(height + RECHECK_DISTANCES[1], DelayedCheck::Receipt((height, index)));
+        let view = View { is_finalized: false, min_slot: Some(block.head.slot) };
+        state::check_targets(&mut self.session, view, &targets)?;
+        if rand::random_ratio(1, 3) {
+            // Neither the transaction nor its changes may appear as finalized yet.
+            allow_inconclusive(transactions::check_lookups(
+                &mut self.session,
+                View::FINALIZED,
+                &block,
+                index,
+            ))?;
+            state::check_targets(&mut self.session, View::FINALIZED, &targets)?;
+        }
+        self.check_receipt(view, &block, index, rand::random_ratio(1, 4))
+    }
+
+    /// Checks every answer that reports the receipt at `index`. `view` includes its block.
+    fn check_receipt(
+        &mut self,
+        view: View,
+        block: &AuditedBlock,
+        index: u32,
+        is_complete: bool,
+    ) -> CheckResult {
+        let session = &mut self.session;
+        // This waits until the server has the block, which submissions and subscriptions cannot ask for.
+        blocks::check_slot(session, view)?;
+        allow_inconclusive(transactions::check_lookups(session, view, block, index))?;
+        allow_inconclusive(history::check_history(session, view, block, index))?;
+        subscriptions::check_topics(session, view, block, index)?;
+        if is_complete {
+            allow_inconclusive(transactions::check_resubmission(session, view, block, index))?;
+            allow_inconclusive(proofs::check_receipt_proof(session, view, block, index))?;
+            blocks::check_summary(session, view, Some(block.head.height))?;
+        }
+        Ok(())
+    }
+
+    /// Checks random records, the latest block, an earlier receipt, and one of the rarer methods in turn.
+    fn run_round(&mut self) -> CheckResult {
+        let tip = require_known(self.session.window.get_tip().cloned())?;
+        blocks::check_slot(&mut self.session, View::CONFIRMED)?;
+        self.round_count += 1;
+        let targets = Targets::draw_random(&self.session.window);
+        let market = targets.as_ref().and_then(|targets| Some(targets.seats.first()?.0)).unwrap_or(0);
+        targets.into_iter().for_each(|targets| self.delay_state_check(targets));
+        let (session, view) = (&mut self.session, draw_view());
+        let is_local = session.feed.source == Source::Local;
+        if is_local && !tip.payload.is_empty() {
+            allow_inconclusive(transactions::check_awaited_outcomes(session))?;
+        }
+        allow_inconclusive(blocks::check_summary(session, view, None))?;
+        allow_inconclusive(subscriptions::check_start(session, view, &Topic::Book(market)))?;
+        let finalized_height = session.feed.get_bounds(true).published;
+        if is_local {
+            allow_inconclusive(blocks::check_time_search(
+                session,
+                view,
+                draw_earlier_height(finalized_height),
+            ))?;
+        }
+        let account_count = tip.get_state().map_or(1, |state| state.account_count);
+        let tip_view = View { is_finalized: false, min_slot: Some(tip.head.slot) };
+        allow_inconclusive(match self.round_count % 4 {
+            0 => subscriptions::check_start(
+                session,
+                view,
+                if rand::random() { &Topic::Slots } else { &Topic::Blocks },
+            ),
+            1 => {
+                allow_inconclusive(blocks::check_status(session))?;
+                blocks::check_raw_block(session, tip_view, &tip)
+            }
+            2 => {
+                // A finalized proof takes as long as finality, during which nothing else is checked.
+                let view = if rand::random_ratio(1, 4) { View::FINALIZED } else { View::CONFIRMED };
+                proofs::check_account_proof(session, view, rand::random_range(0..account_count))
+            }
+            _ => {
+                allow_inconclusive(blocks::check_genesis(session))?;
+                blocks::check_slot(session, tip_view)?;
+                subscriptions::check_replay(session, tip_view, &Topic::Blocks, &tip)
+            }
+        })?;
+        self.check_earlier_receipt(finalized_height)
+    }
+
+    /// Alternates between the receipts that the kinds remember and a random one.
+    fn check_earlier_receipt(&mut self, finalized_height: u64) -> CheckResult {
+        let random = &mut rand::rng();
+        if self.revisits.is_empty() {
+            self.revisits = self.session.kinds.list_checked();
+        }
+        let (block, index) = match self.revisits.pop_if(|_| self.round_count.is_multiple_of(2)) {
+            Some((height, index)) => (blocks::load_block(&mut self.session, height)?, index),
+            None if finalized_height > 0 => {
+                let block = blocks::fetch_block(&mut self.session, draw_earlier_height(finalized_height))?;
+                let index = random.random_range(0..block.count_receipts().max(1));
+                (block, index)
+            }
+            None => return Err(Failure::Inconclusive),
+        };
+        self.delay_state_check(Targets::from_receipt(&block, index));
+        self.run_delayed_check(DelayedCheck::Receipt((block.head.height, index)))
+    }
+
+    /// Reads through the path that waits for a quorum. The treasury changes in most blocks.
+    fn check_quorum_read(&mut self) -> CheckResult {
+        let treasury =
+            require_known(self.session.window.get_state(self.get_finalized_height()))?.global.treasury;
+        allow_inconclusive(state::check_balance(
+            &mut self.session,
+            View { min_slot: None, ..View::CONFIRMED },
+            treasury,
+        ))?;
+        state::check_balance(&mut self.session, View { min_slot: None, ..View::FINALIZED }, treasury)
+    }
+
+    /// Checks the positions, records and outcomes in the sampled answers to other clients.
+    fn check_client_answers(&mut self) -> Result<(), Box<Mismatch>> {
+        let feed = self.session.feed.clone();
+        let early_answers = std::mem::take(&mut self.early_answers);
+        let queue = &feed.client_answers.1;
+        let answers = Vec::from_iter(early_answers.into_iter().chain(queue.try_iter().take(queue.len())));
+        self.session.ingest_blocks(Duration::ZERO);
+        for answer in answers {
+            let result = self.session.parse_client_answer(answer.text.clone()).and_then(|message| {
+                let finalized_height = answer.finalized_height;
+                if get_message_height(&message) > Some(self.session.window.get_tip_height()) {
+                    self.early_answers.truncate(MAX_EARLY_ANSWERS - 1);
+                    self.early_answers.push_back(answer);
+                    return Ok(());
+                }
+                feed.counters.client_answer_count.fetch_add(1, Ordering::Relaxed);
+                let batch = message.as_array().map_or(std::slice::from_ref(&message), Vec::as_slice);
+                batch.iter().try_for_each(|message| self.session.check_message(message, finalized_height))
+            });
+            self.session.conclude_check(result)?;
+        }
+        Ok(())
+    }
+}

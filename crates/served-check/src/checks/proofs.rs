@@ -1,0 +1,90 @@
+//! Account and receipt proofs, verified as `docs/api.md` describes.
+
+use mesa_api::methods::{GetAccountProof, GetReceiptProof};
+use mesa_auditor::{BlockHeader, Hash, Head};
+use serde_json::{Value, json};
+
+use crate::block::{AuditedBlock, compute_block_id, decode_result};
+use crate::session::{Session, View};
+use crate::verdict::{
+    CheckResult, Failure, compare_json, encode_base64, ensure_correct, read_base64, require_known,
+};
+
+const RESULT_BYTES: usize = 128;
+/// The offset in a proof's `state` of the accounts' root: after the global record, one commitment and one length.
+const ACCOUNTS_ROOT_OFFSET: usize = 24 + 36 + 4;
+
+fn compare_hashes(name: &str, actual: &[u8], expected: &Hash) -> CheckResult {
+    compare_json(name, &hex::encode(actual).into(), &hex::encode(expected).into())
+}
+
+/// Returns the root to which the `path` of `proof` leads from `leaf` at `index`.
+fn compute_root(proof: &Value, mut index: u32, leaf: Hash) -> CheckResult<Hash> {
+    let (path, mut node) = (read_base64(proof, "path")?, leaf);
+    for siblings in path.as_chunks::<96>().0 {
+        let (before, after) = siblings.split_at(index as usize % 4 * 32);
+        node = blake3::hash(&[before, &node, after].concat()).into();
+        index /= 4;
+    }
+    Ok(node)
+}
+
+/// Verifies that a quorum gave the proof's block the commitment of `view`, and returns that block.
+fn verify_result_proof(session: &Session, view: View, proof: &Value) -> CheckResult<Head> {
+    let (chain_id, header_bytes) = (session.genesis.get_head().chain_id, read_base64(proof, "header")?);
+    let header = BlockHeader::decode(&header_bytes).map_err(|error| Failure::Wrong(error.to_string()))?;
+    let results = read_base64(proof, "results")?;
+    let mut results = results.get(4..).unwrap_or_default().chunks(RESULT_BYTES);
+    let head = decode_result(chain_id, &header, results.next().unwrap_or_default())?;
+    compare_hashes("the proven block_id", &head.block_id, &compute_block_id(&chain_id, &header_bytes))?;
+    let mut result_hash = head.compute_result_hash();
+    for bytes in results {
+        let descendant = decode_result(chain_id, &header, bytes)?;
+        compare_hashes("a parent_result_hash", &descendant.parent_result_hash, &result_hash)?;
+        result_hash = descendant.compute_result_hash();
+    }
+    let vote = session.genesis.verify_confirmation(&read_base64(proof, "confirmation")?);
+    let vote = vote.map_err(|error| Failure::Wrong(error.to_string()))?;
+    ensure_correct!(
+        result_hash == vote.root_result_hash || !view.is_finalized && result_hash == vote.result_hash,
+        "the last result_hash is {}, expected one that the confirmation shows as {}",
+        hex::encode(result_hash),
+        view.get_commitment()
+    );
+    Ok(head)
+}
+
+/// Proves the executed entry at `index`. `view` includes its block.
+pub(crate) fn check_receipt_proof(
+    session: &mut Session,
+    view: View,
+    block: &AuditedBlock,
+    index: u32,
+) -> CheckResult {
+    let receipt = require_known(block.get_receipt(index).filter(|receipt| !receipt.is_rejected()))?;
+    require_known(block.get_transaction(index))?;
+    let bytes = require_known(block.get_receipt_bytes(index))?;
+    let proof = session.read_value::<GetReceiptProof>(view, json!({"id": hex::encode(receipt.id)}))?.value;
+    compare_json("value", &proof, &json!({"entryIndex": index, "receipt": encode_base64(bytes)}))?;
+    let root = compute_root(&proof, index, blake3::hash(bytes).into())?;
+    compare_hashes("the root of path", &root, &block.head.receipts_hash)?;
+    let head = verify_result_proof(session, view, &proof["block"])?;
+    compare_hashes("the proven result_hash", &head.compute_result_hash(), &block.head.compute_result_hash())
+}
+
+pub(crate) fn check_account_proof(session: &mut Session, view: View, id: u32) -> CheckResult {
+    let answer = require_known(session.read_optional::<GetAccountProof>(view, json!({"account": id}))?)?;
+    let proof = &answer.value;
+    compare_json("account", &proof["account"], &id.into())?;
+    let head = verify_result_proof(session, view, &proof["block"])?;
+    let (record, state) = (read_base64(proof, "record")?, read_base64(proof, "state")?);
+    let state_hash = blake3::hash(&[b"mesa-state", &state[..]].concat());
+    compare_hashes("the hash of state", state_hash.as_bytes(), &head.state_hash)?;
+    let leaf = Hash::try_from(record)
+        .map_err(|record| Failure::Wrong(format!("record has {} bytes, expected 32", record.len())))?;
+    let root = state.get(ACCOUNTS_ROOT_OFFSET..ACCOUNTS_ROOT_OFFSET + 32).unwrap_or_default();
+    compare_hashes("the accounts' root in state", root, &compute_root(proof, id, leaf)?)?;
+    session.wait_for_height(answer.height)?;
+    let expected = session.get_block(answer.height)?.head.compute_result_hash();
+    compare_hashes("the proven result_hash", &head.compute_result_hash(), &expected)
+}

@@ -1,0 +1,141 @@
+//! The notifications of each topic.
+
+use mesa_api::methods::{Subscribe, Unsubscribe};
+use mesa_auditor::{Event, Table};
+use rand::Rng;
+use serde_json::{Value, json};
+
+use crate::block::AuditedBlock;
+use crate::expected::{Topic, encode_book, get_concerned_accounts};
+use crate::session::{Session, View};
+use crate::targets::select_events;
+use crate::verdict::{
+    CheckResult, allow_inconclusive, compare_json, ensure_correct, read_number, require_known,
+};
+
+/// A replay starts up to this many blocks before the checked one.
+const MAX_PRECEDING_BLOCKS: u64 = 2;
+
+/// Replays each topic that the receipt at `index` concerns. `view` includes its block.
+pub(crate) fn check_topics(
+    session: &mut Session,
+    view: View,
+    block: &AuditedBlock,
+    index: u32,
+) -> CheckResult {
+    let events = select_events(block, index);
+    let mut topics = Vec::new();
+    // One account at a time shows an event that is not routed to it.
+    let accounts = events.iter().filter(|event| !matches!(event, Event::Fee(_)) || events.len() == 1);
+    topics.extend(
+        accounts.flat_map(get_concerned_accounts).flatten().take(2).map(|id| Topic::Accounts(vec![id])),
+    );
+    topics.extend(events.iter().find_map(|event| match event {
+        Event::OrderPlaced(order) | Event::OrderCancelled(order) | Event::Fill { order, .. } => {
+            Some(Topic::Book(order.market))
+        }
+        _ => None,
+    }));
+    if let Some(Event::Fill { order, .. }) = events.iter().find(|event| matches!(event, Event::Fill { .. })) {
+        topics.extend([Topic::Trades(order.market), Topic::Fills(order.wallet)]);
+        topics
+            .extend(block.get_transaction(index).map(|taker| Topic::Fills(taker.transaction.sender.wallet)));
+    }
+    topics.iter().try_for_each(|topic| allow_inconclusive(check_replay(session, view, topic, block)))
+}
+
+/// Resumes a subscription shortly before `block`, and follows it up to that block.
+pub(crate) fn check_replay(
+    session: &mut Session,
+    view: View,
+    topic: &Topic,
+    block: &AuditedBlock,
+) -> CheckResult {
+    require_known(topic.encode_update(block))?;
+    let height = block.head.height;
+    let preceding = (1..=rand::rng().random_range(0..=MAX_PRECEDING_BLOCKS)).take_while(|distance| {
+        height.checked_sub(*distance).is_some_and(|height| session.window.get_block(height).is_some())
+    });
+    let mut previous_height = height - 1 - preceding.count() as u64;
+    run_subscription(session, view, topic, Some(previous_height), |session, number, _| {
+        while previous_height < height {
+            let (notified_height, update) = receive_update(session, view, number, previous_height)?;
+            compare_updates(session, topic, previous_height, notified_height, &update)?;
+            previous_height = notified_height;
+        }
+        Ok(())
+    })
+}
+
+/// Subscribes without `afterHeight`, and checks the first notification: a book's snapshot, or the next block.
+pub(crate) fn check_start(session: &mut Session, view: View, topic: &Topic) -> CheckResult {
+    run_subscription(session, view, topic, None, |session, number, start_height| {
+        let (height, update) = receive_update(session, view, number, start_height)?;
+        let Topic::Book(market) = *topic else {
+            return compare_updates(session, topic, start_height, height, &update);
+        };
+        ensure_correct!(height == start_height, "the snapshot has height {height}, expected {start_height}");
+        let orders = require_known(session.window.read_table(Table::Orders(market), height))?;
+        let mut expected = encode_book(&orders, usize::MAX);
+        expected["type"] = "book_snapshot".into();
+        compare_json("update", &update, &expected)
+    })
+}
+
+/// `follow` receives the subscription's number and the height of the response.
+fn run_subscription(
+    session: &mut Session,
+    view: View,
+    topic: &Topic,
+    after_height: Option<u64>,
+    follow: impl FnOnce(&mut Session, u64, u64) -> CheckResult,
+) -> CheckResult {
+    let number = session.take_numbers(1);
+    let params = json!({"subscription": number, "topic": topic.encode_topic(), "commitment": view.get_commitment(), "afterHeight": after_height});
+    let result = (session.call_method::<Subscribe>(params).and_then(require_known))
+        .and_then(|response| follow(session, number, read_number(&response["context"], "height")?));
+    allow_inconclusive(result)?;
+    session.call_method::<Unsubscribe>(json!({"subscription": number})).map(drop)
+}
+
+/// Returns the height and the update of the next notification.
+fn receive_update(
+    session: &mut Session,
+    view: View,
+    number: u64,
+    previous_height: u64,
+) -> CheckResult<(u64, Value)> {
+    let mut message = session.receive_message(|message| message["params"]["subscription"] == number)?;
+    require_known((message["method"] != "termination").then_some(()))?;
+    let notification = &mut message["params"];
+    let expected =
+        json!({"previousHeight": previous_height, "context": {"commitment": view.get_commitment()}});
+    compare_json("the notification", notification, &expected)?;
+    let height = read_number(&notification["context"], "height")?;
+    session.wait_for_height(height).map(|()| (height, notification["update"].take()))
+}
+
+/// Checks that `update` is that of the block at `height`, and that no block since `previous_height` had one.
+fn compare_updates(
+    session: &Session,
+    topic: &Topic,
+    previous_height: u64,
+    height: u64,
+    update: &Value,
+) -> CheckResult {
+    ensure_correct!(
+        height > previous_height,
+        "the notification has height {height}, expected above {previous_height}"
+    );
+    for skipped in (previous_height + 1..height).map_while(|height| session.window.get_block(height)) {
+        ensure_correct!(
+            topic.encode_update(skipped).is_none(),
+            "the next notification has height {height}, expected one for height {}",
+            skipped.head.height
+        );
+    }
+    let expected =
+        topic.encode_update(&*session.get_block(height)?).unwrap_or_else(|| json!({"type": "slot"}));
+    compare_json("update", update, &expected)?;
+    if matches!(topic, Topic::Blocks) { session.check_block_time(update, height) } else { Ok(()) }
+}

@@ -1,0 +1,234 @@
+//! The JSON that `docs/api.md` prescribes for the auditor's records and receipts.
+
+use std::collections::BTreeMap;
+
+use mesa_auditor::records::{Account, Asset, BUY, Hold, Market, Order, Seat};
+use mesa_auditor::transaction::Instruction;
+use mesa_auditor::{Event, OrderEvent, Posting, Receipt, get_code_name};
+use serde_json::{Value, json};
+
+use crate::block::AuditedBlock;
+use crate::verdict::encode_base64;
+
+fn encode_side(side: u8) -> &'static str {
+    if side == BUY { "buy" } else { "sell" }
+}
+
+pub(crate) fn encode_account(id: u32, account: &Account) -> Value {
+    json!({"id": id, "wallet": account.wallet, "asset": account.asset,
+        "balance": account.balance.to_string(), "held": account.held.to_string()})
+}
+
+pub(crate) fn encode_asset(id: usize, asset: &Asset) -> Value {
+    let symbol =
+        String::from_iter(asset.symbol.iter().filter(|byte| **byte != 0).map(|byte| char::from(*byte)));
+    json!({"id": id, "symbol": symbol, "decimals": asset.decimals, "issuer": asset.issuer, "supply": asset.supply.to_string()})
+}
+
+pub(crate) fn encode_market(id: usize, market: &Market) -> Value {
+    json!({"id": id, "baseAsset": market.base_asset, "quoteAsset": market.quote_asset,
+        "tickSize": market.tick_size.to_string(), "lotSize": market.lot_size.to_string()})
+}
+
+pub(crate) fn encode_hold(hold: &Hold) -> Value {
+    json!({"from": hold.from, "to": hold.to, "holdId": hold.hold_id, "amount": hold.amount.to_string(),
+        "expirySlot": hold.expiry_slot})
+}
+
+pub(crate) fn encode_seat(seat: &Seat) -> Value {
+    json!({"baseFree": seat.base.free.to_string(), "baseLocked": seat.base.locked.to_string(),
+        "quoteFree": seat.quote.free.to_string(), "quoteLocked": seat.quote.locked.to_string(),
+        "cancelAtSlot": Some(seat.cancel_at_slot).filter(|slot| *slot != 0)})
+}
+
+pub(crate) fn encode_order(order: &Order) -> Value {
+    json!({"clientOrderId": order.client_order_id.to_string(), "side": encode_side(order.side),
+        "price": order.price.to_string(), "quantity": order.quantity.to_string(), "sequence": order.sequence})
+}
+
+/// Returns the best `depth` levels of each side of a market's order table.
+pub(crate) fn encode_book(orders: &[Order], depth: usize) -> Value {
+    let mut sides: [BTreeMap<u64, u128>; 2] = Default::default();
+    for order in orders.iter().filter(|order| order.quantity > 0) {
+        *sides[usize::from(order.side)].entry(order.price).or_default() += u128::from(order.quantity);
+    }
+    let encode_level =
+        |(price, lots): (&u64, &u128)| json!({"price": price.to_string(), "quantity": lots.to_string()});
+    let [bids, asks] = &sides;
+    json!({"bids": Value::from_iter(bids.iter().rev().take(depth).map(encode_level)),
+        "asks": Value::from_iter(asks.iter().take(depth).map(encode_level))})
+}
+
+fn encode_order_event(order: &OrderEvent) -> Value {
+    json!({"market": order.market, "wallet": order.wallet, "clientOrderId": order.client_order_id.to_string(),
+        "side": encode_side(order.side), "price": order.price.to_string(), "quantity": order.quantity.to_string()})
+}
+
+fn encode_event(event: Event) -> Value {
+    let encode_posting = |Posting { account, amount, balance }| json!({"account": account, "amount": amount.to_string(), "balance": balance.to_string()});
+    let (name, mut fields) = match event {
+        Event::Fee(posting) => ("fee", encode_posting(posting)),
+        Event::Debit(posting) => ("debit", encode_posting(posting)),
+        Event::Credit(posting) => ("credit", encode_posting(posting)),
+        Event::WalletOpened { wallet } => ("wallet_opened", json!({"wallet": wallet})),
+        Event::AccountOpened { account, wallet, asset } => {
+            ("account_opened", json!({"account": account, "wallet": wallet, "asset": asset}))
+        }
+        Event::AssetCreated { asset } => ("asset_created", json!({"asset": asset})),
+        Event::MarketCreated { market } => ("market_created", json!({"market": market})),
+        Event::OrderPlaced(order) => ("order_placed", encode_order_event(&order)),
+        Event::OrderCancelled(order) => ("order_cancelled", encode_order_event(&order)),
+        Event::Fill { order, remaining } => {
+            ("fill", json!({"maker": encode_order_event(&order), "remaining": remaining.to_string()}))
+        }
+        Event::HoldPlaced(hold) => ("hold_placed", encode_hold(&hold)),
+        Event::HoldClosed { from, to, hold_id, amount, reason } => {
+            let reason = ["captured", "voided", "expired"][usize::from(reason)];
+            (
+                "hold_closed",
+                json!({"from": from, "to": to, "holdId": hold_id, "amount": amount.to_string(), "reason": reason}),
+            )
+        }
+    };
+    fields["type"] = name.into();
+    fields
+}
+
+/// Returns the record of the receipt at `index`, without its time and commitment.
+pub(crate) fn encode_record(block: &AuditedBlock, index: u32, receipt: &Receipt) -> Value {
+    let view = block.get_transaction(index);
+    let transaction = view.as_ref().map(|view| &view.transaction);
+    let mut record = json!({
+        "slot": block.head.slot, "height": block.head.height, "entryIndex": index,
+        "wallet": transaction.map(|transaction| transaction.sender.wallet),
+        "nonce": transaction.map(|transaction| transaction.nonce),
+        "reference": String::from_utf8_lossy(view.as_ref().map_or(&[], |view| view.reference)),
+        "transaction": encode_base64(block.get_entry(index)),
+        "receipt": {"id": hex::encode(receipt.id), "code": get_code_name(receipt.code), "index": receipt.index},
+    });
+    record["receipt"]["events"] = receipt.iter_events().map(encode_event).collect();
+    record
+}
+
+/// Returns the summary of `block`, without its time.
+pub(crate) fn encode_block(block: &AuditedBlock) -> Value {
+    let head = &block.head;
+    json!({"id": hex::encode(head.block_id), "slot": head.slot, "height": head.height,
+        "parentId": hex::encode(block.header.parent_id), "stateHash": hex::encode(head.state_hash),
+        "receiptsHash": hex::encode(head.receipts_hash), "resultHash": hex::encode(head.compute_result_hash())})
+}
+
+/// Returns the account whose balance `event` changes.
+pub(crate) fn get_posted_account(event: &Event) -> Option<u32> {
+    match event {
+        Event::Fee(posting) | Event::Debit(posting) | Event::Credit(posting) => Some(posting.account),
+        _ => None,
+    }
+}
+
+/// Returns the accounts whose subscribers receive `event`.
+pub(crate) fn get_concerned_accounts(event: &Event) -> [Option<u32>; 2] {
+    match *event {
+        Event::AccountOpened { account, .. } => [Some(account), None],
+        Event::HoldPlaced(Hold { from, to, .. }) | Event::HoldClosed { from, to, .. } => {
+            [Some(from), Some(to)]
+        }
+        _ => [get_posted_account(event), None],
+    }
+}
+
+/// A subscription's topic.
+#[derive(Clone, Debug)]
+pub(crate) enum Topic {
+    Slots,
+    Blocks,
+    Accounts(Vec<u32>),
+    Book(u32),
+    Trades(u32),
+    Fills(u32),
+}
+
+impl Topic {
+    pub fn encode_topic(&self) -> Value {
+        match self {
+            Self::Slots => json!({"type": "slots"}),
+            Self::Blocks => json!({"type": "blocks"}),
+            Self::Accounts(accounts) => json!({"type": "accounts", "accounts": accounts}),
+            Self::Book(market) => json!({"type": "book", "market": market}),
+            Self::Trades(market) => json!({"type": "trades", "market": market}),
+            Self::Fills(wallet) => json!({"type": "fills", "wallet": wallet}),
+        }
+    }
+
+    /// Returns the update that `block` yields, if any. A record is reduced to its position.
+    pub fn encode_update(&self, block: &AuditedBlock) -> Option<Value> {
+        let (name, field, items) = match self {
+            Self::Slots => return Some(json!({"type": "slot"})),
+            Self::Blocks => {
+                let mut update = encode_block(block);
+                update["type"] = "block".into();
+                return Some(update);
+            }
+            Self::Accounts(accounts) => {
+                let is_selected =
+                    |event| get_concerned_accounts(&event).iter().flatten().any(|id| accounts.contains(id));
+                let receipts =
+                    block.iter_receipts().filter(|(_, receipt)| receipt.iter_events().any(is_selected));
+                let records =
+                    receipts.map(|(index, _)| json!({"height": block.head.height, "entryIndex": index}));
+                ("transactions", "transactions", records.collect())
+            }
+            Self::Book(market) => ("book_delta", "changes", list_level_changes(block, *market)),
+            Self::Trades(market) => {
+                ("trades", "trades", list_trades(block, |maker, _| maker.market == *market))
+            }
+            Self::Fills(wallet) => (
+                "trades",
+                "trades",
+                list_trades(block, |maker, taker| maker.wallet == *wallet || taker == *wallet),
+            ),
+        };
+        (!items.is_empty()).then(|| json!({"type": name, field: items}))
+    }
+}
+
+/// Returns the net changes of `market`, the buy side first and by ascending price.
+fn list_level_changes(block: &AuditedBlock, market: u32) -> Vec<Value> {
+    let mut levels: BTreeMap<(u8, u64), [u128; 2]> = BTreeMap::new();
+    for event in block.iter_receipts().flat_map(|(_, receipt)| receipt.iter_events()) {
+        if let Event::OrderPlaced(order) | Event::OrderCancelled(order) | Event::Fill { order, .. } = event
+            && order.market == market
+        {
+            let is_removal = !matches!(event, Event::OrderPlaced(_));
+            levels.entry((order.side, order.price)).or_default()[usize::from(is_removal)] +=
+                u128::from(order.quantity);
+        }
+    }
+    levels.retain(|_, [added, removed]| added != removed);
+    let encode_change = |((side, price), [added, removed]): ((u8, u64), [u128; 2])| {
+        json!({"side": encode_side(side), "price": price.to_string(),
+            "added": added.saturating_sub(removed).to_string(), "removed": removed.saturating_sub(added).to_string()})
+    };
+    levels.into_iter().map(encode_change).collect()
+}
+
+/// `is_selected` receives the resting order and the taker's wallet.
+fn list_trades(block: &AuditedBlock, is_selected: impl Fn(&OrderEvent, u32) -> bool) -> Vec<Value> {
+    let mut trades = Vec::new();
+    for (index, receipt) in block.iter_receipts() {
+        for event in receipt.iter_events() {
+            if let Event::Fill { order: maker, remaining } = event
+                && let Some(view) = block.get_transaction(index)
+                && let Instruction::PlaceOrder(order) = &view.transaction.instruction
+                && is_selected(&maker, view.transaction.sender.wallet)
+            {
+                trades.push(json!({"market": maker.market, "transactionId": hex::encode(receipt.id),
+                    "price": maker.price.to_string(), "quantity": maker.quantity.to_string(),
+                    "makerSide": encode_side(maker.side), "makerWallet": maker.wallet,
+                    "makerOrderId": maker.client_order_id.to_string(), "makerRemaining": remaining.to_string(),
+                    "takerWallet": view.transaction.sender.wallet, "takerOrderId": order.quote.client_order_id.to_string()}));
+            }
+        }
+    }
+    trades
+}

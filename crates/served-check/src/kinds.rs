@@ -1,0 +1,163 @@
+//! Picks receipts so that a rare kind is checked as often as a frequent one.
+
+use std::time::{Duration, Instant};
+
+use mesa_auditor::transaction::Instruction;
+use mesa_auditor::{Event, OrderEvent, Receipt};
+use rand::Rng;
+
+use crate::block::{AuditedBlock, Position};
+
+/// The shortest time between two checks of one kind.
+const KIND_INTERVAL: Duration = Duration::from_secs(2);
+const CLASSES_PER_PROPERTY: usize = 256;
+
+/// A kind is a property with one of its classes. A receipt has several kinds.
+#[derive(Clone, Copy)]
+enum Property {
+    Code,
+    /// The instruction, and whether it applied.
+    Instruction,
+    /// The event, its variant and the magnitude of its values.
+    Event,
+    /// An event of the block receipt.
+    BlockEvent,
+    /// The instruction, and the length and alphabet of its reference.
+    Reference,
+    /// The magnitude of one of several counts and ids.
+    Size,
+}
+
+const KIND_COUNT: usize = (Property::Size as usize + 1) * CLASSES_PER_PROPERTY;
+
+/// Separates the values at which a `u32`, an `f64` and an `i64` fail.
+fn classify_value(value: u64) -> usize {
+    usize::from(value >> 32 > 0) + usize::from(value >> 53 > 0) + usize::from(value >> 63 > 0)
+}
+
+/// Returns the event's tag, its variant below 4, and a value whose highest bit is that of its largest field.
+pub(crate) fn classify_event(event: &Event) -> (usize, usize, u64) {
+    let classify_order = |tag, order: &OrderEvent, remaining: u64| {
+        let variant = usize::from(order.side) + 2 * usize::from(remaining == 0);
+        (tag, variant, order.price | order.quantity | order.client_order_id | remaining)
+    };
+    match event {
+        Event::Fee(posting) => (0, classify_value(posting.amount), posting.balance),
+        Event::Debit(posting) => (1, classify_value(posting.amount), posting.balance),
+        Event::Credit(posting) => (2, classify_value(posting.amount), posting.balance),
+        Event::WalletOpened { .. } => (3, 0, 0),
+        Event::AccountOpened { asset, .. } => (4, usize::from(*asset > 0), 0),
+        Event::AssetCreated { .. } => (5, 0, 0),
+        Event::MarketCreated { .. } => (6, 0, 0),
+        Event::OrderPlaced(order) => classify_order(7, order, order.quantity),
+        Event::OrderCancelled(order) => classify_order(8, order, order.quantity),
+        Event::Fill { order, remaining } => classify_order(9, order, *remaining),
+        Event::HoldPlaced(hold) => (10, usize::from(hold.from == hold.to), hold.amount),
+        Event::HoldClosed { amount, reason, .. } => (11, usize::from(*reason), *amount),
+    }
+}
+
+fn visit_kinds(block: &AuditedBlock, index: u32, receipt: &Receipt, mut visit: impl FnMut(usize)) {
+    let mut visit = |property: Property, class: usize| {
+        visit(property as usize * CLASSES_PER_PROPERTY + class.min(CLASSES_PER_PROPERTY - 1));
+    };
+    visit(Property::Code, receipt.code.into());
+    if receipt.is_rejected() {
+        return;
+    }
+    let view = block.get_transaction(index);
+    for event in receipt.iter_events() {
+        let (tag, variant, value) = classify_event(&event);
+        let property = if view.is_some() { Property::Event } else { Property::BlockEvent };
+        visit(property, tag * 16 + variant * 4 + classify_value(value));
+    }
+    let Some(view) = view else { return };
+    let (transaction, tag) = (&view.transaction, usize::from(view.instruction_tag));
+    let is_special = match &transaction.instruction {
+        Instruction::Transfer(leg) => leg.from == leg.to,
+        Instruction::PlaceOrder(order) => order.funding_accounts.is_some(),
+        Instruction::ScheduleCancel { cancel_at_slot, .. } => *cancel_at_slot == 0,
+        Instruction::SetTradeKey { key } => *key == [0; 32],
+        _ => false,
+    };
+    visit(Property::Instruction, tag * 4 + usize::from(is_special) * 2 + usize::from(receipt.code == 0));
+    if !view.reference.is_empty() {
+        let length_class = usize::from(view.reference.len() > 16) + usize::from(view.reference.len() > 32);
+        visit(Property::Reference, tag * 8 + length_class * 2 + usize::from(view.reference.is_ascii()));
+    }
+    let sizes = [
+        receipt.event_count.into(),
+        receipt.index.into(),
+        index.into(),
+        transaction.cosigners.len() as u64,
+        transaction.sender.wallet.into(),
+        transaction.nonce,
+    ];
+    for (position, size) in sizes.into_iter().enumerate() {
+        visit(Property::Size, position * 32 + (u64::BITS - size.leading_zeros()).div_ceil(4) as usize);
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Kind {
+    /// The latest receipt of this kind that is not checked yet.
+    candidate: Option<Position>,
+    check_time: Option<Instant>,
+    /// The last checked receipt, and a random one of all `check_count`.
+    checked: [Option<Position>; 2],
+    check_count: u64,
+}
+
+pub(crate) struct Kinds(Vec<Kind>);
+
+impl Kinds {
+    pub fn new() -> Self {
+        Self(vec![Kind::default(); KIND_COUNT])
+    }
+
+    pub fn add_block(&mut self, block: &AuditedBlock) {
+        // A kind keeps its last receipt up to this index, or else its first.
+        let (height, last_index) = (block.head.height, rand::rng().random_range(0..=block.count_receipts()));
+        for (index, receipt) in block.iter_receipts() {
+            visit_kinds(block, index, &receipt, |kind| {
+                let candidate = &mut self.0[kind].candidate;
+                if index <= last_index || candidate.is_none_or(|position| position.0 < height) {
+                    *candidate = Some((height, index));
+                }
+            });
+        }
+    }
+
+    /// Takes the candidate of the kind that has waited longest, unless it was checked recently and `is_paced`.
+    pub fn take_candidate(&mut self, is_paced: bool) -> Option<Position> {
+        let kinds = self.0.iter_mut().filter(|kind| kind.candidate.is_some());
+        let kind = kinds.min_by_key(|kind| kind.check_time)?;
+        let is_due = !is_paced || kind.check_time.is_none_or(|time| time.elapsed() >= KIND_INTERVAL);
+        kind.candidate.take_if(|_| is_due)
+    }
+
+    /// Counts a check of the receipt at `index` for each of its kinds.
+    pub fn record_check(&mut self, block: &AuditedBlock, index: u32) {
+        let (position, now) = ((block.head.height, index), Instant::now());
+        let Some(receipt) = block.get_receipt(index) else { return };
+        visit_kinds(block, index, &receipt, |kind| {
+            let kind = &mut self.0[kind];
+            if kind.checked[0].replace(position) != Some(position) {
+                kind.check_count += 1;
+                if rand::rng().random_range(0..kind.check_count) == 0 {
+                    kind.checked[1] = Some(position);
+                }
+            }
+            kind.check_time = Some(now);
+            kind.candidate = None;
+        });
+    }
+
+    /// Returns the distinct receipts that the kinds remember.
+    pub fn list_checked(&self) -> Vec<Position> {
+        let mut positions = Vec::from_iter(self.0.iter().flat_map(|kind| kind.checked).flatten());
+        positions.sort_unstable();
+        positions.dedup();
+        positions
+    }
+}

@@ -1,0 +1,381 @@
+//! Requests to the server, and the checks that apply to every message, whatever was asked.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use mesa_api::{Method, ServedResponse, ServerMessage};
+use mesa_auditor::{Genesis, GenesisError};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::block::AuditedBlock;
+use crate::clock::Clock;
+use crate::expected::encode_record;
+use crate::feed::{Feed, Source};
+use crate::kinds::Kinds;
+use crate::verdict::{
+    CheckResult, Failure, Mismatch, allow_inconclusive, compare_json, describe_difference, ensure_correct,
+    read_list, read_number, require_known,
+};
+use crate::window::Window;
+
+/// The longest wait for one message, or for the block that it names.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// While it waits for a message, the session takes the confirmed blocks this often.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Longer messages are not decoded a second time with the clients' types.
+const MAX_DECODED_BYTES: usize = 64 << 10;
+/// The copy of the small tables is requested again after this many blocks, since its block may have been abandoned.
+const TABLE_REQUEST_INTERVAL_BLOCKS: u64 = 32;
+const NOT_FOUND: i64 = 3000;
+
+/// A WebSocket session with the checked server. After an error, the next `send_text` opens a new one.
+pub trait Connection: Send {
+    /// Sends one message.
+    fn send_text(&mut self, text: String) -> io::Result<()>;
+
+    /// Returns the next message, or `None` after `timeout`.
+    fn receive_text(&mut self, timeout: Duration) -> io::Result<Option<Bytes>>;
+}
+
+/// The read options of a request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct View {
+    pub is_finalized: bool,
+    /// A read without it may cost a round to a quorum.
+    pub min_slot: Option<u64>,
+}
+
+impl View {
+    pub const CONFIRMED: Self = Self { is_finalized: false, min_slot: Some(0) };
+    pub const FINALIZED: Self = Self { is_finalized: true, min_slot: Some(0) };
+
+    pub fn get_commitment(self) -> &'static str {
+        if self.is_finalized { "finalized" } else { "confirmed" }
+    }
+}
+
+/// The result of a read.
+pub(crate) struct Answer {
+    pub slot: u64,
+    pub height: u64,
+    pub value: Value,
+}
+
+pub(crate) struct Session {
+    pub feed: Arc<Feed>,
+    pub genesis: Genesis,
+    pub clock: Clock,
+    pub window: Window,
+    pub kinds: Kinds,
+    connection: Box<dyn Connection>,
+    last_number: u64,
+    last_request: Value,
+    last_answer: Bytes,
+}
+
+impl Session {
+    pub fn new(
+        feed: Arc<Feed>,
+        genesis_json: &[u8],
+        connection: Box<dyn Connection>,
+    ) -> Result<Self, GenesisError> {
+        let (genesis, clock) =
+            (Genesis::parse_json(genesis_json)?, Clock::new(serde_json::from_slice(genesis_json)?));
+        let (window, kinds, last_request) = (Window::default(), Kinds::new(), Value::Null);
+        Ok(Self {
+            feed,
+            genesis,
+            clock,
+            window,
+            kinds,
+            connection,
+            last_number: 0,
+            last_request,
+            last_answer: Bytes::new(),
+        })
+    }
+
+    /// Takes the confirmed blocks from the feed, and waits up to `timeout` for the first.
+    pub fn ingest_blocks(&mut self, timeout: Duration) {
+        let queue = &self.feed.confirmed_blocks.1;
+        for observed in queue.recv_timeout(timeout).into_iter().chain(queue.try_iter().take(queue.len())) {
+            self.kinds.add_block(&observed.block);
+            self.clock.add_header(&observed.block.header);
+            self.window.push_block(observed);
+            if !self.window.has_tables()
+                && self.window.get_tip_height().is_multiple_of(TABLE_REQUEST_INTERVAL_BLOCKS)
+            {
+                self.feed.request_tables();
+            }
+        }
+    }
+
+    /// Waits until the window has reached `height`.
+    pub fn wait_for_height(&mut self, height: u64) -> CheckResult {
+        let deadline = Instant::now() + ANSWER_TIMEOUT;
+        while self.window.get_tip_height() < height {
+            // A local server has no block that the feed was not given, unless the feed had to drop it.
+            let is_announced = height <= self.feed.get_bounds(false).announced;
+            if Instant::now() > deadline || is_announced && self.feed.confirmed_blocks.1.is_empty() {
+                return Err(Failure::Inconclusive);
+            }
+            self.ingest_blocks(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Reserves `count` numbers for requests, subscriptions or streamed transactions, and returns the first.
+    pub fn take_numbers(&mut self, count: u64) -> u64 {
+        self.last_number += count;
+        self.last_number - count + 1
+    }
+
+    fn count_unanswered(&self) -> Failure {
+        self.feed.counters.unanswered_count.fetch_add(1, Ordering::Relaxed);
+        Failure::Inconclusive
+    }
+
+    /// Sends a request, and returns its id.
+    pub fn send_request<M: Method>(&mut self, params: Value) -> CheckResult<u64> {
+        let id = self.take_numbers(1);
+        self.last_request = json!({"jsonrpc": "2.0", "id": id, "method": M::NAME, "params": params});
+        self.connection.send_text(self.last_request.to_string()).map_err(|_| self.count_unanswered())?;
+        Ok(id)
+    }
+
+    /// Returns the next message that `is_awaited` accepts. Others belong to checks that have ended.
+    pub fn receive_message(&mut self, is_awaited: impl Fn(&Value) -> bool) -> CheckResult<Value> {
+        let deadline = Instant::now() + ANSWER_TIMEOUT;
+        while Instant::now() < deadline {
+            let Some(text) =
+                self.connection.receive_text(POLL_INTERVAL).map_err(|_| self.count_unanswered())?
+            else {
+                self.ingest_blocks(Duration::ZERO);
+                continue;
+            };
+            let message = self.parse_message(text)?;
+            let finalized_height = self.get_max_finalized_height();
+            if is_awaited(&message) {
+                self.feed.counters.answer_count.fetch_add(1, Ordering::Relaxed);
+                if message.get("method").is_some() {
+                    self.compare_decoded::<ServerMessage>(
+                        &json!({"method": message["method"], "params": message["params"]}),
+                    )?;
+                }
+                // A remote server is usually ahead of the feed, so only checks that need the state wait for it.
+                if let Some(height) =
+                    get_message_height(&message).filter(|_| self.feed.source == Source::Local)
+                {
+                    self.check_confirmed_height(&message, height)?;
+                    self.wait_for_height(height)?;
+                }
+                self.check_message(&message, finalized_height)?;
+                return Ok(message);
+            } else if message["method"] == "finalized" {
+                self.check_message(&message, finalized_height)?;
+            }
+        }
+        Err(self.count_unanswered())
+    }
+
+    fn parse_message(&mut self, text: Bytes) -> CheckResult<Value> {
+        self.last_answer = text;
+        serde_json::from_slice(&self.last_answer)
+            .map_err(|error| Failure::Wrong(format!("invalid JSON: {error}")))
+    }
+
+    /// Parses a message that was sent to another client.
+    pub fn parse_client_answer(&mut self, text: Vec<u8>) -> CheckResult<Value> {
+        self.last_request = Value::Null;
+        self.parse_message(text.into())
+    }
+
+    pub fn get_max_finalized_height(&self) -> u64 {
+        if self.feed.source == Source::Local { self.feed.get_bounds(true).announced } else { u64::MAX }
+    }
+
+    fn check_confirmed_height(&self, message: &Value, height: u64) -> CheckResult {
+        let max_height = self.feed.get_bounds(false).announced;
+        ensure_correct!(
+            height <= max_height || message["method"] == "outcomes",
+            "the height is {height}, expected at most the confirmed height {max_height}"
+        );
+        Ok(())
+    }
+
+    /// Checks that the clients' type `T` decodes `json` without a change.
+    fn compare_decoded<T: DeserializeOwned + Serialize>(&self, json: &Value) -> CheckResult {
+        if self.feed.source == Source::Remote || self.last_answer.len() > MAX_DECODED_BYTES {
+            return Ok(());
+        }
+        let decoded = serde_json::from_str::<T>(&json.to_string()).and_then(serde_json::to_value);
+        let decoded = decoded
+            .map_err(|error| Failure::Wrong(format!("the client cannot decode the answer: {error}")))?;
+        compare_json("compared with the client's decoding, answer", json, &decoded)
+    }
+
+    /// Returns the result of a call, or `None` for the error `not_found`.
+    pub fn call_method<M: Method>(&mut self, params: Value) -> CheckResult<Option<Value>> {
+        let id = self.send_request::<M>(params)?;
+        let mut response = self.receive_message(|message| message["id"] == id)?;
+        match response["error"]["code"].as_i64() {
+            None => self
+                .compare_decoded::<ServedResponse<M::Output>>(&response["result"])
+                .map(|()| Some(response["result"].take())),
+            Some(NOT_FOUND) => Ok(None),
+            // Any other error tells the client nothing about the ledger.
+            Some(_) => Err(self.count_unanswered()),
+        }
+    }
+
+    /// Returns the answer to a read, or `None` for the error `not_found`.
+    pub fn read_optional<M: Method>(&mut self, view: View, mut params: Value) -> CheckResult<Option<Answer>> {
+        params["commitment"] = view.get_commitment().into();
+        if let Some(min_slot) = view.min_slot {
+            params["minContextSlot"] = min_slot.into();
+        }
+        let min_height = self.get_min_height(view);
+        let Some(mut result) = self.call_method::<M>(params)? else { return Ok(None) };
+        let context = &result["context"];
+        let (slot, height) = (read_number(context, "slot")?, read_number(context, "height")?);
+        compare_json("context.commitment", &context["commitment"], &view.get_commitment().into())?;
+        ensure_correct!(height >= min_height, "context.height is {height}, expected at least {min_height}");
+        let min_slot = view.min_slot.unwrap_or(0);
+        ensure_correct!(slot >= min_slot, "context.slot is {slot}, expected at least {min_slot}");
+        Ok(Some(Answer { slot, height, value: result["value"].take() }))
+    }
+
+    /// Returns the answer to a read of something that exists at `view`.
+    pub fn read_value<M: Method>(&mut self, view: View, params: Value) -> CheckResult<Answer> {
+        self.read_optional::<M>(view, params)?
+            .ok_or_else(|| Failure::Wrong("the error is not_found, expected a value".into()))
+    }
+
+    /// Like [`Self::read_value`], and waits until the window has the answer's block.
+    pub fn read_state<M: Method>(&mut self, view: View, params: Value) -> CheckResult<Answer> {
+        let answer = self.read_value::<M>(view, params)?;
+        self.wait_for_height(answer.height).map(|()| answer)
+    }
+
+    /// Returns a height that the server has reached at the commitment of `view`.
+    pub fn get_min_height(&self, view: View) -> u64 {
+        if self.feed.source == Source::Local { self.feed.get_bounds(view.is_finalized).published } else { 0 }
+    }
+
+    pub fn get_block(&self, height: u64) -> CheckResult<Arc<AuditedBlock>> {
+        require_known(self.window.get_block(height).cloned())
+    }
+
+    /// Checks what a message says by itself: its position, its records and its outcomes.
+    pub fn check_message(&self, message: &Value, finalized_height: u64) -> CheckResult {
+        let body = message.get("result").unwrap_or(&message["params"]);
+        let position = body.get("context").unwrap_or(body);
+        let is_finalized = position["commitment"] == "finalized" || message["method"] == "finalized";
+        if let Some(height) = get_message_height(message) {
+            check_finality(is_finalized, height, finalized_height)?;
+            if let Some(block) = self.window.get_block(height) {
+                compare_json("the position", position, &json!({"slot": block.head.slot}))?;
+            }
+        }
+        match message["method"].as_str() {
+            Some("outcomes") => allow_inconclusive(self.check_outcomes(body)),
+            _ => self.check_records(body, is_finalized, finalized_height),
+        }
+    }
+
+    fn check_outcomes(&self, outcomes: &Value) -> CheckResult {
+        let block = self.get_block(read_number(outcomes, "height")?)?;
+        let indexes = read_list(outcomes, "entryIndexes")?;
+        let (mut codes, mut ids) = (Vec::new(), Vec::new());
+        for index in indexes {
+            let receipt = find_executed_receipt(&block, index)?.1;
+            codes.push(receipt.code);
+            ids.push(hex::encode(&receipt.id[..8]));
+        }
+        let (actual, expected) = (read_list(outcomes, "sequences")?.len(), indexes.len());
+        ensure_correct!(actual == expected, "outcomes has {actual} sequences, expected {expected}");
+        compare_json("codes", &outcomes["codes"], &codes.into())?;
+        outcomes.get("ids").map_or(Ok(()), |actual| compare_json("ids", actual, &ids.into()))
+    }
+
+    /// Compares each record within `json` with the receipt at the position that it names.
+    fn check_records(&self, json: &Value, is_finalized: bool, finalized_height: u64) -> CheckResult {
+        let check_child = |child| self.check_records(child, is_finalized, finalized_height);
+        match json {
+            Value::Array(items) => items.iter().try_for_each(check_child),
+            Value::Object(fields) if fields.contains_key("entryIndex") && json["receipt"].is_object() => {
+                let height = read_number(json, "height")?;
+                check_finality(is_finalized || json["commitment"] == "finalized", height, finalized_height)?;
+                if let Some(id) = fields.get("id") {
+                    compare_json("receipt.id", &json["receipt"]["id"], id)?;
+                }
+                let Some(block) = self.window.get_block(height) else { return Ok(()) };
+                let (index, receipt) = find_executed_receipt(block, &json["entryIndex"])?;
+                compare_json("record", json, &encode_record(block, index, &receipt))?;
+                self.check_block_time(json, height)
+            }
+            Value::Object(fields) => fields.values().try_for_each(check_child),
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks the `timestampMs` of a record or a summary of the block at `height`.
+    pub fn check_block_time(&self, json: &Value, height: u64) -> CheckResult {
+        // A remote server may be of a release that reports the leader's clock.
+        let is_leader_time = |block: &Arc<AuditedBlock>| json["timestampMs"] == block.header.timestamp_ms;
+        if self.feed.source == Source::Remote && self.window.get_block(height).is_none_or(is_leader_time) {
+            return Ok(());
+        }
+        let time = self.clock.find_time(height);
+        time.map_or(Ok(()), |time| compare_json("timestampMs", &json["timestampMs"], &time.into()))
+    }
+
+    /// Turns the failure of the last check into a report.
+    pub fn conclude_check(&self, result: CheckResult) -> Result<(), Box<Mismatch>> {
+        let Err(Failure::Wrong(difference)) = result else { return Ok(()) };
+        self.feed.counters.mismatch_count.fetch_add(1, Ordering::Relaxed);
+        Err(Box::new(Mismatch {
+            subject: self.last_request["method"].as_str().unwrap_or("a client's answer").into(),
+            difference,
+            request: self.last_request.clone(),
+            answer: String::from_utf8_lossy(&self.last_answer).into(),
+        }))
+    }
+}
+
+/// Returns the height of the block that a response or a notification reflects.
+pub(crate) fn get_message_height(message: &Value) -> Option<u64> {
+    match message["method"].as_str() {
+        Some("outcomes" | "finalized") => message["params"]["height"].as_u64(),
+        Some(_) => message["params"]["context"]["height"].as_u64(),
+        None => message["result"]["context"]["height"].as_u64(),
+    }
+}
+
+fn check_finality(is_finalized: bool, height: u64, finalized_height: u64) -> CheckResult {
+    ensure_correct!(
+        !is_finalized || height <= finalized_height,
+        "height {height} is reported as finalized, expected at most {finalized_height}"
+    );
+    Ok(())
+}
+
+fn find_executed_receipt<'a>(
+    block: &'a AuditedBlock,
+    index: &Value,
+) -> CheckResult<(u32, mesa_auditor::Receipt<'a>)> {
+    let number = index.as_u64().and_then(|index| u32::try_from(index).ok());
+    let receipt = number.and_then(|index| Some((index, block.get_receipt(index)?)));
+    receipt.filter(|(_, receipt)| !receipt.is_rejected()).ok_or_else(|| {
+        describe_difference(
+            "entryIndex",
+            index,
+            &format!("that of an executed entry at height {}", block.head.height),
+        )
+    })
+}

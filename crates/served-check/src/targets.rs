@@ -1,0 +1,123 @@
+//! The state records that one check reads.
+
+use mesa_auditor::Event;
+use mesa_auditor::Table;
+use mesa_auditor::records::{Hold, Market, Seat};
+use mesa_auditor::transaction::Instruction;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+
+use crate::block::AuditedBlock;
+use crate::expected::get_concerned_accounts;
+use crate::feed::SampleRequest;
+use crate::kinds::classify_event;
+use crate::window::Window;
+
+/// A receipt with many events contributes this many, besides its first, its last and its largest.
+const RANDOM_EVENT_COUNT: usize = 2;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Targets {
+    pub accounts: Vec<u32>,
+    pub wallets: Vec<u32>,
+    /// Accounts whose holds are listed.
+    pub hold_accounts: Vec<u32>,
+    /// Pairs of a market and a wallet. The market's book is read too.
+    pub seats: Vec<(u32, u32)>,
+    /// Whether the assets and the markets are listed.
+    pub has_registry: bool,
+}
+
+/// Returns a few events of the receipt at `index`, in random order.
+pub(crate) fn select_events(block: &AuditedBlock, index: u32) -> Vec<Event> {
+    let mut events =
+        Vec::from_iter(block.get_receipt(index).into_iter().flat_map(|receipt| receipt.iter_events()));
+    if events.len() > RANDOM_EVENT_COUNT + 3 {
+        let largest = events.iter().max_by_key(|event| classify_event(event).2);
+        let random = events.choose_multiple(&mut rand::rng(), RANDOM_EVENT_COUNT);
+        events =
+            [events.first(), events.last(), largest].into_iter().flatten().chain(random).copied().collect();
+    }
+    events.shuffle(&mut rand::rng());
+    events
+}
+
+fn remove_duplicates<T: Ord>(items: &mut Vec<T>) {
+    items.sort_unstable();
+    items.dedup();
+}
+
+impl Targets {
+    /// Returns the records that the receipt at `index` concerns.
+    pub fn from_receipt(block: &AuditedBlock, index: u32) -> Self {
+        let mut targets = Self::default();
+        if let Some(view) = block.get_transaction(index) {
+            let sender = view.transaction.sender.wallet;
+            targets.wallets.push(sender);
+            match view.transaction.instruction {
+                Instruction::Mint { .. } | Instruction::Burn { .. } => targets.has_registry = true,
+                Instruction::PlaceOrder(order) => targets.seats.push((order.market, sender)),
+                Instruction::Deposit { market, .. }
+                | Instruction::Withdraw { market, .. }
+                | Instruction::ReplaceQuotes { market, .. }
+                | Instruction::ScheduleCancel { market, .. } => targets.seats.push((market, sender)),
+                _ => {}
+            }
+        }
+        for event in select_events(block, index) {
+            targets.accounts.extend(get_concerned_accounts(&event).into_iter().flatten());
+            match event {
+                Event::WalletOpened { wallet } | Event::AccountOpened { wallet, .. } => {
+                    targets.wallets.push(wallet)
+                }
+                Event::AssetCreated { .. } | Event::MarketCreated { .. } => targets.has_registry = true,
+                Event::OrderPlaced(order) | Event::OrderCancelled(order) | Event::Fill { order, .. } => {
+                    targets.seats.push((order.market, order.wallet));
+                }
+                Event::HoldPlaced(Hold { from, to, .. }) | Event::HoldClosed { from, to, .. } => {
+                    targets.hold_accounts.extend([from, to])
+                }
+                Event::Fee(_) | Event::Debit(_) | Event::Credit(_) => {}
+            }
+        }
+        [&mut targets.accounts, &mut targets.wallets, &mut targets.hold_accounts]
+            .into_iter()
+            .for_each(remove_duplicates);
+        remove_duplicates(&mut targets.seats);
+        targets
+    }
+
+    /// Returns random records of every table, the last ones, and absent ones.
+    pub fn draw_random(window: &Window) -> Option<Self> {
+        let (height, random) = (window.get_tip_height(), &mut rand::rng());
+        let state = window.get_state(height)?;
+        let mut draw_ids = |count: u32, random_count| {
+            let mut ids = Vec::from_iter((0..random_count).map(|_| random.random_range(0..=count)));
+            ids.push(count.saturating_sub(random.random_range(0..2)));
+            ids
+        };
+        let (accounts, wallets) = (draw_ids(state.account_count, 30), draw_ids(state.wallet_count, 1));
+        let market_count = window.read_table::<Market>(Table::Markets, height)?.len() as u32;
+        let market = random.random_range(0..=market_count);
+        let seats = window.read_table::<Seat>(Table::Seats(market), height)?;
+        let seated_wallets = seats.choose(random).map(|seat| seat.wallet).into_iter().chain([wallets[0]]);
+        let holds = window.read_table::<Hold>(Table::Holds, height)?;
+        let hold = holds.iter().filter(|hold| hold.amount > 0).choose(random);
+        Some(Self {
+            hold_accounts: hold
+                .into_iter()
+                .flat_map(|hold| [hold.from, hold.to])
+                .chain([accounts[0]])
+                .collect(),
+            seats: seated_wallets.map(|wallet| (market, wallet)).collect(),
+            accounts,
+            wallets,
+            has_registry: true,
+        })
+    }
+
+    pub fn iter_sample_requests(&self) -> impl Iterator<Item = SampleRequest> {
+        let wallets = self.wallets.iter().copied().map(SampleRequest::Wallet);
+        wallets.chain(self.accounts.iter().copied().map(SampleRequest::Account))
+    }
+}

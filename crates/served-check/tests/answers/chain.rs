@@ -1,0 +1,295 @@
+//! A one-validator chain of random blocks, with both executors and the real store and server. It has no consensus.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use mesa_api::NodeStatus;
+use mesa_auditor::Auditor;
+use mesa_crypto::{Committee, ValidatorKeys};
+use mesa_differential::{Chain, Generator, Profile, Signing};
+use mesa_executor::{Executor, PreparedBlock, Strategy};
+use mesa_rpc::{
+    Admission, InternalSession, Node, PendingTransaction, Refusal, RpcConfig, RpcServer, Unavailable,
+};
+use mesa_served_check::{Checker, Connection, Feed, Source};
+use mesa_storage::{
+    BlockLog, ChainStore, DataDirectory, ReadLevel, Snapshot, SnapshotHeader, StoreConfig, StoreHooks,
+};
+use mesa_types::state::{AccountProof, StateTables};
+use mesa_types::*;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::runtime::{Handle, Runtime};
+
+const ROOT_DEPTH: u64 = 6;
+/// The time between a block's execution and its confirmation.
+const BLOCK_INTERVAL: Duration = Duration::from_millis(4);
+const PROFILE: Profile = Profile {
+    wallet_count: 8,
+    max_entry_count: 0,
+    error_rate: 3,
+    block_cost_limit: u64::MAX,
+    signing: Signing::Simulated,
+};
+
+/// Changes a block between the guard and the store.
+pub type StoreFault = fn(&mut ExecutedBlock);
+/// May replace a message on its way to the checker.
+pub type MessageFilter = Box<dyn FnMut(&str, Bytes) -> Bytes + Send>;
+
+struct TestNode {
+    chain_id: ChainId,
+    store: Arc<ChainStore>,
+    executor: Mutex<Executor>,
+    tables: StateTables,
+}
+
+struct Producer {
+    node: Arc<TestNode>,
+    chain: Chain,
+    auditor: Auditor,
+    genesis: Genesis,
+    server: RpcServer,
+    feed: Arc<Feed>,
+    random: StdRng,
+    fault: StoreFault,
+}
+
+pub struct TestChain {
+    pub feed: Arc<Feed>,
+    server: RpcServer,
+    genesis_json: Vec<u8>,
+    runtime: Runtime,
+    is_stopping: Arc<AtomicBool>,
+    producer: Option<JoinHandle<()>>,
+    _directory: tempfile::TempDir,
+}
+
+fn derive_keys() -> ValidatorKeys {
+    ValidatorKeys::from_seed([1; 32])
+}
+
+impl TestChain {
+    pub fn start(configure: fn(&mut StateTables), fault: StoreFault) -> Self {
+        let mut chain = Chain::new(PROFILE.wallet_count, configure);
+        let genesis = Genesis {
+            version: 1,
+            name: "test".into(),
+            state_hash: chain.result.state_hash,
+            scheme: SignatureScheme::Ed25519,
+            slot_duration_ms: 4,
+            window_timeout_ms: 100,
+            epoch_length_windows: 100,
+            max_block_bytes: 4 << 20,
+            validators: vec![derive_keys().to_validator_info(1, SignatureScheme::Ed25519)],
+        };
+        let (chain_id, temporary_directory) = (genesis.compute_chain_id(), tempfile::tempdir().unwrap());
+        chain.result = genesis.compute_result();
+        let mut snapshot_bytes = chain.encode_snapshot();
+        snapshot_bytes[12..44].copy_from_slice(&chain_id.0);
+        let directory = DataDirectory::open(temporary_directory.path(), chain_id).unwrap();
+        let (log, _) = BlockLog::open(&directory, 0).unwrap();
+        let snapshot =
+            Snapshot { header: SnapshotHeader::from_genesis(&genesis), tables: chain.tables.clone() };
+        let hooks = StoreHooks { verify_snapshot: Box::new(|_| Ok(())), handle_event: Box::new(drop) };
+        let store =
+            ChainStore::open(&directory, log.get_reader(), snapshot, None, StoreConfig::default(), hooks)
+                .unwrap();
+        let executor = Executor::new(mesa_ledger::State::new(&chain.tables).unwrap(), chain.result).into();
+        let node =
+            Arc::new(TestNode { chain_id, store: store.clone(), executor, tables: chain.tables.clone() });
+        let config = RpcConfig { stall_timeout: Duration::from_secs(600), ..RpcConfig::default() };
+        let server = RpcServer::new(config, genesis.clone(), store, node.clone());
+        let (feed, is_stopping) = (Feed::new(Source::Local, 0), Arc::new(AtomicBool::new(false)));
+        let (genesis_json, auditor) =
+            (serde_json::to_vec(&genesis).unwrap(), Auditor::load_snapshot(&snapshot_bytes[..]).unwrap());
+        let random = StdRng::seed_from_u64(1);
+        let mut producer = Producer {
+            node,
+            chain,
+            auditor,
+            genesis,
+            server: server.clone(),
+            feed: feed.clone(),
+            random,
+            fault,
+        };
+        let stop_flag = is_stopping.clone();
+        let producer = std::thread::spawn(move || {
+            while !stop_flag.load(Ordering::Relaxed) {
+                producer.append_block();
+            }
+        });
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        Self {
+            feed,
+            server,
+            genesis_json,
+            runtime,
+            is_stopping,
+            producer: Some(producer),
+            _directory: temporary_directory,
+        }
+    }
+
+    pub fn create_checker(&self, filter: MessageFilter) -> Checker {
+        let session = self.runtime.block_on(async { self.server.open_internal_session() });
+        let connection =
+            TestConnection { session, runtime: self.runtime.handle().clone(), method: String::new(), filter };
+        Checker::new(self.feed.clone(), &self.genesis_json, Box::new(connection)).unwrap()
+    }
+
+    /// Returns the server's response to a client.
+    pub fn call_method(&self, method: &str, params: serde_json::Value) -> serde_json::Value {
+        let request =
+            serde_json::json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params}).to_string();
+        serde_json::from_slice(
+            &self.runtime.block_on(self.server.handle_message(request.as_bytes())).unwrap(),
+        )
+        .unwrap()
+    }
+}
+
+impl Drop for TestChain {
+    fn drop(&mut self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        self.producer.take().unwrap().join().unwrap();
+    }
+}
+
+impl Producer {
+    /// Runs a random child of the tip on both executors.
+    fn execute_block(&mut self) -> ExecutedBlock {
+        let entry_count = self.random.random_range(0..12);
+        let entries = Generator::new(&mut self.random, PROFILE, &self.chain).generate_entries(entry_count);
+        let draft = self.chain.build_block(&entries);
+        let header = BlockHeader { timestamp_ms: 1000 * (self.chain.height + 1), ..*draft.get_header() };
+        let block = Block::new(&self.node.chain_id, header, draft.get_payload().clone()).unwrap();
+        let checker = self.auditor.get_checker();
+        let checked = checker.check_block_with_verdicts(
+            &header.encode(),
+            block.get_payload(),
+            &vec![true; entry_count],
+        );
+        let result = Arc::new(self.auditor.execute_block(&checked.unwrap()).unwrap());
+        self.feed.observe_block(&self.auditor, &header.encode(), block.get_payload().clone(), result);
+        let accept_all = |checks: &[_]| vec![true; checks.len()];
+        let prepared = PreparedBlock::with_verifier(&self.node.chain_id, block, Strategy::Serial, accept_all);
+        self.node.executor.lock().execute_block(&prepared, true).0
+    }
+
+    /// Confirms a block. Every fifth one replaces a sibling that was executed first.
+    fn append_block(&mut self) {
+        if self.chain.height % 5 == 4 {
+            self.execute_block();
+            std::thread::sleep(BLOCK_INTERVAL);
+            self.auditor.rollback_to(&self.chain.result.block_id.0).unwrap();
+            self.node.executor.lock().roll_back_to(self.chain.result.block_id);
+        }
+        let mut executed = self.execute_block();
+        std::thread::sleep(BLOCK_INTERVAL);
+        self.chain.advance_chain(&executed);
+        let (store, result) = (&self.node.store, executed.result);
+        self.feed.confirm_block(result.block_id.0, self.chain.height, result.compute_hash().0);
+        (self.fault)(&mut executed);
+        let executed = Arc::new(executed);
+        store.confirm_block(executed.clone()).unwrap();
+        let root = store.get_recent_block(self.chain.height.saturating_sub(ROOT_DEPTH));
+        let root = root.map_or(self.genesis.compute_result(), |block| block.result);
+        let vote = Vote {
+            slot: self.chain.slot,
+            block_id: result.block_id,
+            result_hash: result.compute_hash(),
+            root_id: root.block_id,
+            root_result_hash: root.compute_hash(),
+        };
+        let share = derive_keys().sign_share(
+            self.genesis.scheme,
+            SigningDomain::Vote,
+            &vote.compute_digest(&self.node.chain_id),
+        );
+        let signature =
+            Committee::new(&self.genesis).unwrap().aggregate_shares(&[(ValidatorId(0), share)]).unwrap();
+        store.record_confirmation(&Confirmation { vote, signature });
+        self.server.notify_confirmed(executed);
+        self.feed.finalize_block(&root.block_id.0);
+        store.finalize_block(&root.block_id).unwrap();
+        self.server.notify_finalized();
+        self.auditor.finalize_block(&root.block_id.0).unwrap();
+        self.node.executor.lock().finalize_block(root.block_id);
+    }
+}
+
+impl Node for TestNode {
+    /// Admits a transaction and never includes it. The checker sends only those that a block already holds.
+    fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
+        let admit = |bytes: &Bytes| {
+            let transaction = Transaction::decode(bytes)
+                .map_err(|error| Refusal::Malformed { reason: error.to_string() })?;
+            let envelope = transaction.body.envelope;
+            match self.store.read_state(ReadLevel::Confirmed).get_wallet(envelope.wallet) {
+                Some(wallet) if envelope.nonce < wallet.nonce => {
+                    Err(Refusal::NonceConsumed { nonce: envelope.nonce, next_nonce: wallet.nonce })
+                }
+                _ => Ok(Admission { id: transaction.compute_id(&self.chain_id), envelope }),
+            }
+        };
+        transactions.iter().map(admit).collect()
+    }
+
+    fn find_pending(&self, _: &TransactionId) -> Option<PendingTransaction> {
+        None
+    }
+
+    fn wait_for_read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
+        Box::pin(async { Ok(()) })
+    }
+
+    fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
+        let executor = self.executor.lock();
+        let proof = executor.as_state().prove_account(account, *executor.get_tip());
+        Box::pin(async { Ok(proof) })
+    }
+
+    fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>> {
+        Ok(self.tables.accounts.get(account.to_index()).map(|account| account.balance))
+    }
+
+    fn check_readable(&self) -> Result<(), Unavailable> {
+        Ok(())
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        NodeStatus::default()
+    }
+}
+
+struct TestConnection {
+    session: InternalSession,
+    runtime: Handle,
+    /// The method of the last request.
+    method: String,
+    filter: MessageFilter,
+}
+
+impl Connection for TestConnection {
+    fn send_text(&mut self, text: String) -> io::Result<()> {
+        self.method = serde_json::from_str::<serde_json::Value>(&text)?["method"].as_str().unwrap().into();
+        assert!(self.runtime.block_on(self.session.send_message(text.into())));
+        Ok(())
+    }
+
+    fn receive_text(&mut self, timeout: Duration) -> io::Result<Option<Bytes>> {
+        let message = self
+            .runtime
+            .block_on(async { tokio::time::timeout(timeout, self.session.receive_message()).await });
+        Ok(message.ok().map(|text| (self.filter)(&self.method, text.unwrap())))
+    }
+}

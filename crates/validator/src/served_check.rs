@@ -1,0 +1,191 @@
+//! Runs the served-answer check against this validator's own server, and reacts to a mismatch (`docs/guard.md`).
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use bytes::Bytes;
+use mesa_guard::Guard;
+use mesa_rpc::{InternalSession, RpcServer};
+use mesa_served_check::{Checker, Connection, Counters, Feed, Mismatch, Source};
+use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
+use mesa_types::{BlockId, ExecutedBlock};
+use tokio::runtime::Handle;
+
+use crate::identity::Identity;
+use crate::threads::Supervisor;
+use crate::{Config, RestartRequired};
+
+/// The default of `served_check_cpu_percent`.
+pub(crate) const DEFAULT_CPU_PERCENT: f64 = 0.0;
+/// This file in the incident directory makes the next start rebuild the derived data, which then renames it.
+const PENDING_REBUILD_FILE: &str = "rebuild.pending";
+const LAST_REBUILD_FILE: &str = "rebuild.done";
+/// A mismatch within this time of the last rebuild shows that rebuilding does not help.
+const MIN_REBUILD_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+/// A shared bug is found on all validators at once. They restart in groups, so that the others keep a quorum.
+const RESTART_GROUP_COUNT: u32 = 4;
+const RESTART_GROUP_INTERVAL: Duration = Duration::from_secs(30);
+/// Together, the validators' checks start a round to a quorum about this often.
+const QUORUM_READ_INTERVAL: Duration = Duration::from_millis(500);
+const INCIDENT_VERSION: u32 = 1;
+
+/// The input side of the check.
+#[derive(Clone)]
+pub(crate) struct ServedCheck {
+    /// `None` if the check is off.
+    feed: Option<Arc<Feed>>,
+    #[cfg(feature = "fault-injection")]
+    pub store_fault: Arc<std::sync::OnceLock<mesa_guard::OutputFault>>,
+}
+
+/// Discards the derived data if a mismatch asked for that. Call it before the store is opened.
+pub(crate) fn run_pending_rebuild(config: &Config, directory: &DataDirectory) -> anyhow::Result<()> {
+    let pending_path = get_incident_directory(config).join(PENDING_REBUILD_FILE);
+    if pending_path.exists() {
+        tracing::warn!("rebuilding the chain store and the history indexes after a wrong answer");
+        directory.discard_derived_data()?;
+        std::fs::rename(&pending_path, pending_path.with_file_name(LAST_REBUILD_FILE))
+            .with_context(|| format!("cannot rename {}", pending_path.display()))?;
+    }
+    Ok(())
+}
+
+fn get_incident_directory(config: &Config) -> PathBuf {
+    config.data_directory.join("incidents")
+}
+
+impl ServedCheck {
+    /// Subscribes to the auditor's results. Call it before `guard` gets its first block.
+    pub fn new(config: &Config, store: &ChainStore, guard: &Guard) -> anyhow::Result<Self> {
+        let feed = (config.tuning.served_check_cpu_percent > 0.0)
+            .then(|| Feed::new(Source::Local, store.get_position(ReadLevel::Finalized).height));
+        if let Some(feed) = feed.clone() {
+            guard.set_audit_observer(Arc::new(move |auditor, block, result| {
+                feed.observe_block(
+                    auditor,
+                    &block.get_header().encode(),
+                    block.get_payload().clone(),
+                    result.clone(),
+                )
+            }))?;
+        }
+        Ok(Self {
+            feed,
+            #[cfg(feature = "fault-injection")]
+            store_fault: Arc::default(),
+        })
+    }
+
+    /// Starts the thread that checks the answers of `server`, which runs on `runtime`.
+    pub fn start_checker(
+        &self,
+        config: &Config,
+        identity: &Identity,
+        (server, runtime): (RpcServer, Handle),
+        supervisor: &Supervisor,
+    ) -> anyhow::Result<()> {
+        let Some(feed) = self.feed.clone() else { return Ok(()) };
+        let answer_feed = feed.clone();
+        server.set_answer_observer(Box::new(move |text| answer_feed.observe_answer(text)));
+        let genesis_json = serde_json::to_vec(&identity.genesis)?;
+        let cpu_share =
+            config.tuning.served_check_cpu_percent / 100.0 * config.tuning.get_core_count() as f64;
+        let quorum_read_interval = QUORUM_READ_INTERVAL * identity.genesis.validators.len() as u32;
+        let restart_delay = RESTART_GROUP_INTERVAL * (u32::from(identity.validator.0) % RESTART_GROUP_COUNT);
+        let incident_directory = get_incident_directory(config);
+        Ok(supervisor.spawn_thread("served-check", move || {
+            let connection = ServerConnection { server: server.clone(), runtime, session: None };
+            let mut checker = Checker::new(feed, &genesis_json, Box::new(connection))?;
+            let Err(mismatch) = checker.run_continuously(cpu_share, quorum_read_interval, || false) else { return Ok(()) };
+            drop(checker);
+            server.suspend_answers(format!("an answer differed from the auditor's ({mismatch})"));
+            tracing::error!(%mismatch, "the served-answer check failed; this validator answers no more requests");
+            match record_mismatch(&incident_directory, &mismatch) {
+                Ok(true) => {
+                    tracing::warn!(?restart_delay, "the derived data will be rebuilt by a restart");
+                    std::thread::sleep(restart_delay);
+                    return Err(RestartRequired::Rebuild.into());
+                }
+                Ok(false) => tracing::error!("the mismatch recurred after a rebuild; deploy a corrected build"),
+                Err(error) => tracing::error!(%error, "cannot record the mismatch, so no rebuild follows"),
+            }
+            Ok(())
+        })?)
+    }
+
+    /// Call it before the store confirms `executed`.
+    pub fn confirm_block(&self, executed: &ExecutedBlock) {
+        if let Some(feed) = &self.feed {
+            let block = &executed.block;
+            feed.confirm_block(block.get_id().0, block.get_header().height, executed.result.compute_hash().0);
+        }
+    }
+
+    /// Call it before the store finalizes `block_id`.
+    pub fn finalize_block(&self, block_id: BlockId) {
+        self.feed.iter().for_each(|feed| feed.finalize_block(&block_id.0));
+    }
+
+    pub fn get_counters(&self) -> Option<&Counters> {
+        self.feed.as_deref().map(Feed::get_counters)
+    }
+
+    /// Returns `executed` as the store receives it under the injected fault.
+    #[cfg(feature = "fault-injection")]
+    pub fn apply_store_fault(&self, mut executed: Arc<ExecutedBlock>) -> Arc<ExecutedBlock> {
+        self.store_fault.get().inspect(|fault| fault.corrupt_output(Arc::make_mut(&mut executed)));
+        executed
+    }
+}
+
+/// Writes the incident file, and requests a rebuild unless one was recent. Returns whether it requested one.
+fn record_mismatch(directory: &Path, mismatch: &Mismatch) -> io::Result<bool> {
+    std::fs::create_dir_all(directory)?;
+    let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+    let incident = serde_json::json!({"version": INCIDENT_VERSION, "mismatch": mismatch});
+    std::fs::write(
+        directory.join(format!("served-answer-{time_ms}.json")),
+        serde_json::to_vec_pretty(&incident)?,
+    )?;
+    let rebuild_time = std::fs::metadata(directory.join(LAST_REBUILD_FILE)).and_then(|file| file.modified());
+    if rebuild_time.is_ok_and(|time| time.elapsed().unwrap_or_default() < MIN_REBUILD_INTERVAL) {
+        return Ok(false);
+    }
+    std::fs::write(directory.join(PENDING_REBUILD_FILE), []).map(|()| true)
+}
+
+/// A session that runs the server's real code without a socket, so that clients cannot displace it.
+struct ServerConnection {
+    server: RpcServer,
+    runtime: Handle,
+    session: Option<InternalSession>,
+}
+
+impl ServerConnection {
+    fn close_session(&mut self) -> io::Error {
+        self.session = None;
+        io::ErrorKind::ConnectionAborted.into()
+    }
+}
+
+impl Connection for ServerConnection {
+    fn send_text(&mut self, text: String) -> io::Result<()> {
+        let is_sent = self.runtime.block_on(async {
+            let session = self.session.get_or_insert_with(|| self.server.open_internal_session());
+            tokio::time::timeout(Duration::from_secs(1), session.send_message(text.into())).await
+        });
+        if is_sent == Ok(true) { Ok(()) } else { Err(self.close_session()) }
+    }
+
+    fn receive_text(&mut self, timeout: Duration) -> io::Result<Option<Bytes>> {
+        let session = self.session.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        match self.runtime.block_on(async { tokio::time::timeout(timeout, session.receive_message()).await })
+        {
+            Ok(None) => Err(self.close_session()),
+            message => Ok(message.ok().flatten()),
+        }
+    }
+}
