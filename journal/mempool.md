@@ -38,3 +38,38 @@ These were compared by arithmetic on the measured network floor (60 us of CPU pe
 - Packing read nonces from the RPC read view, which walks the filters of about 35 unfinalized blocks per lookup, and rescanned all unconfirmed
   blocks for every slot. On 40 machines it took 2.2 ms (median) at 50,000 tx/s and 17 ms at 200,000. A dense table gave 1.1 ms at 50,000; keeping the
   prediction between slots and dropping duplicates before the slot gave 3 ms at 230,000.
+
+## Fairness among wallets
+
+### Problem
+
+On `cac4a66` the outbox had one round-robin queue and one byte quota per window, and three special cases for its capacity. Each could be taken over:
+
+| One wallet | Effect on the others |
+| --- | --- |
+| Batches whose first nonce expires at once | Every validator refused all payments for 450 s. A transaction that filled a gap could exceed the capacity, and nothing evicted the backlog behind it |
+| 60,000 transfers without their first nonce | 83 MB/s of forwarding, and p50 from 13 to 85 ms: a gap of under 64 nonces let the whole backlog through in every window |
+| A backlog with a balance of one fee | 60,000 entries stored for one fee |
+| 7 MB/s of settlements | Its own p99 was 312 ms, because a window's quota of 700 kB has to last six slots |
+
+### Options
+
+| Option | Result |
+| --- | --- |
+| A per-wallet limit at the leader | Not built. The backlog would still share the origin's connection, where 2 MB ahead of a payment are 40 ms at 400 Mbit/s |
+| Evict accepted, runnable transactions for newcomers | Not built. A reserve for small senders has the same effect and breaks no client's pipeline |
+| Count a pending debit of the fee account against later fees | Not built. A transfer that another wallet sends, with this one as a cosigner, evades it |
+| **Lanes at the origin, with a slow start per wallet** | Chosen |
+
+- A wallet's first 4 KiB in each slot use the priority lane. The rest uses the bulk lane, whose quota is per slot, so it cannot run out for a whole window. Blocked transactions
+  come last, from an eighth of the quota, and only within 64 nonces of the chain.
+- A wallet may forward 256 transactions per slot plus those that it had confirmed in about the last two windows, up to 256 KiB. That bounds one wallet to about 100,000 transfers a second,
+  which is the price of keeping its backlog from doubling everyone's block. It also bounds what a wallet can put into blocks before a failed fee is seen.
+- The pending fees of a wallet never exceed its balance. After a failed fee, every validator drops that wallet's backlog and starts it from one transaction per slot.
+- Runnable transactions are a deque and blocked ones a B-tree. The single sorted deque made each insertion into the middle of a backlog copy up to 1.6 MB under the outbox lock.
+
+### Forged forwards
+
+Rules version 2 ends a block at its first invalid signature. That makes a Byzantine leader's block cheap, but lets a Byzantine origin void a window of each leader until that leader has banned it:
+2.5 s in all with 40 validators. Always verifying forwards would add 2 ms before each block at the reference load, and 18 ms of CPU at 500,000 tx/s. So leaders verify only for 100,000 slots
+after a forgery has appeared in the chain. The first forgery still costs up to two windows.
