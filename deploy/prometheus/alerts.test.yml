@@ -30,6 +30,19 @@ tests:
       - { series: 'mesa_process_open_fds{job="mesa"}', values: 10x60 }
       - { series: 'mesa_process_max_fds{job="mesa"}', values: 100x60 }
       - { series: 'mesa_process_start_time_seconds{job="mesa"}', values: 5x60 }
+      - { series: 'mesa_state{job="mesa",state="suspended"}', values: 0x60 }
+      - { series: 'mesa_rpc_contradictions_total{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_state{job="mesa",state="overloaded"}', values: 0x60 }
+      - { series: 'mesa_storage_damage_total{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_history_damaged_blocks{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_history_backfill_blocks{job="mesa"}', values: 9000-100x60 }
+      - { series: 'mesa_history_damaged_indexes{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_disk_volatile{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_disk_direct_io{job="mesa"}', values: 1x60 }
+      - { series: 'mesa_max_rules_version{job="mesa"}', values: 2x60 }
+      - { series: 'mesa_max_rules_version{job="mesa",instance="other"}', values: 2x60 }
+      - { series: 'mesa_rpc_refusals_total{job="mesa",resource="subscriptions"}', values: 0x60 }
+      - { series: 'mesa_rpc_evictions_total{job="mesa"}', values: 0x60 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 30m, exp_samples: [] }
 
@@ -61,6 +74,19 @@ tests:
       - { series: 'mesa_process_open_fds{job="mesa"}', values: 90x60 }
       - { series: 'mesa_process_max_fds{job="mesa"}', values: 100x60 }
       - { series: 'mesa_process_start_time_seconds{job="mesa"}', values: 0+30x60 }
+      - { series: 'mesa_state{job="mesa",state="suspended"}', values: 1x60 }
+      - { series: 'mesa_rpc_contradictions_total{job="mesa"}', values: 0x50 1x9 }
+      - { series: 'mesa_state{job="mesa",state="overloaded"}', values: 1x60 }
+      - { series: 'mesa_storage_damage_total{job="mesa"}', values: 0x50 1x9 }
+      - { series: 'mesa_history_damaged_blocks{job="mesa"}', values: 3x60 }
+      - { series: 'mesa_history_backfill_blocks{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_history_damaged_indexes{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_disk_volatile{job="mesa"}', values: 1x60 }
+      - { series: 'mesa_disk_direct_io{job="mesa"}', values: 1x60 }
+      - { series: 'mesa_max_rules_version{job="mesa"}', values: 1x60 }
+      - { series: 'mesa_max_rules_version{job="mesa",instance="other"}', values: 2x60 }
+      - { series: 'mesa_rpc_refusals_total{job="mesa",resource="subscriptions"}', values: 0+100x60 }
+      - { series: 'mesa_rpc_evictions_total{job="mesa"}', values: 0+100x60 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -81,3 +107,12 @@ tests:
           - { labels: '{alertname="MesaDiskFillingUp"}', value: 1 }
           - { labels: '{alertname="MesaFileDescriptorsLow"}', value: 1 }
           - { labels: '{alertname="MesaRestartLoop"}', value: 1 }
+          - { labels: '{alertname="MesaAnswersSuspended"}', value: 1 }
+          - { labels: '{alertname="MesaContradiction"}', value: 1 }
+          - { labels: '{alertname="MesaRefusingEveryone"}', value: 1 }
+          - { labels: '{alertname="MesaStorageDamage"}', value: 1 }
+          - { labels: '{alertname="MesaHistoryNotRepaired"}', value: 1 }
+          - { labels: '{alertname="MesaUnsafeFileSystem"}', value: 1 }
+          - { labels: '{alertname="MesaRulesUpgradeNeeded"}', value: 1 }
+          - { labels: '{alertname="MesaRpcRefusals"}', value: 1 }
+          - { labels: '{alertname="MesaRpcEvictions"}', value: 1 }

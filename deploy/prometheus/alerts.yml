@@ -109,3 +109,65 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} restarted more than 3 times in 15 minutes."
+
+      - alert: MesaAnswersSuspended
+        expr: mesa_state{state="suspended"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} served an answer that differs from the auditor, and has stopped answering."
+
+      - alert: MesaContradiction
+        expr: increase(mesa_rpc_contradictions_total[15m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The state and the history of {{ $labels.instance }} contradict each other."
+
+      - alert: MesaRefusingEveryone
+        expr: mesa_state{state="overloaded"} == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The mempool of {{ $labels.instance }} is full, and admits no transaction."
+
+      - alert: MesaStorageDamage
+        expr: increase(mesa_storage_damage_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data on its disk."
+
+      - alert: MesaHistoryNotRepaired
+        expr: (mesa_history_damaged_blocks + mesa_history_backfill_blocks + mesa_history_damaged_indexes) > 0 and
+          (mesa_history_damaged_blocks + mesa_history_backfill_blocks + mesa_history_damaged_indexes) >=
+          (mesa_history_damaged_blocks offset 5m + mesa_history_backfill_blocks offset 5m + mesa_history_damaged_indexes offset 5m)
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "The repair of the history of {{ $labels.instance }} makes no progress."
+
+      - alert: MesaUnsafeFileSystem
+        expr: mesa_disk_volatile == 1 or mesa_disk_direct_io == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The data directory of {{ $labels.instance }} is in memory, or lacks direct I/O."
+
+      - alert: MesaRulesUpgradeNeeded
+        expr: mesa_max_rules_version < scalar(max(mesa_max_rules_version))
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks a rules version that other validators support, and stops when it becomes active."
+
+      - alert: MesaRpcRefusals
+        expr: rate(mesa_rpc_refusals_total[5m]) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Clients of {{ $labels.instance }} exceed their share of {{ $labels.resource }}."
+
+      - alert: MesaRpcEvictions
+        expr: rate(mesa_rpc_evictions_total[5m]) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} closes connections to make room for others."

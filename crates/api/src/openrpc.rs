@@ -49,10 +49,29 @@ pub fn build_openrpc_document() -> Value {
     let errors = ErrorCode::ALL
         .iter()
         .map(|(code, message)| (code.to_string(), json!({ "code": *code as i32, "message": message })));
-    json!({
+    let mut document = json!({
         "openrpc": "1.3.2",
         "info": { "title": "Mesa JSON-RPC API", "version": env!("CARGO_PKG_VERSION") },
         "methods": methods,
         "components": { "schemas": generator.take_definitions(true), "errors": errors.collect::<serde_json::Map<_, _>>() },
-    })
+    });
+    replace_integer_formats(&mut document);
+    document
+}
+
+/// Turns each format such as `uint32`, which JSON Schema does not define and strict validators refuse, into a maximum.
+fn replace_integer_formats(value: &mut Value) {
+    match value {
+        Value::Object(fields) => {
+            let format = fields.get("format").and_then(Value::as_str);
+            if let Some(format) = format.filter(|format| format.trim_start_matches('u').starts_with("int")) {
+                let maximum = (format == "uint32").then_some(u32::MAX);
+                fields.remove("format");
+                fields.extend(maximum.map(|maximum| ("maximum".into(), maximum.into())));
+            }
+            fields.values_mut().for_each(replace_integer_formats);
+        }
+        Value::Array(items) => items.iter_mut().for_each(replace_integer_formats),
+        _ => {}
+    }
 }

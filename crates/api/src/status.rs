@@ -102,6 +102,15 @@ define_objects! {
         pub confirmed_height: u64,
         pub finalized_slot: Slot,
         pub finalized_height: u64,
+        /// The rules version of the latest confirmed block.
+        #[serde(default = "get_first_rules_version")]
+        pub rules_version: u8,
+        /// The highest rules version that the validator's build can run.
+        #[serde(default = "get_first_rules_version")]
+        pub max_rules_version: u8,
+        /// Whether history that the validator should have is missing or damaged.
+        #[serde(default)]
+        pub is_repairing: bool,
         pub node: NodeStatus,
     }
 
@@ -119,4 +128,8 @@ define_objects! {
         #[serde(with = "Decimal")]
         pub min_fee: u64,
     }
+}
+
+fn get_first_rules_version() -> u8 {
+    mesa_types::block::FIRST_RULES_VERSION
 }

@@ -31,6 +31,11 @@ fn openrpc_document_matches_the_types() {
 }
 
 #[test]
+fn openrpc_document_has_no_format_that_a_strict_validator_refuses() {
+    assert!(!build_openrpc_document().to_string().contains(r#""format":"#));
+}
+
+#[test]
 fn manual_lists_every_method_parameter_and_error() {
     let manual = std::fs::read_to_string(get_document_path("api.md")).unwrap();
     for method in build_openrpc_document()["methods"].as_array().unwrap() {

@@ -1,87 +1,181 @@
-//! Threads that pass submissions to the node, merging those that queue up into one batch of signature checks.
+//! Threads that pass submissions to the node, in batches that mix the connections' transactions fairly.
+//!
+//! One invalid signature makes the check of its whole batch slow. A batch therefore takes few transactions from a
+//! connection that is new or has sent one, and each invalid signature pauses its connection.
 
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, Sender};
 
-use crate::backend::RETRY_AFTER_MS;
-use crate::{Admission, Node, Refusal, RpcConfig, Unavailable};
+use crate::backend::RpcResult;
+use crate::fair_queue::{FairQueue, QueueId};
+use crate::peer::{Charge, Peer, Resource};
+use crate::{Admission, Node, Refusal, Unavailable};
 
-/// A thread stops merging at this many transactions. Larger batches verify no faster and delay the first job.
-const MERGED_TRANSACTION_LIMIT: usize = 256;
+/// The transactions in a full batch. Larger batches verify no faster and delay the next one.
+const BATCH_SIZE: usize = 256;
+/// How many transactions of a new connection fill a batch. Each valid one raises this by one, up to `BATCH_SIZE`.
+pub(crate) const INITIAL_SLICE_SIZE: usize = 32;
+/// The same after an invalid signature.
+const PENALTY_SLICE_SIZE: usize = 8;
+/// A longer transaction has several signatures, and counts once for each started multiple of this length.
+const TYPICAL_TRANSACTION_BYTES: usize = 256;
+/// The approximate CPU time for a typical transaction, and for finding an invalid signature in a batch.
+const TRANSACTION_COST_US: u64 = 4;
+const INVALID_SIGNATURE_COST_US: u64 = 100;
+/// This leaves a sender of invalid signatures about a tenth of one thread.
+const INVALID_SIGNATURE_PAUSE: Duration = Duration::from_millis(1);
 /// What a job, and each transaction in it, counts against the queue besides its bytes.
 const OVERHEAD_BYTES: usize = 64;
 
 pub(crate) type AdmissionResult = Result<Admission, Refusal>;
-type Completion = Box<dyn FnOnce(&[Bytes], Vec<AdmissionResult>) + Send>;
+/// Receives the index of a slice's first transaction in its job, the slice, and the node's results.
+type SliceHandler = Box<dyn FnMut(u64, &[Bytes], Vec<AdmissionResult>) + Send>;
 
 struct Job {
-    transactions: Vec<Bytes>,
-    byte_count: usize,
-    completion: Completion,
+    transactions: std::vec::IntoIter<Bytes>,
+    next_index: u64,
+    handle_slice: SliceHandler,
+    _charge: Charge,
+}
+
+/// One peer's part of a batch: its jobs, each with its transactions' range in the batch.
+struct Turn {
+    peer: Arc<Peer>,
+    slices: Vec<(Job, Range<usize>)>,
+    weight: usize,
+}
+
+/// Totals of the node's results.
+#[derive(Default)]
+pub(crate) struct AdmissionCounters {
+    pub admitted: AtomicU64,
+    pub overloaded: AtomicU64,
+    pub invalid_signatures: AtomicU64,
 }
 
 /// The threads exit when this is dropped.
 pub(crate) struct AdmissionQueue {
-    jobs: Sender<Job>,
-    queued_bytes: Arc<AtomicUsize>,
-    capacity_bytes: usize,
+    queue: Arc<FairQueue<Job>>,
+    pub counters: Arc<AdmissionCounters>,
 }
 
-pub(crate) const OVERLOADED: Refusal =
-    Refusal::Unavailable(Unavailable::Overloaded { retry_after_ms: RETRY_AFTER_MS });
+impl Drop for AdmissionQueue {
+    fn drop(&mut self) {
+        self.queue.close();
+    }
+}
 
 impl AdmissionQueue {
-    pub fn start(node: &Arc<dyn Node>, config: &RpcConfig) -> Self {
-        // `queued_bytes` bounds the channel.
-        let (jobs, receiver) = crossbeam_channel::unbounded();
-        let queued_bytes = Arc::new(AtomicUsize::new(0));
-        for index in 0..config.submission_threads.max(1) {
-            let (node, receiver, queued_bytes) = (node.clone(), receiver.clone(), queued_bytes.clone());
+    pub fn start(node: &Arc<dyn Node>, thread_count: usize) -> Self {
+        // One thread per connection keeps its transactions in order.
+        let (queue, counters) =
+            (Arc::new(FairQueue::new(QueueId::Admission, 1)), Arc::<AdmissionCounters>::default());
+        for index in 0..thread_count {
+            let (node, queue, counters) = (node.clone(), queue.clone(), counters.clone());
             std::thread::Builder::new()
                 .name(format!("rpc-submit-{index}"))
-                .spawn(move || run_jobs(&*node, &receiver, &queued_bytes))
+                .spawn(move || run_batches(&*node, &queue, &counters))
                 .expect("the process can start a thread");
         }
-        Self { jobs, queued_bytes, capacity_bytes: config.submission_queue_bytes }
+        Self { queue, counters }
     }
 
-    /// Calls `completion` on a submission thread with the node's results. Returns false if the queue is full.
+    /// Calls `handle_slice` on a submission thread for consecutive slices of `transactions`, and then drops it.
     pub fn push_job(
         &self,
+        peer: &Arc<Peer>,
         transactions: Vec<Bytes>,
-        completion: impl FnOnce(&[Bytes], Vec<AdmissionResult>) + Send + 'static,
-    ) -> bool {
-        if self.queued_bytes.load(Ordering::Relaxed) >= self.capacity_bytes {
-            return false;
-        }
+        handle_slice: impl FnMut(u64, &[Bytes], Vec<AdmissionResult>) + Send + 'static,
+    ) -> RpcResult<()> {
         let byte_count =
             transactions.iter().fold(OVERHEAD_BYTES, |sum, bytes| sum + bytes.len() + OVERHEAD_BYTES);
-        self.queued_bytes.fetch_add(byte_count, Ordering::Relaxed);
-        self.jobs.send(Job { transactions, byte_count, completion: Box::new(completion) }).is_ok()
+        let job = Job {
+            _charge: peer.try_charge(Resource::SubmissionBytes, byte_count)?,
+            transactions: transactions.into_iter(),
+            next_index: 0,
+            handle_slice: Box::new(handle_slice),
+        };
+        self.queue.push_job(peer, job);
+        Ok(())
     }
 }
 
-fn run_jobs(node: &dyn Node, jobs: &Receiver<Job>, queued_bytes: &AtomicUsize) {
-    let (mut batch, mut completions) = (Vec::new(), Vec::new());
-    while let Ok(first_job) = jobs.recv() {
+/// Appends transactions of `peer` to `batch`, starting with `first_job`, and lowers `room` by their part of a batch.
+fn fill_turn(
+    queue: &FairQueue<Job>,
+    (peer, first_job): (Arc<Peer>, Job),
+    batch: &mut Vec<Bytes>,
+    room: &mut usize,
+) -> Turn {
+    let slice_size = peer.slice_size.load(Relaxed);
+    let max_weight = (*room * slice_size).div_ceil(BATCH_SIZE);
+    let (mut slices, mut weight, mut next_job) = (Vec::new(), 0, Some(first_job));
+    while let Some(mut job) = next_job {
+        let start = batch.len();
+        while weight < max_weight
+            && let Some(bytes) = job.transactions.next()
+        {
+            weight += bytes.len().div_ceil(TYPICAL_TRANSACTION_BYTES).max(1);
+            batch.push(bytes);
+        }
+        weight += usize::from(batch.len() == start);
+        slices.push((job, start..batch.len()));
+        next_job = if weight < max_weight { queue.pop_job(&peer) } else { None };
+    }
+    *room = room.saturating_sub((weight * BATCH_SIZE).div_ceil(slice_size));
+    Turn { peer, slices, weight }
+}
+
+fn run_batches(node: &dyn Node, queue: &FairQueue<Job>, counters: &AdmissionCounters) {
+    let (mut batch, mut turns) = (Vec::new(), Vec::new());
+    while let Some(first_turn) = queue.wait_for_turn() {
         // Only jobs that are already queued are merged, so a lone job waits for nothing.
-        for mut job in std::iter::once(first_job).chain(jobs.try_iter()) {
-            queued_bytes.fetch_sub(job.byte_count, Ordering::Relaxed);
-            completions.push((batch.len()..batch.len() + job.transactions.len(), job.completion));
-            batch.append(&mut job.transactions);
-            if batch.len().max(completions.len()) >= MERGED_TRANSACTION_LIMIT {
-                break;
-            }
+        let mut room = BATCH_SIZE;
+        turns.push(fill_turn(queue, first_turn, &mut batch, &mut room));
+        while room > 0
+            && let Some(turn) = queue.try_start_turn()
+        {
+            turns.push(fill_turn(queue, turn, &mut batch, &mut room));
         }
         let results = node.submit(&batch);
         assert_eq!(results.len(), batch.len(), "Node::submit returns one result per transaction");
         let mut results = results.into_iter();
-        for (range, completion) in completions.drain(..) {
-            completion(&batch[range.clone()], results.by_ref().take(range.len()).collect());
+        for Turn { peer, slices, weight } in turns.drain(..) {
+            let (mut unfinished_job, mut invalid_count) = (None, 0);
+            for (mut job, range) in slices {
+                let results: Vec<_> = results.by_ref().take(range.len()).collect();
+                invalid_count += counters.count_results(&results);
+                (job.handle_slice)(job.next_index, &batch[range.clone()], results);
+                job.next_index += range.len() as u64;
+                unfinished_job = (job.transactions.len() > 0).then_some(job);
+            }
+            let grown_size = (peer.slice_size.load(Relaxed) + weight).min(BATCH_SIZE);
+            peer.slice_size.store(if invalid_count > 0 { PENALTY_SLICE_SIZE } else { grown_size }, Relaxed);
+            let cost_us =
+                weight as u64 * TRANSACTION_COST_US + u64::from(invalid_count) * INVALID_SIGNATURE_COST_US;
+            queue.end_turn(&peer, cost_us, INVALID_SIGNATURE_PAUSE * invalid_count, unfinished_job);
         }
         batch.clear();
+    }
+}
+
+impl AdmissionCounters {
+    /// Adds `results` to the totals, and returns the number of invalid signatures.
+    fn count_results(&self, results: &[AdmissionResult]) -> u32 {
+        let add_count = |counter: &AtomicU64, is_counted: fn(&AdmissionResult) -> bool| {
+            let count = results.iter().filter(|result| is_counted(result)).count();
+            counter.fetch_add(count as u64, Relaxed);
+            count as u32
+        };
+        add_count(&self.admitted, Result::is_ok);
+        add_count(&self.overloaded, |result| {
+            matches!(result, Err(Refusal::Unavailable(Unavailable::Overloaded { .. })))
+        });
+        add_count(&self.invalid_signatures, |result| matches!(result, Err(Refusal::InvalidSignature)))
     }
 }

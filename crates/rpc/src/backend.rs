@@ -1,17 +1,20 @@
 //! The state that all connections share, and the waits that reads have in common.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use mesa_api::{Commitment, Context, ErrorCode, RpcError};
 use mesa_storage::{ChainPosition, ChainStore, ReadLevel, StorageError};
 use mesa_types::{ChainId, Genesis};
-use tokio::sync::{Semaphore, SetOnce, watch};
+use tokio::sync::{SetOnce, watch};
 
 use crate::admission::AdmissionQueue;
 use crate::block_time::BlockClock;
 use crate::freshness::Freshness;
-use crate::outbox::ResponseBudget;
+use crate::peer::{Peer, Resource};
+use crate::peer_table::PeerTable;
+use crate::read_pool::ReadPool;
 use crate::topics::BlockCache;
 use crate::tracker::Tracker;
 use crate::{AnswerObserver, Node, RpcConfig};
@@ -35,13 +38,14 @@ pub(crate) struct Backend {
     /// Why the validator no longer answers.
     pub suspension: SetOnce<String>,
     pub answer_observer: OnceLock<AnswerObserver>,
+    /// The rules version of the latest confirmed block.
+    pub rules_version: AtomicU8,
     pub contradiction_count: AtomicU64,
     pub confirmed_tip: watch::Sender<ChainPosition>,
     pub finalized_tip: watch::Sender<ChainPosition>,
-    pub request_bytes: Arc<Semaphore>,
-    pub response_budget: ResponseBudget,
-    pub history_reads: Arc<Semaphore>,
-    pub subscriptions: Arc<Semaphore>,
+    pub peers: Arc<PeerTable>,
+    pub read_pool: ReadPool,
+    pub refused_origin_count: AtomicU64,
 }
 
 pub(crate) fn to_level(commitment: Commitment) -> ReadLevel {
@@ -96,6 +100,9 @@ impl Backend {
     }
 
     pub fn convert_storage_error(&self, error: StorageError) -> RpcError {
+        if let StorageError::Inconsistent { reason } = error {
+            return self.report_contradiction(reason);
+        }
         if matches!(error, StorageError::HistoryUnavailable { .. }) {
             return RpcError::new(ErrorCode::HistoryUnavailable, error.to_string());
         }
@@ -125,30 +132,28 @@ impl Backend {
         }
     }
 
-    /// Shows the observer a message that is about to be written to a client.
-    pub fn observe_answer(&self, message: &[u8]) {
-        if let Some(observer) = self.answer_observer.get() {
+    /// Shows the observer a message that is about to be written to `peer`.
+    pub fn observe_answer(&self, peer: &Peer, message: &[u8]) {
+        if let Some(observer) = self.answer_observer.get().filter(|_| !peer.table.is_internal) {
             observer(message);
         }
     }
 
-    /// Runs a read that may use the disk or scan a table, on a limited number of threads.
-    pub async fn run_blocking<T: Send + 'static>(
+    /// Runs `read` on a read thread, unless by its turn the read timeout has passed or `peer` has its share of the
+    /// response memory.
+    pub async fn run_read<T: Send + 'static>(
         self: &Arc<Self>,
+        peer: &Arc<Peer>,
         read: impl FnOnce(&Self) -> RpcResult<T> + Send + 'static,
     ) -> RpcResult<T> {
-        let permit =
-            tokio::time::timeout(self.config.read_timeout, self.history_reads.clone().acquire_owned())
-                .await
-                .map_err(|_| RpcError::from_full_queue("the queue of history reads", RETRY_AFTER_MS))?;
-        if self.response_budget.is_exhausted() {
-            return Err(RpcError::from_full_queue("the response buffer", RETRY_AFTER_MS));
-        }
-        let backend = self.clone();
-        let task = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
+        let (backend, job_peer, queue_time) = (self.clone(), peer.clone(), Instant::now());
+        let job = move || {
+            if queue_time.elapsed() > backend.config.read_timeout {
+                return Err(RpcError::from_full_queue("the connection's queue of reads", RETRY_AFTER_MS));
+            }
+            job_peer.check_share(Resource::ResponseBytes, 0)?;
             read(&backend)
-        });
-        task.await.map_err(|error| RpcError::new(ErrorCode::InternalError, error.to_string()))?
+        };
+        self.read_pool.run_job(peer, job).await
     }
 }

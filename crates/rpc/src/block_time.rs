@@ -74,8 +74,14 @@ impl BlockClock {
         let heights = self.list_input_heights(height);
         let timestamps = match self.copy_recent_timestamps(&heights) {
             Some(timestamps) => timestamps,
-            None => read_timestamps(store, heights)?,
+            None => store.read_timestamps(heights.clone())?,
         };
+        if timestamps.is_empty() || timestamps.len() as u64 != heights.end - heights.start {
+            return Err(StorageError::HistoryUnavailable {
+                first_height: heights.start,
+                last_height: height,
+            });
+        }
         let time = self.compute_time(&timestamps);
         self.cached_times.lock()[cache_index] = Some((height, time));
         Ok(time)
@@ -147,14 +153,6 @@ impl BlockClock {
         }
         time.clamp(0, u64::MAX.into()) as u64
     }
-}
-
-fn read_timestamps(store: &ChainStore, heights: Range<u64>) -> mesa_storage::Result<Vec<u64>> {
-    let read_timestamp = |height| {
-        let error = StorageError::HistoryUnavailable { first_height: height, last_height: height };
-        Ok(store.read_summary(height)?.ok_or(error)?.header.timestamp_ms)
-    };
-    heights.map(read_timestamp).collect()
 }
 
 #[cfg(test)]

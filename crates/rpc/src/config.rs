@@ -1,31 +1,44 @@
-//! The limits that an operator may change. `mesa_api::limits` holds the fixed ones.
+//! The server's settings. `mesa_api::limits` holds the fixed limits, and `docs/operations.md` lists the keys.
 
 use std::time::Duration;
 
-/// The resource limits of a server.
-#[derive(Clone, Copy, Debug)]
+use serde::{Deserialize, Serialize};
+
+/// The table `[tuning.rpc]` of a validator's configuration, and the values that the validator derives.
+///
+/// Connections divide each capacity fairly (`docs/api.md`, "Limits").
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct RpcConfig {
-    /// Further connections get HTTP status 503.
+    /// A further connection replaces the idlest one of the address that has the most.
     pub max_connections: usize,
-    /// The limit on subscriptions over all connections.
+    /// The capacity for subscriptions.
     pub max_subscriptions: usize,
-    /// The threads that call [`Node::submit`](crate::Node::submit).
-    pub submission_threads: usize,
-    /// The bytes of transactions that may wait for a submission thread.
-    pub submission_queue_bytes: usize,
-    /// The limit on transactions whose outcome a client awaits.
+    /// The capacity for transactions whose outcome a client awaits.
     pub max_awaited_transactions: usize,
-    /// The bytes of requests that may be in progress. A request counts as at least 2 KiB.
+    /// The capacity for transactions that wait for their signature check.
+    pub submission_queue_bytes: usize,
+    /// The capacity for requests in progress. A request counts as at least 2 KiB.
     pub request_memory_bytes: usize,
-    /// Reads of history and large results are refused while this many bytes of responses are unsent.
+    /// The capacity for unsent responses.
     pub response_memory_bytes: usize,
-    /// The reads of history that run at once.
-    pub history_read_threads: usize,
-    /// The longest wait of a read for a quorum, for `minContextSlot` or for a proof's block.
+    /// The threads for history lookups and large reads. One connection gets at most half of them.
+    pub read_threads: usize,
+    /// A WebSocket without a request, ping, subscription or awaited outcome is closed after this time.
+    pub idle_timeout_ms: u64,
+    /// The web origins, such as `https://wallet.example`, whose pages may call the API. `*` allows all.
+    pub allowed_origins: Vec<String>,
+    /// The threads that call [`Node::submit`](crate::Node::submit).
+    #[serde(skip)]
+    pub submission_threads: usize,
+    /// The longest wait of a read for a quorum, for `minContextSlot`, for a thread or for a proof's block.
+    #[serde(skip)]
     pub read_timeout: Duration,
     /// A validator that confirms no block for this long counts as stale.
+    #[serde(skip)]
     pub stall_timeout: Duration,
     /// A WebSocket that accepts no message for this long is closed as a slow consumer.
+    #[serde(skip)]
     pub write_timeout: Duration,
 }
 
@@ -34,15 +47,51 @@ impl Default for RpcConfig {
         Self {
             max_connections: 512,
             max_subscriptions: 2048,
-            submission_threads: 2,
-            submission_queue_bytes: 8 << 20,
             max_awaited_transactions: 500_000,
+            submission_queue_bytes: 32 << 20,
             request_memory_bytes: 128 << 20,
             response_memory_bytes: 256 << 20,
-            history_read_threads: 4,
+            read_threads: 4,
+            idle_timeout_ms: 300_000,
+            allowed_origins: Vec::new(),
+            submission_threads: 2,
             read_timeout: mesa_api::limits::MIN_READ_TIMEOUT,
             stall_timeout: Duration::from_secs(2),
             write_timeout: Duration::from_secs(10),
+        }
+    }
+}
+
+impl RpcConfig {
+    /// Whether every value is the default.
+    pub fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Returns a message that names the first invalid key.
+    pub fn check_values(&self) -> Result<(), String> {
+        let limits = [
+            ("max_connections", self.max_connections),
+            ("max_subscriptions", self.max_subscriptions),
+            ("max_awaited_transactions", self.max_awaited_transactions),
+            ("submission_queue_bytes", self.submission_queue_bytes),
+            ("request_memory_bytes", self.request_memory_bytes),
+            ("response_memory_bytes", self.response_memory_bytes),
+            ("read_threads", self.read_threads),
+            ("idle_timeout_ms", self.idle_timeout_ms as usize),
+        ];
+        if let Some((key, _)) = limits.into_iter().find(|(_, value)| *value == 0) {
+            return Err(format!("{key} is 0, expected at least 1"));
+        }
+        let is_valid = |origin: &str| {
+            let host = origin.split_once("://").map(|(_, host)| host);
+            origin == "*" || host.is_some_and(|host| !host.is_empty() && !host.contains(['/', '*']))
+        };
+        match self.allowed_origins.iter().find(|origin| !is_valid(origin)) {
+            Some(origin) => {
+                Err(format!(r#"allowed_origins has {origin:?}, expected "*" or "scheme://host[:port]""#))
+            }
+            None => Ok(()),
         }
     }
 }

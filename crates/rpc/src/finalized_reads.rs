@@ -13,6 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::backend::{Backend, RpcResult};
 use crate::outbox::Outbox;
+use crate::peer::Charge;
 
 /// Encodes the response to a read, given the result of its barrier.
 pub(crate) type ReadResponder = Box<dyn FnOnce(&Backend, RpcResult<()>) -> Bytes + Send>;
@@ -20,7 +21,7 @@ pub(crate) type ReadResponder = Box<dyn FnOnce(&Backend, RpcResult<()>) -> Bytes
 struct PendingRead {
     respond: ReadResponder,
     /// The read's share of the connection's and of the server's request budget, which bound the pending reads.
-    _permits: [OwnedSemaphorePermit; 2],
+    _permits: (OwnedSemaphorePermit, Charge),
 }
 
 /// The reads for which no barrier has started.
@@ -29,7 +30,7 @@ pub(crate) struct FinalizedReads(Mutex<Vec<PendingRead>>);
 
 impl FinalizedReads {
     /// Queues a read. It wakes no task: the caller's task must poll [`Self::answer_reads`] before it sleeps.
-    pub fn push_read(&self, respond: ReadResponder, permits: [OwnedSemaphorePermit; 2]) {
+    pub fn push_read(&self, respond: ReadResponder, permits: (OwnedSemaphorePermit, Charge)) {
         self.0.lock().push(PendingRead { respond, _permits: permits });
     }
 

@@ -1,11 +1,12 @@
-//! Accepts TCP connections up to the limit and serves HTTP on them.
+//! Accepts TCP connections and serves HTTP on them.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{State, WebSocketUpgrade};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
@@ -16,12 +17,14 @@ use hyper_util::service::TowerToHyperService;
 use mesa_api::limits::MAX_REQUEST_BYTES;
 use mesa_api::{ErrorCode, RpcError};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::RpcConfig;
 use crate::backend::{Backend, check_limit};
-use crate::dispatch::{Responder, handle_message};
+use crate::dispatch::handle_message;
+use crate::origin::check_origin;
+use crate::peer_table::{PeerTable, Registration};
+use crate::responder::{Reply, Responder};
 use crate::session::run_session;
 
 /// Closes a connection that is idle between HTTP requests, sends a request too slowly, or acknowledges no data.
@@ -30,32 +33,41 @@ const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The WebSocket library zeroes this many bytes before each read.
 const READ_BUFFER_BYTES: usize = 32 << 10;
-const TOO_MANY_CONNECTIONS_RESPONSE: &[u8] =
-    b"HTTP/1.1 503 Service Unavailable\r\nRetry-After: 1\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
-
-/// Counts a connection against the limit, also after it becomes a WebSocket.
-type ConnectionPermit = Arc<OwnedSemaphorePermit>;
 
 pub(crate) fn build_routes(backend: Arc<Backend>) -> Router {
-    Router::new().route("/", get(upgrade_to_websocket).post(answer_post)).with_state(backend)
+    let origin_check = axum::middleware::from_fn_with_state(backend.clone(), check_origin);
+    Router::new()
+        .route("/", get(upgrade_to_websocket).post(answer_post))
+        .layer(origin_check)
+        .with_state(backend)
 }
 
 /// Serves `router` on at most `max_connections` connections, and closes inactive ones.
 pub async fn serve_routes(listener: TcpListener, router: Router, max_connections: usize) {
-    let permits = Arc::new(Semaphore::new(max_connections));
+    accept_connections(
+        listener,
+        router,
+        &PeerTable::new(&RpcConfig { max_connections, ..RpcConfig::default() }),
+    )
+    .await
+}
+
+pub(crate) async fn accept_connections(listener: TcpListener, router: Router, peers: &Arc<PeerTable>) -> ! {
     loop {
-        let mut socket = match listener.accept().await {
-            Ok((socket, _)) => socket,
+        match listener.accept().await {
+            Ok((socket, address)) => {
+                tokio::spawn(serve_connection(
+                    socket,
+                    router.clone(),
+                    peers.register_peer(address.ip()).into(),
+                ));
+                // An evicted connection closes before the next one is accepted.
+                tokio::task::yield_now().await;
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an RPC connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
             }
-        };
-        match permits.clone().try_acquire_owned() {
-            Ok(permit) => drop(tokio::spawn(serve_connection(socket, router.clone(), permit.into()))),
-            // The response fits the empty send buffer, so this does not wait for the client.
-            Err(_) => drop(socket.write_all(TOO_MANY_CONNECTIONS_RESPONSE).await),
         }
     }
 }
@@ -68,13 +80,14 @@ fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(INACTIVITY_TIMEOUT))
 }
 
-async fn serve_connection(socket: TcpStream, router: Router, permit: ConnectionPermit) {
+async fn serve_connection(socket: TcpStream, router: Router, registration: Arc<Registration>) {
     if let Err(error) = configure_socket(&socket) {
         return tracing::debug!(%error, "cannot configure an RPC connection");
     }
-    let router = TowerToHyperService::new(router);
+    let (router, peer) = (TowerToHyperService::new(router), registration.0.clone());
     let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
-        request.extensions_mut().insert(permit.clone());
+        registration.0.record_activity();
+        request.extensions_mut().insert(registration.clone());
         router.call(request)
     });
     let connection = hyper::server::conn::http1::Builder::new()
@@ -82,14 +95,15 @@ async fn serve_connection(socket: TcpStream, router: Router, permit: ConnectionP
         .header_read_timeout(INACTIVITY_TIMEOUT)
         .serve_connection(TokioIo::new(socket), service)
         .with_upgrades();
-    if let Err(error) = connection.await {
-        tracing::debug!(%error, "an RPC connection failed");
+    tokio::select! {
+        result = connection => result.unwrap_or_else(|error| tracing::debug!(%error, "an RPC connection failed")),
+        _ = peer.eviction.wait() => {}
     }
 }
 
 async fn upgrade_to_websocket(
     State(backend): State<Arc<Backend>>,
-    Extension(permit): Extension<ConnectionPermit>,
+    Extension(registration): Extension<Arc<Registration>>,
     upgrade: WebSocketUpgrade,
 ) -> Response {
     let upgrade = upgrade
@@ -98,12 +112,18 @@ async fn upgrade_to_websocket(
         .max_frame_size(MAX_REQUEST_BYTES);
     upgrade.on_upgrade(|socket| async move {
         let (writer, reader) = socket.split();
-        run_session(backend, reader, writer).await;
-        drop(permit);
+        run_session(backend, registration.0.clone(), reader, writer).await;
+        drop(registration);
     })
 }
 
-async fn answer_post(State(backend): State<Arc<Backend>>, headers: HeaderMap, body: Body) -> Response {
+async fn answer_post(
+    State(backend): State<Arc<Backend>>,
+    Extension(registration): Extension<Arc<Registration>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Response {
+    let peer = &registration.0;
     let read_body = async {
         let length = headers.get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
         check_limit("the request length", length.unwrap_or(0), MAX_REQUEST_BYTES)?;
@@ -114,15 +134,21 @@ async fn answer_post(State(backend): State<Arc<Backend>>, headers: HeaderMap, bo
             RpcError::new(ErrorCode::LimitExceeded, message)
         })
     };
-    let (status, response) = match read_body.await {
-        Ok(text) => (StatusCode::OK, handle_message(&backend, &text).await),
-        Err(error) => (StatusCode::PAYLOAD_TOO_LARGE, Some(Responder::UNKNOWN.encode_error(&backend, error))),
+    let (status, reply) = match read_body.await {
+        Ok(text) => (StatusCode::OK, handle_message(&backend, peer, &text).await),
+        Err(error) => (
+            StatusCode::PAYLOAD_TOO_LARGE,
+            Some(Reply::Single(Responder::new(peer, None).encode_error(error))),
+        ),
     };
-    match response {
-        Some(json) => {
-            backend.observe_answer(&json);
-            (status, [(header::CONTENT_TYPE, "application/json")], json).into_response()
-        }
-        None => StatusCode::NO_CONTENT.into_response(),
-    }
+    let Some(reply) = reply else { return StatusCode::NO_CONTENT.into_response() };
+    reply.as_responses().iter().for_each(|response| backend.observe_answer(peer, response));
+    let parts = reply.into_parts();
+    let length = parts.iter().map(|part| part.len()).sum::<usize>();
+    let headers = [
+        (header::CONTENT_TYPE, HeaderValue::from_static("application/json")),
+        (header::CONTENT_LENGTH, length.into()),
+    ];
+    (status, headers, Body::from_stream(futures_util::stream::iter(parts).map(Ok::<_, Infallible>)))
+        .into_response()
 }

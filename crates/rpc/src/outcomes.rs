@@ -1,81 +1,81 @@
-//! Derives the status of a submission from the node's answer and from the chain.
+//! Sorts the node's answers to submissions. This runs on a submission thread, so it never reads the history.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_api::{Commitment, SubmitResult, TransactionKey, TransactionStatus};
+use mesa_api::{Commitment, RpcError, TransactionKey};
+use mesa_types::TransactionId;
 
 use crate::admission::AdmissionResult;
 use crate::backend::Backend;
-use crate::records::EventBudget;
-use crate::statuses::{PENDING, build_key};
+use crate::statuses::{build_key, has_ended};
 use crate::tracker::OutcomeTarget;
 use crate::{Refusal, Unavailable};
 
-/// A submitted transaction whose status is known without waiting for a block.
-pub(crate) type SettledSubmission = (u64, SubmitResult);
+/// The transactions, by sequence number, that the tracker will not report.
+#[derive(Default)]
+pub(crate) struct Unwatched {
+    /// A malformed one has no id.
+    pub refused: Vec<(u64, Option<TransactionId>, RpcError)>,
+    /// Ended by the confirmed chain. The history says how.
+    pub ended: Vec<(u64, TransactionKey)>,
+    /// Admitted without a target.
+    pub pending: Vec<(u64, TransactionKey)>,
+}
 
 impl Backend {
-    /// Combines the node's `results` with the confirmed chain, numbering the transactions from `first_sequence`.
-    /// Returns those that have ended or are refused. With a `sink`, the others are reported to it later; without
-    /// one they are returned as pending.
-    pub fn settle_submissions(
+    /// Combines the node's `results` with the confirmed state, numbering the transactions from `first_sequence`.
+    /// With a `target`, the open ones are reported to it later.
+    pub fn classify_submissions(
         &self,
         first_sequence: u64,
         transactions: &[Bytes],
         results: Vec<AdmissionResult>,
-        sink: Option<&OutcomeTarget>,
-    ) -> Vec<SettledSubmission> {
-        let (mut settled, mut accepted) = (Vec::new(), Vec::with_capacity(results.len()));
-        let budget = &mut EventBudget::new();
+        target: Option<&Arc<OutcomeTarget>>,
+    ) -> Unwatched {
+        let (mut unwatched, mut watched) = (Unwatched::default(), Vec::with_capacity(results.len()));
+        let mut unchecked = Vec::new();
         for (offset, (bytes, result)) in (0..).zip(transactions.iter().zip(results)) {
             let sequence = first_sequence.wrapping_add(offset);
-            let refusal = match result {
-                Ok(admission) => {
-                    accepted.push((sequence, build_key(admission.id, admission.envelope)));
-                    continue;
-                }
-                Err(refusal) => refusal,
+            let (key, refusal) = match result {
+                Ok(admission) => (Some(build_key(admission.id, admission.envelope)), None),
+                Err(refusal) => (self.decode_key(bytes), Some(refusal)),
             };
-            let key = self.decode_key(bytes);
-            let status = match (key, &refusal) {
-                (None, _)
+            match (key, refusal) {
+                (None, Some(refusal))
                 | (
                     _,
-                    Refusal::Malformed { .. }
-                    | Refusal::InvalidSignature
-                    | Refusal::Unavailable(Unavailable::Overloaded { .. }),
-                ) => None,
+                    Some(
+                        refusal @ (Refusal::Malformed { .. }
+                        | Refusal::InvalidSignature
+                        | Refusal::Unavailable(Unavailable::Overloaded { .. })),
+                    ),
+                ) => unwatched.refused.push((sequence, key.map(|key| key.id), refusal.into())),
                 // The node may judge by blocks that are not confirmed yet, and one of them may hold this transaction.
-                (Some(key), Refusal::NonceConsumed { .. } | Refusal::Expired { .. }) if sink.is_some() => {
-                    accepted.push((sequence, key));
-                    continue;
+                (Some(key), None | Some(Refusal::NonceConsumed { .. } | Refusal::Expired { .. }))
+                    if target.is_some() =>
+                {
+                    watched.push((sequence, key))
                 }
                 // A retry gets its original receipt even if the key has since been rotated or the node has halted.
-                (Some(key), _) => self.find_confirmed_status(&key, budget),
-            };
-            let status = status.unwrap_or_else(|| TransactionStatus::Refused { error: refusal.into() });
-            settled.push((sequence, SubmitResult { id: key.map(|key| key.id), status }));
+                (Some(key), refusal) => unchecked.push((sequence, key, refusal)),
+                (None, None) => unreachable!("an admitted transaction has a key"),
+            }
         }
-        let unwatched = match sink {
-            Some(sink) => self.tracker.watch_transactions(&self.store, accepted, sink),
-            None => accepted,
-        };
-        settled.extend(unwatched.into_iter().map(|(sequence, key)| {
-            let status = self.find_confirmed_status(&key, budget).or_else(|| self.find_open_status(&key.id));
-            let status = status.unwrap_or(PENDING);
-            (sequence, SubmitResult { id: Some(key.id), status })
-        }));
-        settled
-    }
-
-    /// Reports a failure to read the history as a refusal, which tells the client to ask another validator.
-    fn find_confirmed_status(
-        &self,
-        key: &TransactionKey,
-        budget: &mut EventBudget,
-    ) -> Option<TransactionStatus> {
-        self.find_final_statuses(&[*key], Commitment::Confirmed, budget)
-            .1
-            .remove(0)
-            .unwrap_or_else(|error| Some(TransactionStatus::Refused { error }))
+        if let Some(target) = target.filter(|_| !watched.is_empty()) {
+            unwatched.ended = self.tracker.watch_transactions(self, watched, target);
+        }
+        if !unchecked.is_empty() {
+            let (context, nonces) =
+                self.read_nonces(unchecked.iter().map(|(_, key, _)| key), Commitment::Confirmed);
+            for ((sequence, key, refusal), next_nonce) in unchecked.into_iter().zip(nonces) {
+                match refusal {
+                    _ if has_ended(&key, context, next_nonce) => unwatched.ended.push((sequence, key)),
+                    Some(refusal) => unwatched.refused.push((sequence, Some(key.id), refusal.into())),
+                    None => unwatched.pending.push((sequence, key)),
+                }
+            }
+        }
+        unwatched
     }
 }

@@ -14,6 +14,7 @@ use mesa_types::{BlockResult, Hash};
 
 use crate::backend::{Backend, RpcResult, build_not_found_error};
 use crate::history::HistoryRead;
+use crate::peer::Peer;
 
 /// A proven block that is not among this many newly confirmed blocks counts as abandoned.
 const ABANDONMENT_BLOCK_COUNT: u64 = 16;
@@ -86,11 +87,14 @@ impl HistoryRead for GetReceiptProof {
 /// Proves the account at the executed tip, and repeats until that block is confirmed. Returns the block's height.
 async fn wait_for_confirmed_proof(
     backend: &Backend,
+    peer: &Peer,
     method: &GetAccountProof,
 ) -> RpcResult<(u64, AccountProof)> {
     loop {
+        let permit = peer.proof_permits.acquire().await;
         let first_height = backend.get_context(Commitment::Confirmed).height;
         let proof = backend.node.prove_account(method.account).await?;
+        drop(permit);
         let proof = proof.ok_or_else(|| build_not_found_error("account", method.account))?;
         for height in
             first_height..=backend.get_context(Commitment::Confirmed).height + ABANDONMENT_BLOCK_COUNT
@@ -105,11 +109,12 @@ async fn wait_for_confirmed_proof(
 
 pub(crate) async fn prove_account(
     backend: &Arc<Backend>,
+    peer: &Arc<Peer>,
     method: GetAccountProof,
     commitment: Commitment,
 ) -> RpcResult<Response<AccountProofInfo>> {
     let wait = async {
-        let (height, proof) = wait_for_confirmed_proof(backend, &method).await?;
+        let (height, proof) = wait_for_confirmed_proof(backend, peer, &method).await?;
         backend.wait_for_tip(commitment, |tip| tip.height >= height).await;
         RpcResult::Ok((height, proof))
     };
@@ -117,7 +122,7 @@ pub(crate) async fn prove_account(
     let (height, proof) = tokio::time::timeout(timeout, wait).await.map_err(|_| {
         RpcError::new(ErrorCode::Timeout, format!("the proven block was not {commitment} within {timeout:?}"))
     })??;
-    let block = backend.run_blocking(move |backend| prove_result(backend, height, commitment)).await?;
+    let block = backend.run_read(peer, move |backend| prove_result(backend, height, commitment)).await?;
     let state = &proof.commitment;
     let tables = [state.wallets, state.accounts, state.assets, state.holds, state.markets];
     let context = Context { slot: block.header.slot, height, commitment };

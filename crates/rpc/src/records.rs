@@ -54,13 +54,18 @@ impl EventBudget {
         self.0 = self.0.saturating_sub(record.receipt.events.len());
     }
 
-    /// Returns the record while the budget lasts, and then a refusal that makes the client ask again.
+    /// Makes the client ask again.
+    pub fn build_refusal() -> TransactionStatus {
+        TransactionStatus::Refused { error: RpcError::from_full_queue("the response", 0) }
+    }
+
+    /// Returns the record while the budget lasts, and then a refusal.
     pub fn admit_record(
         &mut self,
         build_record: impl FnOnce() -> RpcResult<TransactionRecord>,
     ) -> RpcResult<TransactionStatus> {
         if self.is_spent() {
-            return Ok(TransactionStatus::Refused { error: RpcError::from_full_queue("the response", 0) });
+            return Ok(Self::build_refusal());
         }
         let record = build_record()?;
         self.charge_record(&record);

@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::ws::{Message as Frame, Utf8Bytes};
 use bytes::Bytes;
-use futures_util::{Sink, SinkExt, Stream, StreamExt};
+use futures_util::{FutureExt, Sink, SinkExt, Stream, StreamExt};
 use mesa_api::limits::{MAX_CONNECTION_SUBSCRIPTIONS, MAX_REQUEST_BYTES};
 use mesa_api::methods::{StreamTransactions, Subscribe, Unsubscribe};
 use mesa_api::{Commitment, ErrorCode, Method, Response, RpcError, ServerMessage, Termination};
@@ -13,18 +14,27 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
-use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult, build_suspension_error, check_limit};
-use crate::dispatch::{Call, Message, Responder, handle_message, prepare_finalized_read};
+use crate::backend::{Backend, RpcResult, build_suspension_error, check_limit};
+use crate::dispatch::{handle_message, prepare_finalized_read};
 use crate::finalized_reads::FinalizedReads;
 use crate::outbox::Outbox;
+use crate::peer::{Peer, Resource};
+use crate::request::{Call, Message};
+use crate::responder::{Responder, encode_notification};
 use crate::stream::TransactionStream;
 use crate::subscription::Subscription;
 
 /// The session stops reading while this many bytes of its requests are in progress.
 const CONNECTION_REQUEST_BYTES: usize = 8 << 20;
+/// The session lets other connections' tasks run after it has started requests of this total cost.
+const YIELD_INTERVAL_BYTES: u32 = 64 << 10;
+/// How long an evicted connection has to accept the message that tells it why.
+const EVICTION_TIMEOUT: Duration = Duration::from_millis(100);
 
 struct Session {
     backend: Arc<Backend>,
+    peer: Arc<Peer>,
+    cost_since_yield: u32,
     outbox: Arc<Outbox>,
     finalized_reads: Arc<FinalizedReads>,
     request_bytes: Arc<Semaphore>,
@@ -40,15 +50,18 @@ impl<T: Stream<Item = Result<Frame, axum::Error>> + Unpin> FrameReader for T {}
 
 pub(crate) async fn run_session(
     backend: Arc<Backend>,
+    peer: Arc<Peer>,
     reader: impl FrameReader,
     mut writer: impl Sink<Frame> + Unpin,
 ) {
     // A session that starts later may still call `getStatus`.
     let was_suspended = backend.suspension.initialized();
-    let outbox = Arc::new(Outbox::new(backend.response_budget.clone()));
+    let outbox = Arc::new(Outbox::new(peer.clone()));
     let finalized_reads = Arc::new(FinalizedReads::default());
     let session = Session {
         backend: backend.clone(),
+        peer: peer.clone(),
+        cost_since_yield: 0,
         outbox: outbox.clone(),
         finalized_reads: finalized_reads.clone(),
         request_bytes: Arc::new(Semaphore::new(CONNECTION_REQUEST_BYTES)),
@@ -56,26 +69,33 @@ pub(crate) async fn run_session(
         subscriptions: HashMap::new(),
         stream: None,
     };
+    let idle_timeout = Duration::from_millis(backend.config.idle_timeout_ms);
     let error = tokio::select! {
         // `answer_reads` must be polled after `read_requests`, which queues reads without a wake-up.
         biased;
         reason = backend.suspension.wait(), if !was_suspended => Some(build_suspension_error(reason)),
+        error = peer.eviction.wait() => Some(error.clone()),
         error = session.read_requests(reader) => error,
         never = finalized_reads.answer_reads(&backend, &outbox) => never,
         error = write_outbox(&backend, &outbox, &mut writer) => error,
         () = outbox.wait_for_overflow() => Some(build_slow_consumer_error("its backlog exceeded the limit")),
+        error = peer.wait_until_idle(idle_timeout), if !peer.table.is_internal => Some(error),
     };
     drop(finalized_reads);
     outbox.close();
     let close = async {
         if let Some(error) = error {
             let termination = ServerMessage::Termination(Termination { subscription: None, error });
-            writer.feed(to_frame(backend.response_budget.encode_notification(&termination))).await?;
+            writer.feed(to_frame(encode_notification(&peer, &termination))).await?;
         }
         writer.close().await
     };
     // The client may be gone or may never read again.
-    timeout(backend.config.write_timeout, close).await.ok();
+    tokio::select! {
+        biased;
+        _ = timeout(backend.config.write_timeout, close) => {}
+        () = peer.eviction.wait().then(|_| tokio::time::sleep(EVICTION_TIMEOUT)) => {}
+    }
 }
 
 fn to_frame(json: Bytes) -> Frame {
@@ -91,14 +111,15 @@ async fn write_outbox(
     let write_timeout = backend.config.write_timeout;
     loop {
         let messages = outbox.take_messages().await;
-        let mut frames = futures_util::stream::iter(
-            messages
-                .into_iter()
-                .filter(|json| !json.is_empty())
-                .inspect(|json| backend.observe_answer(json))
-                .map(|json| Ok(to_frame(json))),
-        );
-        match timeout(write_timeout, writer.send_all(&mut frames)).await {
+        // The library copies each message, and `messages` keeps the copies charged until they are written.
+        let write = async {
+            for json in messages.iter().filter(|json| !json.is_empty()) {
+                backend.observe_answer(&outbox.peer, json);
+                writer.feed(to_frame(json.clone())).await?;
+            }
+            writer.flush().await
+        };
+        match timeout(write_timeout, write).await {
             Ok(result) => result.ok()?,
             Err(_) => {
                 return Some(build_slow_consumer_error(&format!("a write took over {write_timeout:?}")));
@@ -116,7 +137,9 @@ impl Session {
     async fn read_requests(mut self, mut reader: impl FrameReader) -> Option<RpcError> {
         loop {
             self.outbox.wait_for_capacity().await;
-            match reader.next().await? {
+            let frame = reader.next().await?;
+            self.peer.record_activity();
+            match frame {
                 Ok(Frame::Text(text)) => self.handle_text(text.into()).await,
                 Ok(Frame::Binary(bytes)) => self.handle_text(bytes).await,
                 Ok(Frame::Close(_)) => return None,
@@ -130,14 +153,19 @@ impl Session {
                 }
             }
             while self.tasks.try_join_next().is_some() {}
+            if self.cost_since_yield >= YIELD_INTERVAL_BYTES {
+                self.cost_since_yield = 0;
+                tokio::task::yield_now().await;
+            }
         }
     }
 
     async fn handle_text(&mut self, text: Bytes) {
+        self.cost_since_yield += (text.len() as u32).max(YIELD_INTERVAL_BYTES / 64);
         let message = match Message::parse(&text) {
             Ok(message) => message,
             Err(error) => {
-                return self.outbox.push_message(Responder::UNKNOWN.encode_error(&self.backend, error));
+                return self.outbox.push_message(Responder::new(&self.peer, None).encode_error(error));
             }
         };
         let permit = self.request_bytes.clone().acquire_many_owned(message.estimate_cost(text.len())).await;
@@ -151,7 +179,7 @@ impl Session {
             };
             // An invalid notification gets an error too, or its sender would wait for outcomes forever.
             if let Err(error) = result {
-                self.outbox.push_message(call.get_responder().encode_error(&self.backend, error));
+                self.outbox.push_message(Responder::new(&self.peer, call.id).encode_error(error));
             }
         } else {
             self.spawn_call(&text, permit);
@@ -159,11 +187,11 @@ impl Session {
     }
 
     fn start_call(&mut self, call: &Call<'_>, text: &[u8], permit: OwnedSemaphorePermit) {
-        let cost = permit.num_permits() as u32;
-        if let Some(respond) = prepare_finalized_read(call)
-            && let Ok(server_permit) = self.backend.request_bytes.clone().try_acquire_many_owned(cost)
+        if let Some(respond) = prepare_finalized_read(&self.peer, call)
+            && self.peer.has_share(Resource::RequestBytes, permit.num_permits())
         {
-            self.finalized_reads.push_read(respond, [permit, server_permit]);
+            let charge = self.peer.force_charge(Resource::RequestBytes, permit.num_permits());
+            self.finalized_reads.push_read(respond, (permit, charge));
         } else {
             self.spawn_call(text, permit);
         }
@@ -173,8 +201,8 @@ impl Session {
         // A copy, because `text` would keep the socket's whole read buffer allocated.
         let (backend, outbox, text) = (self.backend.clone(), self.outbox.clone(), text.to_vec());
         self.tasks.spawn(async move {
-            if let Some(response) = handle_message(&backend, &text).await {
-                outbox.push_message(response);
+            if let Some(reply) = handle_message(&backend, &outbox.peer, &text).await {
+                outbox.push_message(reply.into_message(&outbox.peer));
             }
             drop(permit);
         });
@@ -186,7 +214,9 @@ impl Session {
         build_response: impl FnOnce() -> Response<T>,
     ) {
         if call.id.is_some() {
-            self.outbox.push_message(call.get_responder().encode_result(&self.backend, Ok(build_response())));
+            self.outbox.push_message(
+                Responder::new(&self.peer, call.id).encode_result(&self.backend, Ok(build_response())),
+            );
         }
     }
 
@@ -216,15 +246,13 @@ impl Session {
             ));
         }
         check_limit("the subscription count", self.subscriptions.len() + 1, MAX_CONNECTION_SUBSCRIPTIONS)?;
-        let permit = self.backend.subscriptions.clone().try_acquire_owned();
-        let permit =
-            permit.map_err(|_| RpcError::from_full_queue("the subscription table", RETRY_AFTER_MS))?;
-        let subscription = Subscription::prepare(&self.backend, request).await?;
+        let charge = self.peer.try_charge(Resource::Subscriptions, 1)?;
+        let subscription = Subscription::prepare(&self.backend, &self.peer, request).await?;
         self.send_response(call, || subscription.build_response());
         let notifications = subscription.send_notifications(self.backend.clone(), self.outbox.clone());
         let task = self.tasks.spawn(async move {
             notifications.await;
-            drop(permit);
+            drop(charge);
         });
         self.subscriptions.insert(id, task);
         Ok(())

@@ -9,7 +9,7 @@ use mesa_api::{
     AccountInfo, AssetInfo, Book, Commitment, ErrorCode, GenesisInfo, HoldInfo, MarketInfo, OrderInfo, Page,
     PriceLevel, ReadMethod, Readiness, Response, RpcError, SeatInfo, Status, WalletInfo,
 };
-use mesa_storage::{ReadLevel, StateView, StorageError};
+use mesa_storage::{ReadLevel, StateView};
 use mesa_types::{AccountId, AssetId, MarketId, PublicKey};
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, check_limit, to_context, to_level};
@@ -18,7 +18,7 @@ const DEFAULT_PAGE_ITEMS: usize = 100;
 
 /// A read that needs only one view of the state.
 pub(crate) trait StateRead: ReadMethod {
-    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output>;
+    fn read_view(&self, backend: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output>;
 }
 
 pub(crate) fn read_state<M: StateRead>(
@@ -27,7 +27,10 @@ pub(crate) fn read_state<M: StateRead>(
     commitment: Commitment,
 ) -> RpcResult<Response<M::Output>> {
     let view = backend.store.read_state(to_level(commitment));
-    Ok(Response { context: to_context(view.get_position(), commitment), value: method.read_view(&view)? })
+    Ok(Response {
+        context: to_context(view.get_position(), commitment),
+        value: method.read_view(backend, &view)?,
+    })
 }
 
 /// Applies the default and the maximum to the page size called `name`.
@@ -54,14 +57,15 @@ pub(crate) fn format_cursor((first, second): (u64, u32)) -> String {
     format!("{first}:{second}")
 }
 
-fn convert_index_error(error: StorageError) -> RpcError {
-    RpcError::new(ErrorCode::InternalError, error.to_string())
-}
-
-pub(crate) fn read_book(view: &StateView<'_>, market: MarketId, depth: usize) -> RpcResult<Book> {
+pub(crate) fn read_book(
+    backend: &Backend,
+    view: &StateView<'_>,
+    market: MarketId,
+    depth: usize,
+) -> RpcResult<Book> {
     let book = view
         .get_order_book(market, depth)
-        .map_err(convert_index_error)?
+        .map_err(|error| backend.convert_storage_error(error))?
         .ok_or_else(|| build_not_found_error("market", market))?;
     let convert_levels = |levels: Vec<mesa_storage::PriceLevel>| {
         levels.into_iter().map(|level| PriceLevel { price: level.price, quantity: level.quantity }).collect()
@@ -82,6 +86,9 @@ pub(crate) fn get_status(backend: &Backend) -> Response<Status> {
         confirmed_height: context.height,
         finalized_slot: finalized.slot,
         finalized_height: finalized.height,
+        rules_version: backend.rules_version.load(std::sync::atomic::Ordering::Relaxed),
+        max_rules_version: mesa_types::block::MAX_SUPPORTED_RULES_VERSION,
+        is_repairing: !backend.store.get_health().is_complete(),
         node,
     };
     Response { context, value }
@@ -101,13 +108,13 @@ pub(crate) fn get_genesis(backend: &Backend) -> Response<GenesisInfo> {
 }
 
 impl StateRead for GetSlot {
-    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
+    fn read_view(&self, _: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
         Ok(view.get_position().slot)
     }
 }
 
 impl StateRead for GetBalance {
-    fn read_view(&self, view: &StateView<'_>) -> RpcResult<AccountInfo> {
+    fn read_view(&self, _: &Backend, view: &StateView<'_>) -> RpcResult<AccountInfo> {
         let record =
             view.get_account(self.account).ok_or_else(|| build_not_found_error("account", self.account))?;
         Ok(AccountInfo::new(self.account, &record))
@@ -115,21 +122,21 @@ impl StateRead for GetBalance {
 }
 
 impl StateRead for GetBalances {
-    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
+    fn read_view(&self, _: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
         check_limit("the account count", self.accounts.len(), MAX_PAGE_ITEMS)?;
         Ok(self.accounts.iter().map(|&id| Some(AccountInfo::new(id, &view.get_account(id)?))).collect())
     }
 }
 
 impl StateRead for GetNonces {
-    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
+    fn read_view(&self, _: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
         check_limit("the wallet count", self.wallets.len(), MAX_PAGE_ITEMS)?;
         Ok(view.get_nonces(&self.wallets))
     }
 }
 
 impl StateRead for GetWallet {
-    fn read_view(&self, view: &StateView<'_>) -> RpcResult<WalletInfo> {
+    fn read_view(&self, _: &Backend, view: &StateView<'_>) -> RpcResult<WalletInfo> {
         let id = self.wallet;
         let record = view.get_wallet(id).ok_or_else(|| build_not_found_error("wallet", id))?;
         let mut accounts: Vec<_> =
@@ -141,13 +148,13 @@ impl StateRead for GetWallet {
 }
 
 impl StateRead for GetAssets {
-    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
+    fn read_view(&self, _: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
         Ok((0..).zip(&view.list_assets()).map(|(id, record)| AssetInfo::new(AssetId(id), record)).collect())
     }
 }
 
 impl StateRead for GetMarkets {
-    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
+    fn read_view(&self, _: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
         Ok((0..)
             .zip(&view.list_markets())
             .map(|(id, record)| MarketInfo::new(MarketId(id), record))
@@ -156,28 +163,32 @@ impl StateRead for GetMarkets {
 }
 
 impl StateRead for GetBook {
-    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Book> {
-        read_book(view, self.market, resolve_page_size("depth", self.depth)?)
+    fn read_view(&self, backend: &Backend, view: &StateView<'_>) -> RpcResult<Book> {
+        read_book(backend, view, self.market, resolve_page_size("depth", self.depth)?)
     }
 }
 
 impl StateRead for GetOrders {
-    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
+    fn read_view(&self, backend: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
         view.get_market(self.market).ok_or_else(|| build_not_found_error("market", self.market))?;
-        let seat = view.get_seat(self.market, self.wallet).map_err(convert_index_error)?;
-        let orders =
-            view.list_orders(self.market, self.wallet, None, usize::MAX).map_err(convert_index_error)?;
+        let seat =
+            view.get_seat(self.market, self.wallet).map_err(|error| backend.convert_storage_error(error))?;
+        let orders = view
+            .list_orders(self.market, self.wallet, None, usize::MAX)
+            .map_err(|error| backend.convert_storage_error(error))?;
         Ok(seat.map(|seat| SeatInfo::new(&seat, orders.iter().map(OrderInfo::from).collect())))
     }
 }
 
 impl StateRead for GetHolds {
-    fn read_view(&self, view: &StateView<'_>) -> RpcResult<Self::Output> {
+    fn read_view(&self, backend: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
         let cursor = parse_cursor(self.cursor.as_deref())?;
         view.get_account(self.account).ok_or_else(|| build_not_found_error("account", self.account))?;
         let get_key = |hold: &mesa_types::state::Hold| (hold.hold_id, hold.from.0);
         let after = cursor.map(|(hold_id, from)| (hold_id, AccountId(from)));
-        let holds = view.list_holds(self.account, after, MAX_PAGE_ITEMS + 1).map_err(convert_index_error)?;
+        let holds = view
+            .list_holds(self.account, after, MAX_PAGE_ITEMS + 1)
+            .map_err(|error| backend.convert_storage_error(error))?;
         let next_cursor =
             (holds.len() > MAX_PAGE_ITEMS).then(|| format_cursor(get_key(&holds[MAX_PAGE_ITEMS - 1])));
         Ok(Page { items: holds.iter().take(MAX_PAGE_ITEMS).map(HoldInfo::from).collect(), next_cursor })

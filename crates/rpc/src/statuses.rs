@@ -14,6 +14,15 @@ use crate::backend::{Backend, RpcResult, check_limit, to_context, to_level};
 use crate::records::EventBudget;
 
 pub(crate) const PENDING: TransactionStatus = TransactionStatus::Pending { missing_nonce: None };
+/// The transactions in one lookup of the history. It bounds the memory of a lookup and the length of a thread's turn.
+pub(crate) const LOOKUP_BATCH_SIZE: usize = 64;
+
+/// How the chain has ended a transaction.
+pub(crate) enum FinalStatus {
+    Executed(mesa_storage::TransactionRecord),
+    Superseded,
+    Expired,
+}
 
 pub(crate) fn build_key(id: TransactionId, envelope: Envelope) -> TransactionKey {
     TransactionKey { id, wallet: envelope.wallet, nonce: envelope.nonce, expiry_slot: envelope.expiry_slot }
@@ -42,29 +51,50 @@ impl Backend {
         (to_context(view.get_position(), commitment), view.get_nonces(&wallets))
     }
 
-    /// Returns, for each of `keys`, its status if it has ended at the returned context. This may read the disk.
-    pub fn find_final_statuses(
-        &self,
-        keys: &[TransactionKey],
-        commitment: Commitment,
-        budget: &mut EventBudget,
-    ) -> (Context, Vec<RpcResult<Option<TransactionStatus>>>) {
-        let (context, nonces) = self.read_nonces(keys, commitment);
-        let find_status = |(key, next_nonce): (&TransactionKey, Option<u64>)| {
-            if !has_ended(key, context, next_nonce) {
-                return Ok(None);
+    /// Finds how each of `keys` has ended, given its sender's next nonce. This may read the disk.
+    pub fn find_endings(&self, keys: &[(TransactionKey, Option<u64>)]) -> Vec<RpcResult<FinalStatus>> {
+        let consumed_keys = keys.iter().filter(|(key, next_nonce)| *next_nonce > Some(key.nonce));
+        let nonces: Vec<_> = consumed_keys.map(|(key, _)| (key.wallet, key.nonce)).collect();
+        let mut lookups = self.store.find_by_nonces(&nonces).into_iter();
+        let find_ending = |(key, next_nonce): &(TransactionKey, Option<u64>)| {
+            if *next_nonce <= Some(key.nonce) {
+                return self.check_not_executed(key).map(|()| FinalStatus::Expired);
             }
-            if next_nonce <= Some(key.nonce) {
-                return self.check_not_executed(key).map(|()| Some(TransactionStatus::Expired));
-            }
-            let lookup = self.store.find_by_nonce(key.wallet, key.nonce);
+            let lookup = lookups.next().expect("each consumed nonce has a lookup");
             let record = self.check_nonce_record((key.wallet, key.nonce), lookup)?;
             if record.get_receipt().get_id() == key.id {
-                return budget.admit_record(|| self.convert_record(&record)).map(Some);
+                return Ok(FinalStatus::Executed(record));
             }
-            self.check_not_executed(key).map(|()| Some(TransactionStatus::Superseded))
+            self.check_not_executed(key).map(|()| FinalStatus::Superseded)
         };
-        (context, keys.iter().zip(nonces).map(find_status).collect())
+        keys.iter().map(find_ending).collect()
+    }
+
+    /// Like [`Self::find_endings`], with records while `budget` lasts. Once it is spent, nothing is read.
+    pub fn find_final_statuses(
+        &self,
+        keys: &[(TransactionKey, Option<u64>)],
+        budget: &mut EventBudget,
+    ) -> Vec<RpcResult<TransactionStatus>> {
+        let mut statuses = Vec::with_capacity(keys.len());
+        for keys in keys.chunks(LOOKUP_BATCH_SIZE) {
+            if budget.is_spent() {
+                statuses.extend(keys.iter().map(|_| Ok(EventBudget::build_refusal())));
+                continue;
+            }
+            statuses.extend(self.find_endings(keys).into_iter().map(|ending| match ending? {
+                FinalStatus::Executed(record) => budget.admit_record(|| self.convert_record(&record)),
+                FinalStatus::Superseded => Ok(TransactionStatus::Superseded),
+                FinalStatus::Expired => Ok(TransactionStatus::Expired),
+            }));
+        }
+        statuses
+    }
+
+    /// Pairs each of the numbered `keys`, which the confirmed chain has ended, with its sender's next nonce.
+    pub fn attach_nonces(&self, keys: &[(u64, TransactionKey)]) -> Vec<(TransactionKey, Option<u64>)> {
+        let keys = keys.iter().map(|(_, key)| key);
+        keys.clone().copied().zip(self.read_nonces(keys, Commitment::Confirmed).1).collect()
     }
 
     /// Fails if the history has a record with the id of `key`, which the state says has ended without executing.
@@ -103,13 +133,18 @@ impl Backend {
         check_limit("the transaction count", keys.len(), MAX_PAGE_ITEMS)?;
         // A transaction leaves the mempool after the store has confirmed it, so this order misses neither.
         let open_statuses: Vec<_> = keys.iter().map(|key| self.find_open_status(&key.id)).collect();
-        let (context, final_statuses) = self.find_final_statuses(&keys, commitment, &mut EventBudget::new());
+        let (context, nonces) = self.read_nonces(&keys, commitment);
         let (confirmed, confirmed_nonces) = self.read_nonces(&keys, Commitment::Confirmed);
-        let statuses = final_statuses.into_iter().zip(open_statuses).enumerate();
-        let statuses = statuses.map(|(index, (final_status, open_status))| {
+        let is_ended = |index: &usize| has_ended(&keys[*index], context, nonces[*index]);
+        let ended: Vec<_> =
+            (0..keys.len()).filter(is_ended).map(|index| (keys[index], nonces[index])).collect();
+        let mut final_statuses = self.find_final_statuses(&ended, &mut EventBudget::new()).into_iter();
+        let statuses = open_statuses.into_iter().enumerate().map(|(index, open_status)| {
+            if is_ended(&index) {
+                return final_statuses.next().expect("each ended transaction has a status");
+            }
             let awaits_commitment = has_ended(&keys[index], confirmed, confirmed_nonces[index]);
-            let fallback = if awaits_commitment { PENDING } else { TransactionStatus::Unknown };
-            Ok(final_status?.or(open_status).unwrap_or(fallback))
+            Ok(open_status.unwrap_or(if awaits_commitment { PENDING } else { TransactionStatus::Unknown }))
         });
         Ok(Response { context, value: statuses.collect::<RpcResult<_>>()? })
     }

@@ -3,18 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use mesa_api::methods::StreamTransactions;
-use mesa_api::{
-    BlockOutcomes, Commitment, Refusals, ServerMessage, SubmitResult, TransactionStatus, Watermark,
-};
-use mesa_types::{Code, ExecutedBlock, TransactionId};
+use mesa_api::{BlockOutcomes, Commitment, Refusals, RpcError, ServerMessage, TransactionKey, Watermark};
+use mesa_types::{ExecutedBlock, ReceiptView, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::admission::OVERLOADED;
 use crate::backend::{Backend, RpcResult};
 use crate::outbox::Outbox;
-use crate::outcomes::SettledSubmission;
+use crate::peer::Resource;
+use crate::statuses::{FinalStatus, LOOKUP_BATCH_SIZE};
 use crate::submission::unwrap_transactions;
 use crate::tracker::{Ending, FinalitySink, OutcomeSink, OutcomeTarget};
 
@@ -38,7 +37,7 @@ impl TransactionStream {
         stream
     }
 
-    /// Queues the transactions for admission. `permit` is held until the node has answered.
+    /// Queues the transactions for admission. `permit` is held until each is watched or reported.
     pub fn submit_batch(
         self: &Arc<Self>,
         backend: &Arc<Backend>,
@@ -47,61 +46,76 @@ impl TransactionStream {
     ) -> RpcResult<()> {
         let (first_sequence, transactions) =
             (params.first_sequence, unwrap_transactions(params.transactions)?);
-        let sequences = (0..transactions.len() as u64).map(|offset| first_sequence.wrapping_add(offset));
-        let (stream, job_backend, accepts_early) = (self.clone(), backend.clone(), params.early_outcomes);
-        // Each watcher holds one weak reference, and the finality watch holds another.
-        let is_queued = backend.tracker.has_capacity(Arc::weak_count(self) - 1)
-            && backend.admission_queue.push_job(transactions, move |transactions, results| {
-                let sink = OutcomeTarget { sink: Arc::downgrade(&stream) as _, accepts_early };
-                let settled =
-                    job_backend.settle_submissions(first_sequence, transactions, results, Some(&sink));
-                if !settled.is_empty() {
-                    stream.report_settled(&job_backend, settled);
-                }
-                drop(permit);
-            });
-        if !is_queued {
-            let refusals = Refusals { sequences: sequences.collect(), error: OVERLOADED.into() };
-            self.outbox.push_notification(&ServerMessage::Refusals(refusals));
+        let (peer, transaction_count) = (&self.outbox.peer, transactions.len());
+        let sink = Arc::downgrade(self) as _;
+        let target =
+            Arc::new(OutcomeTarget { sink, peer: peer.clone(), accepts_early: params.early_outcomes });
+        let (stream, job_backend, permit) = (self.clone(), backend.clone(), Arc::new(permit));
+        let handle_slice = move |first_index, transactions: &[Bytes], results| {
+            let first_sequence = first_sequence.wrapping_add(first_index);
+            let unwatched =
+                job_backend.classify_submissions(first_sequence, transactions, results, Some(&target));
+            stream
+                .report_refusals(unwatched.refused.into_iter().map(|(sequence, _, error)| (sequence, error)));
+            for keys in unwatched.ended.chunks(LOOKUP_BATCH_SIZE) {
+                let (weak_stream, backend, keys) =
+                    (Arc::downgrade(&stream), job_backend.clone(), keys.to_vec());
+                let permit = permit.clone();
+                let charge = target.peer.force_charge(Resource::AwaitedTransactions, keys.len());
+                job_backend.read_pool.push_job(&target.peer, move || {
+                    if let Some(stream) = weak_stream.upgrade() {
+                        stream.report_ended(&backend, &keys);
+                    }
+                    drop((permit, charge));
+                });
+            }
+        };
+        let result = backend.tracker.check_capacity(peer, transaction_count);
+        if let Err(error) =
+            result.and_then(|()| backend.admission_queue.push_job(peer, transactions, handle_slice))
+        {
+            let sequences =
+                (0..transaction_count as u64).map(|offset| first_sequence.wrapping_add(offset)).collect();
+            self.outbox.push_notification(&ServerMessage::Refusals(Refusals { sequences, error }));
         }
         Ok(())
     }
 
-    fn report_settled(&self, backend: &Backend, settled: Vec<SettledSubmission>) {
-        let tip = backend.get_context(Commitment::Confirmed);
-        let mut blocks = BTreeMap::new();
-        let mut refusal_groups: Vec<Refusals> = Vec::new();
-        for (sequence, SubmitResult { id, status }) in settled {
-            let (slot, height) = match &status {
-                TransactionStatus::Executed(record) => (record.slot, record.height),
-                _ => (tip.slot, tip.height),
-            };
-            if let TransactionStatus::Refused { error } = status {
-                match refusal_groups.last_mut() {
-                    Some(group) if group.error == error => group.sequences.push(sequence),
-                    _ => refusal_groups.push(Refusals { sequences: vec![sequence], error }),
-                }
-                continue;
-            }
-            let id = id.expect("only a refused transaction can be malformed");
-            let outcomes =
-                blocks.entry(height).or_insert_with(|| BlockOutcomes { slot, height, ..Default::default() });
-            match status {
-                TransactionStatus::Executed(record) => push_executed(
-                    outcomes,
-                    sequence,
-                    record.receipt.id,
-                    record.receipt.code,
-                    record.entry_index,
-                ),
-                TransactionStatus::Superseded => push_superseded(outcomes, sequence, id),
-                TransactionStatus::Expired => push_expired(outcomes, sequence, id),
-                _ => unreachable!("the tracker watches every transaction that is neither refused nor ended"),
+    /// Sends one notification for each run of equal errors.
+    fn report_refusals(&self, refusals: impl IntoIterator<Item = (u64, RpcError)>) {
+        let mut groups: Vec<Refusals> = Vec::new();
+        for (sequence, error) in refusals {
+            match groups.last_mut() {
+                Some(group) if group.error == error => group.sequences.push(sequence),
+                _ => groups.push(Refusals { sequences: vec![sequence], error }),
             }
         }
-        refusal_groups
-            .into_iter()
-            .for_each(|group| self.outbox.push_notification(&ServerMessage::Refusals(group)));
+        groups.into_iter().for_each(|group| self.outbox.push_notification(&ServerMessage::Refusals(group)));
+    }
+
+    /// Reports transactions that had ended before they were submitted. This may read the disk.
+    fn report_ended(&self, backend: &Backend, keys: &[(u64, TransactionKey)]) {
+        let endings = backend.find_endings(&backend.attach_nonces(keys));
+        let tip = backend.get_context(Commitment::Confirmed);
+        let (mut blocks, mut refusals) = (BTreeMap::new(), Vec::new());
+        for (&(sequence, key), ending) in keys.iter().zip(endings) {
+            let (slot, height) = match &ending {
+                Ok(FinalStatus::Executed(record)) => (record.block.slot, record.block.height),
+                _ => (tip.slot, tip.height),
+            };
+            let entry = blocks.entry(height);
+            let get_outcomes =
+                || entry.or_insert_with(|| BlockOutcomes { slot, height, ..Default::default() });
+            match ending {
+                Ok(FinalStatus::Executed(record)) => {
+                    push_executed(get_outcomes(), sequence, record.get_receipt(), record.index)
+                }
+                Ok(FinalStatus::Superseded) => push_superseded(get_outcomes(), sequence, key.id),
+                Ok(FinalStatus::Expired) => push_expired(get_outcomes(), sequence, key.id),
+                Err(error) => refusals.push((sequence, error)),
+            }
+        }
+        self.report_refusals(refusals);
         if !blocks.is_empty() {
             blocks.into_values().for_each(|outcomes| self.report_outcomes(outcomes));
             // A retry's block may be finalized already, and a halted chain sends no later watermark.
@@ -117,17 +131,11 @@ impl TransactionStream {
     }
 }
 
-fn push_executed(
-    outcomes: &mut BlockOutcomes,
-    sequence: u64,
-    id: TransactionId,
-    code: Code,
-    entry_index: u32,
-) {
+fn push_executed(outcomes: &mut BlockOutcomes, sequence: u64, receipt: ReceiptView<'_>, entry_index: u32) {
     outcomes.sequences.push(sequence);
-    outcomes.codes.push(code as u16);
+    outcomes.codes.push(receipt.get_code() as u16);
     outcomes.entry_indexes.push(entry_index);
-    outcomes.ids.push(id.into());
+    outcomes.ids.push(receipt.get_id().into());
 }
 
 fn push_superseded(outcomes: &mut BlockOutcomes, sequence: u64, id: TransactionId) {
@@ -141,20 +149,25 @@ fn push_expired(outcomes: &mut BlockOutcomes, sequence: u64, id: TransactionId) 
 }
 
 impl OutcomeSink for TransactionStream {
-    fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: &[(u64, Ending<'_>)]) {
+    fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: Vec<(u64, Ending<'_>)>) {
         let header = block.block.get_header();
         let mut outcomes = BlockOutcomes { slot: header.slot, height: header.height, ..Default::default() };
-        for &(sequence, ending) in endings {
+        let (ending_count, mut refusals) = (endings.len(), Vec::new());
+        for (sequence, ending) in endings {
             match ending {
                 Ending::Executed { entry_index, .. } => {
                     let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
-                    push_executed(&mut outcomes, sequence, receipt.get_id(), receipt.get_code(), entry_index);
+                    push_executed(&mut outcomes, sequence, receipt, entry_index);
                 }
                 Ending::Superseded(id) => push_superseded(&mut outcomes, sequence, id),
                 Ending::Expired(id) => push_expired(&mut outcomes, sequence, id),
+                Ending::Contradicted(error) => refusals.push((sequence, *error)),
             }
         }
-        self.report_outcomes(outcomes);
+        if refusals.len() < ending_count {
+            self.report_outcomes(outcomes);
+        }
+        self.report_refusals(refusals);
     }
 }
 

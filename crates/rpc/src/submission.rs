@@ -10,13 +10,13 @@ use mesa_api::methods::{Submit, SubmitAndWait};
 use mesa_api::{Commitment, Response, SubmitResult, TransactionKey, TransactionStatus};
 use mesa_storage::{ReadLevel, StateView};
 use mesa_types::ExecutedBlock;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-use crate::admission::OVERLOADED;
 use crate::backend::{Backend, RpcResult, check_limit, to_context, to_level};
-use crate::outcomes::SettledSubmission;
+use crate::peer::Peer;
 use crate::records::EventBudget;
+use crate::statuses::{LOOKUP_BATCH_SIZE, PENDING};
 use crate::tracker::{Ending, OutcomeSink, OutcomeTarget};
 
 pub(crate) fn unwrap_transactions(transactions: Vec<Base64>) -> RpcResult<Vec<Bytes>> {
@@ -24,33 +24,61 @@ pub(crate) fn unwrap_transactions(transactions: Vec<Base64>) -> RpcResult<Vec<By
     Ok(transactions.into_iter().map(|encoded| encoded.0).collect())
 }
 
-/// Passes `transactions` to the node and returns those that are settled at once.
+/// Passes `transactions` to the node. Returns each one's result, or `None` if `target` will get it.
 async fn admit_transactions(
     backend: &Arc<Backend>,
+    peer: &Arc<Peer>,
     transactions: Vec<Bytes>,
-    sink: Option<OutcomeTarget>,
-) -> RpcResult<Vec<SettledSubmission>> {
+    target: Option<Arc<OutcomeTarget>>,
+) -> RpcResult<(Vec<Option<SubmitResult>>, EventBudget)> {
     backend.check_suspension()?;
-    let (sender, receiver) = oneshot::channel();
-    if sink.is_none() || backend.tracker.has_capacity(0) {
-        let job_backend = backend.clone();
-        // A job that does not fit the queue drops `sender`.
-        backend.admission_queue.push_job(transactions, move |transactions, results| {
-            sender.send(job_backend.settle_submissions(0, transactions, results, sink.as_ref())).ok();
-        });
-    } else {
-        drop(sender);
+    if target.is_some() {
+        backend.tracker.check_capacity(peer, transactions.len())?;
     }
-    receiver.await.map_err(|_| OVERLOADED.into())
+    let (mut results, mut ended) = (vec![None; transactions.len()], Vec::new());
+    // The batch size bounds the channel.
+    let ((sender, mut slices), job_backend) = (mpsc::unbounded_channel(), backend.clone());
+    backend.admission_queue.push_job(peer, transactions, move |first_index, transactions, results| {
+        sender
+            .send(job_backend.classify_submissions(first_index, transactions, results, target.as_ref()))
+            .ok();
+    })?;
+    while let Some(mut slice) = slices.recv().await {
+        for (index, id, error) in slice.refused {
+            results[index as usize] = Some(SubmitResult { id, status: TransactionStatus::Refused { error } });
+        }
+        for (index, TransactionKey { id, .. }) in slice.pending {
+            let status = backend.find_open_status(&id).unwrap_or(PENDING);
+            results[index as usize] = Some(SubmitResult { id: Some(id), status });
+        }
+        ended.append(&mut slice.ended);
+    }
+    let mut budget = EventBudget::new();
+    for keys in ended.chunks(LOOKUP_BATCH_SIZE) {
+        let (job_backend, job_keys) = (backend.clone(), keys.to_vec());
+        let look_up = move || {
+            (job_backend.find_final_statuses(&job_backend.attach_nonces(&job_keys), &mut budget), budget)
+        };
+        let (statuses, remaining_budget) = backend.read_pool.run_job(peer, look_up).await;
+        budget = remaining_budget;
+        for ((index, key), status) in keys.iter().zip(statuses) {
+            // A refusal tells the client to ask another validator.
+            let status = status.unwrap_or_else(|error| TransactionStatus::Refused { error });
+            results[*index as usize] = Some(SubmitResult { id: Some(key.id), status });
+        }
+    }
+    Ok((results, budget))
 }
 
 pub(crate) async fn submit_transactions(
     backend: &Arc<Backend>,
+    peer: &Arc<Peer>,
     params: Submit,
 ) -> RpcResult<Response<Vec<SubmitResult>>> {
-    let mut settled = admit_transactions(backend, unwrap_transactions(params.transactions)?, None).await?;
-    settled.sort_by_key(|(sequence, _)| *sequence);
-    let value = settled.into_iter().map(|(_, result)| result).collect();
+    let (results, _) =
+        admit_transactions(backend, peer, unwrap_transactions(params.transactions)?, None).await?;
+    let value =
+        results.into_iter().map(|result| result.expect("nothing is watched without a target")).collect();
     Ok(Response { context: backend.get_context(Commitment::Confirmed), value })
 }
 
@@ -64,14 +92,17 @@ enum BlockEnding {
 struct Waiter(mpsc::UnboundedSender<(u64, Arc<ExecutedBlock>, BlockEnding)>);
 
 impl OutcomeSink for Waiter {
-    fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: &[(u64, Ending<'_>)]) {
-        for &(sequence, ending) in endings {
+    fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: Vec<(u64, Ending<'_>)>) {
+        for (sequence, ending) in endings {
             let ending = match ending {
                 Ending::Executed { entry_index, entry } => {
                     BlockEnding::Executed { entry_index, entry: block.block.get_payload().slice_ref(entry) }
                 }
                 Ending::Superseded(_) => BlockEnding::Other(TransactionStatus::Superseded),
                 Ending::Expired(_) => BlockEnding::Other(TransactionStatus::Expired),
+                Ending::Contradicted(error) => {
+                    BlockEnding::Other(TransactionStatus::Refused { error: *error })
+                }
             };
             // The call may have timed out.
             self.0.send((sequence, block.clone(), ending)).ok();
@@ -102,6 +133,7 @@ impl BlockEnding {
 
 pub(crate) async fn submit_and_wait(
     backend: &Arc<Backend>,
+    peer: &Arc<Peer>,
     params: SubmitAndWait,
 ) -> RpcResult<Response<Vec<SubmitResult>>> {
     let (commitment, timeout_ms) = (params.commitment, params.timeout_ms.unwrap_or(DEFAULT_WAIT_MS));
@@ -112,16 +144,13 @@ pub(crate) async fn submit_and_wait(
     let (sender, mut endings) = mpsc::unbounded_channel();
     let waiter = Arc::new(Waiter(sender));
 
-    let target = OutcomeTarget { sink: Arc::downgrade(&waiter) as _, accepts_early: false };
-    let settled = admit_transactions(backend, transactions, Some(target)).await?;
-    let watched_count = keys.len() - settled.len();
+    let target =
+        OutcomeTarget { sink: Arc::downgrade(&waiter) as _, peer: peer.clone(), accepts_early: false };
+    let (results, mut budget) = admit_transactions(backend, peer, transactions, Some(target.into())).await?;
     // What the confirmed chain says. A status is reported once it also holds at `commitment`.
-    let mut statuses = vec![None; keys.len()];
-    for (sequence, SubmitResult { status, .. }) in settled {
-        statuses[sequence as usize] = Some(status);
-    }
+    let mut statuses: Vec<_> = results.into_iter().map(|result| Some(result?.status)).collect();
+    let watched_count = statuses.iter().filter(|status| status.is_none()).count();
     let wait = async {
-        let mut budget = EventBudget::new();
         for _ in 0..watched_count {
             let (sequence, block, ending) = endings.recv().await.expect("`waiter` holds the sender");
             statuses[sequence as usize] = Some(ending.into_status(backend, &block, &mut budget));
@@ -145,9 +174,7 @@ pub(crate) async fn submit_and_wait(
     let context = to_context(view.get_position(), commitment);
     for (key, status) in keys.iter().zip(&mut statuses) {
         match status {
-            Some(status) if check_reached(&view, *key, status).is_err() => {
-                *status = TransactionStatus::Pending { missing_nonce: None }
-            }
+            Some(status) if check_reached(&view, *key, status).is_err() => *status = PENDING,
             Some(TransactionStatus::Executed(record)) => {
                 record.commitment = record.commitment.max(commitment)
             }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::Subscribe;
 use mesa_api::{Context, Notification, Response, ServerMessage, Termination, Topic, Update};
@@ -10,11 +11,15 @@ use tokio::time::Instant;
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, check_limit, to_context, to_level};
 use crate::outbox::Outbox;
+use crate::peer::Peer;
+use crate::responder::encode_notification;
 use crate::state::read_book;
 use crate::topics::IndexedBlock;
 
 /// A topic without changes reports its cursor this often.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// The update for a block with more bytes of receipts is built and encoded on a read thread.
+const MAX_INLINE_RECEIPT_BYTES: usize = 8 << 10;
 
 pub(crate) struct Subscription {
     request: Subscribe,
@@ -25,7 +30,7 @@ pub(crate) struct Subscription {
 
 impl Subscription {
     /// Validates `request` and fixes the starting point.
-    pub async fn prepare(backend: &Arc<Backend>, request: Subscribe) -> RpcResult<Self> {
+    pub async fn prepare(backend: &Arc<Backend>, peer: &Arc<Peer>, request: Subscribe) -> RpcResult<Self> {
         backend.check_suspension()?;
         backend.node.check_readable()?;
         if backend.get_staleness().is_some() {
@@ -37,10 +42,10 @@ impl Subscription {
             Topic::Book { market } if request.after_height.is_none() => {
                 let read_snapshot = move |backend: &Backend| {
                     let view = backend.store.read_state(level);
-                    let snapshot = Some(Update::BookSnapshot(read_book(&view, market, usize::MAX)?));
+                    let snapshot = Some(Update::BookSnapshot(read_book(backend, &view, market, usize::MAX)?));
                     Ok(Self { request, start: to_context(view.get_position(), commitment), snapshot })
                 };
-                return backend.run_blocking(read_snapshot).await;
+                return backend.run_read(peer, read_snapshot).await;
             }
             Topic::Book { market } | Topic::Trades { market } => {
                 backend
@@ -73,38 +78,77 @@ impl Subscription {
         backend: &Arc<Backend>,
         outbox: &Outbox,
     ) -> RpcResult<std::convert::Infallible> {
-        let Subscribe { subscription, commitment, after_height, .. } = self.request;
-        let topic = Arc::new(self.request.topic.clone());
-        let mut height = after_height.unwrap_or(self.start.height);
-        let (mut previous_height, mut notification_time) = (height, Instant::now());
-        let mut next = self.snapshot.take().map(|snapshot| (self.start, snapshot));
+        let (request, peer) = (Arc::new(self.request.clone()), &outbox.peer);
+        let mut height = request.after_height.unwrap_or(self.start.height);
+        let mut cursor = Cursor {
+            request,
+            peer: peer.clone(),
+            previous_height: height,
+            notification_time: Instant::now(),
+        };
+        let mut message = match self.snapshot.take() {
+            Some(snapshot) => {
+                let (cursor, context) = (cursor.clone(), self.start);
+                Some(backend.read_pool.run_job(peer, move || cursor.encode_update(context, snapshot)).await)
+            }
+            None => None,
+        };
         loop {
-            if let Some((context, update)) = next {
-                let notification = Notification { subscription, context, previous_height, update };
-                outbox.push_notification(&ServerMessage::Subscription(notification.into()));
-                (previous_height, notification_time) = (context.height, Instant::now());
+            if let Some(message) = message {
+                outbox.push_message(message);
+                (cursor.previous_height, cursor.notification_time) = (height, Instant::now());
             }
             outbox.wait_for_capacity().await;
-            backend.wait_for_tip(commitment, |tip| tip.height > height).await;
+            backend.wait_for_tip(cursor.request.commitment, |tip| tip.height > height).await;
             height += 1;
-            let (slot, update) = match backend.block_cache.get_recent_block(&backend.store, height) {
-                Some(block) => (block.get_header().slot, block.build_update(backend, &topic, commitment)?),
-                None => {
-                    let topic = topic.clone();
-                    let read_update = move |backend: &Backend| {
-                        let stored = backend
-                            .store
-                            .read_block(height)
-                            .map_err(|error| backend.convert_storage_error(error))?;
-                        let block =
-                            IndexedBlock::from(stored.ok_or_else(|| build_not_found_error("block", height))?);
-                        Ok((block.get_header().slot, block.build_update(backend, &topic, commitment)?))
+            let is_cheap = |block: &IndexedBlock| {
+                cursor.request.topic == Topic::Slots
+                    || block.count_receipt_bytes() <= MAX_INLINE_RECEIPT_BYTES
+            };
+            message = match backend.block_cache.get_recent_block(&backend.store, height) {
+                Some(block) if is_cheap(&block) => cursor.encode_block(backend, &block)?,
+                block => {
+                    let (job_backend, cursor) = (backend.clone(), cursor.clone());
+                    let encode = move || {
+                        let block = block.map_or_else(|| read_block(&job_backend, height), Ok)?;
+                        cursor.encode_block(&job_backend, &block)
                     };
-                    backend.run_blocking(read_update).await?
+                    backend.read_pool.run_job(peer, encode).await?
                 }
             };
-            let heartbeat = (notification_time.elapsed() >= HEARTBEAT_INTERVAL).then_some(Update::Slot);
-            next = update.or(heartbeat).map(|update| (Context { slot, height, commitment }, update));
         }
+    }
+}
+
+fn read_block(backend: &Backend, height: u64) -> RpcResult<Arc<IndexedBlock>> {
+    let stored = backend.store.read_block(height).map_err(|error| backend.convert_storage_error(error))?;
+    let build_error =
+        || backend.report_contradiction(format!("the confirmed block at height {height} is not stored"));
+    Ok(Arc::new(stored.ok_or_else(build_error)?.into()))
+}
+
+/// What the next notification of a subscription depends on.
+#[derive(Clone)]
+struct Cursor {
+    request: Arc<Subscribe>,
+    peer: Arc<Peer>,
+    previous_height: u64,
+    notification_time: Instant,
+}
+
+impl Cursor {
+    /// Returns the notification for `block`, if it has an update or a heartbeat is due.
+    fn encode_block(&self, backend: &Backend, block: &IndexedBlock) -> RpcResult<Option<Bytes>> {
+        let (header, commitment) = (block.get_header(), self.request.commitment);
+        let heartbeat = (self.notification_time.elapsed() >= HEARTBEAT_INTERVAL).then_some(Update::Slot);
+        let update = block.build_update(backend, &self.request.topic, commitment)?.or(heartbeat);
+        let context = Context { slot: header.slot, height: header.height, commitment };
+        Ok(update.map(|update| self.encode_update(context, update)))
+    }
+
+    fn encode_update(&self, context: Context, update: Update) -> Bytes {
+        let (subscription, previous_height) = (self.request.subscription, self.previous_height);
+        let notification = Notification { subscription, context, previous_height, update };
+        encode_notification(&self.peer, &ServerMessage::Subscription(notification.into()))
     }
 }

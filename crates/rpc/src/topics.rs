@@ -75,6 +75,10 @@ impl IndexedBlock {
         self.get_parts().0.get_header()
     }
 
+    pub fn count_receipt_bytes(&self) -> usize {
+        self.get_parts().1.as_bytes().len()
+    }
+
     /// Returns the block's update for `topic`, or `None` if the block does not concern it.
     pub fn build_update(
         &self,

@@ -1,39 +1,52 @@
 //! Matches confirmed blocks against the transactions that clients wait for.
 //!
-//! The validator updates the store before it calls [`Tracker::handle_confirmed`], and
-//! [`Tracker::watch_transactions`] reads the store while it holds the tracker's lock. A block is therefore either
-//! visible to that read or matched afterwards, and no outcome is lost.
+//! The validator updates the store before it calls [`Tracker::handle_confirmed`], and [`Tracker::watch_transactions`]
+//! accepts only nonces that it read at or after the last matched block. A block is therefore either visible to that read
+//! or matched afterwards, and no outcome is lost.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use mesa_api::{TransactionKey, Watermark};
-use mesa_storage::{ChainStore, ReadLevel};
+use mesa_api::{Commitment, RpcError, TransactionKey, Watermark};
 use mesa_types::{Envelope, ExecutedBlock, Slot, TransactionId, WalletId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-/// The shortest time between two scans of a full table for watchers whose client has gone.
+use crate::backend::Backend;
+use crate::peer::{Peer, Resource};
+use crate::statuses::has_ended;
+
+/// The table is divided, so that no rehash or sweep of a large one delays a block's outcomes.
+const SHARD_COUNT: usize = 64;
+/// A block's sweep takes no further shard once it has visited this many watchers.
+const SWEEP_WATCHER_LIMIT: usize = 4096;
+/// How often a shard is searched for watchers whose client has gone.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How a confirmed block ended a transaction.
-#[derive(Clone, Copy)]
 pub(crate) enum Ending<'a> {
-    Executed { entry_index: u32, entry: &'a [u8] },
+    Executed {
+        entry_index: u32,
+        entry: &'a [u8],
+    },
     Superseded(TransactionId),
     Expired(TransactionId),
+    /// The block and the state disagree about the transaction.
+    Contradicted(Box<RpcError>),
 }
 
 /// Receives the outcomes of watched transactions. The methods must not block.
 pub(crate) trait OutcomeSink: Send + Sync {
     /// `endings` pairs each transaction's sequence number with how `block` ended it.
-    fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: &[(u64, Ending<'_>)]);
+    fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: Vec<(u64, Ending<'_>)>);
 }
 
 /// Where the outcomes of a batch of transactions go.
 pub(crate) struct OutcomeTarget {
     pub sink: Weak<dyn OutcomeSink>,
+    /// Holds each watcher as an awaited transaction.
+    pub peer: Arc<Peer>,
     /// Whether an outcome may precede the store's copy of its block.
     pub accepts_early: bool,
 }
@@ -47,154 +60,200 @@ struct Watcher {
     id: TransactionId,
     expiry_slot: Slot,
     sequence: u64,
-    sink: Weak<dyn OutcomeSink>,
-    accepts_early: bool,
+    target: Arc<OutcomeTarget>,
 }
 
 /// The endings of one block, grouped by the address of their sink.
 #[derive(Default)]
 struct Deliveries<'a>(FxHashMap<usize, Delivery<'a>>);
-type Delivery<'a> = (Weak<dyn OutcomeSink>, Vec<(u64, Ending<'a>)>);
+type Delivery<'a> = (Arc<OutcomeTarget>, Vec<(u64, Ending<'a>)>);
 
 impl<'a> Deliveries<'a> {
-    fn push_ending(&mut self, watcher: &Watcher, ending: Ending<'a>) {
+    fn push_ending(&mut self, Watcher { target, sequence, .. }: &Watcher, ending: Ending<'a>) {
         let delivery =
-            self.0.entry(watcher.sink.as_ptr().addr()).or_insert_with(|| (watcher.sink.clone(), Vec::new()));
-        delivery.1.push((watcher.sequence, ending));
+            self.0.entry(target.sink.as_ptr().addr()).or_insert_with(|| (target.clone(), Vec::new()));
+        delivery.1.push((*sequence, ending));
     }
 
     fn deliver_endings(self, block: &Arc<ExecutedBlock>) {
-        for (sink, endings) in self.0.into_values() {
-            if let Some(sink) = sink.upgrade() {
-                sink.handle_endings(block, &endings);
+        for (target, endings) in self.0.into_values() {
+            target.peer.release_amount(Resource::AwaitedTransactions, endings.len());
+            if let Some(sink) = target.sink.upgrade() {
+                sink.handle_endings(block, endings);
             }
         }
     }
 }
 
-struct Table {
+struct Shard {
     watchers: FxHashMap<(WalletId, u64), SmallVec<[Watcher; 1]>>,
-    watcher_count: usize,
-    /// Whether a watcher has accepted early outcomes since the table was last empty.
-    has_early_watchers: bool,
     /// No watcher expires before this slot.
     min_expiry_slot: Slot,
     sweep_time: Instant,
 }
 
+struct Table {
+    shards: [Shard; SHARD_COUNT],
+    watcher_count: usize,
+    /// The last block that [`Tracker::handle_confirmed`] matched.
+    height: u64,
+    /// The last shard that was swept.
+    sweep_index: usize,
+    /// Whether a watcher has accepted early outcomes since the table was last empty.
+    has_early_watchers: bool,
+}
+
 impl Table {
+    fn get_shard(&mut self, wallet: WalletId, nonce: u64) -> &mut Shard {
+        &mut self.shards[u64::from(wallet.0).wrapping_add(nonce) as usize % SHARD_COUNT]
+    }
+
     /// Removes the watchers that `is_selected` accepts and whose nonce `block` consumed.
     fn match_block<'a>(
         &mut self,
+        backend: &Backend,
         block: &'a ExecutedBlock,
         is_selected: impl Fn(&Watcher) -> bool,
     ) -> Deliveries<'a> {
-        let mut deliveries = Deliveries::default();
+        let (mut deliveries, mut watcher_count) = (Deliveries::default(), self.watcher_count);
         for (entry_index, entry) in (0..).zip(block.block.iter_entries()) {
-            if self.watcher_count == 0 {
+            if watcher_count == 0 {
                 break;
             }
             let Some(Envelope { wallet, nonce, .. }) = Envelope::peek(entry) else { continue };
-            let Some(watchers) = self.watchers.get_mut(&(wallet, nonce)) else { continue };
+            let shard = self.get_shard(wallet, nonce);
+            let Some(watchers) = shard.watchers.get_mut(&(wallet, nonce)) else { continue };
             let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
             if receipt.get_code().is_rejection() {
                 continue;
             }
+            let mut receipt_check = None;
             watchers.retain(|watcher| {
-                let is_ended = is_selected(watcher);
-                if is_ended {
-                    let is_executed = watcher.id == receipt.get_id();
-                    let ending = if is_executed {
-                        Ending::Executed { entry_index, entry }
-                    } else {
-                        Ending::Superseded(watcher.id)
-                    };
-                    deliveries.push_ending(watcher, ending);
-                    self.watcher_count -= 1;
+                if !is_selected(watcher) {
+                    return true;
                 }
-                !is_ended
+                let ending = if watcher.id == receipt.get_id() {
+                    Ending::Executed { entry_index, entry }
+                } else {
+                    match receipt_check.get_or_insert_with(|| backend.check_receipt(entry, receipt)) {
+                        Ok(()) => Ending::Superseded(watcher.id),
+                        Err(error) => Ending::Contradicted(error.clone().into()),
+                    }
+                };
+                deliveries.push_ending(watcher, ending);
+                watcher_count -= 1;
+                false
             });
             if watchers.is_empty() {
-                self.watchers.remove(&(wallet, nonce));
+                shard.watchers.remove(&(wallet, nonce));
             }
         }
-        self.has_early_watchers &= self.watcher_count > 0;
+        self.watcher_count = watcher_count;
+        self.has_early_watchers &= watcher_count > 0;
         deliveries
     }
 
-    /// Removes the watchers whose sink is gone, and those that expire by `slot`.
-    fn sweep_watchers(&mut self, slot: Slot, deliveries: &mut Deliveries<'_>) {
-        (self.watcher_count, self.min_expiry_slot, self.sweep_time) = (0, Slot(u64::MAX), Instant::now());
-        self.watchers.retain(|_, watchers| {
-            watchers.retain(|watcher| {
-                if watcher.expiry_slot <= slot {
-                    deliveries.push_ending(watcher, Ending::Expired(watcher.id));
+    /// Removes watchers whose sink is gone, and returns those that expire by `slot`. Its work is bounded, so a large
+    /// table takes several calls.
+    fn sweep_watchers(&mut self, slot: Slot) -> Vec<((WalletId, u64), Watcher)> {
+        let (now, mut expired, mut visit_count) = (Instant::now(), Vec::new(), 0);
+        for _ in 0..SHARD_COUNT {
+            if visit_count >= SWEEP_WATCHER_LIMIT {
+                break;
+            }
+            self.sweep_index = (self.sweep_index + 1) % SHARD_COUNT;
+            let shard = &mut self.shards[self.sweep_index];
+            if shard.min_expiry_slot > slot && now - shard.sweep_time < SWEEP_INTERVAL {
+                continue;
+            }
+            (shard.min_expiry_slot, shard.sweep_time) = (Slot(u64::MAX), now);
+            shard.watchers.retain(|key, watchers| {
+                visit_count += watchers.len();
+                for index in (0..watchers.len()).rev() {
+                    let Watcher { expiry_slot, ref target, .. } = watchers[index];
+                    if target.sink.strong_count() == 0 {
+                        watchers
+                            .swap_remove(index)
+                            .target
+                            .peer
+                            .release_amount(Resource::AwaitedTransactions, 1);
+                    } else if expiry_slot <= slot {
+                        expired.push((*key, watchers.swap_remove(index)));
+                    } else {
+                        shard.min_expiry_slot = shard.min_expiry_slot.min(expiry_slot);
+                        continue;
+                    }
+                    self.watcher_count -= 1;
                 }
-                watcher.expiry_slot > slot && watcher.sink.strong_count() > 0
+                !watchers.is_empty()
             });
-            self.watcher_count += watchers.len();
-            self.min_expiry_slot =
-                watchers.iter().map(|watcher| watcher.expiry_slot).fold(self.min_expiry_slot, Slot::min);
-            !watchers.is_empty()
-        });
-        self.watchers.shrink_to(4 * self.watchers.len() + 4096);
+            shard.watchers.shrink_to(4 * shard.watchers.len() + 256);
+        }
+        expired
     }
 }
 
 pub(crate) struct Tracker {
-    capacity: usize,
     table: Mutex<Table>,
     finality_sinks: Mutex<Vec<Weak<dyn FinalitySink>>>,
 }
 
 impl Tracker {
-    pub fn new(capacity: usize) -> Self {
-        let (watchers, min_expiry_slot) = (FxHashMap::default(), Slot(u64::MAX));
-        let table = Table {
-            watchers,
-            watcher_count: 0,
-            has_early_watchers: false,
-            min_expiry_slot,
+    pub fn new() -> Self {
+        let build_shard = |_| Shard {
+            watchers: FxHashMap::default(),
+            min_expiry_slot: Slot(u64::MAX),
             sweep_time: Instant::now(),
         };
-        Self { capacity, table: table.into(), finality_sinks: Mutex::default() }
+        let shards = std::array::from_fn(build_shard);
+        let table = Table { shards, watcher_count: 0, height: 0, sweep_index: 0, has_early_watchers: false };
+        Self { table: table.into(), finality_sinks: Mutex::default() }
     }
 
-    /// Whether a sink that has `own_count` watchers may add more. It gets no more than remains free for the others.
-    /// The submission queue bounds how far the table overshoots.
-    pub fn has_capacity(&self, own_count: usize) -> bool {
-        let mut table = self.table.lock();
-        if table.watcher_count + own_count >= self.capacity && table.sweep_time.elapsed() >= SWEEP_INTERVAL {
-            table.sweep_watchers(Slot(0), &mut Deliveries::default());
+    /// Fails unless `peer` may await `count` more transactions. Its share of the submission queue bounds the overshoot.
+    pub fn check_capacity(&self, peer: &Peer, count: usize) -> Result<(), RpcError> {
+        if !peer.has_share(Resource::AwaitedTransactions, count) {
+            // While no block is confirmed, nothing else frees what closed connections left behind.
+            self.table.lock().sweep_watchers(Slot(0));
         }
-        table.watcher_count + own_count < self.capacity
+        peer.check_share(Resource::AwaitedTransactions, count)
     }
 
-    /// Reports each of `transactions` to `sink` under its sequence number. Returns, unwatched, those that the
+    /// Reports each of `transactions` to `target` under its sequence number. Returns, unwatched, those that the
     /// confirmed chain has already ended.
     pub fn watch_transactions(
         &self,
-        store: &ChainStore,
+        backend: &Backend,
         mut transactions: Vec<(u64, TransactionKey)>,
-        &OutcomeTarget { ref sink, accepts_early }: &OutcomeTarget,
+        target: &Arc<OutcomeTarget>,
     ) -> Vec<(u64, TransactionKey)> {
-        let wallets: Vec<_> = transactions.iter().map(|(_, key)| key.wallet).collect();
-        let mut table = self.table.lock();
-        let view = store.read_state(ReadLevel::Confirmed);
-        let (confirmed_slot, mut next_nonces) =
-            (view.get_position().slot, view.get_nonces(&wallets).into_iter());
-        drop(view);
-        transactions.retain(|&(sequence, TransactionKey { id, wallet, nonce, expiry_slot })| {
-            let has_ended = next_nonces.next().flatten() > Some(nonce) || expiry_slot <= confirmed_slot;
-            if !has_ended {
-                let watcher = Watcher { id, expiry_slot, sequence, sink: sink.clone(), accepts_early };
-                table.has_early_watchers |= accepts_early;
-                table.watchers.entry((wallet, nonce)).or_default().push(watcher);
-                table.watcher_count += 1;
-                table.min_expiry_slot = table.min_expiry_slot.min(expiry_slot);
+        let (mut table, context, mut next_nonces) = loop {
+            let (context, nonces) =
+                backend.read_nonces(transactions.iter().map(|(_, key)| key), Commitment::Confirmed);
+            let table = self.table.lock();
+            if table.height <= context.height {
+                break (table, context, nonces.into_iter());
             }
-            has_ended
+        };
+        let transaction_count = transactions.len();
+        transactions.retain(|&(sequence, key @ TransactionKey { id, wallet, nonce, expiry_slot })| {
+            let is_ended = has_ended(&key, context, next_nonces.next().flatten());
+            if !is_ended {
+                let (shard, target) = (table.get_shard(wallet, nonce), target.clone());
+                shard.watchers.entry((wallet, nonce)).or_default().push(Watcher {
+                    id,
+                    expiry_slot,
+                    sequence,
+                    target,
+                });
+                shard.min_expiry_slot = shard.min_expiry_slot.min(expiry_slot);
+            }
+            is_ended
         });
+        let watched_count = transaction_count - transactions.len();
+        table.watcher_count += watched_count;
+        table.has_early_watchers |= target.accepts_early && watched_count > 0;
+        target.peer.acquire_amount(Resource::AwaitedTransactions, watched_count);
         transactions
     }
 
@@ -202,20 +261,36 @@ impl Tracker {
         self.table.lock().has_early_watchers
     }
 
-    pub fn handle_confirmed(&self, block: &Arc<ExecutedBlock>) {
+    pub fn handle_confirmed(&self, backend: &Backend, block: &Arc<ExecutedBlock>) {
+        let header = block.block.get_header();
         let mut table = self.table.lock();
-        let mut deliveries = table.match_block(block, |_| true);
-        let slot = block.block.get_header().slot;
-        if table.min_expiry_slot <= slot {
-            table.sweep_watchers(slot, &mut deliveries);
-        }
+        table.height = header.height;
+        let mut deliveries = table.match_block(backend, block, |_| true);
+        let expired = table.sweep_watchers(header.slot);
         drop(table);
+        if !expired.is_empty() {
+            let view = backend.store.read_state(mesa_storage::ReadLevel::Confirmed);
+            for ((wallet, nonce), watcher) in expired {
+                // A block that consumed the nonce should have ended the watcher.
+                let is_missed = view.get_position().height == header.height
+                    && view.get_wallet(wallet).is_some_and(|record| record.nonce > nonce);
+                let ending = if is_missed {
+                    let description =
+                        format!("nonce {nonce} of wallet {wallet} is consumed, but no block did so");
+                    Ending::Contradicted(backend.report_contradiction(description).into())
+                } else {
+                    Ending::Expired(watcher.id)
+                };
+                deliveries.push_ending(&watcher, ending);
+            }
+        }
         deliveries.deliver_endings(block);
     }
 
     /// Matches a confirmed block that the store lacks. Nothing expires, because an earlier block may be missing.
-    pub fn handle_early_receipts(&self, block: &Arc<ExecutedBlock>) {
-        let deliveries = self.table.lock().match_block(block, |watcher| watcher.accepts_early);
+    pub fn handle_early_receipts(&self, backend: &Backend, block: &Arc<ExecutedBlock>) {
+        let deliveries =
+            self.table.lock().match_block(backend, block, |watcher| watcher.target.accepts_early);
         deliveries.deliver_endings(block);
     }
 

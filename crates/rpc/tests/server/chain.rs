@@ -1,4 +1,4 @@
-//! A one-validator chain with the real executor and store, and no consensus. It verifies no transaction signature.
+//! A one-validator chain with the real executor and store, and no consensus. It verifies no signature.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +21,8 @@ use parking_lot::Mutex;
 /// The number of blocks from the finalized block to the confirmed one.
 pub const ROOT_DEPTH: u64 = 3;
 pub const INITIAL_BALANCE: u64 = 1_000_000_000;
+/// The only signature that the node refuses.
+pub const INVALID_SIGNATURE: Signature = Signature([0; 64]);
 const SEAT_COUNT: u32 = 4;
 
 /// Runs inside `Node::submit`, after admission.
@@ -30,6 +32,8 @@ pub type SubmitHook = Arc<dyn Fn(&TestChain, &[Bytes]) + Send + Sync>;
 #[derive(Default)]
 pub struct Controls {
     pub submit_hook: Option<SubmitHook>,
+    /// Runs on the read thread that answers `getGenesisBalance`.
+    pub read_hook: Option<Arc<dyn Fn() + Send + Sync>>,
     pub refusal: Option<Refusal>,
     /// Receives one sender per read barrier, which resolves when the test uses it. Without this, barriers resolve at once.
     pub barriers: Option<tokio::sync::mpsc::UnboundedSender<tokio::sync::oneshot::Sender<()>>>,
@@ -283,6 +287,9 @@ impl Node for TestChain {
             if nonce < next_nonce {
                 return Err(Refusal::NonceConsumed { nonce, next_nonce });
             }
+            if transaction.authorizations[0].signature == INVALID_SIGNATURE {
+                return Err(Refusal::InvalidSignature);
+            }
             if fee == 0 {
                 return Err(Refusal::FeeTooLow { fee, min_fee: 1 });
             }
@@ -331,6 +338,8 @@ impl Node for TestChain {
     }
 
     fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>> {
+        let hook = self.controls.lock().read_hook.clone();
+        hook.inspect(|hook| hook());
         Ok((account.0 < self.genesis_account_count).then_some(INITIAL_BALANCE))
     }
 

@@ -3,6 +3,7 @@
 mod chain;
 mod clients;
 mod contradictions;
+mod fairness;
 mod protocol;
 mod reads;
 mod staleness;

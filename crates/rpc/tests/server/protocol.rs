@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use futures_util::{SinkExt, StreamExt};
 use mesa_api::limits::MAX_REQUEST_BYTES;
-use mesa_client::Connection;
 use mesa_rpc::RpcConfig;
 use mesa_types::{AccountId, Instruction, Leg, Reference, Side, Slot};
 use serde_json::{Value, json};
@@ -250,30 +249,70 @@ async fn batch_answers_each_call_except_notifications() {
     assert_eq!(post_with_length(&fixture, &text, text.len()).await.0, 204);
 }
 
-#[tokio::test]
-async fn connection_and_request_limits_refuse() {
-    let fixture =
-        Fixture::start_with(RpcConfig { max_connections: 1, request_memory_bytes: 4096, ..build_config() })
-            .await;
-    assert!(Connection::connect(&fixture.server.address).await.is_err());
-    let request = mesa_api::methods::GetBalances { accounts: vec![AccountId(100_000); 1000] };
-    assert_eq!(
-        fixture.connection.call(&request).await.unwrap_err().get_code(),
-        Some(mesa_api::ErrorCode::Overloaded)
-    );
-    assert!(fixture.connection.call(&mesa_api::methods::GetSlot {}).await.is_ok());
+/// Sends a request without a body, and returns the head of the response in lower case.
+async fn send_head(fixture: &Fixture, method: &str, headers: &str) -> String {
+    let mut socket = tokio::net::TcpStream::connect(&fixture.server.address).await.unwrap();
+    socket.write_all(format!("{method} / HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).await.unwrap();
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(socket.read_u8().await.unwrap());
+    }
+    String::from_utf8(head).unwrap().to_lowercase()
 }
 
 #[tokio::test]
-async fn exhausted_response_budget_admits_only_small_results() {
-    let fixture = Fixture::start_with(RpcConfig { response_memory_bytes: 200_000, ..build_config() }).await;
+async fn only_allowed_origins_reach_the_api() {
+    let allowed_origins = vec!["https://wallet.example".into()];
+    let fixture = Fixture::start_with(RpcConfig { allowed_origins, ..build_config() }).await;
+    let upgrade = "Connection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==";
+    for (host, origin, is_allowed) in [
+        ("127.0.0.1:8900", "https://wallet.example", true),
+        ("127.0.0.1:8900", "http://127.0.0.1:8900", true),
+        ("127.0.0.1:8900", "https://wallet.example.other.example", false),
+        ("127.0.0.1:8900", "http://127.0.0.1:3000", false),
+        ("127.0.0.1:8900", "null", false),
+        ("rebound.example:8900", "http://rebound.example:8900", false),
+    ] {
+        for (method, headers, status) in
+            [("GET", upgrade, 101), ("POST", "Content-Length: 0", 200), ("OPTIONS", "Accept: */*", 204)]
+        {
+            let head =
+                send_head(&fixture, method, &format!("Host: {host}\r\nOrigin: {origin}\r\n{headers}")).await;
+            assert!(
+                head.starts_with(&format!("http/1.1 {}", if is_allowed { status } else { 403 })),
+                "{origin}: {head}"
+            );
+            assert_eq!(
+                head.contains(&format!("access-control-allow-origin: {origin}\r\n")),
+                is_allowed,
+                "{head}"
+            );
+        }
+    }
+    assert_eq!(fixture.get_server().get_statistics().refused_origin_count, 12);
+}
+
+#[test]
+fn invalid_settings_are_named() {
+    assert_eq!(RpcConfig::default().check_values(), Ok(()));
+    let error = RpcConfig { read_threads: 0, ..RpcConfig::default() }.check_values().unwrap_err();
+    assert_eq!(error, "read_threads is 0, expected at least 1");
+    for origin in ["wallet.example", "https://wallet.example/", "https://*.example"] {
+        let config = RpcConfig { allowed_origins: vec![origin.into()], ..RpcConfig::default() };
+        assert!(config.check_values().unwrap_err().contains(origin));
+    }
+}
+
+#[tokio::test]
+async fn exhausted_response_share_admits_only_small_results() {
+    let fixture = Fixture::start_with(RpcConfig { response_memory_bytes: 400_000, ..build_config() }).await;
     let mut calls = vec![build_request("getBalances", json!({ "accounts": vec![0; 1000] })); 20];
     calls.push(build_request("getSlot", json!({})));
     let responses = post_text(&fixture, &Value::from(calls).to_string()).await;
     let refused_count =
         responses.as_array().unwrap().iter().filter(|response| response["error"]["code"] == 2000).count();
-    // Each result has over 50,000 bytes, so at most four fit.
-    assert!((16..20).contains(&refused_count), "{refused_count}");
+    // Each result has over 50,000 bytes, so four fill the connection's half. Two threads may add one at the same time.
+    assert!((15..20).contains(&refused_count), "{refused_count}");
     assert_eq!(responses[20]["result"]["value"], 3);
 }
 

@@ -249,7 +249,7 @@ async fn concurrent_blocks_and_retries_report_every_sequence_once() {
 async fn queued_submissions_are_merged_and_a_full_queue_refuses() {
     let fixture = Fixture::start_with(RpcConfig {
         submission_threads: 1,
-        submission_queue_bytes: 2000,
+        submission_queue_bytes: 5000,
         ..build_config()
     })
     .await;

@@ -110,10 +110,10 @@ async fn topics_select_their_own_events() {
     assert_eq!(unknown_market.err().unwrap().get_code(), Some(ErrorCode::NotFound));
 }
 
-/// Takes all 64 subscriptions of a server, reads nothing while they produce about 90 MB, and waits until the
+/// Takes the 64 subscriptions of a connection, reads nothing while they produce about 90 MB, and waits until the
 /// server has ended them. Returns the last message that the client then finds on its socket.
 async fn stall_consumer(config: RpcConfig) -> Value {
-    let fixture = Fixture::start_with(RpcConfig { max_subscriptions: 64, ..config }).await;
+    let fixture = Fixture::start_with(config).await;
     let (mut socket, _) =
         tokio_tungstenite::connect_async(format!("ws://{}", fixture.server.address)).await.unwrap();
     for subscription in 0..65 {
@@ -134,10 +134,7 @@ async fn stall_consumer(config: RpcConfig) -> Value {
         );
     }
     fixture.chain.confirm_block(&Vec::from_iter((0..2000).map(|nonce| fixture.sign_transfer(1, nonce, 1))));
-    let options = mesa_client::ClientOptions { retry_timeout: TEST_TIMEOUT, ..build_options() };
-    let client = Client::connect(&[&fixture.server.address], options).await.unwrap();
-    // This is refused as overloaded until the server has ended the stalled subscriptions.
-    client.subscribe(Topic::Slots, Commitment::Confirmed, None).await.unwrap();
+    wait_until(|| fixture.get_usage(mesa_rpc::Resource::Subscriptions) == 0).await;
     let mut last_message = Value::Null;
     while let Some(Ok(frame)) = socket.next().await {
         last_message = serde_json::from_slice(&frame.into_data()).unwrap_or(last_message);

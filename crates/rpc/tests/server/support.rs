@@ -95,6 +95,14 @@ impl Fixture {
         Self { chain, server, connection }
     }
 
+    pub async fn open_connection(&self) -> Connection {
+        Connection::connect(&self.server.address).await.unwrap().with_timeout(TEST_TIMEOUT)
+    }
+
+    pub fn get_usage(&self, resource: mesa_rpc::Resource) -> u64 {
+        self.get_server().get_statistics().resources[resource as usize].used
+    }
+
     pub fn get_server(&self) -> mesa_rpc::RpcServer {
         self.chain.servers.lock()[0].clone()
     }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use sd_notify::NotifyState;
 use serde::Serialize;
 
+use super::overload::{AdmissionSample, OverloadDetector};
 use crate::node::ValidatorNode;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -27,10 +28,12 @@ pub(super) enum State {
     Stalled,
     Halted,
     Suspended,
+    Overloaded,
+    Repairing,
 }
 
 impl State {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::Starting,
         Self::Recovering,
         Self::CatchingUp,
@@ -38,6 +41,8 @@ impl State {
         Self::Stalled,
         Self::Halted,
         Self::Suspended,
+        Self::Overloaded,
+        Self::Repairing,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -49,6 +54,8 @@ impl State {
             Self::Stalled => "stalled",
             Self::Halted => "halted",
             Self::Suspended => "suspended",
+            Self::Overloaded => "overloaded",
+            Self::Repairing => "repairing",
         }
     }
 }
@@ -69,18 +76,27 @@ pub(super) struct Condition {
 pub(super) struct ConditionTracker {
     node: Arc<ValidatorNode>,
     server: RpcServer,
+    mempool_capacity: usize,
+    overload_detector: Mutex<OverloadDetector>,
     stall_timeout: Duration,
     /// The confirmed slot, and when it was first observed.
     progress: Mutex<(Slot, Instant)>,
 }
 
 impl ConditionTracker {
-    pub fn new(node: Arc<ValidatorNode>, server: RpcServer, genesis: &Genesis) -> Self {
+    pub fn new(
+        node: Arc<ValidatorNode>,
+        server: RpcServer,
+        genesis: &Genesis,
+        mempool_capacity: usize,
+    ) -> Self {
         Self {
             stall_timeout: Duration::from_millis(genesis.window_timeout_ms) * STALL_TIMEOUT_WINDOW_TIMEOUTS,
             progress: Mutex::new((node.get_confirmed_slot(), Instant::now())),
             node,
             server,
+            mempool_capacity,
+            overload_detector: Mutex::default(),
         }
     }
 
@@ -90,6 +106,7 @@ impl ConditionTracker {
         }
         let (slot, idle_time) = self.observe_progress();
         let status = self.node.health.get_status();
+        let (is_overloaded, storage) = (self.observe_admissions(), self.node.store.get_health());
         let (state, reason) = match (status.halt, status.recovery) {
             (Some(reason), _) => (State::Halted, reason.to_string()),
             (None, RecoveryPhase::Starting) => {
@@ -118,9 +135,32 @@ impl ConditionTracker {
                 );
                 (State::Stalled, reason)
             }
+            _ if is_overloaded => (
+                State::Overloaded,
+                format!("the mempool is full at {} transactions, and admits none", self.mempool_capacity),
+            ),
+            _ if !storage.is_complete() => (
+                State::Repairing,
+                format!(
+                    "voting and accepting transactions, with {} missing blocks, {} damaged blocks and {} damaged indexes",
+                    storage.missing_block_count, storage.damaged_block_count, storage.damaged_index_count
+                ),
+            ),
             _ => (State::Ready, "voting and accepting transactions".into()),
         };
         Condition { state, reason }
+    }
+
+    /// Returns whether the validator refuses everyone's transactions.
+    fn observe_admissions(&self) -> bool {
+        let mut detector = self.overload_detector.lock();
+        let statistics = self.server.get_statistics();
+        let sample = AdmissionSample {
+            is_mempool_full: self.node.mempool.outbox.lock().get_occupancy() >= self.mempool_capacity,
+            admitted_count: statistics.admitted_count,
+            overloaded_count: statistics.overloaded_count,
+        };
+        detector.observe_sample(sample, Instant::now())
     }
 
     /// Returns the confirmed slot, and the time for which it has not changed.
@@ -151,13 +191,15 @@ fn report_condition(Condition { state, reason }: &Condition) {
     match state {
         // The consensus thread logs halts, because one may be shorter than `POLL_INTERVAL`.
         State::Halted => {}
-        State::Stalled | State::Suspended => tracing::warn!(state = name, reason, "state changed"),
+        State::Stalled | State::Suspended | State::Overloaded => {
+            tracing::warn!(state = name, reason, "state changed")
+        }
         _ => tracing::info!(state = name, reason, "state changed"),
     }
     let text = format!("{name}: {reason}").replace('\n', " ");
     let mut notifications = vec![NotifyState::Status(&text)];
-    // A halt lasts until an operator acts, so `systemctl start` must not wait for its end.
-    if matches!(state, State::Ready | State::Halted) {
+    // A halt lasts until an operator acts and a repair may take hours, so `systemctl start` must not wait for their end.
+    if matches!(state, State::Ready | State::Repairing | State::Halted | State::Suspended) {
         notifications.push(NotifyState::Ready);
     }
     if let Err(error) = sd_notify::notify(&notifications) {

@@ -14,7 +14,6 @@ use prometheus_client::registry::{Metric, Registry};
 
 use super::Monitor;
 use super::condition::State;
-use crate::status::collect_status;
 
 const HALT_REASON_NAMES: [&str; 6] = [
     "executor_mismatch",
@@ -73,7 +72,9 @@ fn build_time_counter(microseconds: u64) -> ConstCounter<f64> {
 
 pub(super) fn encode_metrics(monitor: &Monitor) -> String {
     let mut scrape = Scrape(Registry::with_prefix("mesa"));
-    for collect in [collect_process, collect_consensus, collect_guard, collect_network, collect_storage] {
+    for collect in
+        [collect_process, collect_consensus, collect_guard, collect_network, collect_storage, collect_rpc]
+    {
         collect(monitor, &mut scrape);
     }
     monitor.metrics.register_histograms(&mut scrape.0);
@@ -85,7 +86,17 @@ pub(super) fn encode_metrics(monitor: &Monitor) -> String {
 }
 
 fn collect_process(monitor: &Monitor, scrape: &mut Scrape) {
-    let status = collect_status(&monitor.node);
+    let mesa_api::Status { node: status, rules_version, max_rules_version, .. } = monitor.server.get_status();
+    scrape.add_gauge(
+        "rules_version",
+        "The rules version of the latest confirmed block",
+        rules_version.into(),
+    );
+    scrape.add_gauge(
+        "max_rules_version",
+        "The highest rules version of this build",
+        max_rules_version.into(),
+    );
     let labels = [
         ("version", status.version),
         ("chain_id", monitor.node.chain_id.to_string()),
@@ -240,6 +251,28 @@ fn collect_storage(monitor: &Monitor, scrape: &mut Scrape) {
         "Finalized blocks that are pruned or not backfilled",
         missing_count,
     );
+    let (health, file_system) = (monitor.node.store.get_health(), monitor.directory.get_file_system());
+    for (name, help, value) in [
+        ("history_damaged_blocks", "Stored blocks that await repair", health.damaged_block_count),
+        ("history_backfill_blocks", "Retained blocks that are not stored", health.missing_block_count),
+        ("history_damaged_indexes", "Index runs that await a rebuild", health.damaged_index_count),
+        ("disk_direct_io", "1 if the file system accepts O_DIRECT", file_system.has_direct_io.into()),
+        (
+            "disk_volatile",
+            "1 if the file system loses everything at a reboot",
+            file_system.is_volatile.into(),
+        ),
+    ] {
+        scrape.add_gauge(name, help, value);
+    }
+    for (name, help, value) in [
+        ("storage_damage", "Blocks, indexes and snapshots found damaged", health.detected_damage_count),
+        ("history_repaired_blocks", "Damaged blocks that were replaced", health.repaired_block_count),
+        ("scrub_bytes", "Bytes that the scrub has verified", health.scrubbed_byte_count),
+        ("scrub_passes", "Completed passes of the scrub", health.scrub_pass_count),
+    ] {
+        scrape.add_counter(name, help, value);
+    }
     if let Ok(heights) = monitor.directory.list_snapshot_heights() {
         scrape.add_gauge(
             "snapshot_height",
@@ -254,5 +287,39 @@ fn collect_storage(monitor: &Monitor, scrape: &mut Scrape) {
             disk.f_blocks * disk.f_frsize,
         );
         scrape.add_gauge("disk_available_bytes", "Its free space", disk.f_bavail * disk.f_frsize);
+    }
+}
+
+fn collect_rpc(monitor: &Monitor, scrape: &mut Scrape) {
+    let statistics = monitor.server.get_statistics();
+    scrape.add_gauge("rpc_connections", "Open connections", statistics.connection_count);
+    scrape.add_gauge("rpc_max_connections", "The limit on them", statistics.max_connections);
+    let is_stale = monitor.server.get_staleness().is_some();
+    scrape.add_gauge("rpc_stale", "1 while reads are marked as stale or withheld", is_stale.into());
+    let resources = statistics.resources.map(|entry| (entry.resource.get_name(), entry));
+    let used = resources.map(|(name, entry)| (name, ConstGauge::new(entry.used)));
+    scrape.add_family("rpc_used", "What all connections hold of a resource", "resource", used);
+    let capacities = resources.map(|(name, entry)| (name, ConstGauge::new(entry.capacity)));
+    scrape.add_family("rpc_capacity", "The configured capacity of a resource", "resource", capacities);
+    let refusals = resources.map(|(name, entry)| (name, ConstCounter::new(entry.refusal_count)));
+    scrape.add_family("rpc_refusals", "Calls beyond their connection's share", "resource", refusals);
+    for (name, help, value) in [
+        ("rpc_evictions", "Connections closed to make room for others", statistics.eviction_count),
+        ("rpc_idle_timeouts", "WebSockets closed as idle", statistics.idle_timeout_count),
+        ("rpc_refused_origins", "Requests whose Origin is not allowed", statistics.refused_origin_count),
+        ("rpc_admitted_transactions", "Transactions that the mempool accepted", statistics.admitted_count),
+        ("rpc_overloaded_transactions", "Transactions for which it had no room", statistics.overloaded_count),
+        (
+            "rpc_invalid_signatures",
+            "Clients' transactions with an invalid signature",
+            statistics.invalid_signature_count,
+        ),
+        (
+            "rpc_contradictions",
+            "Answers withheld because stored data is contradictory",
+            statistics.contradiction_count,
+        ),
+    ] {
+        scrape.add_counter(name, help, value);
     }
 }

@@ -4,6 +4,7 @@
 
 mod condition;
 mod exporter;
+mod overload;
 mod routes;
 mod status_page;
 
@@ -19,7 +20,7 @@ use self::condition::ConditionTracker;
 use crate::metrics::Metrics;
 use crate::node::ValidatorNode;
 
-/// Further connections get HTTP status 503, so that monitoring cannot exhaust the file descriptors.
+/// A further connection replaces the idlest, so that monitoring cannot exhaust the file descriptors.
 const MAX_CONNECTIONS: usize = 64;
 
 /// The sources of everything that monitoring reports.
@@ -45,7 +46,7 @@ impl Monitor {
         mempool_capacity: usize,
     ) -> Self {
         Self {
-            tracker: ConditionTracker::new(node.clone(), server.clone(), genesis),
+            tracker: ConditionTracker::new(node.clone(), server.clone(), genesis, mempool_capacity),
             chain_name: genesis.name.clone(),
             validator_count: genesis.validators.len(),
             start_time: SystemTime::now(),

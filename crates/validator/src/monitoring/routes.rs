@@ -21,6 +21,7 @@ pub(super) fn build_routes(monitor: Arc<Monitor>) -> Router {
         .route("/metrics", get(export_metrics))
         .route("/health/live", get(check_liveness))
         .route("/health/ready", get(check_readiness))
+        .route("/health/serving", get(check_serving))
         .merge(status_page::build_routes())
         .with_state(monitor)
 }
@@ -50,4 +51,10 @@ async fn check_liveness(Shared(monitor): Shared<Arc<Monitor>>) -> impl IntoRespo
 async fn check_readiness(Shared(monitor): Shared<Arc<Monitor>>) -> impl IntoResponse {
     let condition = monitor.tracker.get_condition();
     (select_status_code(condition.state == State::Ready), Json(condition))
+}
+
+/// History that no validator has any more must not take them all out of a load balancer.
+async fn check_serving(Shared(monitor): Shared<Arc<Monitor>>) -> impl IntoResponse {
+    let condition = monitor.tracker.get_condition();
+    (select_status_code(matches!(condition.state, State::Ready | State::Repairing)), Json(condition))
 }

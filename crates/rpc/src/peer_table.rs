@@ -1,0 +1,175 @@
+//! The open connections of one port, what they hold together, and the choice of one to evict.
+
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use mesa_api::{ErrorCode, RpcError};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::RpcConfig;
+use crate::backend::RETRY_AFTER_MS;
+use crate::peer::{Peer, Resource, Source, Usage};
+
+/// In the choice of a connection to evict, one that awaits something counts as idle for at most this long.
+const MAX_IDLE_TIME_WITH_WORK: Duration = Duration::from_secs(1);
+
+pub(crate) struct PeerTable {
+    pub max_connections: usize,
+    pub capacities: [usize; Resource::ALL.len()],
+    /// Whether the peers are the validator's own checks.
+    pub is_internal: bool,
+    pub usage: Usage,
+    pub refusal_counts: [AtomicU64; Resource::ALL.len()],
+    pub eviction_count: AtomicU64,
+    pub idle_timeout_count: AtomicU64,
+    origin: Instant,
+    peers: Mutex<Vec<Arc<Peer>>>,
+}
+
+/// Keeps a peer in its table until its socket is closed.
+pub(crate) struct Registration(pub Arc<Peer>);
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.0.table.peers.lock().retain(|peer| !Arc::ptr_eq(peer, &self.0));
+    }
+}
+
+/// One IPv6 host usually owns a whole /64 prefix.
+fn get_source_address(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+impl PeerTable {
+    pub fn new(config: &RpcConfig) -> Arc<Self> {
+        let capacities = Resource::ALL.map(|resource| match resource {
+            Resource::RequestBytes => config.request_memory_bytes,
+            Resource::SubmissionBytes => config.submission_queue_bytes,
+            Resource::AwaitedTransactions => config.max_awaited_transactions,
+            Resource::Subscriptions => config.max_subscriptions,
+            Resource::ResponseBytes => config.response_memory_bytes,
+        });
+        Arc::new(Self {
+            max_connections: config.max_connections,
+            capacities,
+            is_internal: false,
+            usage: Usage::default(),
+            refusal_counts: Default::default(),
+            eviction_count: AtomicU64::default(),
+            idle_timeout_count: AtomicU64::default(),
+            origin: Instant::now(),
+            peers: Mutex::default(),
+        })
+    }
+
+    /// Builds a peer that has a table with the default capacities to itself, so it takes nothing from clients.
+    pub fn build_internal_peer() -> Arc<Peer> {
+        let table = Arc::into_inner(Self::new(&RpcConfig::default())).expect("a new table is not shared");
+        Peer::new(&Arc::new(Self { is_internal: true, ..table }), Source::new(None))
+    }
+
+    /// Returns the microseconds since the table was built.
+    pub fn read_clock(&self) -> u64 {
+        self.origin.elapsed().as_micros() as u64
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.peers.lock().len()
+    }
+
+    /// Adds a connection from `address`. At the limit, it evicts the idlest one of the address that has the most.
+    pub fn register_peer(self: &Arc<Self>, address: IpAddr) -> Registration {
+        let address = Some(get_source_address(address));
+        let mut peers = self.peers.lock();
+        let open_peers = || peers.iter().filter(|peer| !peer.eviction.initialized());
+        if peers.len() >= self.max_connections && open_peers().count() >= self.max_connections {
+            let mut counts = FxHashMap::from_iter([(address, 1)]);
+            open_peers().for_each(|peer| *counts.entry(peer.source.address).or_default() += 1);
+            let get_rank = |peer: &&Arc<Peer>| {
+                let max_idle_time = if peer.has_work() { MAX_IDLE_TIME_WITH_WORK } else { Duration::MAX };
+                (counts[&peer.source.address], peer.get_idle_time().min(max_idle_time))
+            };
+            // The reversal makes the oldest connection win a tie.
+            if let Some(peer) = open_peers().rev().max_by_key(get_rank) {
+                let subject = format!("the table of {} connections", self.max_connections);
+                self.evict_peer(peer, RpcError::from_full_queue(&subject, RETRY_AFTER_MS));
+            }
+        }
+        let source = peers.iter().map(|peer| &peer.source).find(|source| source.address == address);
+        let peer = Peer::new(self, source.cloned().unwrap_or_else(|| Source::new(address)));
+        peers.push(peer.clone());
+        Registration(peer)
+    }
+
+    /// Evicts the connection with the most unsent responses if it has over twice `byte_count`. Returns whether it has.
+    pub fn evict_slow_consumer(&self, byte_count: usize) -> bool {
+        let get_usage = |peer: &&Arc<Peer>| peer.get_usage(Resource::ResponseBytes);
+        let peers = self.peers.lock();
+        let Some(peer) = peers.iter().max_by_key(get_usage).filter(|peer| get_usage(peer) / 2 > byte_count)
+        else {
+            return false;
+        };
+        let message =
+            format!("the client reads too slowly: others need its {} unsent bytes", get_usage(&peer));
+        self.evict_peer(peer, RpcError::new(ErrorCode::SlowConsumer, message));
+        true
+    }
+
+    fn evict_peer(&self, peer: &Peer, error: RpcError) {
+        if peer.eviction.set(error).is_ok() {
+            self.eviction_count.fetch_add(1, Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ADDRESSES: [[u8; 4]; 2] = [[10, 0, 0, 1], [10, 0, 0, 2]];
+
+    #[test]
+    fn greedy_connections_leave_a_reserve_to_their_address_and_a_share_to_others() {
+        let config = RpcConfig { max_connections: 100, max_subscriptions: 10_000, ..RpcConfig::default() };
+        let table = PeerTable::new(&config);
+        let (mut registrations, mut charges) = (Vec::new(), Vec::new());
+        let mut take_all = |address: [u8; 4]| {
+            let registration = table.register_peer(address.into());
+            let peer = registration.0.clone();
+            registrations.push(registration);
+            charges.extend(std::iter::from_fn(|| peer.try_charge(Resource::Subscriptions, 1).ok()));
+            peer.get_usage(Resource::Subscriptions)
+        };
+        let amounts = [0, 0, 0, 0, 0, 1].map(|index| take_all(ADDRESSES[index]));
+        assert_eq!(amounts, [5000, 2500, 500, 100, 100, 900]);
+        charges.clear();
+        assert_eq!(table.usage[Resource::Subscriptions as usize].load(Relaxed), 0);
+    }
+
+    #[test]
+    fn address_with_the_most_connections_loses_its_idlest() {
+        let table = PeerTable::new(&RpcConfig { max_connections: 4, ..RpcConfig::default() });
+        let registrations = [0, 1, 1, 1].map(|index| table.register_peer(ADDRESSES[index].into()));
+        std::thread::sleep(Duration::from_millis(200));
+        registrations[1].0.record_activity();
+        registrations[3].0.record_activity();
+        let _newcomer = table.register_peer(ADDRESSES[1].into());
+        let evictions = registrations.each_ref().map(|registration| registration.0.eviction.initialized());
+        assert_eq!(evictions, [false, false, true, false]);
+    }
+
+    #[test]
+    fn hosts_of_one_ipv6_prefix_are_one_source() {
+        let parse = |text: &str| get_source_address(text.parse().unwrap());
+        assert_eq!(parse("2001:db8:0:1::1"), parse("2001:db8:0:1:ffff::2"));
+        assert_ne!(parse("2001:db8:0:1::1"), parse("2001:db8:0:2::1"));
+        assert_ne!(parse("::ffff:10.0.0.1"), parse("::ffff:10.0.0.2"));
+    }
+}

@@ -1,0 +1,152 @@
+//! Encodes responses and notifications, and charges them to their connection until they are written.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mesa_api::{Response, RpcError, ServedResponse, ServerMessage, Staleness};
+use serde::Serialize;
+use serde_json::value::RawValue;
+
+use crate::backend::{Backend, RpcResult};
+use crate::freshness::ReadSemantics;
+use crate::peer::{Charge, Peer, Resource};
+
+/// A result up to this length is sent even if the connection has used its share of the response memory.
+const SMALL_RESPONSE_BYTES: usize = 8 << 10;
+
+struct ChargedBuffer {
+    buffer: Vec<u8>,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for ChargedBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.buffer
+    }
+}
+
+/// Charges `buffer` to `peer` until the result is dropped.
+pub(crate) fn charge_buffer(peer: &Arc<Peer>, buffer: Vec<u8>) -> Bytes {
+    Bytes::from_owner(ChargedBuffer {
+        _charge: peer.force_charge(Resource::ResponseBytes, buffer.capacity()),
+        buffer,
+    })
+}
+
+fn encode_json(value: &impl Serialize) -> Vec<u8> {
+    let mut buffer = serde_json::to_vec(value).expect("API types are valid JSON");
+    if buffer.len() > SMALL_RESPONSE_BYTES {
+        buffer.shrink_to_fit();
+    }
+    buffer
+}
+
+pub(crate) fn encode_notification(peer: &Arc<Peer>, message: &ServerMessage) -> Bytes {
+    #[derive(Serialize)]
+    struct Envelope<'a> {
+        jsonrpc: &'static str,
+        #[serde(flatten)]
+        message: &'a ServerMessage,
+    }
+    charge_buffer(peer, encode_json(&Envelope { jsonrpc: "2.0", message }))
+}
+
+/// Where a response goes.
+#[derive(Clone)]
+pub(crate) struct Responder {
+    pub peer: Arc<Peer>,
+    /// `None` if the request's id could not be read.
+    id: Option<Box<RawValue>>,
+}
+
+impl Responder {
+    pub fn new(peer: &Arc<Peer>, id: Option<&RawValue>) -> Self {
+        Self { peer: peer.clone(), id: id.map(ToOwned::to_owned) }
+    }
+
+    /// Encodes the result of `read`, which a stale validator marks, or withholds if it denies an existence.
+    pub fn encode_read<M: ReadSemantics>(
+        &self,
+        backend: &Backend,
+        read: impl FnOnce() -> RpcResult<Response<M::Output>>,
+    ) -> Bytes {
+        // Before the read, because a validator that catches up meanwhile has not read its new state.
+        let staleness = backend.get_staleness();
+        let result = backend.check_absence::<M>(read(), staleness);
+        self.encode_response(backend.check_suspension().and(result), staleness)
+    }
+
+    pub fn encode_result<T: Serialize>(&self, backend: &Backend, result: RpcResult<Response<T>>) -> Bytes {
+        self.encode_response(backend.check_suspension().and(result), None)
+    }
+
+    pub fn encode_error(&self, error: RpcError) -> Bytes {
+        self.encode_response::<()>(Err(error), None)
+    }
+
+    /// Encodes `result` even if answers are suspended.
+    pub fn encode_response<T: Serialize>(
+        &self,
+        result: RpcResult<Response<T>>,
+        stale: Option<Staleness>,
+    ) -> Bytes {
+        #[derive(Serialize)]
+        struct Envelope<'a, T> {
+            jsonrpc: &'static str,
+            id: Option<&'a RawValue>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            result: Option<&'a T>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            error: Option<&'a RpcError>,
+        }
+        let result = result.map(|Response { context, value }| ServedResponse { context, value, stale });
+        let (result, error) = (result.as_ref().ok(), result.as_ref().err());
+        let buffer = encode_json(&Envelope { jsonrpc: "2.0", id: self.id.as_deref(), result, error });
+        if result.is_some()
+            && buffer.len() > SMALL_RESPONSE_BYTES
+            && let Err(error) = self.peer.check_share(Resource::ResponseBytes, buffer.len())
+        {
+            return self.encode_error(error);
+        }
+        charge_buffer(&self.peer, buffer)
+    }
+}
+
+/// The response to one JSON-RPC message.
+pub(crate) enum Reply {
+    Single(Bytes),
+    /// Not empty.
+    Batch(Vec<Bytes>),
+}
+
+impl Reply {
+    /// Returns the JSON objects.
+    pub fn as_responses(&self) -> &[Bytes] {
+        match self {
+            Self::Single(response) => std::slice::from_ref(response),
+            Self::Batch(responses) => responses,
+        }
+    }
+
+    /// Returns consecutive parts of the JSON text, without a copy.
+    pub fn into_parts(self) -> Vec<Bytes> {
+        match self {
+            Self::Single(response) => vec![response],
+            Self::Batch(responses) => {
+                let prefixes = std::iter::once("[").chain(std::iter::repeat(",")).map(Bytes::from);
+                prefixes.zip(responses).flat_map(<[_; 2]>::from).chain(["]".into()]).collect()
+            }
+        }
+    }
+
+    /// Returns the JSON text. A batch is copied once, and each of its responses is freed as it is copied.
+    pub fn into_message(self, peer: &Arc<Peer>) -> Bytes {
+        if let Self::Single(response) = self {
+            return response;
+        }
+        let parts = self.into_parts();
+        let mut buffer = Vec::with_capacity(parts.iter().map(Bytes::len).sum());
+        parts.into_iter().for_each(|part| buffer.extend_from_slice(&part));
+        charge_buffer(peer, buffer)
+    }
+}

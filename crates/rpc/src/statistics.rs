@@ -1,0 +1,67 @@
+//! The counters of a server.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::Resource;
+use crate::backend::Backend;
+
+/// The state of one [`Resource`].
+#[derive(Clone, Copy, Debug)]
+pub struct ResourceStatistics {
+    /// The resource.
+    pub resource: Resource,
+    /// What all connections hold.
+    pub used: u64,
+    /// The configured capacity.
+    pub capacity: u64,
+    /// The calls that were refused because their connection had its share.
+    pub refusal_count: u64,
+}
+
+/// The server's load, and its totals since the start.
+#[derive(Clone, Copy, Debug)]
+pub struct RpcStatistics {
+    /// The open connections.
+    pub connection_count: u64,
+    /// Their limit.
+    pub max_connections: u64,
+    /// One entry per resource.
+    pub resources: [ResourceStatistics; Resource::ALL.len()],
+    /// The connections that were closed to make room for others.
+    pub eviction_count: u64,
+    /// The WebSockets that were closed as idle.
+    pub idle_timeout_count: u64,
+    /// The requests whose `Origin` is not allowed.
+    pub refused_origin_count: u64,
+    /// The transactions that the node accepted.
+    pub admitted_count: u64,
+    /// The transactions that the node refused as `overloaded`.
+    pub overloaded_count: u64,
+    /// The transactions with an invalid signature.
+    pub invalid_signature_count: u64,
+    /// The answers that were withheld because stored data is contradictory.
+    pub contradiction_count: u64,
+}
+
+impl Backend {
+    pub fn get_statistics(&self) -> RpcStatistics {
+        let (peers, admission) = (&self.peers, &self.admission_queue.counters);
+        RpcStatistics {
+            connection_count: peers.count_connections() as u64,
+            max_connections: peers.max_connections as u64,
+            resources: Resource::ALL.map(|resource| ResourceStatistics {
+                resource,
+                used: peers.usage[resource as usize].load(Relaxed) as u64,
+                capacity: peers.capacities[resource as usize] as u64,
+                refusal_count: peers.refusal_counts[resource as usize].load(Relaxed),
+            }),
+            eviction_count: peers.eviction_count.load(Relaxed),
+            idle_timeout_count: peers.idle_timeout_count.load(Relaxed),
+            refused_origin_count: self.refused_origin_count.load(Relaxed),
+            admitted_count: admission.admitted.load(Relaxed),
+            overloaded_count: admission.overloaded.load(Relaxed),
+            invalid_signature_count: admission.invalid_signatures.load(Relaxed),
+            contradiction_count: self.contradiction_count.load(Relaxed),
+        }
+    }
+}
