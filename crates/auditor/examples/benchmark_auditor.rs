@@ -165,9 +165,11 @@ impl Workload {
                 &head.chain_id
             })
         };
-        let entries: Vec<_> = self.draw_block(entry_count).par_iter().enumerate().map(sign_draft).collect();
-        let (header, payload) = build_versioned_block(LATEST_RULES_VERSION, &head, head.slot + 1, &entries);
         let measure_block = |_| {
+            let entries: Vec<_> =
+                self.draw_block(entry_count).par_iter().enumerate().map(sign_draft).collect();
+            let (header, payload) =
+                build_versioned_block(LATEST_RULES_VERSION, &head, head.slot + 1, &entries);
             let (block, sample) = measure_action(|| checker.check_block(&header, &payload).unwrap());
             assert_eq!(block.has_only_valid_signatures(), invalid_interval > entry_count);
             sample

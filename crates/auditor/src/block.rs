@@ -80,6 +80,7 @@ pub(crate) struct Entry {
     /// `None` if the entry is malformed.
     pub transaction: Option<Transaction>,
     pub id: Hash,
+    /// From version 2, it may be false for a valid entry that follows an invalid one, and is not run.
     pub has_valid_signatures: bool,
     /// The part of the entry's cost that does not depend on the state.
     pub static_cost: u64,
@@ -173,7 +174,7 @@ impl BlockChecker {
             }
         }
         let mut valid_counts = vec![0u8; block.entries.len()];
-        for entry_index in select_valid_signatures(signatures, thread_count) {
+        for entry_index in select_valid_signatures(signatures, thread_count, block.header.version > 1) {
             valid_counts[entry_index] += 1;
         }
         for (entry, valid_count) in block.entries.iter_mut().zip(valid_counts) {

@@ -1,7 +1,8 @@
 //! The serial re-executor whose result gates every vote.
 //!
-//! This crate is written from `docs/specification.md` alone and depends on no other Mesa crate, so a bug in
-//! the primary executor is unlikely to be repeated here. Its interface is plain bytes and arrays.
+//! This crate is written from `docs/specification.md` alone and depends on no Mesa crate but its own signature
+//! verifier, so a bug in the primary executor is unlikely to be repeated here.
+//! Its interface is plain bytes and arrays.
 //!
 //! A block passes two stages. [`BlockChecker`] is stateless: it decodes the block and verifies signatures on
 //! the global rayon pool. [`Auditor::execute_block`] applies the transactions one at a time, checks the ledger's

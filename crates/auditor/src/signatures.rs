@@ -1,16 +1,21 @@
-//! Ed25519 verification under ZIP-215, with a library that the primary executor does not use.
+//! Ed25519 verification under ZIP-215, with code that the primary executor does not use.
+//!
+//! Batches go to the auditor's own verifier. A library takes them on CPUs without AVX2, and judges single signatures.
+
+use std::sync::LazyLock;
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
 use commonware_parallel::Sequential;
+use mesa_auditor_ed25519::{Backend, MAX_BATCH_LENGTH, SignedMessage};
 
 use crate::Hash;
 use crate::radix_sort::sort_by_index;
 use crate::transaction::SIGNER_BYTES;
 
-/// The library prefixes the namespace with its length, which yields the specification's `0x04 || "mesa"`.
-const NAMESPACE: &[u8] = b"mesa";
+/// The start of every signed message. The library builds it from a namespace and that namespace's length.
+const MESSAGE_PREFIX: &[u8; 5] = b"\x04mesa";
 const TRANSACTION_DOMAIN: u8 = 0;
 /// A failed batch is retried in groups of the next smaller of these sizes, and at last one signature at a time. No
 /// input therefore costs more than four verifications per signature.
@@ -22,49 +27,82 @@ const MIN_BATCH_LENGTH: usize = 4;
 const MIN_TASK_SIGNATURES: usize = 384;
 const MAX_BATCH_SIGNATURES: usize = 4096;
 
+static BACKEND: LazyLock<Option<Backend>> = LazyLock::new(|| Backend::list_supported().first().copied());
+
 /// A signature together with what it claims to sign.
-pub struct SignedDigest {
-    key: VerifyingKey,
-    signature: Signature,
-    message: [u8; 33],
-}
+#[derive(Clone, Copy)]
+pub struct SignedDigest(SignedMessage);
 
 impl SignedDigest {
     /// Claims that `signature` is by `key` over `0x04 || "mesa" || domain || digest`.
     pub fn new(key: &[u8; 32], signature: &[u8; 64], domain: u8, digest: &Hash) -> Self {
-        let mut message = [domain; 33];
-        message[1..].copy_from_slice(digest);
-        Self {
-            key: VerifyingKey::decode(Copying(key)).expect("any 32 bytes decode as a key"),
-            signature: Signature::decode(Copying(signature)).expect("any 64 bytes decode as a signature"),
-            message,
-        }
+        let mut message = [domain; 38];
+        message[..5].copy_from_slice(MESSAGE_PREFIX);
+        message[6..].copy_from_slice(digest);
+        Self(SignedMessage { key: *key, signature: *signature, message })
     }
 }
 
-fn verify_batch(items: &[SignedDigest]) -> bool {
+fn decode_for_library(item: &SignedMessage) -> (VerifyingKey, Signature, &[u8]) {
+    (
+        VerifyingKey::decode(Copying(&item.key)).expect("any 32 bytes decode as a key"),
+        Signature::decode(Copying(&item.signature)).expect("any 64 bytes decode as a signature"),
+        &item.message[MESSAGE_PREFIX.len()..],
+    )
+}
+
+fn verify_single(item: &SignedMessage) -> bool {
+    let (key, signature, message) = decode_for_library(item);
+    key.verify(&MESSAGE_PREFIX[1..], message, &signature)
+}
+
+fn verify_with_library(items: &[SignedMessage]) -> bool {
     VerifyingKey::verify_batch(
         &mut rand::rng(),
-        items,
-        |_, item| BatchEntry {
-            namespace: NAMESPACE,
-            message: &item.message,
-            public_key: &item.key,
-            signature: &item.signature,
+        &items.iter().map(decode_for_library).collect::<Vec<_>>(),
+        |_, (public_key, signature, message)| BatchEntry {
+            namespace: &MESSAGE_PREFIX[1..],
+            message,
+            public_key,
+            signature,
         },
         &Sequential,
     )
 }
 
+fn verify_batch(items: &[SignedMessage]) -> bool {
+    match *BACKEND {
+        _ if items.len() < MIN_BATCH_LENGTH => items.iter().all(verify_single),
+        Some(backend) => items.chunks(MAX_BATCH_LENGTH).all(|items| backend.verify_batch(items)),
+        None => verify_with_library(items),
+    }
+}
+
 /// Returns whether each signature is valid, using the calling thread.
 pub fn verify_signatures(items: &[SignedDigest]) -> Vec<bool> {
-    if items.len() >= MIN_BATCH_LENGTH && verify_batch(items) {
-        vec![true; items.len()]
-    } else if let Some(length) = RETRY_GROUP_LENGTHS.into_iter().find(|length| items.len() >= 2 * length) {
-        items.chunks(length).flat_map(verify_signatures).collect()
-    } else {
-        items.iter().map(|item| item.key.verify(NAMESPACE, &item.message, &item.signature)).collect()
+    list_verdicts(&items.iter().map(|item| item.0).collect::<Vec<_>>())
+}
+
+fn list_verdicts(items: &[SignedMessage]) -> Vec<bool> {
+    if verify_batch(items) { vec![true; items.len()] } else { list_failed_verdicts(items) }
+}
+
+/// Like `list_verdicts`, for a batch that has failed.
+fn list_failed_verdicts(items: &[SignedMessage]) -> Vec<bool> {
+    match RETRY_GROUP_LENGTHS.into_iter().find(|length| items.len() >= 2 * length) {
+        Some(length) => items.chunks(length).flat_map(list_verdicts).collect(),
+        None => items.iter().map(verify_single).collect(),
     }
+}
+
+/// Finds the first invalid signature of a batch that has failed, by bisection. It costs about one more batch.
+fn find_first_invalid(items: &[SignedMessage]) -> Option<usize> {
+    if items.len() < MIN_BATCH_LENGTH {
+        return items.iter().position(|item| !verify_single(item));
+    }
+    let (first_half, second_half) = items.split_at(items.len() / 2);
+    let position = if verify_batch(first_half) { None } else { find_first_invalid(first_half) };
+    position.or_else(|| Some(first_half.len() + find_first_invalid(second_half)?))
 }
 
 /// One signature of a block's entry.
@@ -80,24 +118,42 @@ pub struct BlockSignature<'a> {
 type KeyedSignature<'a> = (u32, BlockSignature<'a>);
 
 /// Returns the `entry_index` of each valid signature. Up to `thread_count - 1` batches at a time run on the global
-/// rayon pool, beside one on the calling thread.
-pub fn select_valid_signatures(signatures: Vec<BlockSignature>, thread_count: usize) -> Vec<usize> {
+/// rayon pool, beside one on the calling thread. If `ends_at_invalid`, signatures after the first invalid one may be
+/// omitted.
+pub fn select_valid_signatures<'a>(
+    signatures: Vec<BlockSignature<'a>>,
+    thread_count: usize,
+    ends_at_invalid: bool,
+) -> Vec<usize> {
     let get_key_prefix =
         |signature: &BlockSignature| bytemuck::pod_read_unaligned::<u32>(&signature.signer[..4]) >> 5;
     let mut signatures: Vec<KeyedSignature> =
         signatures.into_iter().map(|signature| (get_key_prefix(&signature), signature)).collect();
     let task_count = (signatures.len() / MIN_TASK_SIGNATURES).clamp(1, thread_count.max(1));
-    // The library decompresses and multiplies a key once per batch, so equal keys belong in the same batch.
+    // A key is decoded and multiplied once per batch, so equal keys belong in the same batch.
     sort_by_index(&mut signatures, |signature| signature.0);
-    let mut entry_indexes = vec![Vec::new(); task_count];
-    let verify_task = |signatures: &[KeyedSignature]| {
+    // For each task, the entry indexes of its valid signatures, and the signatures that have no verdict yet.
+    let mut outputs = vec![(Vec::new(), Vec::new()); task_count];
+    let verify_task = |signatures: &[KeyedSignature<'a>]| {
         let batch_length = signatures.len().div_ceil(signatures.len().div_ceil(MAX_BATCH_SIGNATURES).max(1));
-        signatures.chunks(batch_length.max(1)).flat_map(select_valid_in_batch).collect()
+        let (mut entry_indexes, mut undecided) = (Vec::with_capacity(signatures.len()), Vec::new());
+        for batch in signatures.chunks(batch_length.max(1)) {
+            let items = list_items(batch);
+            if verify_batch(&items) {
+                entry_indexes.extend(batch.iter().map(|(_, signature)| signature.entry_index));
+            } else if ends_at_invalid {
+                undecided.extend_from_slice(batch);
+            } else {
+                let valid = batch.iter().zip(list_failed_verdicts(&items)).filter(|(_, is_valid)| *is_valid);
+                entry_indexes.extend(valid.map(|((_, signature), _)| signature.entry_index));
+            }
+        }
+        (entry_indexes, undecided)
     };
     // Unlike a parallel iterator, this makes no worker wait for another, so none of them delays this block by
     // starting on unrelated jobs in the meantime.
     rayon::in_place_scope(|scope| {
-        let mut tasks = split_tasks(&signatures, task_count).into_iter().zip(&mut entry_indexes);
+        let mut tasks = split_tasks(&signatures, task_count).into_iter().zip(&mut outputs);
         let own_task = tasks.next();
         for (signatures, output) in tasks {
             scope.spawn(move |_| *output = verify_task(signatures));
@@ -106,12 +162,20 @@ pub fn select_valid_signatures(signatures: Vec<BlockSignature>, thread_count: us
             *output = verify_task(signatures);
         }
     });
-    entry_indexes.concat()
+    let (entry_indexes, undecided): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
+    let (mut entry_indexes, mut undecided) = (entry_indexes.concat(), undecided.concat());
+    sort_by_index(&mut undecided, |(_, signature)| signature.entry_index as u32);
+    undecided.truncate(find_first_invalid(&list_items(&undecided)).unwrap_or(undecided.len()));
+    entry_indexes.extend(undecided.iter().map(|(_, signature)| signature.entry_index));
+    entry_indexes
 }
 
 /// Splits sorted `signatures` into exactly `task_count` runs of about equal cost. A distinct key costs about as much
 /// as a signature.
-fn split_tasks<'a>(signatures: &'a [KeyedSignature<'a>], task_count: usize) -> Vec<&'a [KeyedSignature<'a>]> {
+fn split_tasks<'a, 'b>(
+    signatures: &'a [KeyedSignature<'b>],
+    task_count: usize,
+) -> Vec<&'a [KeyedSignature<'b>]> {
     let (mut total_cost, mut previous_prefix) = (0, None);
     let add_cost = |signature: &KeyedSignature| {
         total_cost += 1 + usize::from(previous_prefix.replace(signature.0) != Some(signature.0));
@@ -123,30 +187,63 @@ fn split_tasks<'a>(signatures: &'a [KeyedSignature<'a>], task_count: usize) -> V
     (0..task_count).map(|task| &signatures[find_start(task)..find_start(task + 1)]).collect()
 }
 
-fn select_valid_in_batch(signatures: &[KeyedSignature]) -> Vec<usize> {
-    let decode_signature = |(_, signature): &KeyedSignature| {
+fn list_items(signatures: &[KeyedSignature]) -> Vec<SignedMessage> {
+    let create_item = |(_, signature): &KeyedSignature| {
         let (key, bytes) = signature.signer.split_at(32);
         let (key, bytes) = (bytemuck::from_bytes(key), bytemuck::from_bytes(bytes));
-        SignedDigest::new(key, bytes, TRANSACTION_DOMAIN, signature.transaction_id)
+        SignedDigest::new(key, bytes, TRANSACTION_DOMAIN, signature.transaction_id).0
     };
-    let verdicts = verify_signatures(&signatures.iter().map(decode_signature).collect::<Vec<_>>());
-    let valid = signatures.iter().zip(verdicts).filter(|(_, is_valid)| *is_valid);
-    valid.map(|((_, signature), _)| signature.entry_index).collect()
+    signatures.iter().map(create_item).collect()
 }
 
-/// Names the library and the arithmetic that it selects on this CPU. The library does not report its choice,
-/// so this repeats the condition of its pinned version.
+/// Names the verifier of batches and the arithmetic that it uses on this CPU.
 pub fn get_backend_name() -> &'static str {
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx512f")
-        && is_x86_feature_detected!("avx512vl")
-        && is_x86_feature_detected!("avx512ifma")
-    {
-        return "commonware-curve25519 (avx512)";
+    static NAME: LazyLock<String> = LazyLock::new(|| match *BACKEND {
+        Some(backend) => format!("mesa-auditor-ed25519 ({})", backend.get_name()),
+        None => "commonware-curve25519".into(),
+    });
+    &NAME
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{derive_key, sign_digest};
+
+    fn sign_items(count: u32) -> Vec<SignedMessage> {
+        let sign_item = |index: u32| {
+            let (seed, digest) = (index / 3, [index as u8; 32]);
+            SignedDigest::new(
+                &derive_key(seed),
+                &sign_digest(seed, 0, digest).try_into().unwrap(),
+                0,
+                &digest,
+            )
+            .0
+        };
+        (0..count).map(sign_item).collect()
     }
-    if cfg!(target_arch = "aarch64") {
-        "commonware-curve25519 (neon)"
-    } else {
-        "commonware-curve25519 (portable)"
+
+    #[test]
+    fn every_batch_verifier_accepts_only_valid_signatures() {
+        let mut items = sign_items(300);
+        for expected in [true, false] {
+            assert_eq!(verify_with_library(&items), expected);
+            Backend::list_supported()
+                .iter()
+                .for_each(|backend| assert_eq!(backend.verify_batch(&items), expected));
+            items[77].message[37] ^= 1;
+        }
+    }
+
+    #[test]
+    fn bisection_finds_the_first_invalid_signature() {
+        let mut items = sign_items(41);
+        assert_eq!(find_first_invalid(&items), None);
+        for position in (0..items.len()).rev() {
+            items[position].message[37] ^= 1;
+            assert_eq!(find_first_invalid(&items), Some(position));
+            items[position].message[37] ^= u8::from(position % 5 != 0);
+        }
     }
 }

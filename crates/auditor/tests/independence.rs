@@ -2,6 +2,8 @@
 
 use std::process::Command;
 
+const VERIFIER_NAME: &str = "mesa-auditor-ed25519";
+
 #[test]
 fn auditor_depends_on_no_workspace_crate() {
     let output = Command::new(env!("CARGO"))
@@ -12,15 +14,21 @@ fn auditor_depends_on_no_workspace_crate() {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let metadata: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     let packages = metadata["packages"].as_array().unwrap();
-    let auditor = packages.iter().find(|package| package["name"] == env!("CARGO_PKG_NAME")).unwrap();
-    for dependency in auditor["dependencies"].as_array().unwrap() {
-        let name = dependency["name"].as_str().unwrap();
-        let is_from_registry =
-            dependency["source"].as_str().is_some_and(|source| source.starts_with("registry+"));
-        assert!(is_from_registry, "{name} is not a registry crate");
-        assert!(
-            !["ed25519-simd", "ed25519-zebra"].contains(&name),
-            "{name} is the primary executor's verifier"
-        );
+    for package in packages {
+        let package_name = package["name"].as_str().unwrap();
+        for dependency in package["dependencies"].as_array().unwrap() {
+            let name = dependency["name"].as_str().unwrap();
+            if name == VERIFIER_NAME {
+                assert_eq!(package_name, env!("CARGO_PKG_NAME"), "only the auditor may use {name}");
+            } else if [env!("CARGO_PKG_NAME"), VERIFIER_NAME].contains(&package_name) {
+                let is_from_registry =
+                    dependency["source"].as_str().is_some_and(|source| source.starts_with("registry+"));
+                assert!(is_from_registry, "{name} is not a registry crate");
+                assert!(
+                    !["ed25519-simd", "ed25519-zebra"].contains(&name),
+                    "{name} is the primary executor's verifier"
+                );
+            }
+        }
     }
 }

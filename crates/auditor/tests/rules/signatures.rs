@@ -13,6 +13,7 @@ fn invalid_signatures_reject_only_their_own_entries() {
     let mut draft = chain.draft_transaction(1, encode_noop());
     let mut entries = Vec::new();
     for index in 0..2500 {
+        draft.fee = 2;
         draft.signers.resize(1 + index % 3, (2, 2));
         let mut entry = chain.sign_draft(&draft);
         if is_corrupted(index) {
@@ -24,12 +25,20 @@ fn invalid_signatures_reject_only_their_own_entries() {
         entries.push(entry);
     }
     let parent = chain.auditor.get_head();
-    let (header, payload) = build_block(&parent, chain.slot, &entries);
-    for thread_count in [0, 1, 2, 5, 64] {
+    for (version, thread_count) in
+        [1, 2].into_iter().flat_map(|version| [0, 1, 2, 5, 64].map(|count| (version, count)))
+    {
+        let (header, payload) = build_versioned_block(version, &parent, chain.slot, &entries);
         let block =
             chain.auditor.get_checker().check_block_on_threads(&header, &payload, thread_count).unwrap();
         for (index, receipt) in chain.run_block(&block).iter().enumerate() {
-            let expected = if is_corrupted(index) { 3 } else { 0 };
+            let expected = if version == 2 && index > 7 {
+                1
+            } else if is_corrupted(index) {
+                3
+            } else {
+                0
+            };
             assert_eq!(receipt.code, expected, "entry {index}, thread_count {thread_count}");
         }
         chain.auditor.rollback_to(&parent.block_id).unwrap();
