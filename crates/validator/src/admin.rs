@@ -2,6 +2,7 @@
 //! Each connection carries one JSON request line and one JSON response line.
 
 use std::io::{BufRead, BufReader, Read, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
@@ -33,7 +34,7 @@ pub enum AdminRequest {
 
 /// Sends `request` to the validator that listens at `socket_path`.
 pub fn send_admin_request(socket_path: &Path, request: &AdminRequest) -> anyhow::Result<()> {
-    let stream = UnixStream::connect(socket_path)
+    let stream = open_socket(socket_path, |path| UnixStream::connect(path))
         .with_context(|| format!("cannot connect to {}; is the validator running?", socket_path.display()))?;
     write_line(&stream, request)?;
     read_line::<Result<(), String>>(&stream)?.map_err(anyhow::Error::msg)
@@ -47,8 +48,8 @@ pub fn serve_admin_requests(
     if socket_path.exists() {
         std::fs::remove_file(socket_path)?;
     }
-    let listener =
-        UnixListener::bind(socket_path).with_context(|| format!("cannot bind {}", socket_path.display()))?;
+    let listener = open_socket(socket_path, |path| UnixListener::bind(path))
+        .with_context(|| format!("cannot bind {}", socket_path.display()))?;
     std::fs::set_permissions(socket_path, std::fs::Permissions::from_mode(0o600))?;
     std::thread::Builder::new().name("admin".into()).spawn(move || {
         for stream in listener.incoming().flatten() {
@@ -61,6 +62,14 @@ pub fn serve_admin_requests(
     Ok(())
 }
 
+/// Calls `open` with an address of the socket at `path`. An address holds 107 bytes, so on Linux it names the directory
+/// by a descriptor.
+fn open_socket<T>(path: &Path, open: impl FnOnce(&Path) -> std::io::Result<T>) -> std::io::Result<T> {
+    let (Some(name), true) = (path.file_name(), cfg!(target_os = "linux")) else { return open(path) };
+    let directory = std::fs::File::open(path.with_file_name("."))?;
+    open(&Path::new("/proc/self/fd").join(directory.as_raw_fd().to_string()).join(name))
+}
+
 fn write_line(mut stream: &UnixStream, value: &impl Serialize) -> anyhow::Result<()> {
     Ok(stream.write_all(format!("{}\n", serde_json::to_string(value)?).as_bytes())?)
 }
@@ -70,4 +79,20 @@ fn read_line<T: serde::de::DeserializeOwned>(stream: &UnixStream) -> anyhow::Res
     let mut line = String::new();
     BufReader::new(stream.take(MAX_LINE_BYTES)).read_line(&mut line)?;
     Ok(serde_json::from_str(&line)?)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_socket_path_may_be_longer_than_a_socket_address() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("d".repeat(200));
+        std::fs::create_dir(&directory).unwrap();
+        let path = directory.join("admin.sock");
+        serve_admin_requests(&path, |request| anyhow::bail!("received {request:?}")).unwrap();
+        let error = send_admin_request(&path, &AdminRequest::EnableParallel).unwrap_err();
+        assert_eq!(error.to_string(), "received EnableParallel");
+    }
 }

@@ -30,6 +30,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         return output.print_result(&result, || format!("initialized {}", config.data_directory.display()));
     }
     crate::allocator::retain_freed_memory();
+    restore_process_name();
     let logger = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::builder().with_default_directive(tracing::Level::INFO.into()).from_env()?)
         .with_ansi(std::io::stderr().is_terminal())
@@ -42,9 +43,25 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         Err(error) if error.is::<RestartRequired>() => {
             tracing::info!("{}", error.root_cause());
             // The process id stays the same, so a service manager notices nothing.
-            let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+            let mut arguments = std::env::args_os();
+            let error = Command::new(get_running_program()?)
+                .arg0(arguments.next().unwrap_or_default())
+                .args(arguments)
+                .exec();
             Err(error).context("cannot restart after a state sync; start the validator again")
         }
         result => result,
     }
+}
+
+/// Returns a path that runs this very build, on Linux even after an upgrade has replaced its file.
+fn get_running_program() -> std::io::Result<PathBuf> {
+    if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
+}
+
+/// Linux names a process that was started through `/proc/self/exe` "exe", under which `ps` would list the validator.
+fn restore_process_name() {
+    let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    // The name is cosmetic, and the file does not exist on other systems.
+    let _ = std::fs::write("/proc/self/comm", program.file_name().unwrap_or_default().as_encoded_bytes());
 }

@@ -2,6 +2,7 @@
 
 #[cfg(feature = "fault-injection")]
 mod guard;
+mod history;
 mod support;
 
 use std::path::Path;
@@ -36,12 +37,20 @@ fn a_wiped_validator_replays_the_chain_and_votes() {
 
 #[test]
 fn a_wiped_validator_syncs_a_snapshot_when_peers_have_pruned() {
-    let mut network = PaymentCluster::start(Tuning { history_retention_blocks: Some(400), ..build_tuning() });
+    let program_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = program_directory.path().join("mesa");
+    std::fs::hard_link(PROGRAM, &program).unwrap();
+    let tuning = Tuning { history_retention_blocks: Some(400), ..build_tuning() };
+    let cluster =
+        LocalCluster::create(&program, TestNetwork { tuning, ..TestNetwork::new_local(VALIDATOR_COUNT) });
+    let mut network = PaymentCluster::resume(cluster.unwrap(), Vec::new());
     network.cluster.wipe_validator(3).unwrap();
     let first_volume = network.get_data_path(0).join("history/0000000000000001");
     network.cluster.wait_until_status(0, |_| !first_volume.exists()).unwrap();
     network.wait_for_blocks(0, 100);
     network.cluster.restart_validator(3).unwrap();
+    // An upgrade unlinks the running program, which the restart after the download must not need.
+    std::fs::remove_file(program).unwrap();
     network.wait_for_log_line(3, "a restart is required");
     network.cluster.wait_until_ready().unwrap();
     network.cluster.kill_validator(0).unwrap();

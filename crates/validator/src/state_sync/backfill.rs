@@ -1,153 +1,254 @@
-//! Fetches the history that a state sync skipped, and blocks that a read found damaged.
+//! Fetches damaged and missing history from several peers at once, and stores it in order.
 
+pub(super) mod verification;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
 use mesa_crypto::Committee;
-use mesa_storage::{BlockSummary, ChainStore, StoredBlock};
-use mesa_types::{Block, BlockResult, Confirmation, ReceiptList, ValidatorId};
-use rand::seq::IndexedRandom;
+use mesa_storage::{ChainStore, StoredBlock};
+use mesa_types::ValidatorId;
+use rand::seq::{IndexedRandom, SliceRandom};
 
+use self::verification::verify_batch;
 use super::fetcher::Fetcher;
-use super::protocol::{BatchBlock, BlockBatch, Object};
+use super::fetcher::transfer::{Completion, Transfers};
+use super::protocol::{BlockBatch, Object};
+use super::server::{MAX_BATCH_BLOCKS, TARGET_BATCH_BYTES};
 
-/// The limit on the download rate, so that a backfill does not show in the latency of votes.
-const BYTES_PER_SECOND: f64 = 24e6;
-const IDLE_DELAY: Duration = Duration::from_secs(1);
+/// The limit on the download rate, which leaves the disk and the network room for the log and the votes.
+const BYTES_PER_SECOND: f64 = 256e6;
+const IDLE_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(64);
+const RANGES_PER_STEP: usize = 64;
+/// A step ends after this time, so that the thread can attend to a lag.
+const MAX_STEP_TIMEOUTS: u32 = 4;
+/// The transfers that run at once, not counting overdue ones.
+const MAX_TRANSFER_COUNT: usize = 4;
+/// Beyond this many batches that wait for an earlier one, only that one is requested.
+const MAX_BUFFERED_BATCHES: usize = 12;
+/// After this fraction of the timeout a transfer is overdue, and another peer is asked as well.
+const OVERDUE_TIMEOUT_DIVISOR: u32 = 8;
+
+/// The store that a backfill completes.
+pub(super) trait BackfillTarget {
+    /// Returns the heights to fetch, as ascending disjoint ranges.
+    fn list_heights(&self) -> Vec<Range<u64>>;
+    fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()>;
+}
+
+impl BackfillTarget for std::sync::Arc<ChainStore> {
+    fn list_heights(&self) -> Vec<Range<u64>> {
+        self.list_backfill_heights()
+    }
+
+    fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()> {
+        Ok(self.backfill_blocks(blocks)?)
+    }
+}
+
+/// Consecutive heights that one request asks for.
+#[derive(Default)]
+struct Task {
+    end_height: u64,
+    /// The verified blocks, or none yet.
+    blocks: Vec<StoredBlock>,
+    failed_peers: BTreeSet<ValidatorId>,
+    /// Where the histories of some of the failed peers resume.
+    resume_heights: Vec<u64>,
+}
+
+/// The tasks of a step, by first height.
+type Tasks = BTreeMap<u64, Task>;
 
 pub(super) struct Backfill {
-    peer_index: usize,
-    /// The peers in a row that did not supply the current height, and where the histories of some of them resume.
-    failure_count: usize,
-    resume_heights: Vec<u64>,
-    /// No peer supplied the missing heights below this one in the current pass.
+    /// The time per block of each peer's last transfer. Faster peers are asked first, after those not yet measured.
+    block_durations: BTreeMap<ValidatorId, Duration>,
+    /// The number of recent blocks that fill a batch.
+    batch_block_count: u64,
+    /// No peer supplied the heights below this one in the current pass.
     min_height: u64,
     retry_delay: Duration,
+    progress: Progress,
+}
+
+/// What was stored since the history was last complete.
+#[derive(Default)]
+struct Progress {
+    start_time: Option<Instant>,
+    block_count: usize,
+    byte_count: usize,
 }
 
 impl Backfill {
     pub fn new() -> Self {
-        let peer_index = rand::random::<u16>().into();
         Self {
-            peer_index,
-            failure_count: 0,
-            resume_heights: Vec::new(),
+            block_durations: BTreeMap::new(),
+            batch_block_count: MAX_BATCH_BLOCKS as u64,
             min_height: 0,
             retry_delay: IDLE_DELAY,
+            progress: Progress::default(),
         }
     }
 
-    /// Fetches and stores one batch, and returns the delay before the next call.
+    /// Fetches and stores the next ranges, and returns the delay before the next call.
     pub fn run_step(
         &mut self,
-        store: &ChainStore,
+        target: &impl BackfillTarget,
         fetcher: &mut Fetcher,
         committee: &Committee,
         peers: &[ValidatorId],
     ) -> anyhow::Result<Duration> {
-        let mut ranges = store
-            .list_backfill_heights()
-            .into_iter()
-            .map(|range| range.start.max(self.min_height)..range.end);
-        let Some(heights) = ranges.find(|range| !range.is_empty()).filter(|_| !peers.is_empty()) else {
-            let has_skipped_heights = std::mem::take(&mut self.min_height) > 0;
-            self.retry_delay =
-                if has_skipped_heights { MAX_RETRY_DELAY.min(2 * self.retry_delay) } else { IDLE_DELAY };
-            return Ok(self.retry_delay);
-        };
-        self.peer_index += 1;
-        let peer = peers[self.peer_index % peers.len()];
-        let outcome =
-            fetcher.fetch_value(peer, &Object::Blocks { heights: heights.clone() }).and_then(|reply| {
-                match reply {
-                    (BlockBatch::Blocks { blocks, results, confirmation }, length) => {
-                        Ok((verify_batch(committee, &heights, blocks, &results, &confirmation)?, length))
-                    }
-                    (BlockBatch::Gap { next_height }, _) => {
-                        self.resume_heights.push(next_height.max(heights.start + 1));
-                        anyhow::bail!("the peer's history resumes at height {next_height}")
-                    }
+        let mut tasks = self.plan_tasks(target.list_heights());
+        if tasks.is_empty() || peers.is_empty() {
+            return Ok(self.end_pass(tasks.is_empty()));
+        }
+        let (start_time, start_byte_count, timeout) =
+            (Instant::now(), self.progress.byte_count, fetcher.get_timeout());
+        self.progress.start_time.get_or_insert(start_time);
+        let overdue_delay = timeout / OVERDUE_TIMEOUT_DIVISOR;
+        let (mut transfers, mut has_timed_out) = (Transfers::new(fetcher), false);
+        while let Some(first) =
+            tasks.first_entry().filter(|_| start_time.elapsed() < MAX_STEP_TIMEOUTS * timeout)
+        {
+            if peers.iter().all(|peer| first.get().failed_peers.contains(peer)) {
+                let (first_height, task) = first.remove_entry();
+                // The choice is random, because a faulty peer could name the lowest or the highest height.
+                let next_height =
+                    task.resume_heights.choose(&mut rand::rng()).copied().unwrap_or(task.end_height);
+                if self.min_height == 0 {
+                    tracing::warn!(
+                        first_height,
+                        next_height,
+                        "no connected peer supplies these damaged or missing blocks"
+                    );
                 }
-            });
-        match outcome {
-            Ok((blocks, length)) => {
-                store.backfill_blocks(&blocks)?;
-                if heights.start + blocks.len() as u64 == heights.end {
-                    tracing::info!(last_height = heights.end - 1, "history backfilled");
-                }
-                self.reset_failures();
-                fetcher.lower_timeouts();
-                Ok(Duration::from_secs_f64(length as f64 / BYTES_PER_SECOND))
+                (self.min_height, has_timed_out) = (next_height, task.resume_heights.is_empty());
+                break;
             }
-            Err(error) => {
-                tracing::debug!(%peer, height = heights.start, "cannot backfill: {error:#}");
-                self.failure_count += 1;
-                if self.failure_count >= peers.len() {
-                    if self.resume_heights.is_empty() {
-                        fetcher.raise_timeouts();
-                    }
-                    // The choice is random, because a faulty peer could name the lowest or the highest height.
-                    self.min_height =
-                        self.resume_heights.choose(&mut rand::rng()).copied().unwrap_or(heights.end);
-                    self.reset_failures();
-                }
-                Ok(Duration::ZERO)
+            self.start_transfers(&tasks, &mut transfers, peers, overdue_delay);
+            if let Some(completion) = transfers.wait_for_completion(Some(Instant::now() + overdue_delay / 2))
+            {
+                self.record_completion(&mut tasks, committee, completion, timeout);
+            }
+            while let Some(first) = tasks.first_entry().filter(|first| !first.get().blocks.is_empty()) {
+                let blocks = first.remove().blocks;
+                target.store_blocks(&blocks)?;
+                self.progress.block_count += blocks.len();
+                self.progress.byte_count += count_bytes(&blocks);
+            }
+        }
+        self.block_durations
+            .extend(transfers.active.iter().map(|(peer, transfer)| (*peer, transfer.start_time.elapsed())));
+        let byte_count = self.progress.byte_count - start_byte_count;
+        match (byte_count, has_timed_out) {
+            (0, true) => fetcher.raise_timeouts(),
+            (0, false) => {}
+            _ => fetcher.lower_timeouts(),
+        }
+        Ok(Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND).saturating_sub(start_time.elapsed()))
+    }
+
+    fn plan_tasks(&self, ranges: Vec<Range<u64>>) -> Tasks {
+        let split_range = |range: Range<u64>| {
+            let starts =
+                (range.start.max(self.min_height)..range.end).step_by(self.batch_block_count as usize);
+            starts.map(move |start| {
+                (start, Task { end_height: range.end.min(start + self.batch_block_count), ..Task::default() })
+            })
+        };
+        ranges.into_iter().flat_map(split_range).take(RANGES_PER_STEP).collect()
+    }
+
+    /// Returns the delay before the next pass over the heights.
+    fn end_pass(&mut self, has_no_tasks: bool) -> Duration {
+        let has_skipped_heights = std::mem::take(&mut self.min_height) > 0;
+        if has_no_tasks
+            && !has_skipped_heights
+            && let Progress { start_time: Some(start_time), block_count, byte_count } =
+                std::mem::take(&mut self.progress)
+        {
+            tracing::info!(block_count, byte_count, duration = ?start_time.elapsed(), "history backfilled");
+        }
+        self.retry_delay =
+            if has_skipped_heights { MAX_RETRY_DELAY.min(2 * self.retry_delay) } else { IDLE_DELAY };
+        self.retry_delay
+    }
+
+    /// Gives the fastest idle peers the lowest tasks that have only overdue transfers or none.
+    fn start_transfers(
+        &self,
+        tasks: &Tasks,
+        transfers: &mut Transfers<'_>,
+        peers: &[ValidatorId],
+        overdue_delay: Duration,
+    ) {
+        let timely =
+            transfers.active.values().filter(|transfer| transfer.start_time.elapsed() < overdue_delay);
+        let mut requested: Vec<_> = timely.map(|transfer| transfer.object.clone()).collect();
+        let mut idle_peers: Vec<_> =
+            peers.iter().filter(|peer| !transfers.active.contains_key(peer)).collect();
+        idle_peers.shuffle(&mut rand::rng());
+        idle_peers.sort_by_key(|peer| self.block_durations.get(peer));
+        let buffered_count = tasks.values().filter(|task| !task.blocks.is_empty()).count();
+        let open_tasks = tasks.iter().filter(|(_, task)| task.blocks.is_empty());
+        for (start, task) in open_tasks.take(MAX_BUFFERED_BATCHES.saturating_sub(buffered_count).max(1)) {
+            let object = Object::Blocks { heights: *start..task.end_height };
+            if requested.len() < MAX_TRANSFER_COUNT
+                && !requested.contains(&object)
+                && let Some(index) = idle_peers.iter().position(|peer| !task.failed_peers.contains(peer))
+            {
+                transfers.start_transfer(*idle_peers.remove(index), object.clone());
+                requested.push(object);
             }
         }
     }
 
-    fn reset_failures(&mut self) {
-        self.failure_count = 0;
-        self.resume_heights.clear();
+    /// Verifies a batch and adds it to its task. The heights that it lacks become a new task.
+    fn record_completion(
+        &mut self,
+        tasks: &mut Tasks,
+        committee: &Committee,
+        completion: Completion,
+        timeout: Duration,
+    ) {
+        let Completion { peer, object: Object::Blocks { heights }, duration, bytes } = completion else {
+            return;
+        };
+        let Some(task) = tasks.get_mut(&heights.start).filter(|task| task.blocks.is_empty()) else {
+            self.block_durations.insert(peer, duration);
+            return;
+        };
+        let blocks = bytes.and_then(|bytes| match borsh::from_slice(&bytes)? {
+            BlockBatch::Blocks { blocks, results, confirmation } => {
+                verify_batch(committee, &heights, blocks, &results, &confirmation)
+            }
+            BlockBatch::Gap { next_height } => {
+                task.resume_heights.push(next_height.max(heights.start + 1));
+                anyhow::bail!("the peer's history resumes at height {next_height}")
+            }
+        });
+        match blocks {
+            Ok(blocks) => {
+                self.block_durations.insert(peer, duration / blocks.len() as u32);
+                let block_count = blocks.len() * TARGET_BATCH_BYTES / count_bytes(&blocks).max(1);
+                self.batch_block_count = block_count.clamp(1, MAX_BATCH_BLOCKS) as u64;
+                let next_height = heights.start + blocks.len() as u64;
+                task.blocks = blocks;
+                if next_height < heights.end {
+                    tasks.insert(next_height, Task { end_height: heights.end, ..Task::default() });
+                }
+            }
+            Err(error) => {
+                tracing::debug!(%peer, ?heights, "cannot backfill: {error:#}");
+                self.block_durations.insert(peer, timeout);
+                task.failed_peers.insert(peer);
+            }
+        }
     }
 }
 
-/// Checks that `blocks` are a prefix of `heights` on the chain that `confirmation` confirms.
-pub(super) fn verify_batch(
-    committee: &Committee,
-    heights: &Range<u64>,
-    blocks: Vec<BatchBlock>,
-    results: &[BlockResult],
-    confirmation: &Confirmation,
-) -> anyhow::Result<Vec<StoredBlock>> {
-    ensure!(
-        (1..=heights.end - heights.start).contains(&(blocks.len() as u64)),
-        "the batch has {} blocks",
-        blocks.len()
-    );
-    committee.verify_confirmation(confirmation)?;
-    let mut result_hash = confirmation.vote.result_hash;
-    let chain = blocks.iter().map(|block| &block.summary.result).chain(results.iter().skip(1));
-    for result in chain.collect::<Vec<_>>().into_iter().rev() {
-        ensure!(
-            result.compute_hash() == result_hash,
-            "the result of block {} is not confirmed",
-            result.block_id
-        );
-        result_hash = result.parent_result_hash;
-    }
-    let verify_block = |(height, block): (u64, BatchBlock)| {
-        let BatchBlock { summary: BlockSummary { header, result }, payload, receipts, confirmation } = block;
-        let block = Block::new(&committee.get_chain_id(), header, payload.into())?;
-        ensure!(
-            (header.height, block.get_id()) == (height, result.block_id),
-            "the block at height {height} is not the confirmed one"
-        );
-        let receipts = ReceiptList::decode(receipts)?;
-        ensure!(
-            mesa_ledger::compute_receipts_hash(&receipts) == result.receipts_hash,
-            "the receipts at height {height} are not the confirmed ones"
-        );
-        if let Some(confirmation) = &confirmation {
-            ensure!(
-                confirmation.vote.result_hash == result.compute_hash(),
-                "the confirmation at height {height} names another result"
-            );
-            committee.verify_confirmation(confirmation).context("a block's own confirmation is invalid")?;
-        }
-        Ok(StoredBlock { block, result, receipts, confirmation })
-    };
-    heights.clone().zip(blocks).map(verify_block).collect()
+fn count_bytes(blocks: &[StoredBlock]) -> usize {
+    blocks.iter().map(|stored| stored.block.get_payload().len() + stored.receipts.as_bytes().len()).sum()
 }

@@ -1,21 +1,19 @@
-//! Downloads an object in pipelined chunks from one or several peers.
+//! Downloads an object in pipelined chunks from several peers, and holds the timeouts of every request.
+
+pub(super) mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
-use borsh::BorshDeserialize;
-
+use anyhow::ensure;
 use mesa_types::ValidatorId;
 
 use super::link::{PeerReceiver, SendFrame};
 use super::protocol::{CHUNK_BYTES, Chunk, Object, Reply, Request, SyncMessage};
 
-const PIPELINED_CHUNKS_PER_PEER: usize = 4;
-/// The limit on an object that is held in memory.
-const MAX_VALUE_BYTES: u64 = 256 << 20;
-/// A transfer that averages less is abandoned, so that a slow peer cannot occupy the client.
-const MIN_BYTES_PER_SECOND: f64 = 8e6;
+pub(super) const PIPELINED_CHUNKS_PER_PEER: usize = 4;
+/// While another peer is idle, a peer loses its chunks after this fraction of the timeout.
+const STRAGGLER_TIMEOUT_DIVISOR: u32 = 4;
 const MAX_TIMEOUT_FACTOR: u32 = 64;
 
 pub(super) struct Fetcher {
@@ -52,7 +50,21 @@ impl Fetcher {
         self.replies.discard_messages();
     }
 
-    fn send_request(&mut self, peer: ValidatorId, object: &Object, offset: u64) -> u64 {
+    pub fn get_timeout(&self) -> Duration {
+        self.base_timeout * self.timeout_factor
+    }
+
+    /// Returns the time after which a transfer that has received only `byte_count` bytes is too slow.
+    pub fn compute_allowed_duration(&self, byte_count: u64, min_bytes_per_second: f64) -> Duration {
+        self.get_timeout()
+            + Duration::from_secs_f64(byte_count as f64 / min_bytes_per_second) * self.timeout_factor
+    }
+
+    pub fn receive_reply(&self, deadline: Instant) -> Option<(ValidatorId, Reply)> {
+        self.replies.receive_message(deadline).ok()
+    }
+
+    pub fn send_request(&mut self, peer: ValidatorId, object: &Object, offset: u64) -> u64 {
         self.next_id += 1;
         (self.send_frame)(
             peer,
@@ -72,8 +84,7 @@ impl Fetcher {
         self.discard_replies();
         let mut pending: BTreeSet<_> =
             peers.iter().map(|peer| (*peer, self.send_request(*peer, object, 0))).collect();
-        let (mut chunks, mut deadline) =
-            (Vec::new(), Instant::now() + self.base_timeout * self.timeout_factor);
+        let (mut chunks, mut deadline) = (Vec::new(), Instant::now() + self.get_timeout());
         while !pending.is_empty()
             && Instant::now() < deadline
             && let Ok((peer, reply)) = self.replies.receive_message(deadline)
@@ -88,41 +99,18 @@ impl Fetcher {
         chunks
     }
 
-    /// Downloads and decodes a small object. Returns it with its length.
-    pub fn fetch_value<T: BorshDeserialize>(
-        &mut self,
-        peer: ValidatorId,
-        object: &Object,
-    ) -> anyhow::Result<(T, u64)> {
-        let first = self.fetch_first_chunks(&[peer], object, Duration::ZERO).pop();
-        let (_, Chunk { object_length, mut bytes }) = first.context("the peer did not send the object")?;
-        ensure!(
-            object_length <= MAX_VALUE_BYTES,
-            "the object has {object_length} bytes, expected at most {MAX_VALUE_BYTES}"
-        );
-        bytes.resize(object_length as usize, 0);
-        self.fetch_chunks(&[peer], object, CHUNK_BYTES, object_length, |offset, chunk| {
-            bytes[offset as usize..][..chunk.len()].copy_from_slice(chunk);
-            Ok(())
-        })?;
-        Ok((borsh::from_slice(&bytes)?, object_length))
-    }
-
-    /// Passes the chunks from `start` to `length` to `store_chunk`, in any order. The chunks of a peer that fails go
-    /// to the other `peers`.
+    /// Passes the chunks of `object`, which has `length` bytes, to `store_chunk` in any order. The chunks of a peer that
+    /// fails or straggles go to the other `peers`. It fails as soon as all together fall behind `min_bytes_per_second`.
     pub fn fetch_chunks(
         &mut self,
         peers: &[ValidatorId],
         object: &Object,
-        start: u64,
         length: u64,
+        min_bytes_per_second: f64,
         mut store_chunk: impl FnMut(u64, &[u8]) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let timeout = self.base_timeout * self.timeout_factor;
-        let allowed_duration =
-            2 * timeout + Duration::from_secs_f64(length as f64 / MIN_BYTES_PER_SECOND) * self.timeout_factor;
-        let start_time = Instant::now();
-        let mut new_offsets = (start..length).step_by(CHUNK_BYTES as usize);
+        let (mut start_time, mut received_byte_count) = (Instant::now(), 0);
+        let mut new_offsets = (0..length).step_by(CHUNK_BYTES as usize);
         let mut retry_offsets = Vec::new();
         let mut sources: BTreeMap<_, _> = peers.iter().map(|peer| (*peer, Source::default())).collect();
         loop {
@@ -131,20 +119,21 @@ impl Fetcher {
                     && let Some(offset) = retry_offsets.pop().or_else(|| new_offsets.next())
                 {
                     source.offsets.insert(self.send_request(*peer, object, offset), offset);
-                    source.deadline.get_or_insert(Instant::now() + timeout);
+                    source.waiting_since.get_or_insert_with(Instant::now);
                 }
             }
             ensure!(!sources.is_empty(), "every peer timed out or sent an invalid chunk");
-            let Some((deadline, slowest_peer)) =
-                sources.iter().filter_map(|(peer, source)| Some((source.deadline?, *peer))).min()
-            else {
-                return Ok(());
-            };
-            if start_time.elapsed() > allowed_duration {
-                bail!("the transfer of {length} bytes took longer than {allowed_duration:?}");
-            }
-            let failed_peer = match self.replies.receive_message(deadline) {
-                Ok((peer, reply)) => {
+            let waiting = sources.iter().filter_map(|(peer, source)| Some((source.waiting_since?, *peer)));
+            let Some((waiting_since, slowest_peer)) = waiting.min() else { return Ok(()) };
+            let duration = start_time.elapsed();
+            ensure!(
+                duration <= self.compute_allowed_duration(received_byte_count, min_bytes_per_second),
+                SlowTransfer { received_byte_count, duration, min_bytes_per_second }
+            );
+            let has_idle_source = sources.values().any(|source| source.offsets.is_empty());
+            let timeout = self.get_timeout() / if has_idle_source { STRAGGLER_TIMEOUT_DIVISOR } else { 1 };
+            let failed_peer = match self.receive_reply(waiting_since + timeout) {
+                Some((peer, reply)) => {
                     let Some(source) = sources.get_mut(&peer) else { continue };
                     let Some(&offset) = source.offsets.get(&reply.id) else { continue };
                     let expected_lengths = (length, (length - offset).min(CHUNK_BYTES));
@@ -153,15 +142,19 @@ impl Fetcher {
                         .filter(|chunk| (chunk.object_length, chunk.bytes.len() as u64) == expected_lengths)
                     {
                         Some(chunk) => {
+                            // The time that the local disk takes is not the peers'.
+                            let store_time = Instant::now();
                             store_chunk(offset, &chunk.bytes)?;
+                            start_time += store_time.elapsed();
+                            received_byte_count += chunk.bytes.len() as u64;
                             source.offsets.remove(&reply.id);
-                            source.deadline = (!source.offsets.is_empty()).then(|| Instant::now() + timeout);
+                            source.waiting_since = (!source.offsets.is_empty()).then(Instant::now);
                             continue;
                         }
                         None => peer,
                     }
                 }
-                Err(_) => slowest_peer,
+                None => slowest_peer,
             };
             retry_offsets.extend(
                 sources.remove(&failed_peer).into_iter().flat_map(|source| source.offsets.into_values()),
@@ -170,10 +163,29 @@ impl Fetcher {
     }
 }
 
+/// The error of a transfer that fell behind its minimum rate.
+#[derive(Debug)]
+pub(super) struct SlowTransfer {
+    received_byte_count: u64,
+    duration: Duration,
+    min_bytes_per_second: f64,
+}
+
+impl std::fmt::Display for SlowTransfer {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { received_byte_count, duration, min_bytes_per_second } = self;
+        write!(
+            formatter,
+            "{received_byte_count} bytes arrived in {duration:.1?}, expected {min_bytes_per_second} per second"
+        )
+    }
+}
+
 /// The unanswered requests to one peer.
 #[derive(Default)]
 struct Source {
     /// The offset of each request, by id.
     offsets: BTreeMap<u64, u64>,
-    deadline: Option<Instant>,
+    /// The time of the last reply, or of the first request after it.
+    waiting_since: Option<Instant>,
 }

@@ -1,9 +1,7 @@
 //! Serves snapshots and history to other validators.
 
 use std::collections::VecDeque;
-
 use std::ops::Range;
-
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,9 +18,9 @@ use super::protocol::{
 
 /// The limit on the rate of all replies together, which bounds the cost of serving.
 const SERVED_BYTES_PER_SECOND: f64 = 128e6;
-const MAX_BATCH_BLOCKS: usize = 256;
+pub(super) const MAX_BATCH_BLOCKS: usize = 256;
 /// A batch ends with the block that takes it past this size.
-const TARGET_BATCH_BYTES: usize = 3 << 20;
+pub(super) const TARGET_BATCH_BYTES: usize = 3 << 20;
 const CACHED_OBJECT_COUNT: usize = 8;
 /// An unused object is dropped after this time, which also frees the disk space of a replaced snapshot.
 const CACHE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -94,8 +92,9 @@ impl SyncServer {
             Content::File(file) => file.get_length()?,
             Content::Encoded(bytes) => bytes.len() as u64,
         };
-        let remaining_length =
-            object_length.checked_sub(offset).context("the offset is beyond the object")?;
+        let remaining_length = object_length
+            .checked_sub(offset)
+            .with_context(|| format!("offset {offset} is beyond the object's {object_length} bytes"))?;
         let chunk_length = remaining_length.min(CHUNK_BYTES) as usize;
         let bytes = match &mut content {
             Content::File(file) => file.read_range(offset, chunk_length)?.to_vec(),
@@ -138,7 +137,7 @@ impl SyncServer {
 
     fn read_batch(&self, heights: Range<u64>) -> anyhow::Result<BlockBatch> {
         let (mut blocks, mut byte_count) = (Vec::new(), 0);
-        for height in heights.take(MAX_BATCH_BLOCKS) {
+        for height in heights.clone().take(MAX_BATCH_BLOCKS) {
             let StoredBlock { block, result, receipts, confirmation } = match self.store.read_block(height) {
                 Ok(Some(stored)) => stored,
                 Err(StorageError::HistoryUnavailable { last_height, .. }) if blocks.is_empty() => {
@@ -167,6 +166,6 @@ impl SyncServer {
             }
             blocks.pop();
         }
-        anyhow::bail!("the first block is not readable with a confirmation")
+        anyhow::bail!("block {} is not readable with a confirmation", heights.start)
     }
 }

@@ -11,13 +11,18 @@ use mesa_consensus::Protocol;
 use mesa_crypto::Committee;
 use mesa_storage::{DataDirectory, SnapshotHeader, SnapshotSidecar, StorageError};
 use mesa_types::ValidatorId;
+use rand::seq::SliceRandom;
 
-use super::fetcher::Fetcher;
+use super::fetcher::transfer::Transfers;
+use super::fetcher::{Fetcher, SlowTransfer};
 use super::protocol::{Object, SnapshotOffer};
 
 const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(200);
 const MAX_OFFERS_PER_PEER: usize = 2;
 const MAX_SOURCE_COUNT: usize = 8;
+/// Every offer is tried at the first minimum rate before any is tried at the second. A faulty peer must therefore
+/// serve about as fast as a correct one to be waited for.
+const MIN_BYTES_PER_SECOND: [f64; 2] = [32e6, 8e6];
 /// The download is synced after this many chunks, so that the kernel never writes a large backlog.
 const SYNC_INTERVAL_CHUNKS: u64 = 16;
 /// An offer may be this much longer than twice the median offer. The limit keeps a faulty peer from filling the disk.
@@ -43,6 +48,25 @@ pub(super) fn collect_offers(fetcher: &mut Fetcher, peers: &[ValidatorId]) -> Of
     offers
 }
 
+/// Returns the order in which snapshots are tried, each with its sources.
+///
+/// Whole offers, those of the most peers first, alternate with single peers in random order. The former are fast, but
+/// one faulty source can spoil each of them. Whatever faulty peers offer, two of three of the latter succeed.
+pub(super) fn plan_attempts(offers: &Offers) -> Vec<(SnapshotOffer, Vec<ValidatorId>)> {
+    let mut groups: Vec<_> = offers.clone().into_iter().filter(|(_, peers)| peers.len() > 1).collect();
+    groups.sort_by_key(|(offer, peers)| std::cmp::Reverse((peers.len(), offer.height)));
+    for (_, peers) in &mut groups {
+        peers.shuffle(&mut rand::rng());
+        peers.truncate(MAX_SOURCE_COUNT);
+    }
+    let newest_offers: BTreeMap<_, _> =
+        offers.iter().flat_map(|(offer, peers)| peers.iter().map(|peer| (*peer, *offer))).collect();
+    let mut singles: Vec<_> = newest_offers.into_iter().map(|(peer, offer)| (offer, vec![peer])).collect();
+    singles.shuffle(&mut rand::rng());
+    let attempt_count = groups.len().max(singles.len());
+    (0..attempt_count).flat_map(|index| [groups.get(index), singles.get(index)]).flatten().cloned().collect()
+}
+
 pub(super) struct SnapshotDownload<'a> {
     pub fetcher: &'a mut Fetcher,
     pub directory: &'a DataDirectory,
@@ -52,46 +76,43 @@ pub(super) struct SnapshotDownload<'a> {
 }
 
 impl SnapshotDownload<'_> {
-    /// Tries `offers` from the newest, and returns the height of the one that it has published. A peer that fails
-    /// is not asked again. The only errors are those of the local disk.
+    /// Tries `offers`, and returns the height of the one that it has published. The only errors are those of the local
+    /// disk.
     pub fn install_newest(&mut self, offers: Offers) -> anyhow::Result<Option<u64>> {
-        let mut failed_peers = BTreeSet::new();
-        for (offer, mut peers) in offers.into_iter().rev() {
-            peers.retain(|peer| !failed_peers.contains(peer));
-            peers.truncate(MAX_SOURCE_COUNT);
-            // A file from several peers does not show which of them is faulty, so each is then tried alone.
-            let combined = (peers.len() > 1).then_some(peers.as_slice());
-            for sources in combined.into_iter().chain(peers.chunks(1)) {
+        let mut attempts = plan_attempts(&offers);
+        for min_bytes_per_second in MIN_BYTES_PER_SECOND {
+            for (offer, sources) in std::mem::take(&mut attempts) {
                 tracing::info!(offer.height, offer.length, ?sources, "downloading a snapshot");
-                let result = self.install_snapshot(offer, sources);
+                let result = self.try_offer(offer, &sources, min_bytes_per_second);
                 let _ = std::fs::remove_file(self.directory.get_download_path());
-                match result {
-                    Ok(()) => return Ok(Some(offer.height)),
-                    Err(error) if error.is::<LocalDiskError>() => return Err(error),
-                    Err(error) => {
-                        tracing::warn!(offer.height, ?sources, "the snapshot download failed: {error:#}")
-                    }
+                let Err(error) = result else { return Ok(Some(offer.height)) };
+                if error.is::<LocalDiskError>() {
+                    return Err(error);
+                }
+                tracing::warn!(offer.height, ?sources, "the snapshot download failed: {error:#}");
+                if error.is::<SlowTransfer>() {
+                    attempts.push((offer, sources));
                 }
             }
-            failed_peers.extend(peers);
         }
         Ok(None)
     }
 
-    fn install_snapshot(&mut self, offer: SnapshotOffer, sources: &[ValidatorId]) -> anyhow::Result<()> {
-        let mut sidecar = Err(anyhow!("the snapshot has no source"));
-        for peer in sources {
-            sidecar = sidecar.or_else(|_| self.fetch_sidecar(*peer, offer.height));
-        }
-        let sidecar = sidecar?;
+    fn try_offer(
+        &mut self,
+        offer: SnapshotOffer,
+        sources: &[ValidatorId],
+        min_bytes_per_second: f64,
+    ) -> anyhow::Result<()> {
+        let sidecar = self.fetch_sidecar(sources, offer.height)?;
         let path = self.directory.get_download_path();
         let file = File::create(&path).context(LocalDiskError)?;
         let mut chunk_count = 0;
         self.fetcher.fetch_chunks(
             sources,
             &Object::Snapshot { height: offer.height },
-            0,
             offer.length,
+            min_bytes_per_second,
             |offset, chunk| {
                 chunk_count += 1;
                 let sync = || if chunk_count % SYNC_INTERVAL_CHUNKS == 0 { file.sync_data() } else { Ok(()) };
@@ -106,22 +127,37 @@ impl SnapshotDownload<'_> {
         }
     }
 
-    /// Downloads a sidecar and checks that it proves the finality of the block at `height`.
-    fn fetch_sidecar(&mut self, peer: ValidatorId, height: u64) -> anyhow::Result<SnapshotSidecar> {
-        let (sidecar, _): (SnapshotSidecar, _) =
-            self.fetcher.fetch_value(peer, &Object::Sidecar { height })?;
-        self.committee.verify_confirmation(&sidecar.finality)?;
-        let last = sidecar.ancestors.last().context("the sidecar has no ancestors")?;
-        let header =
-            SnapshotHeader::new(self.committee.get_chain_id(), last.header.slot, height, &last.result);
-        sidecar.validate(&header).map_err(anyhow::Error::msg)?;
-        let headers: Vec<_> = sidecar.ancestors.iter().rev().map(|ancestor| ancestor.header).collect();
-        ensure!(
-            !self.protocol.needs_older_header(&headers),
-            "the sidecar lacks ancestors that consensus needs"
-        );
-        Ok(sidecar)
+    /// Asks all `peers` for the sidecar at `height`, and returns the first valid one.
+    fn fetch_sidecar(&mut self, peers: &[ValidatorId], height: u64) -> anyhow::Result<SnapshotSidecar> {
+        let mut transfers = Transfers::new(self.fetcher);
+        peers.iter().for_each(|peer| transfers.start_transfer(*peer, Object::Sidecar { height }));
+        let mut result = Err(anyhow!("the snapshot has no source"));
+        while result.is_err()
+            && let Some(completion) = transfers.wait_for_completion(None)
+        {
+            result = completion
+                .bytes
+                .and_then(|bytes| verify_sidecar(self.committee, self.protocol, &bytes, height));
+        }
+        result
     }
+}
+
+/// Decodes a sidecar and checks that it proves the finality of the block at `height`.
+fn verify_sidecar(
+    committee: &Committee,
+    protocol: &Protocol,
+    bytes: &[u8],
+    height: u64,
+) -> anyhow::Result<SnapshotSidecar> {
+    let sidecar: SnapshotSidecar = borsh::from_slice(bytes)?;
+    committee.verify_confirmation(&sidecar.finality)?;
+    let last = sidecar.ancestors.last().context("the sidecar has no ancestors")?;
+    let header = SnapshotHeader::new(committee.get_chain_id(), last.header.slot, height, &last.result);
+    sidecar.validate(&header).map_err(anyhow::Error::msg)?;
+    let headers: Vec<_> = sidecar.ancestors.iter().rev().map(|ancestor| ancestor.header).collect();
+    ensure!(!protocol.needs_older_header(&headers), "the sidecar lacks ancestors that consensus needs");
+    Ok(sidecar)
 }
 
 /// Marks an error that another peer cannot prevent.

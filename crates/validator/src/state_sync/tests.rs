@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use mesa_consensus::Protocol;
 use mesa_crypto::{Committee, SigningKey, ValidatorKeys};
-use mesa_storage::{BlockSummary, DataDirectory, Snapshot, SnapshotHeader, SnapshotSidecar};
+use mesa_storage::{BlockSummary, DataDirectory, Snapshot, SnapshotHeader, SnapshotSidecar, StoredBlock};
 use mesa_types::state::{Account, StateTables};
 use mesa_types::*;
 use parking_lot::Mutex;
 
 use super::SyncHandle;
-use super::backfill::verify_batch;
+use super::backfill::verification::verify_batch;
+use super::backfill::{Backfill, BackfillTarget};
 use super::fetcher::Fetcher;
 use super::protocol::*;
-use super::snapshot_download::{SnapshotDownload, collect_offers};
+use super::snapshot_download::{SnapshotDownload, collect_offers, plan_attempts};
 
 const HEIGHT: u64 = 3;
 
@@ -28,6 +29,10 @@ struct Chain {
 
 impl Chain {
     fn new() -> Self {
+        Self::with_height(HEIGHT)
+    }
+
+    fn with_height(last_height: u64) -> Self {
         let keys = ValidatorKeys::new(SigningKey::from_seed([1; 32]));
         let genesis = Genesis {
             version: 1,
@@ -64,7 +69,7 @@ impl Chain {
                 confirmation: None,
             }
         };
-        let blocks = (1..=HEIGHT).map(build_block).collect();
+        let blocks = (1..=last_height).map(build_block).collect();
         Self { committee: Committee::new(&genesis).unwrap(), genesis, keys, blocks }
     }
 
@@ -218,6 +223,121 @@ fn nothing_from_a_faulty_peer_is_published() {
             "the sidecar is checked before the file is fetched"
         );
     }
+}
+
+#[test]
+fn offers_of_the_most_peers_come_first_and_alternate_with_single_peers() {
+    let build_offer = |height, length, peers: std::ops::Range<u16>| {
+        (SnapshotOffer { height, length }, peers.map(ValidatorId).collect())
+    };
+    // Each of 13 faulty peers claims its own, longer file.
+    let faulty_offers = (27..40).map(|peer| build_offer(9, 1000 + u64::from(peer), peer..peer + 1));
+    let offers = faulty_offers.chain([
+        build_offer(9, 1000, 0..3),
+        build_offer(8, 1000, 3..7),
+        build_offer(7, 1000, 0..3),
+    ]);
+    let attempts = plan_attempts(&offers.collect());
+    let summaries: Vec<_> = attempts.iter().map(|(offer, peers)| (offer.height, peers.len())).collect();
+    assert_eq!([summaries[0], summaries[2], summaries[4]], [(8, 4), (9, 3), (7, 3)]);
+    assert_eq!(summaries.iter().filter(|summary| summary.1 == 1).count(), 20);
+    assert!(!summaries.contains(&(7, 1)), "a single peer is asked for its newest snapshot");
+}
+
+#[test]
+fn a_transfer_below_the_minimum_rate_ends_early() {
+    let (handle, queues) = SyncHandle::new(1);
+    let length = 10_000 * CHUNK_BYTES;
+    // The peer never times out, but sends at most 21 MB/s.
+    let answer_request = move |peer, frame: bytes::Bytes| {
+        let Ok(SyncMessage::Request(request)) = SyncMessage::decode(&frame) else {
+            panic!("expected a request")
+        };
+        std::thread::sleep(Duration::from_millis(50));
+        let chunk = Some(Chunk { object_length: length, bytes: vec![0; CHUNK_BYTES as usize] });
+        handle.handle_frame(peer, &SyncMessage::Reply(Reply { id: request.id, chunk }).encode());
+    };
+    let mut fetcher = Fetcher::new(Arc::new(answer_request), queues.replies, Duration::from_millis(400));
+    let mut chunk_count = 0;
+    let result =
+        fetcher.fetch_chunks(&[ValidatorId(0)], &Object::Snapshot { height: 1 }, length, 32e6, |_, _| {
+            chunk_count += 1;
+            Ok(())
+        });
+    assert!(result.unwrap_err().is::<super::fetcher::SlowTransfer>());
+    assert!(chunk_count <= 24, "{chunk_count} chunks");
+}
+
+/// The heights that a backfill has yet to store.
+struct MissingHeights(Mutex<Vec<std::ops::Range<u64>>>);
+
+impl BackfillTarget for MissingHeights {
+    fn list_heights(&self) -> Vec<std::ops::Range<u64>> {
+        self.0.lock().clone()
+    }
+
+    fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()> {
+        let mut ranges = self.0.lock();
+        for height in blocks.iter().map(|stored| stored.block.get_header().height) {
+            let range =
+                ranges.iter_mut().find(|range| range.start == height).expect("a range is stored in order");
+            range.start += 1;
+            ranges.retain(|range| !range.is_empty());
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn a_backfill_uses_several_peers_and_completes_despite_13_faulty_ones_of_40() {
+    const LAST_HEIGHT: u64 = 6000;
+    const UNAVAILABLE_HEIGHTS: std::ops::Range<u64> = 10..20;
+    let chain = Arc::new(Chain::with_height(LAST_HEIGHT));
+    let (handle, queues) = SyncHandle::new(40);
+    let asked_peers = Arc::new(Mutex::new(Vec::new()));
+    let (peer_chain, peer_log, confirmation) =
+        (chain.clone(), asked_peers.clone(), chain.build_confirmation());
+    let answer_request = move |peer: ValidatorId, frame: bytes::Bytes| {
+        let Ok(SyncMessage::Request(Request { id, object: Object::Blocks { heights }, offset })) =
+            SyncMessage::decode(&frame)
+        else {
+            panic!("expected a request for blocks")
+        };
+        peer_log.lock().push(peer.0);
+        let mut blocks = peer_chain.blocks[heights.start as usize - 1..heights.end as usize - 1].to_vec();
+        match peer.0 {
+            0..5 => return,
+            5..9 => blocks[0].receipts[0] ^= 1,
+            9..13 => blocks.truncate(1),
+            _ => {}
+        }
+        let descendants = &peer_chain.blocks[heights.start as usize + blocks.len() - 2..];
+        let results = descendants.iter().map(|block| block.summary.result).collect();
+        let object = encode(&match UNAVAILABLE_HEIGHTS.contains(&heights.start) {
+            true => BlockBatch::Gap { next_height: UNAVAILABLE_HEIGHTS.end },
+            false => BlockBatch::Blocks { blocks, results, confirmation: confirmation.clone() },
+        });
+        let bytes = object[offset as usize..].iter().copied().take(CHUNK_BYTES as usize).collect();
+        let chunk = Some(Chunk { object_length: object.len() as u64, bytes });
+        handle.handle_frame(peer, &SyncMessage::Reply(Reply { id, chunk }).encode());
+    };
+    let mut fetcher = Fetcher::new(Arc::new(answer_request), queues.replies, Duration::from_secs(2));
+    let target = MissingHeights(Mutex::new(vec![1..3, UNAVAILABLE_HEIGHTS, 30..31, 100..LAST_HEIGHT + 1]));
+    let (mut backfill, peers): (_, Vec<_>) = (Backfill::new(), (0..40).map(ValidatorId).collect());
+    for step_count in 0.. {
+        if target.list_heights() == [UNAVAILABLE_HEIGHTS] {
+            break;
+        }
+        assert!(step_count < 20, "{:?} remain", target.list_heights());
+        backfill.run_step(&target, &mut fetcher, &chain.committee, &peers).unwrap();
+    }
+    let asked_peers = asked_peers.lock();
+    assert!(asked_peers.iter().collect::<std::collections::BTreeSet<_>>().len() == 40);
+    assert!(
+        asked_peers.len() < 400,
+        "{} requests; peers that send single blocks are avoided",
+        asked_peers.len()
+    );
 }
 
 #[test]

@@ -1,0 +1,117 @@
+//! Damage to the history of each validator in turn, with no client reading it meanwhile.
+
+use std::path::Path;
+
+use mesa_storage::{BlockLog, DataDirectory};
+
+use crate::support::*;
+
+/// Starts a network whose payments are in a full log segment, below every validator's newest snapshot.
+fn start_with_old_payments() -> PaymentCluster {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.wait_for_blocks(0, 100);
+    (0..VALIDATOR_COUNT).for_each(|index| network.confirm_payments(index));
+    (0..VALIDATOR_COUNT).for_each(|index| network.wait_for_blocks(index, 1));
+    network.cluster.kill_all().unwrap();
+    let chain_id = network.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    for index in 0..VALIDATOR_COUNT {
+        let directory = DataDirectory::open(&network.get_data_path(index), chain_id).unwrap();
+        BlockLog::open(&directory, 0).unwrap().0.start_segment().unwrap();
+    }
+    network.cluster.start_stopped().unwrap();
+    for index in 0..VALIDATOR_COUNT {
+        let data_path = network.get_data_path(index);
+        let parse_height = |path: &Path| -> u64 {
+            path.file_stem().unwrap().to_str().unwrap().rsplit('-').next().unwrap().parse().unwrap()
+        };
+        let last_old_height = parse_height(&list_files(&data_path.join("log"), "segment")[1]);
+        let has_newer_snapshot = |_: &_| {
+            list_files(&data_path.join("snapshots"), "snapshot")
+                .iter()
+                .any(|path| parse_height(path) > last_old_height)
+        };
+        network.cluster.wait_until_status(index, has_newer_snapshot).unwrap();
+    }
+    network
+}
+
+fn build_fetcher(network: &PaymentCluster, index: usize, path: &str) -> impl Fn() -> String + use<> {
+    let url = format!("http://{}{path}", network.cluster.get_config(index).monitoring_listen.unwrap());
+    move || {
+        let request = ureq::get(&url).config().proxy(None).http_status_as_error(false).build();
+        request.call().unwrap().body_mut().read_to_string().unwrap()
+    }
+}
+
+/// Waits as an operator does between two restarts.
+fn wait_for_ready_state(network: &mut PaymentCluster, index: usize) {
+    let fetch_state = build_fetcher(network, index, "/health/ready");
+    network.cluster.wait_until_status(index, |_| fetch_state().contains(r#""state":"ready""#)).unwrap();
+}
+
+fn halve_file(path: &Path) {
+    let bytes = std::fs::read(path).unwrap();
+    let length = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+    std::fs::write(path, &bytes[..length / 2]).unwrap();
+}
+
+#[test]
+fn a_halved_segment_on_each_validator_in_turn_loses_no_payment() {
+    let mut network = start_with_old_payments();
+    let last_payment = network.get_last_transaction();
+    for index in 0..VALIDATOR_COUNT {
+        network.cluster.kill_validator(index).unwrap();
+        let segment = &list_files(&network.get_data_path(index).join("log"), "segment")[0];
+        halve_file(segment);
+        let remainder = std::fs::read(segment).unwrap();
+        assert!(!remainder.windows(last_payment.len()).any(|window| window == last_payment));
+        network.cluster.restart_validator(index).unwrap();
+        wait_for_ready_state(&mut network, index);
+        network.wait_for_log_line(index, "the history is damaged");
+    }
+    (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
+}
+
+#[test]
+fn a_flipped_byte_on_each_validator_in_turn_is_found_by_the_scrub() {
+    let mut network = start_with_old_payments();
+    let last_payment = network.get_last_transaction();
+    for index in 0..VALIDATOR_COUNT {
+        network.cluster.kill_validator(index).unwrap();
+        let data_path = network.get_data_path(index);
+        let segment = &list_files(&data_path.join("log"), "segment")[0];
+        // A validator that had not logged the block when it was finalized keeps the payload in `data`.
+        for path in [segment, &data_path.join("history/0000000000000001/data")] {
+            let bytes = std::fs::read(path).unwrap();
+            if let Some(offset) = bytes.windows(last_payment.len()).rposition(|window| window == last_payment)
+            {
+                corrupt_file(path, |_| offset);
+            }
+        }
+        network.cluster.restart_validator(index).unwrap();
+        network.wait_for_log_line(index, "the scrub found damaged history");
+        wait_for_ready_state(&mut network, index);
+    }
+    (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
+}
+
+#[test]
+fn a_validator_is_not_ready_while_no_peer_can_repair_it() {
+    let mut network = start_with_old_payments();
+    network.cluster.kill_all().unwrap();
+    let segments: Vec<_> = (0..VALIDATOR_COUNT)
+        .map(|index| list_files(&network.get_data_path(index).join("log"), "segment").remove(0))
+        .collect();
+    let backup = std::fs::read(&segments[1]).unwrap();
+    segments.iter().for_each(|segment| halve_file(segment));
+    network.cluster.start_stopped().unwrap();
+    network.wait_for_log_line(0, "no connected peer supplies");
+    let fetch_state = build_fetcher(&network, 0, "/health/ready");
+    network.cluster.wait_until_status(0, |_| fetch_state().contains(r#""state":"repairing""#)).unwrap();
+
+    network.cluster.kill_validator(1).unwrap();
+    std::fs::write(&segments[1], backup).unwrap();
+    network.cluster.restart_validator(1).unwrap();
+    (0..VALIDATOR_COUNT).for_each(|index| wait_for_ready_state(&mut network, index));
+    (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
+}

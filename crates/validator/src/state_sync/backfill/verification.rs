@@ -1,0 +1,58 @@
+//! Verifies a peer's blocks, receipts and results against a confirmation.
+
+use std::ops::Range;
+
+use anyhow::{Context, ensure};
+use mesa_crypto::Committee;
+use mesa_storage::{BlockSummary, StoredBlock};
+use mesa_types::{Block, BlockResult, Confirmation, ReceiptList};
+
+use crate::state_sync::protocol::BatchBlock;
+
+/// Checks that `blocks` are a prefix of `heights` on the chain that `confirmation` confirms.
+pub(in crate::state_sync) fn verify_batch(
+    committee: &Committee,
+    heights: &Range<u64>,
+    blocks: Vec<BatchBlock>,
+    results: &[BlockResult],
+    confirmation: &Confirmation,
+) -> anyhow::Result<Vec<StoredBlock>> {
+    ensure!(
+        (1..=heights.end - heights.start).contains(&(blocks.len() as u64)),
+        "the batch for heights {heights:?} has {} blocks",
+        blocks.len()
+    );
+    committee.verify_confirmation(confirmation)?;
+    let mut result_hash = confirmation.vote.result_hash;
+    let chain = blocks.iter().map(|block| &block.summary.result).chain(results.iter().skip(1));
+    for result in chain.collect::<Vec<_>>().into_iter().rev() {
+        ensure!(
+            result.compute_hash() == result_hash,
+            "the result of block {} is not confirmed",
+            result.block_id
+        );
+        result_hash = result.parent_result_hash;
+    }
+    let verify_block = |(height, block): (u64, BatchBlock)| {
+        let BatchBlock { summary: BlockSummary { header, result }, payload, receipts, confirmation } = block;
+        let block = Block::new(&committee.get_chain_id(), header, payload.into())?;
+        ensure!(
+            (header.height, block.get_id()) == (height, result.block_id),
+            "the block at height {height} is not the confirmed one"
+        );
+        let receipts = ReceiptList::decode(receipts)?;
+        ensure!(
+            mesa_ledger::compute_receipts_hash(&receipts) == result.receipts_hash,
+            "the receipts at height {height} are not the confirmed ones"
+        );
+        if let Some(confirmation) = &confirmation {
+            ensure!(
+                confirmation.vote.result_hash == result.compute_hash(),
+                "the confirmation at height {height} names another result"
+            );
+            committee.verify_confirmation(confirmation).context("a block's own confirmation is invalid")?;
+        }
+        Ok(StoredBlock { block, result, receipts, confirmation })
+    };
+    heights.clone().zip(blocks).map(verify_block).collect()
+}
