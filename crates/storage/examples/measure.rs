@@ -1,9 +1,12 @@
 //! Drives the log and the store with synthetic transfers, and prints latencies and CPU times.
 //!
-//! `cargo run --release -p mesa-storage --example measure -- DIRECTORY RATE SECONDS [log-only | no-snapshots]`
+//! `cargo run --release -p mesa-storage --example measure -- DIRECTORY RATE SECONDS [log-only | no-snapshots | growth | markets]`
 //!
 //! The state has 3M wallets and 20M accounts, and a block follows every 20 ms. `DIRECTORY` must not exist. It
 //! needs 3 GB plus 330 bytes per transaction, and is removed at the end. CPU times need Linux.
+//!
+//! `growth` writes no snapshots and opens 25M accounts during the run. `markets` writes no snapshots, adds 1M holds of one
+//! account and a book of 250,000 levels, rewrites 1,280 orders in each of 12 markets per block, and reads pages.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -14,7 +17,7 @@ use std::time::{Duration, Instant};
 use mesa_storage::*;
 use mesa_types::confirmation::SignatureData;
 use mesa_types::receipt::BalanceChange;
-use mesa_types::state::{Account, StateTables, TableDelta, Wallet};
+use mesa_types::state::*;
 use mesa_types::transaction::Authorization;
 use mesa_types::*;
 use rand::Rng;
@@ -26,6 +29,12 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const CHAIN_ID: ChainId = ChainId([1; 32]);
 const WALLET_COUNT: u32 = 3_000_000;
 const ACCOUNT_COUNT: u32 = 20_000_000;
+const OPENED_ACCOUNT_COUNT: u64 = 25_000_000;
+const RETRIED_TRANSACTION_COUNT: usize = 20_000;
+const HOLD_COUNT: u64 = 1_000_000;
+const MARKET_COUNT: u32 = 12;
+const BOOK_ORDER_COUNT: u32 = 250_000;
+const REWRITTEN_ORDER_COUNT: u32 = 1280;
 const BLOCK_INTERVAL: Duration = Duration::from_millis(20);
 const ROOT_DEPTH: usize = 32;
 const READS_PER_MILLISECOND: usize = 20;
@@ -132,7 +141,13 @@ fn read_thread_times() -> BTreeMap<String, Duration> {
     threads.filter_map(|thread| read_thread(&thread.path())).collect()
 }
 
-fn write_genesis_snapshot(path: &Path) -> Result<()> {
+fn build_order(index: u32, height: u64) -> Order {
+    let sequence = height * u64::from(BOOK_ORDER_COUNT) + u64::from(index);
+    let (price, wallet) = (u64::from(index) + height % 7, WalletId(index / 32));
+    Order { price, quantity: 1, sequence, client_order_id: sequence, wallet, ..Order::default() }
+}
+
+fn write_genesis_snapshot(path: &Path, has_markets: bool) -> Result<()> {
     let zero = Hash::ZERO;
     let result = BlockResult {
         parent_result_hash: zero,
@@ -141,11 +156,17 @@ fn write_genesis_snapshot(path: &Path) -> Result<()> {
         receipts_hash: zero,
     };
     let wallets = vec![Wallet::default(); WALLET_COUNT as usize];
-    let tables = StateTables {
+    let mut tables = StateTables {
         wallets,
         accounts: vec![Account::default(); ACCOUNT_COUNT as usize],
         ..StateTables::default()
     };
+    if has_markets {
+        tables.holds =
+            (0..HOLD_COUNT).map(|hold_id| Hold { hold_id, amount: 1, ..Hold::default() }).collect();
+        tables.markets = vec![MarketTables::default(); MARKET_COUNT as usize];
+        tables.markets[0].orders = (0..BOOK_ORDER_COUNT).map(|index| build_order(index, 0)).collect();
+    }
     Snapshot { header: SnapshotHeader::new(CHAIN_ID, Slot::GENESIS, 0, &result), tables }.write(path)
 }
 
@@ -156,17 +177,30 @@ fn run_writer(
     genesis: BlockResult,
     rate: u64,
     seconds: u64,
+    opened_account_count: u64,
+    market_count: u32,
 ) -> Result<Vec<TransactionId>> {
     let (sender, blocks) = crossbeam_channel::bounded(8);
     std::thread::spawn(move || {
         let mut results = vec![genesis];
         for height in 1..=seconds * 50 {
-            let executed = build_block(
+            let mut executed = build_block(
                 &results[results.len() - 1],
                 results[results.len().saturating_sub(2)].block_id,
                 height,
                 rate / 50,
             );
+            let [start, end] = [height - 1, height]
+                .map(|height| ACCOUNT_COUNT + (opened_account_count * height / (seconds * 50)) as u32);
+            let opened = (start..end).map(|index| (index, Account { marker: 1, ..Account::default() }));
+            Arc::make_mut(&mut executed.delta).accounts.0.extend(opened);
+            Arc::make_mut(&mut executed.delta).markets.extend((0..market_count).map(|id| MarketDelta {
+                id: MarketId(id),
+                orders: TableDelta(
+                    (0..REWRITTEN_ORDER_COUNT).map(|index| (index, build_order(index, height))).collect(),
+                ),
+                ..MarketDelta::default()
+            }));
             results.push(executed.result);
             let confirmation = build_confirmation(
                 Slot(3 + height),
@@ -220,6 +254,26 @@ fn run_reader(store: &ChainStore, is_finished: &AtomicBool) -> Samples {
     samples
 }
 
+fn run_page_reader(store: &ChainStore, is_finished: &AtomicBool) {
+    let (mut holds, mut books): (Samples, Samples) = Default::default();
+    let read_state = || store.read_state(ReadLevel::Confirmed);
+    while !is_finished.load(Ordering::Relaxed) {
+        assert!(
+            holds
+                .record_sample(|| read_state().list_holds(AccountId(0), None, 1000))
+                .is_ok_and(|page| page.len() == 1000)
+        );
+        assert!(
+            books
+                .record_sample(|| read_state().get_order_book(MarketId(0), 1))
+                .is_ok_and(|book| book.is_some())
+        );
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    holds.print_summary("page of 1,000 holds");
+    books.print_summary("book of depth 1");
+}
+
 fn measure_history(store: &ChainStore, ids: &[TransactionId]) -> Result<()> {
     let (mut hits, mut misses, mut pages): (Samples, Samples, Samples) = Default::default();
     let request = PageRequest {
@@ -240,29 +294,64 @@ fn measure_history(store: &ChainStore, ids: &[TransactionId]) -> Result<()> {
     hits.print_summary("lookup by id");
     misses.print_summary("lookup of an absent id");
     pages.print_summary("account page of up to 100");
+    let mut ids = Vec::new();
+    for height in 1.. {
+        let Some(stored) = store.read_block(height)?.filter(|_| ids.len() < RETRIED_TRANSACTION_COUNT) else {
+            break;
+        };
+        ids.extend(
+            stored.receipts.iter().take(stored.block.get_entry_count()).map(|receipt| receipt.get_id()),
+        );
+    }
+    let start = Instant::now();
+    assert!(store.find_transactions(&ids).iter().all(|outcome| matches!(outcome, Ok(Some(_)))));
+    println!("batch of {} lookups in {:.1?}", ids.len(), start.elapsed());
+    Ok(())
+}
+
+/// Opens the store again, and times one pass of the scrub without a rate limit.
+fn measure_scrub(directory: &DataDirectory, log: LogReader, genesis_path: &Path) -> Result<()> {
+    let snapshot = Snapshot { header: SnapshotHeader::read(genesis_path)?, tables: StateTables::default() };
+    let config = StoreConfig { scrub_bytes_per_second: u64::MAX, ..StoreConfig::default() };
+    let hooks = StoreHooks { verify_snapshot: Box::new(|_| Ok(())), handle_event: Box::new(drop) };
+    let start = Instant::now();
+    let store = ChainStore::open(directory, log, snapshot, None, config, hooks)?;
+    println!("history opened and checked in {:.1?}", start.elapsed());
+    while store.get_health().scrub_pass_count == 0 {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    let (health, cpu_time) =
+        (store.get_health(), read_thread_times().remove("storage-scrub").unwrap_or_default());
+    assert_eq!(health.detected_damage_count, 0);
+    println!(
+        "scrubbed {} bytes in {:.1?}, with {cpu_time:.1?} of CPU",
+        health.scrubbed_byte_count,
+        start.elapsed()
+    );
     Ok(())
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [path, rate, seconds, mode @ ..] = arguments.as_slice() else {
-        return Err("expected DIRECTORY RATE SECONDS [log-only | no-snapshots]".into());
+        return Err("expected DIRECTORY RATE SECONDS [log-only | no-snapshots | growth | markets]".into());
     };
     let (path, rate, seconds): (_, u64, u64) = (Path::new(path), rate.parse()?, seconds.parse()?);
     std::fs::create_dir(path)?;
     let directory = DataDirectory::open(path, CHAIN_ID)?;
-    write_genesis_snapshot(&path.join("genesis.snapshot"))?;
+    let has_markets = mode == ["markets"];
+    write_genesis_snapshot(&path.join("genesis.snapshot"), has_markets)?;
     let start = Instant::now();
     let snapshot = Snapshot::read(&path.join("genesis.snapshot"))?;
     println!("snapshot read in {:.1?}", start.elapsed());
     let genesis = snapshot.header.get_result();
     let (mut log, _) = BlockLog::open(&directory, 0)?;
     if mode == ["log-only"] {
-        run_writer(&mut log, None, genesis, rate, seconds)?;
+        run_writer(&mut log, None, genesis, rate, seconds, 0, 0)?;
         return Ok(std::fs::remove_dir_all(path)?);
     }
     let snapshot_period_slots =
-        if mode == ["no-snapshots"] { u64::MAX / 2 } else { StoreConfig::default().snapshot_period_slots };
+        if !mode.is_empty() { u64::MAX / 2 } else { StoreConfig::default().snapshot_period_slots };
     let config = StoreConfig { snapshot_period_slots, ..StoreConfig::default() };
     let hooks = StoreHooks {
         verify_snapshot: Box::new(|_| Ok(())),
@@ -271,8 +360,19 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let store = ChainStore::open(&directory, log.get_reader(), snapshot, None, config, hooks)?;
     let is_finished = AtomicBool::new(false);
     let ids = std::thread::scope(|scope| {
+        if has_markets {
+            scope.spawn(|| run_page_reader(&store, &is_finished));
+        }
         let reader = scope.spawn(|| run_reader(&store, &is_finished));
-        let ids = run_writer(&mut log, Some(&store), genesis, rate, seconds);
+        let ids = run_writer(
+            &mut log,
+            Some(&store),
+            genesis,
+            rate,
+            seconds,
+            if mode == ["growth"] { OPENED_ACCOUNT_COUNT } else { 0 },
+            if has_markets { MARKET_COUNT } else { 0 },
+        );
         is_finished.store(true, Ordering::Relaxed);
         reader.join().expect("the reader does not panic").print_summary("confirmed account read");
         ids
@@ -280,11 +380,16 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     for (name, time) in read_thread_times() {
         println!("{name:28} {} ns of CPU per transaction", time.as_nanos() as u64 / (rate * seconds).max(1));
     }
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));
     measure_history(&store, &ids)?;
+    store.flush()?;
     let snapshot_height = directory.list_snapshot_heights()?.first().copied().unwrap_or(0);
     drop((store, log));
     let start = Instant::now();
-    let record_count = BlockLog::open(&directory, snapshot_height)?.1.records.len();
+    let (log, recovered) = BlockLog::open(&directory, snapshot_height)?;
+    let record_count = recovered.records.len();
     println!("log opened in {:.1?}, with {record_count} records above the snapshot", start.elapsed());
+    measure_scrub(&directory, log.get_reader(), &path.join("genesis.snapshot"))?;
     Ok(std::fs::remove_dir_all(path)?)
 }

@@ -10,7 +10,7 @@ use crate::support::*;
 fn start_with_old_payments() -> PaymentCluster {
     let mut network = PaymentCluster::start(build_tuning());
     network.wait_for_blocks(0, 100);
-    (0..VALIDATOR_COUNT).for_each(|index| network.confirm_payments(index));
+    (0..4).for_each(|_| network.confirm_payments(0));
     (0..VALIDATOR_COUNT).for_each(|index| network.wait_for_blocks(index, 1));
     network.cluster.kill_all().unwrap();
     let chain_id = network.cluster.get_directory().read_genesis().unwrap().compute_chain_id();

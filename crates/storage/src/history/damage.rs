@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::History;
 use super::block_file::BlockParts;
 use super::height_set::intersect_ranges;
+use super::query::describe_gap;
 use super::row::Row;
 use super::volume::Volume;
 use crate::StorageHealth;
@@ -50,10 +51,11 @@ impl Volume {
     pub fn note_damage<T>(&self, height: u64, result: Result<T>) -> Result<T> {
         match result {
             Err(error) if error.is_damage() => {
+                let known_range = self.damaged_heights.lock().find_range(height);
                 if self.mark_damaged(height) && self.context.probe_height.lock().replace(height).is_none() {
                     tracing::warn!(height, %error, "a read found damaged history");
                 }
-                Err(StorageError::HistoryUnavailable { first_height: height, last_height: height })
+                Err(describe_gap(&known_range.unwrap_or(height..height + 1)))
             }
             result => result,
         }

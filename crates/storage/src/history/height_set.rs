@@ -8,7 +8,7 @@ use std::ops::Range;
 pub(crate) struct HeightSet(BTreeMap<u64, u64>);
 
 impl HeightSet {
-    fn find_range(&self, height: u64) -> Option<Range<u64>> {
+    pub fn find_range(&self, height: u64) -> Option<Range<u64>> {
         let (start, end) = self.0.range(..=height).next_back()?;
         (height < *end).then_some(*start..*end)
     }

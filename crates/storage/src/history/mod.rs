@@ -47,10 +47,7 @@ const RETAINED_VOLUME_COUNT: u64 = 4;
 const PROPOSAL_PROBE_BLOCKS: usize = 8;
 
 /// Returns the first of `heights` for which the monotonic `predicate` holds, or the end of the range.
-pub(crate) fn find_first_height(
-    mut heights: Range<u64>,
-    mut predicate: impl FnMut(u64) -> Result<bool>,
-) -> Result<u64> {
+fn find_first_height(mut heights: Range<u64>, mut predicate: impl FnMut(u64) -> Result<bool>) -> Result<u64> {
     while !heights.is_empty() {
         let middle = heights.start.midpoint(heights.end);
         heights = if predicate(middle)? { heights.start..middle } else { middle + 1..heights.end };

@@ -6,20 +6,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mesa_types::{AccountId, Confirmation};
 
-use super::find_first_height;
 use super::keys::{IndexScan, Query};
 use super::volume::Volume;
 use crate::chain::{Chain, ChainEntry};
 use crate::error::{Result, StorageError};
 use crate::{
-    BlockSummary, ChainPosition, ChainStore, ConfirmationProof, Page, PageRequest, ReadLevel,
-    ReceiptLocation, StoredBlock, TransactionRecord,
+    BlockSummary, ChainStore, ConfirmationProof, Page, PageRequest, ReadLevel, ReceiptLocation, StoredBlock,
+    TransactionRecord,
 };
 
 /// The longest chain of results in a [`ConfirmationProof`].
 const MAX_PROOF_RESULTS: u64 = 65_536;
-/// A time lookup takes the median of the timestamps within this many blocks, so a leader's wrong clock is ignored.
-const TIME_MEDIAN_RADIUS: u64 = 32;
 
 /// Where the receipts of a range of heights are.
 pub(super) enum Source<'a> {
@@ -188,42 +185,6 @@ impl ChainStore {
         self.read_page(Query::Account(account), request)
     }
 
-    /// Finds the lowest height whose time is at least `timestamp_ms`. A block's time is the median of its own
-    /// timestamp and its neighbors', which equals its own wherever timestamps ascend.
-    pub fn find_height_by_time(&self, timestamp_ms: u64) -> Result<Option<u64>> {
-        self.search_heights(|height, available| {
-            let radius = TIME_MEDIAN_RADIUS.min(height - available.start).min(available.end - 1 - height);
-            let mut later_count = 0;
-            for height in height - radius..=height + radius {
-                let position = self.read_position(height)?;
-                later_count +=
-                    u64::from(position.is_some_and(|position| position.timestamp_ms >= timestamp_ms));
-            }
-            Ok(later_count > radius)
-        })
-    }
-
-    /// Finds the lowest height for which the monotonic `predicate` holds. Its second argument is the gap-free
-    /// range around the height.
-    fn search_heights(&self, predicate: impl Fn(u64, &Range<u64>) -> Result<bool>) -> Result<Option<u64>> {
-        let chain = self.shared.load_chain();
-        let end_height = chain.get_position(ReadLevel::Confirmed).height + 1;
-        let gaps = self.shared.history.list_gaps(chain.anchor.height);
-        let mut preceding_gap = 1..1;
-        for gap in gaps.into_iter().chain(std::iter::once(end_height..end_height)) {
-            let available = preceding_gap.end..gap.start;
-            let height = find_first_height(available.clone(), |height| predicate(height, &available))?;
-            if height == available.start && !preceding_gap.is_empty() {
-                return Err(describe_gap(&preceding_gap));
-            }
-            if height < available.end {
-                return Ok(Some(height));
-            }
-            preceding_gap = gap;
-        }
-        Ok(None)
-    }
-
     fn read_height<T>(
         &self,
         height: u64,
@@ -235,10 +196,6 @@ impl ChainStore {
             return self.shared.history.read_with_row(height, read_stored).map(Some);
         }
         chain.get_entry(height).map(|entry| read_recent(entry)).transpose()
-    }
-
-    fn read_position(&self, height: u64) -> Result<Option<ChainPosition>> {
-        self.read_height(height, |entry| Ok(entry.get_position()), |_, row| Ok(row.get_position(height)))
     }
 
     fn read_metadata(&self, height: u64) -> Result<Option<(BlockSummary, Option<Confirmation>)>> {

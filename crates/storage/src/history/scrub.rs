@@ -172,8 +172,8 @@ impl<'a> Scrub<'a> {
         Ok(())
     }
 
-    /// Withdraws damaged snapshots. One that was published or loaded since the preceding pass was verified then, so
-    /// only its structure is checked.
+    /// Withdraws damaged snapshots. Under load they are replaced faster than the passes follow each other, so the
+    /// content of one is verified only once it has outlived a pass.
     fn verify_snapshots(&mut self) -> Result<()> {
         let directory = &self.shared.directory;
         let heights = directory.list_snapshot_heights()?;

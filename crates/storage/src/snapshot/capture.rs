@@ -29,11 +29,11 @@ impl SnapshotCapture {
             state.wallets.start_capture(),
             state.accounts.start_capture(),
             state.assets.start_capture(),
-            state.holds.table.start_capture(),
+            state.holds.start_capture(),
         ];
         let markets: Vec<_> = (0..).map_while(|index| state.markets.get_record(index)).collect();
         for book in state.list_books(markets.len()) {
-            table_lengths.extend([book.seats.table.start_capture(), book.orders.table.start_capture()]);
+            table_lengths.extend([book.seats.start_capture(), book.orders.start_capture()]);
         }
         Self { header, sidecar, start_time: Instant::now(), global: state.global, markets, table_lengths }
     }
@@ -46,11 +46,11 @@ impl SnapshotCapture {
         copy_table(&state.wallets, lengths[0], writer)?;
         copy_table(&state.accounts, lengths[1], writer)?;
         copy_table(&state.assets, lengths[2], writer)?;
-        copy_table(&state.holds.table, lengths[3], writer)?;
+        copy_table(&state.holds, lengths[3], writer)?;
         write_table(&self.markets, &mut |bytes| writer.append_bytes(bytes))?;
         for (book, lengths) in state.list_books(self.markets.len()).iter().zip(market_lengths.chunks(2)) {
-            copy_table(&book.seats.table, lengths[0], writer)?;
-            copy_table(&book.orders.table, lengths[1], writer)?;
+            copy_table(&book.seats, lengths[0], writer)?;
+            copy_table(&book.orders, lengths[1], writer)?;
         }
         Ok(())
     }

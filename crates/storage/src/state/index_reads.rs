@@ -6,8 +6,9 @@ use mesa_types::state::{Hold, Order, Seat, TableDelta};
 use mesa_types::{AccountId, MarketId, Side, StateDelta, WalletId};
 use parking_lot::MutexGuard;
 
-use super::indexed_table::{IndexState, IndexedTable, RecordIndex};
 use super::indexes::{LevelOrders, OrderIndex};
+use super::table::Table;
+use super::table_index::{IndexState, RecordIndex, TableIndex};
 use super::view::{StateView, find_market_delta, get_record};
 use crate::error::{Result, StorageError};
 use crate::{OrderBook, PriceLevel};
@@ -15,7 +16,7 @@ use crate::{OrderBook, PriceLevel};
 /// A locked index and its table, both at the height of a view.
 struct IndexReader<'a, I: RecordIndex> {
     state: MutexGuard<'a, IndexState<I>>,
-    table: &'a IndexedTable<I>,
+    table: &'a Table<I::Record>,
     /// Newest first.
     deltas: Vec<&'a TableDelta<I::Record>>,
 }
@@ -28,7 +29,7 @@ impl<I: RecordIndex<Record: Debug>> IndexReader<'_, I> {
         key: impl Debug,
         has_key: impl FnOnce(&I::Record) -> bool,
     ) -> Result<I::Record> {
-        let record = get_record(&self.table.table.records, self.deltas.iter().copied(), index);
+        let record = get_record(&self.table.records, self.deltas.iter().copied(), index);
         record.filter(has_key).ok_or_else(|| StorageError::Inconsistent {
             reason: format!(
                 "at height {}, the index lists record {index} under {key:?}, but it is {record:?}",
@@ -48,7 +49,8 @@ impl StateView<'_> {
         after: Option<(u64, AccountId)>,
         limit: usize,
     ) -> Result<Vec<Hold>> {
-        let reader = self.open_index(&self.shared.base.holds, |delta| Some(&delta.holds));
+        let reader = self
+            .open_index(&self.shared.base.holds, &self.shared.base.hold_index, |delta| Some(&delta.holds));
         let start = after.map_or((account, 0, AccountId(0), 0), |(id, from)| (account, id, from, u32::MAX));
         let keys = reader.state.index.0.range(start..).take_while(|key| key.0 == account).take(limit);
         let read_hold = |key @ &(_, hold_id, from, index)| {
@@ -64,7 +66,9 @@ impl StateView<'_> {
     /// Returns the seat of `wallet` in `market`.
     pub fn get_seat(&self, market: MarketId, wallet: WalletId) -> Result<Option<Seat>> {
         let Some(book) = self.shared.base.get_book(market) else { return Ok(None) };
-        let reader = self.open_index(&book.seats, |delta| Some(&find_market_delta(delta, market)?.seats));
+        let reader = self.open_index(&book.seats, &book.seat_index, |delta| {
+            Some(&find_market_delta(delta, market)?.seats)
+        });
         let key = reader.state.index.0.range((wallet, 0)..=(wallet, u32::MAX)).next();
         key.map(|&(_, index)| reader.read_record(index, wallet, |seat| seat.wallet == wallet)).transpose()
     }
@@ -142,18 +146,16 @@ impl StateView<'_> {
         wallet: WalletId,
         client_order_id: u64,
     ) -> Result<Option<Order>> {
-        let order = self.read_orders(market, |reader| {
-            let mut keys = reader
-                .state
-                .index
-                .client_orders
-                .range((wallet, client_order_id, 0)..=(wallet, client_order_id, u32::MAX));
-            let has_key = |order: &Order| {
-                order.quantity != 0 && (order.wallet, order.client_order_id) == (wallet, client_order_id)
-            };
-            keys.next().map(|key| reader.read_record(key.2, key, has_key)).transpose()
+        let Some(book) = self.shared.base.get_book(market) else { return Ok(None) };
+        let reader = self.open_index(&book.orders, &book.client_order_index, |delta| {
+            Some(&find_market_delta(delta, market)?.orders)
         });
-        Ok(order?.flatten())
+        let mut keys =
+            reader.state.index.0.range((wallet, client_order_id, 0)..=(wallet, client_order_id, u32::MAX));
+        let has_key = |order: &Order| {
+            order.quantity != 0 && (order.wallet, order.client_order_id) == (wallet, client_order_id)
+        };
+        keys.next().map(|key| reader.read_record(key.2, key, has_key)).transpose()
     }
 
     fn read_orders<T>(
@@ -163,18 +165,21 @@ impl StateView<'_> {
     ) -> Result<Option<T>> {
         let book = self.get_market(market).and_then(|_| self.shared.base.get_book(market));
         book.map(|book| {
-            read(&self.open_index(&book.orders, |delta| Some(&find_market_delta(delta, market)?.orders)))
+            read(&self.open_index(&book.orders, &book.order_index, |delta| {
+                Some(&find_market_delta(delta, market)?.orders)
+            }))
         })
         .transpose()
     }
 
-    /// Locks the index of `table` and moves it to this view's height.
+    /// Locks the `index` of `table` and moves it to this view's height.
     fn open_index<'a, I: RecordIndex>(
         &'a self,
-        table: &'a IndexedTable<I>,
+        table: &'a Table<I::Record>,
+        index: &'a TableIndex<I>,
         select_delta: impl Fn(&StateDelta) -> Option<&TableDelta<I::Record>>,
     ) -> IndexReader<'a, I> {
-        let (mut state, mut indexes) = table.lock_index(self.level);
+        let (mut state, mut indexes) = index.lock_index(self.level);
         let height = self.get_position().height;
         let mut add_changes = |delta: &StateDelta| {
             indexes.extend(select_delta(delta).into_iter().flat_map(|delta| &delta.0).map(|entry| entry.0))
@@ -195,7 +200,7 @@ impl StateView<'_> {
         indexes.dedup();
         let deltas: Vec<_> = self.iter_deltas().filter_map(select_delta).collect();
         for index in indexes {
-            state.update_record(index, get_record(&table.table.records, deltas.iter().copied(), index));
+            state.update_record(index, get_record(&table.records, deltas.iter().copied(), index));
         }
         state.height = height;
         IndexReader { state, table, deltas }

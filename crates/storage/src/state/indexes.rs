@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use mesa_types::state::{Hold, Order, Seat};
 use mesa_types::{AccountId, Side, WalletId};
 
-use super::indexed_table::RecordIndex;
+use super::table_index::RecordIndex;
 
 /// Each live hold under both of its accounts, as `(account, hold_id, from, table index)`.
 #[derive(Default)]
@@ -44,6 +44,23 @@ impl RecordIndex for SeatIndex {
     }
 }
 
+/// Each resting order as `(wallet, client_order_id, table index)`. Admission reads it, so it shares no lock with the
+/// index from which pages are read.
+#[derive(Default)]
+pub(crate) struct ClientOrderIndex(pub BTreeSet<(WalletId, u64, u32)>);
+
+impl RecordIndex for ClientOrderIndex {
+    type Record = Order;
+
+    fn insert_record(&mut self, index: u32, order: &Order) {
+        self.0.extend((order.quantity != 0).then_some((order.wallet, order.client_order_id, index)));
+    }
+
+    fn remove_record(&mut self, index: u32, order: &Order) {
+        self.0.remove(&(order.wallet, order.client_order_id, index));
+    }
+}
+
 /// The resting orders of one side at one price.
 #[derive(Default)]
 pub(crate) struct LevelOrders {
@@ -57,8 +74,6 @@ pub(crate) struct OrderIndex {
     pub asks: BTreeMap<u64, LevelOrders>,
     /// Each resting order as `(wallet, sequence, table index)`.
     pub wallet_orders: BTreeSet<(WalletId, u64, u32)>,
-    /// Each resting order as `(wallet, client_order_id, table index)`.
-    pub client_orders: BTreeSet<(WalletId, u64, u32)>,
 }
 
 impl OrderIndex {
@@ -75,7 +90,6 @@ impl RecordIndex for OrderIndex {
 
     fn insert_record(&mut self, index: u32, order: &Order) {
         if order.quantity != 0 {
-            self.client_orders.insert((order.wallet, order.client_order_id, index));
             self.wallet_orders.insert((order.wallet, order.sequence, index));
             let level = self.get_levels(order.get_side()).entry(order.price).or_default();
             level.quantity += u128::from(order.quantity);
@@ -85,7 +99,6 @@ impl RecordIndex for OrderIndex {
 
     fn remove_record(&mut self, index: u32, order: &Order) {
         if order.quantity != 0 {
-            self.client_orders.remove(&(order.wallet, order.client_order_id, index));
             self.wallet_orders.remove(&(order.wallet, order.sequence, index));
             let levels = self.get_levels(order.get_side());
             let level = levels.get_mut(&order.price).expect("an indexed order has a level");

@@ -2,34 +2,43 @@
 
 pub(crate) mod change_index;
 mod index_reads;
-mod indexed_table;
 mod indexes;
 pub(crate) mod pins;
 mod shared_vector;
 pub(crate) mod table;
+mod table_index;
 pub(crate) mod view;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use mesa_types::state::{Account, Asset, Global, Market, Order, Seat, StateTables, Wallet};
+use mesa_types::state::{Account, Asset, Global, Hold, Market, Order, Seat, StateTables, Wallet};
 use mesa_types::{MarketId, StateDelta};
 use parking_lot::RwLock;
 
-use self::indexed_table::IndexedTable;
-use self::indexes::{HoldIndex, OrderIndex, SeatIndex};
+use self::indexes::{ClientOrderIndex, HoldIndex, OrderIndex, SeatIndex};
 use self::shared_vector::SharedVector;
 use self::table::Table;
+use self::table_index::TableIndex;
 
 /// The tables of one market.
 pub(crate) struct Book {
-    pub seats: IndexedTable<SeatIndex>,
-    pub orders: IndexedTable<OrderIndex>,
+    pub seats: Table<Seat>,
+    pub orders: Table<Order>,
+    seat_index: TableIndex<SeatIndex>,
+    order_index: TableIndex<OrderIndex>,
+    client_order_index: TableIndex<ClientOrderIndex>,
 }
 
 impl Book {
     fn new(height: u64, seats: Vec<Seat>, orders: Vec<Order>) -> Arc<Self> {
-        Arc::new(Self { seats: IndexedTable::new(height, seats), orders: IndexedTable::new(height, orders) })
+        Arc::new(Self {
+            seat_index: TableIndex::new(height, &seats),
+            order_index: TableIndex::new(height, &orders),
+            client_order_index: TableIndex::new(height, &orders),
+            seats: Table::new(seats),
+            orders: Table::new(orders),
+        })
     }
 }
 
@@ -41,7 +50,8 @@ pub(crate) struct BaseState {
     pub wallets: Table<Wallet>,
     pub accounts: Table<Account>,
     pub assets: Table<Asset>,
-    pub holds: IndexedTable<HoldIndex>,
+    pub holds: Table<Hold>,
+    hold_index: TableIndex<HoldIndex>,
     pub markets: SharedVector<Market>,
     /// By market id. A market that is only confirmed has empty tables.
     books: RwLock<Vec<Arc<Book>>>,
@@ -57,7 +67,8 @@ impl BaseState {
             wallets: Table::new(tables.wallets),
             accounts: Table::new(tables.accounts),
             assets: Table::new(tables.assets),
-            holds: IndexedTable::new(height, tables.holds),
+            hold_index: TableIndex::new(height, &tables.holds),
+            holds: Table::new(tables.holds),
             markets,
             books: RwLock::new(books.collect()),
         }
@@ -91,12 +102,16 @@ impl BaseState {
         self.wallets.apply_delta(&delta.wallets);
         self.accounts.apply_delta(&delta.accounts);
         self.assets.apply_delta(&delta.assets);
-        self.holds.apply_delta(height, &delta.holds);
+        self.holds.apply_delta(&delta.holds);
+        self.hold_index.mark_changes(height, &delta.holds, &self.holds);
         for changes in &delta.markets {
             let book = self.get_book(changes.id).expect("a confirmed market has tables");
             self.markets.set_record(changes.id.to_index(), &changes.market);
-            book.seats.apply_delta(height, &changes.seats);
-            book.orders.apply_delta(height, &changes.orders);
+            book.seats.apply_delta(&changes.seats);
+            book.orders.apply_delta(&changes.orders);
+            book.seat_index.mark_changes(height, &changes.seats, &book.seats);
+            book.order_index.mark_changes(height, &changes.orders, &book.orders);
+            book.client_order_index.mark_changes(height, &changes.orders, &book.orders);
         }
         self.height.store(height, Ordering::Release);
     }

@@ -105,18 +105,18 @@ impl<'a> StateView<'a> {
 
     /// Returns the length of the hold table.
     pub fn get_hold_count(&self) -> usize {
-        count_records(&self.shared.base.holds.table.records, self.iter_deltas().map(|delta| &delta.holds))
+        count_records(&self.shared.base.holds.records, self.iter_deltas().map(|delta| &delta.holds))
     }
 
     /// Returns the record at `index` of the hold table, which may be vacant.
     pub fn get_hold(&self, index: u32) -> Option<Hold> {
-        get_record(&self.shared.base.holds.table.records, self.iter_deltas().map(|delta| &delta.holds), index)
+        get_record(&self.shared.base.holds.records, self.iter_deltas().map(|delta| &delta.holds), index)
     }
 
     /// Returns the record at `index` of the order table of `market`, which may be vacant.
     pub fn get_order(&self, market: MarketId, index: u32) -> Option<Order> {
         let deltas = self.iter_deltas().filter_map(|delta| Some(&find_market_delta(delta, market)?.orders));
-        get_record(&self.shared.base.get_book(market)?.orders.table.records, deltas, index)
+        get_record(&self.shared.base.get_book(market)?.orders.records, deltas, index)
     }
 
     /// Iterates over the deltas above `base_height`, newest first.

@@ -155,19 +155,6 @@ fn reads_match_the_model_while_runs_are_flushed_and_merged() {
 }
 
 #[test]
-fn a_time_lookup_ignores_a_wrong_clock() {
-    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(100, 0));
-    let mut node = Node::start(path.path(), &model, build_config());
-    node.advance_to(&model, 100);
-    node.store.flush().unwrap();
-    for height in 1..=100 {
-        let found = node.store.find_height_by_time(1000 + 20 * height - 5).unwrap().unwrap();
-        assert!(found == height || found + 1 == height && height > 50, "height {found}, expected {height}");
-    }
-    assert_eq!(node.store.find_height_by_time(3001), Ok(None));
-}
-
-#[test]
 fn replay_after_each_crash_restores_the_same_history() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(160, 12));
     for height in (10..=160).step_by(15) {
@@ -194,8 +181,8 @@ fn a_gap_is_an_error_until_it_is_backfilled() {
     let unavailable = StorageError::HistoryUnavailable { first_height: 21, last_height: 60 };
     assert_eq!(node.store.read_block(30), Err(unavailable.clone()));
     assert_eq!(node.store.find_transaction(&TransactionId::ZERO), Err(unavailable.clone()));
-    assert_eq!(node.store.find_height_by_time(1700), Err(unavailable.clone()));
-    assert_eq!(node.store.find_height_by_time(1200), Ok(Some(10)));
+    assert_eq!(node.store.read_timestamps(10..30), Err(unavailable.clone()));
+    assert_eq!(node.store.read_timestamps(10..12), Ok(vec![1200, 1220]));
     let mut request = build_request(0..=u64::MAX, true, 10_000);
     request.cursor = node.store.list_by_account(AccountId(5), &request).unwrap().next_cursor;
     assert_eq!(request.cursor.unwrap().height, 61);

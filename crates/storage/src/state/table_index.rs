@@ -1,4 +1,4 @@
-//! A table with a secondary index per read level, which is updated when it is read.
+//! A secondary index of a table, which is updated when it is read.
 //!
 //! Makers rewrite the same order records in every block. Applying a block therefore only marks the changed records, and
 //! a reader pays once for each record that changed since the preceding read (`journal/table-growth.md`).
@@ -87,23 +87,18 @@ impl<I: RecordIndex> LevelIndex<I> {
     }
 }
 
-pub(crate) struct IndexedTable<I: RecordIndex> {
-    pub table: Table<I::Record>,
+pub(crate) struct TableIndex<I: RecordIndex> {
     /// By [`ReadLevel`]. One index for both would be moved across the unfinalized blocks by every other read.
     levels: [LevelIndex<I>; 2],
 }
 
-impl<I: RecordIndex> IndexedTable<I> {
-    pub fn new(height: u64, records: Vec<I::Record>) -> Self {
-        Self {
-            levels: std::array::from_fn(|_| LevelIndex::new(height, &records)),
-            table: Table::new(records),
-        }
+impl<I: RecordIndex> TableIndex<I> {
+    pub fn new(height: u64, records: &[I::Record]) -> Self {
+        Self { levels: std::array::from_fn(|_| LevelIndex::new(height, records)) }
     }
 
-    /// Applies the changes of the block at `height`.
-    pub fn apply_delta(&self, height: u64, delta: &TableDelta<I::Record>) {
-        self.table.apply_delta(delta);
+    /// Notes the changes of the block at `height`, which `table` already has.
+    pub fn mark_changes(&self, height: u64, delta: &TableDelta<I::Record>, table: &Table<I::Record>) {
         for level in &self.levels {
             let mut marked = level.marked.lock();
             delta.0.iter().for_each(|(index, _)| marked.mark_record(*index));
@@ -115,7 +110,7 @@ impl<I: RecordIndex> IndexedTable<I> {
                 drop(marked);
                 if state.height < height {
                     for index in indexes {
-                        state.update_record(index, self.table.records.get_record(index as usize));
+                        state.update_record(index, table.records.get_record(index as usize));
                     }
                     state.height = height;
                 }
@@ -141,14 +136,16 @@ mod tests {
 
     #[test]
     fn a_reader_is_left_a_bounded_number_of_records_to_update() {
-        let table = IndexedTable::<HoldIndex>::new(0, Vec::new());
+        let (table, index) = (Table::new(Vec::new()), TableIndex::<HoldIndex>::new(0, &[]));
         let hold = Hold { to: AccountId(1), amount: 1, ..Hold::default() };
         for height in 1..=100 {
             let indexes = (height - 1) * 1000..height * 1000;
-            table.apply_delta(height.into(), &TableDelta(indexes.map(|index| (index, hold)).collect()));
+            let delta = TableDelta(indexes.map(|index| (index, hold)).collect());
+            table.apply_delta(&delta);
+            index.mark_changes(height.into(), &delta, &table);
         }
         for level in [ReadLevel::Confirmed, ReadLevel::Finalized] {
-            let (state, indexes) = table.lock_index(level);
+            let (state, indexes) = index.lock_index(level);
             assert!(indexes.len() <= MAX_MARKED_RECORDS);
             assert_eq!(state.index.0.len() / 2 + indexes.len(), 100_000);
             assert_eq!(state.height * 1000, u64::from(indexes[0]));
