@@ -132,7 +132,7 @@ impl StateSync {
         let (directory, committee, protocol) = (&self.directory, &*self.committee, &*self.protocol);
         let mut download =
             SnapshotDownload { fetcher, directory, committee, protocol, verify_file: &verify_snapshot_file };
-        match download.install_newest(offers)? {
+        match download.install_snapshot(offers)? {
             Some(height) if sample_replay().is_restart_faster(height) => {
                 return Err(RestartRequired::Snapshot { height }.into());
             }

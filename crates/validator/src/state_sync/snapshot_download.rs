@@ -78,7 +78,7 @@ pub(super) struct SnapshotDownload<'a> {
 impl SnapshotDownload<'_> {
     /// Tries `offers`, and returns the height of the one that it has published. The only errors are those of the local
     /// disk.
-    pub fn install_newest(&mut self, offers: Offers) -> anyhow::Result<Option<u64>> {
+    pub fn install_snapshot(&mut self, offers: Offers) -> anyhow::Result<Option<u64>> {
         let mut attempts = plan_attempts(&offers);
         for min_bytes_per_second in MIN_BYTES_PER_SECOND {
             for (offer, sources) in std::mem::take(&mut attempts) {

@@ -181,7 +181,7 @@ fn download_from(behaviors: &[Behavior]) -> (bool, Vec<Behavior>) {
         protocol,
         verify_file: &verify_file,
     };
-    let is_published = download.install_newest(offers).unwrap() == Some(HEIGHT);
+    let is_published = download.install_snapshot(offers).unwrap() == Some(HEIGHT);
     let published: Vec<_> = directory
         .list_snapshots()
         .unwrap()
