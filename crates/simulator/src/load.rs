@@ -15,12 +15,13 @@ use crate::simulation::{Event, Simulation};
 pub(crate) const PROBE_PAYLOAD: Bytes = Bytes::from_static(b"probe");
 
 impl Simulation {
-    /// Returns a random honest process that is running and not paused.
-    fn choose_available_process(&mut self) -> Option<usize> {
+    /// Returns a random honest process that is running and not paused, and that `is_eligible` accepts.
+    fn choose_available_process(&mut self, is_eligible: impl Fn(&Self, usize) -> bool) -> Option<usize> {
         let (count, first) = (self.processes.len(), self.random.random_range(0..self.processes.len()));
         (first..first + count).map(|index| index % count).find(|index| {
             let process = &self.processes[*index];
             process.is_honest
+                && is_eligible(self, *index)
                 && process.running.as_ref().is_some_and(|running| running.unavailable_until < self.now)
         })
     }
@@ -29,8 +30,12 @@ impl Simulation {
         let interval = draw_duration(&mut self.random, self.scenario.transaction_interval * 2);
         self.schedule_event(self.now + interval, Event::SubmitTransaction);
         let wallet = self.random.random_range(0..WALLET_COUNT);
-        let Some(fallback) = self.choose_available_process() else { return Ok(()) };
-        let is_running = |index: usize| self.processes[index].running.is_some();
+        // Latency is measured for the clients of validators whose own links are not delayed.
+        let is_undelayed = |simulation: &Self, index: usize| simulation.network.send_delays[index].is_zero();
+        let Some(fallback) = self.choose_available_process(is_undelayed) else { return Ok(()) };
+        let is_running = |index: usize| {
+            self.processes[index].running.is_some() && self.network.send_delays[index].is_zero()
+        };
         let (process, transactions) = self.clients.submit_transaction(wallet, self.now, fallback, is_running);
         let running = self.get_running(process);
         let state = running.store.confirmed;
@@ -49,7 +54,7 @@ impl Simulation {
     pub(crate) fn submit_read(&mut self) -> Result<(), Violation> {
         let interval = draw_duration(&mut self.random, self.scenario.read_interval * 2);
         self.schedule_event(self.now + interval, Event::SubmitRead);
-        let Some(process) = self.choose_available_process() else { return Ok(()) };
+        let Some(process) = self.choose_available_process(|_, _| true) else { return Ok(()) };
         self.request_read(process)
     }
 

@@ -26,6 +26,15 @@ enum Command {
     Model(Bounds),
     /// Measures latency, frames and CPU time in a network above 64 validators, three to a core.
     Measure(measurement::Arguments),
+    /// Measures other clients' latency among 40 validators, for each Byzantine behavior.
+    Latency {
+        /// The virtual time of each run.
+        #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
+        seconds: u64,
+        /// The number of validators with the behavior.
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(..=13))]
+        faulty: u16,
+    },
     /// Prints the scenario of one seed, runs it, and prints every process's final status.
     Replay {
         seed: u64,
@@ -107,6 +116,9 @@ fn main() -> ExitCode {
         }
         Command::Measure(arguments) => {
             measurement::measure_network(arguments).inspect_err(|violation| println!("{violation}")).is_ok()
+        }
+        Command::Latency { seconds, faulty } => {
+            measurement::measure_behaviors(Duration::from_secs(seconds), faulty.into())
         }
         Command::Replay { seed, network } => replay_seed(seed, get_size(network)),
     };

@@ -1,7 +1,10 @@
-//! Measures a network above the mesh limit on virtual time.
+//! Measurements on virtual time.
 
-use mesa_simulator::{Costs, Fault, Scenario, Simulation, Violation, get_percentile};
+use std::time::Duration;
+
+use mesa_simulator::{BehaviorKind, Costs, Fault, Scenario, Simulation, Violation, get_percentile};
 use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
 
 const VALIDATORS_PER_HOST: usize = 3;
 const TRANSACTION_BYTES: u32 = 150;
@@ -81,4 +84,15 @@ pub fn measure_network(arguments: Arguments) -> Result<(), Violation> {
         simulation.inject_fault(fault)?;
         measure_phase(simulation, &scenario, name, slots)
     })
+}
+
+/// Prints the latency with `faulty_count` validators of each behavior, and returns whether every run kept all properties.
+pub fn measure_behaviors(duration: Duration, faulty_count: usize) -> bool {
+    let measure_behavior = |kind| {
+        let byzantine = (7..).step_by(2).take(faulty_count).map(|index| (index, kind)).collect();
+        (kind, Simulation::new(Scenario::new_reference(1, byzantine)).measure_latency(duration))
+    };
+    let outcomes: Vec<_> = BehaviorKind::ALL.into_par_iter().map(measure_behavior).collect();
+    outcomes.iter().for_each(|(kind, outcome)| println!("{kind:?}: {outcome:.0?}"));
+    outcomes.iter().all(|(_, outcome)| outcome.is_ok())
 }

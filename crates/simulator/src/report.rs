@@ -43,6 +43,8 @@ pub struct Report {
     pub early_report_count: u64,
     /// The number of times that an honest validator gave clients a peer's receipts.
     pub early_outcome_count: u64,
+    /// The number of slots of which honest validators stored different blocks.
+    pub equivocated_slot_count: usize,
     /// The number of erased disks.
     pub wipe_count: u64,
     /// The largest sampled buffers of an honest core.
@@ -66,6 +68,12 @@ impl Simulation {
             cpu_time: self.cores.total_cost,
             digest: self.hasher.finish(),
             dialed_connection_count: self.network.connections.read().dialed_pairs.len() / 2,
+            equivocated_slot_count: self
+                .checkers
+                .stored_blocks
+                .values()
+                .filter(|block_ids| block_ids.len() > 1)
+                .count(),
             early_report_count: self.checkers.agreement.early_report_count,
             ..self.report.clone()
         }

@@ -15,9 +15,9 @@ fn duplicate_leaders_leave_one_chain_and_need_no_restart() {
             (from_millis(2_000), Fault::Partition(vec![0, 1, 2, 3, 4])),
             (from_millis(3_500), Fault::HealNetwork),
         ];
-        Simulation::new(Scenario { byzantine, faults, ..Scenario::new(seed, 7) })
-            .run_to_completion()
-            .unwrap();
+        let mut simulation = Simulation::new(Scenario { byzantine, faults, ..Scenario::new(seed, 7) });
+        let report = simulation.run_to_completion().unwrap();
+        assert!(report.equivocated_slot_count > 0, "seed {seed} has no slot with two blocks");
     });
 }
 

@@ -1,7 +1,7 @@
-//! Vetoes old, unfinalized blocks with the correct result, so that its peers re-run them and their descendants.
+//! Vetoes old, unfinalized blocks, so that its peers re-run them and their descendants.
 
 use mesa_consensus::{Message, Veto};
-use mesa_types::{Slot, Vote};
+use mesa_types::{Hash, Slot, Vote};
 
 use super::{Behavior, Context, Packet, Transmission};
 
@@ -11,13 +11,14 @@ const VETO_DEPTH: usize = 26;
 #[derive(Default)]
 pub(super) struct DelayedVetoes {
     vetoes_all: bool,
+    claims_correct_result: bool,
     last_voted_slot: Slot,
     votes: Vec<Vote>,
 }
 
 impl DelayedVetoes {
-    pub fn new(vetoes_all: bool) -> Self {
-        Self { vetoes_all, ..Self::default() }
+    pub fn new(vetoes_all: bool, claims_correct_result: bool) -> Self {
+        Self { vetoes_all, claims_correct_result, ..Self::default() }
     }
 }
 
@@ -41,8 +42,8 @@ impl Behavior for DelayedVetoes {
         }
         let veto_count = if self.vetoes_all { VETO_DEPTH } else { 1 };
         let vetoes = self.votes.drain(..).take(veto_count).rev().map(|vote| {
-            let veto =
-                Veto { slot: vote.slot, block_id: vote.block_id, auditor_result_hash: vote.result_hash };
+            let auditor_result_hash = if self.claims_correct_result { vote.result_hash } else { Hash::ZERO };
+            let veto = Veto { slot: vote.slot, block_id: vote.block_id, auditor_result_hash };
             Message::Veto(context.authenticator.sign_statement(&context.chain_id, veto))
         });
         vec![Transmission { to: None, ..transmission.with_messages(vetoes.collect()) }, transmission]

@@ -5,37 +5,36 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mesa_consensus::window::get_window;
 use mesa_consensus::{
-    Ack, Authenticator, BlockCertificate, Message, PartialSignature, Proofs, Proposal, Signed, Timeout,
+    Ack, Authenticator, BlockCertificate, Message, PartialSignature, Proofs, Proposal, Signed,
     TimeoutCertificate,
 };
 use mesa_types::block::FIRST_RULES_VERSION;
-use mesa_types::{Block, BlockHeader, BlockId, Hash, Slot, Vote};
+use mesa_types::{Block, BlockHeader, BlockId, Confirmation, Hash, Slot, Vote};
 use rand::Rng;
 
 use super::forged_signatures::forge_quorum;
 use super::{Behavior, Context, Packet, Transmission};
 
-/// With 40 validators, this many proposals take 1.3 slots to verify.
-const INPUTS_PER_SLOT: usize = 8;
+/// With 40 validators, this many proposals and aggregates take 1.8 slots to verify.
+const INPUTS_PER_SLOT: usize = 16;
 
 #[derive(Default)]
 pub(super) struct InvalidProofs {
     last_voted_slot: Slot,
 }
 
-/// Builds a timeout certificate with one group per validator, of which only the last is invalid.
-fn forge_timeout_certificate(context: &Context, window: u64) -> TimeoutCertificate {
-    let Context { authenticator, chain_id, .. } = context;
-    let sign_group = |high_slot| {
-        let share = authenticator.sign_statement(chain_id, Timeout { window, high_slot }).signature;
-        (high_slot, authenticator.combine_parts(&[&share]).expect("the share is well formed"))
+/// Builds all three proofs of a block at `slot`. Each is new to its receiver and names every validator.
+fn forge_proofs(context: &Context, slot: Slot, vote: Vote) -> Proofs {
+    let certificate = BlockCertificate::Acks(Ack { slot, block_id: vote.block_id }, forge_quorum(context));
+    let timeout_certificate = TimeoutCertificate {
+        window: get_window(slot),
+        groups: vec![(Slot::GENESIS, forge_quorum(context))],
+        certificate: BlockCertificate::Genesis(BlockId(context.chain_id.0)),
     };
-    let last_slot = authenticator.validator_count as u64;
-    let groups = (1..last_slot).map(Slot).map(sign_group).chain([(Slot(last_slot), forge_quorum(context))]);
-    TimeoutCertificate {
-        window,
-        groups: groups.collect(),
-        certificate: BlockCertificate::Genesis(BlockId(chain_id.0)),
+    Proofs {
+        confirmation: Some(Confirmation { vote: Vote { slot, ..vote }, signature: forge_quorum(context) }),
+        certificate: Some(Arc::new(certificate)),
+        timeout_certificate: Some(Arc::new(timeout_certificate)),
     }
 }
 
@@ -50,12 +49,11 @@ fn forge_proposal(context: &mut Context, vote: Vote) -> Proposal {
         payload_hash: Hash::digest(&[]),
     };
     let block = Block::new(&context.chain_id, header, Bytes::new()).expect("the payload is empty");
-    let timeout_certificate = Some(Arc::new(forge_timeout_certificate(context, get_window(header.slot))));
     Proposal {
         leader: context.authenticator.validator,
         signature: context.authenticator.sign_proposal(block.get_id()),
         block,
-        proofs: Arc::new(Proofs { timeout_certificate, ..Proofs::default() }),
+        proofs: Arc::new(forge_proofs(context, header.slot, vote)),
     }
 }
 

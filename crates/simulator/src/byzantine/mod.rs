@@ -61,6 +61,8 @@ pub enum BehaviorKind {
         /// Whether it vetoes all of them.
         vetoes_all: bool,
     },
+    /// Vetoes the oldest of every 26 voted blocks with a wrong result.
+    DeepWrongVeto,
     /// Sends its window's blocks this many milliseconds after the window's start.
     SlowLeader(u64),
     /// Acks and votes, and sends no block.
@@ -87,7 +89,7 @@ pub enum BehaviorKind {
 
 impl BehaviorKind {
     /// Every behavior.
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 26] = [
         Self::Twin,
         Self::Equivocation,
         Self::SplitProposals,
@@ -102,6 +104,7 @@ impl BehaviorKind {
         Self::FalseVetoes,
         Self::DelayedVetoes { vetoes_all: false },
         Self::DelayedVetoes { vetoes_all: true },
+        Self::DeepWrongVeto,
         Self::SlowLeader(175),
         Self::NoProposals,
         Self::Censoring,
@@ -135,8 +138,9 @@ impl BehaviorKind {
             Self::LyingReplies => return Some(Box::new(lying_replies::LyingReplies)),
             Self::Flooding => return Some(Box::new(flooding::Flooding)),
             Self::DelayedVetoes { vetoes_all } => {
-                return Some(Box::new(delayed_vetoes::DelayedVetoes::new(vetoes_all)));
+                return Some(Box::new(delayed_vetoes::DelayedVetoes::new(vetoes_all, true)));
             }
+            Self::DeepWrongVeto => return Some(Box::new(delayed_vetoes::DelayedVetoes::new(false, false))),
             Self::SlowLeader(delay_ms) => {
                 return Some(Box::new(slow_leader::SlowLeader(from_millis(delay_ms))));
             }

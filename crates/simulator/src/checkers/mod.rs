@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use mesa_consensus::{HaltReason, MemoryUsage, RestoreError};
 use mesa_replica::{Commit, Effect, Outbound, ReceiptEvent, ResultError};
-use mesa_types::{Block, BlockId};
-use rustc_hash::FxHashMap;
+use mesa_types::{Block, BlockId, Slot};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::disk::Disk;
 use crate::ledger::LedgerState;
@@ -59,6 +59,7 @@ pub(crate) struct Checkers {
     signing: signing::ConsistentSigning,
     /// The block of each honest leader, and when it was sent.
     pub honest_proposals: FxHashMap<BlockId, (Block, Duration)>,
+    pub stored_blocks: FxHashMap<Slot, FxHashSet<BlockId>>,
     pub confirmation_delays: Vec<Duration>,
 }
 
@@ -69,6 +70,7 @@ impl Checkers {
             reads: Default::default(),
             signing: Default::default(),
             honest_proposals: FxHashMap::default(),
+            stored_blocks: FxHashMap::default(),
             confirmation_delays: Vec::new(),
         }
     }
@@ -93,6 +95,10 @@ impl Checkers {
             Effect::Transmit(Outbound::Disseminate(proposal)) => {
                 self.honest_proposals.insert(proposal.block.get_id(), (proposal.block.clone(), now));
                 self.signing.check_proposal(process, proposal)
+            }
+            Effect::BlockStored(block) => {
+                self.stored_blocks.entry(block.get_header().slot).or_default().insert(block.get_id());
+                Ok(())
             }
             Effect::Commit(Commit::Confirmed(executed, _)) => {
                 let proposal = self.honest_proposals.get(&executed.block.get_id());
