@@ -43,6 +43,8 @@ tests:
       - { series: 'mesa_max_rules_version{job="mesa",instance="other"}', values: 2x60 }
       - { series: 'mesa_rpc_refusals_total{job="mesa",resource="subscriptions"}', values: 0x60 }
       - { series: 'mesa_rpc_evictions_total{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_served_check_answers_total{job="mesa"}', values: 0+100x60 }
+      - { series: 'mesa_served_check_cpu_seconds_total{job="mesa"}', values: 1+1x60 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 30m, exp_samples: [] }
 
@@ -87,6 +89,9 @@ tests:
       - { series: 'mesa_max_rules_version{job="mesa",instance="other"}', values: 2x60 }
       - { series: 'mesa_rpc_refusals_total{job="mesa",resource="subscriptions"}', values: 0+100x60 }
       - { series: 'mesa_rpc_evictions_total{job="mesa"}', values: 0+100x60 }
+      - { series: 'mesa_served_check_answers_total{job="mesa",instance="other"}', values: 7x60 }
+      - { series: 'mesa_served_check_cpu_seconds_total{job="mesa",instance="other"}', values: 1+1x60 }
+      - { series: 'mesa_state{job="mesa",instance="other",state="ready"}', values: 1x60 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -116,3 +121,4 @@ tests:
           - { labels: '{alertname="MesaRulesUpgradeNeeded"}', value: 1 }
           - { labels: '{alertname="MesaRpcRefusals"}', value: 1 }
           - { labels: '{alertname="MesaRpcEvictions"}', value: 1 }
+          - { labels: '{alertname="MesaServedCheckStopped"}', value: 1 }

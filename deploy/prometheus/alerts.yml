@@ -171,3 +171,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} closes connections to make room for others."
+
+      - alert: MesaServedCheckStopped
+        expr: changes(mesa_served_check_answers_total[5m]) == 0 and mesa_served_check_cpu_seconds_total > 0 and ignoring (state) mesa_state{state="ready"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is ready, but has compared no served answer with its auditor for 5 minutes."

@@ -18,12 +18,15 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from playwright.sync_api import Locator, Page, expect, sync_playwright
+from playwright.sync_api import Locator, Page, Route, expect, sync_playwright
 
 PROGRAM = os.environ.get("MESA_PROGRAM", str(Path(__file__).parents[3] / "target/debug/mesa"))
 VALIDATOR_COUNT = 4
 PORT_COUNT = 3 * VALIDATOR_COUNT
 MARKUP = "<img src=x onerror=alert(1)>"
+OVERFLOW_SCRIPT = """
+    [document.documentElement, document.getElementById("lookup-result")].map((box) => box.scrollWidth - box.clientWidth)
+"""
 
 expect.set_options(timeout=90_000)
 
@@ -73,6 +76,7 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
 def page(cluster: Cluster) -> Iterator[Page]:
     """Opens validator 0's page. A script error, a dialog or a request to another origin fails the test."""
     origin = cluster.validators[0]["monitoring"]
+    origins = tuple(validator["monitoring"] for validator in cluster.validators)
     browser_path = shutil.which("chromium")
     assert browser_path, "chromium is not on PATH"
     problems: list[object] = []
@@ -81,7 +85,7 @@ def page(cluster: Cluster) -> Iterator[Page]:
         page = browser.new_page()
         page.on("pageerror", lambda error: problems.append(error))
         page.on("dialog", lambda dialog: problems.append(dialog.message))
-        page.on("request", lambda request: None if request.url.startswith(origin) else problems.append(request.url))
+        page.on("request", lambda request: None if request.url.startswith(origins) else problems.append(request.url))
         page.goto(origin)
         expect(page.locator("#state")).to_have_text("ready")
         yield page
@@ -108,7 +112,7 @@ def test_page_follows_the_chain_and_its_validators(cluster: Cluster, page: Page)
 
     for index in [2, 3]:
         os.kill(cluster.validators[index]["pid"], signal.SIGKILL)
-    expect(page.locator("#peers .disconnected")).to_have_text(["2", "3"])
+    expect(page.locator("#peers .unreachable")).to_have_text(["2unreachable", "3unreachable"])
     expect(page.get_by_role("alert")).to_contain_text("stalled: no block was confirmed")
     os.kill(cluster.validators[0]["pid"], signal.SIGKILL)
     expect(page.locator("#state")).to_have_text("unreachable")
@@ -121,16 +125,58 @@ def test_lookups_show_users_text_as_text(cluster: Cluster, page: Page) -> None:
     transaction_id = result.locator("code").inner_text()
 
     submit_lookup(page, "transaction", f" {transaction_id.upper()} ")
-    expect(result).to_contain_text("account 6, amount 1234, balance 100001234")
-    expect(result).to_contain_text("applied")
+    expect(result).to_contain_text("Payerwallet 1, account 3: 12.34 USD")
+    expect(result).to_contain_text("Payeewallet 2, account 6: 12.34 USD")
+    expect(result).to_contain_text(re.compile(r"TypepaymentResultapplied.*Fee0\.01 USD.*Time20\d\d-.* UTC"))
+    expect(result).to_contain_text("Finalityfinalized")
+    page.reload()
+    expect(result).to_contain_text("Payeewallet 2, account 6: 12.34 USD")
+    page.set_viewport_size({"width": 360, "height": 740})
+    assert page.evaluate(OVERFLOW_SCRIPT) == [0, 0]
     expect(submit_lookup(page, "account", "6")).to_contain_text("1,000,012.34 USD")
     expect(result.locator("code")).to_have_text(transaction_id)
+    expect(result).to_contain_text("+12.34 USD")
+    assert page.evaluate(OVERFLOW_SCRIPT) == [0, 0]
     expect(submit_lookup(page, "wallet", "2")).to_contain_text("10,000 ACME")
 
-    expect(submit_lookup(page, "transaction", "ab" * 32)).to_have_text("No transaction was found.")
+    expect(submit_lookup(page, "transaction", "ab" * 32)).to_contain_text("No such transaction has executed up to slot")
+    expect(submit_lookup(page, "transaction", "abc")).to_contain_text("has 3 characters, expected 64")
+    expect(submit_lookup(page, "transaction", "x" * 64)).to_contain_text('contains "x"')
     expect(submit_lookup(page, "account", "999")).to_have_text("account 999 does not exist")
     expect(submit_lookup(page, "account", MARKUP)).to_contain_text(MARKUP)
     expect(page.locator("img")).to_have_count(0)
+
+
+def test_lists_are_paged_and_results_become_final(cluster: Cluster, page: Page) -> None:
+    for _ in range(11):
+        subprocess.run([*cluster.build_transfer_command("rent"), "--commitment", "confirmed"], check=True)
+
+    # The lookup sees the records as confirmed, however fast the cluster is.
+    def withhold_finality(route: Route) -> None:
+        response = route.fetch()
+        route.fulfill(response=response, body=response.text().replace('"finalized"', '"confirmed"'))
+
+    page.route("**/lookup/findTransactions*", withhold_finality)
+    result = submit_lookup(page, "reference", "rent")
+    expect(result.locator("bdi")).to_have_count(10)
+    page.get_by_role("button", name="Show older").click()
+    expect(result.locator(".finalized")).to_have_count(11)
+    expect(result.get_by_role("button")).to_have_count(0)
+    result.get_by_role("link").last.click()
+    expect(result).to_contain_text("nonce 0")
+
+
+def test_halted_validator_is_marked_and_denies_no_payment(cluster: Cluster, page: Page) -> None:
+    cluster.inject_fault(3, "auditor-bug")
+    subprocess.run(cluster.build_transfer_command("after the halt"), check=True)
+    expect(page.locator("#peers .halted")).to_have_text("3halted")
+    expect(page.locator("#peers .connected")).to_have_text(["1", "2"])
+
+    page.goto(cluster.validators[3]["monitoring"])
+    expect(page.get_by_role("alert")).to_contain_text(re.compile(r"confirmed slot is \d.*mesa incident .*\.incident"))
+    expect(submit_lookup(page, "reference", "after the halt")).to_contain_text("the validator is halted, so it cannot")
+    expect(submit_lookup(page, "account", "6")).to_contain_text("1,000,000.00 USD")
+    expect(page.locator("#lookup-warning")).to_contain_text("This validator is halted. It shows slot")
 
 
 def test_page_shows_a_halt_and_still_answers_lookups(cluster: Cluster, page: Page) -> None:

@@ -1,6 +1,6 @@
 //! The consensus thread's latest status, and the readiness that follows from it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use mesa_api::{Readiness, VetoInfo};
@@ -23,6 +23,8 @@ struct Snapshot {
     /// The highest certified slot when the start (R2, R3) ended. No earlier confirmation is above it.
     start_slot: Option<Slot>,
     vetoes: VecDeque<VetoInfo>,
+    /// When each validator last sent a veto. It repeats its veto while it is halted.
+    veto_times: BTreeMap<ValidatorId, Instant>,
 }
 
 pub(crate) struct Health(RwLock<Snapshot>);
@@ -35,6 +37,7 @@ impl Health {
             leaders: Vec::new(),
             start_slot: None,
             vetoes: VecDeque::new(),
+            veto_times: BTreeMap::new(),
         }))
     }
 
@@ -66,7 +69,8 @@ impl Health {
             return;
         }
         let veto = VetoInfo { validator, slot: signed.statement.slot };
-        let vetoes = &mut self.0.write().vetoes;
+        let Snapshot { vetoes, veto_times, .. } = &mut *self.0.write();
+        veto_times.insert(validator, Instant::now());
         if !vetoes.contains(&veto) {
             vetoes.push_front(veto);
             vetoes.truncate(MAX_LISTED_VETOES);
@@ -75,6 +79,16 @@ impl Health {
 
     pub fn list_vetoes(&self) -> Vec<VetoInfo> {
         self.0.read().vetoes.iter().rev().copied().collect()
+    }
+
+    /// Lists the validators that have sent a veto within `max_age`.
+    pub fn list_vetoing_validators(&self, max_age: Duration) -> Vec<ValidatorId> {
+        let veto_times = &self.0.read().veto_times;
+        veto_times
+            .iter()
+            .filter(|(_, time)| time.elapsed() <= max_age)
+            .map(|(validator, _)| *validator)
+            .collect()
     }
 
     pub fn get_status(&self) -> Status {

@@ -192,7 +192,8 @@ fn collect_guard(monitor: &Monitor, scrape: &mut Scrape) {
     ];
     let stages = stages.map(|(name, microseconds)| (name, build_time_counter(microseconds)));
     scrape.add_family("guard_seconds", "Elapsed time in a stage of execution", "stage", stages);
-    let Some(counters) = monitor.node.served_check.get_counters() else { return };
+    let zeros = Default::default();
+    let counters = monitor.node.served_check.get_counters().unwrap_or(&zeros);
     let load = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
     for (name, help, counter) in [
         (

@@ -9,7 +9,7 @@ mod routes;
 mod status_page;
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use mesa_rpc::RpcServer;
 use mesa_storage::DataDirectory;
@@ -32,6 +32,7 @@ pub(crate) struct Monitor {
     chain_name: String,
     validator_count: usize,
     mempool_capacity: usize,
+    window_timeout: Duration,
     start_time: SystemTime,
     tracker: ConditionTracker,
 }
@@ -49,6 +50,7 @@ impl Monitor {
             tracker: ConditionTracker::new(node.clone(), server.clone(), genesis, mempool_capacity),
             chain_name: genesis.name.clone(),
             validator_count: genesis.validators.len(),
+            window_timeout: Duration::from_millis(genesis.window_timeout_ms),
             start_time: SystemTime::now(),
             node,
             metrics,

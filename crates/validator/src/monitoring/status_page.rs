@@ -8,7 +8,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use mesa_api::Method;
-use mesa_api::methods::{FindTransactions, GetAssets, GetBalance, GetHistory, GetTransaction, GetWallet};
+use mesa_api::methods::{
+    FindTransactions, GetAssets, GetBalance, GetBalances, GetHistory, GetTransaction, GetWallet,
+};
 use mesa_rpc::Node;
 use mesa_storage::ReadLevel;
 use mesa_types::ValidatorId;
@@ -16,24 +18,29 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use super::Monitor;
+use super::condition::State::{Halted, Suspended};
 
 /// The RPC methods that the page calls. None of them writes.
-const LOOKUP_METHODS: [&str; 6] = [
+const LOOKUP_METHODS: [&str; 7] = [
     GetAssets::NAME,
     GetBalance::NAME,
+    GetBalances::NAME,
     GetHistory::NAME,
     GetTransaction::NAME,
     GetWallet::NAME,
     FindTransactions::NAME,
 ];
+/// A peer counts as halted for this many window timeouts after its last veto.
+const VETO_LIFETIME_WINDOW_TIMEOUTS: u32 = 15;
 /// Payment references are users' text, so the page may run no inline script and load nothing from elsewhere.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     connect-src 'self'; img-src data:; frame-ancestors 'none'; require-trusted-types-for 'script'";
-const FILES: [(&str, &str, &str); 5] = [
+const FILES: [(&str, &str, &str); 6] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/style.css", "text/css", include_str!("page/style.css")),
     ("/dom.js", "text/javascript", include_str!("page/dom.js")),
     ("/status.js", "text/javascript", include_str!("page/status.js")),
+    ("/records.js", "text/javascript", include_str!("page/records.js")),
     ("/lookup.js", "text/javascript", include_str!("page/lookup.js")),
 ];
 
@@ -60,11 +67,14 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
             (name.into(), json!({"microseconds": microseconds, "count": count}))
         })
         .collect();
+    let condition = monitor.tracker.get_condition();
     let is_connected = |index| node.router.network.is_connected(ValidatorId(index as u16));
     Json(json!({
         "chainName": monitor.chain_name,
         "chainId": node.chain_id,
-        "condition": monitor.tracker.get_condition(),
+        "incidentFile": matches!(condition.state, Halted | Suspended).then(|| find_latest_incident(&monitor)),
+        "condition": condition,
+        "haltedPeers": node.health.list_vetoing_validators(monitor.window_timeout * VETO_LIFETIME_WINDOW_TIMEOUTS),
         "certifiedSlot": consensus.certified_slot,
         "confirmedSlot": node.get_confirmed_slot(),
         "finalizedSlot": node.store.get_position(ReadLevel::Finalized).slot,
@@ -74,6 +84,13 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
         "guard": guard,
         "node": node.get_status(),
     }))
+}
+
+fn find_latest_incident(monitor: &Monitor) -> Option<String> {
+    let entries = std::fs::read_dir(monitor.directory.get_path().join("incidents")).ok()?.flatten();
+    let latest =
+        entries.max_by_key(|entry| entry.metadata().and_then(|metadata| metadata.modified()).ok())?;
+    Some(latest.path().display().to_string())
 }
 
 #[derive(Deserialize)]

@@ -1,7 +1,5 @@
 // Builds elements and fetches JSON. Strings only ever become text nodes, never markup.
 
-const REQUEST_TIMEOUT_MS = 10_000;
-
 export function getElement(id) {
   return document.getElementById(id);
 }
@@ -20,8 +18,20 @@ export function formatInteger(value) {
   return value.toLocaleString("en-US", { maximumFractionDigits: 0 });
 }
 
-export async function fetchJson(path) {
-  const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+// Each cell names its column, so that a narrow screen can show a row as a list.
+export function createTable(headings, rows) {
+  const createCell = (content, index) => {
+    const cell = createElement("td", {}, content);
+    cell.dataset.heading = headings[index];
+    return cell;
+  };
+  const head = createElement("thead", {}, createElement("tr", {}, ...headings.map((text) => createElement("th", {}, text))));
+  const body = createElement("tbody", {}, ...rows.map((row) => createElement("tr", {}, ...row.map(createCell))));
+  return createElement("table", {}, head, body);
+}
+
+export async function fetchJson(path, timeoutMs) {
+  const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(timeoutMs) });
   if (!response.ok) throw new Error(`HTTP status is ${response.status}, expected 200`);
   return response.json();
 }

@@ -1,86 +1,110 @@
-// Looks up transactions, accounts and wallets in this validator's confirmed state.
+// Looks up transactions, accounts and wallets in this validator's confirmed state. The URL's fragment holds the query.
 
-import { createElement, fetchJson, formatInteger, getElement } from "./dom.js";
+import { createElement, createTable, fetchJson, formatInteger, getElement } from "./dom.js";
+import { createLink, createRecordDetails, createRecordTable, formatAmount, listAccounts } from "./records.js";
 
-const MAX_LISTED_RECORDS = 10;
-const MAX_LISTED_EVENTS = 100;
+const LOOKUP_TIMEOUT_MS = 10_000;
+const PAGE_SIZE = 10;
+const MAX_IDS_PER_CALL = 1000;
+const MAX_ID = 2 ** 32 - 1;
+const STALE_CAUSES = { halted: "is halted", behind: "is catching up", stalled: "has stopped receiving blocks" };
 
-async function callMethod(method, params) {
-  const query = new URLSearchParams({ params: JSON.stringify({ ...params, commitment: "confirmed" }) });
-  const { result, error } = await fetchJson(`lookup/${method}?${query}`);
-  if (error) throw new Error(error.message);
-  return result.value;
+// The calls of one query.
+class Lookup {
+  warning = "";
+
+  // With minContextSlot, a stale validator answers at once and says that it is stale.
+  async callMethod(method, params) {
+    const query = new URLSearchParams({ params: JSON.stringify({ ...params, commitment: "confirmed", minContextSlot: 0 }) });
+    const { result, error } = await fetchJson(`lookup/${method}?${query}`, LOOKUP_TIMEOUT_MS);
+    if (error) throw new Error(error.message);
+    const { context, stale, value } = result;
+    this.slot = formatInteger(context.slot);
+    if (stale) {
+      const age = `${formatInteger(stale.ageMs / 1000)} s`;
+      this.warning = `This validator ${STALE_CAUSES[stale.cause]}. It shows slot ${this.slot}, from ${age} ago, and later payments are missing.`;
+    }
+    return value;
+  }
+
+  async loadCatalog(records, extraAccounts = []) {
+    const ids = [...new Set([...extraAccounts, ...records.flatMap(listAccounts)])];
+    const accounts = new Map();
+    for (let start = 0; start < ids.length; start += MAX_IDS_PER_CALL) {
+      const items = await this.callMethod("getBalances", { accounts: ids.slice(start, start + MAX_IDS_PER_CALL) });
+      items.forEach((account) => accounts.set(account.id, account));
+    }
+    return { accounts, assets: await this.callMethod("getAssets", {}) };
+  }
+
+  createAbsenceText() {
+    return createElement("p", {}, `No such transaction has executed up to slot ${this.slot}. One that was sent may still apply.`);
+  }
+
+  async createAccountTable(accounts) {
+    const heading = `Balance at slot ${this.slot}`;
+    const { assets } = await this.loadCatalog([]);
+    const rows = accounts.map(({ id, wallet, asset, balance, held }) => [
+      createLink("account", id, `${id}`),
+      createLink("wallet", wallet, `${wallet}`),
+      formatAmount(balance, assets[asset]),
+      formatAmount(held, assets[asset]),
+    ]);
+    return createTable(["Account", "Wallet", heading, "Held"], rows);
+  }
+
+  // Returns the first page of `method`, with a button that appends the next.
+  async createPagedTable(method, params, cursor) {
+    const { items, nextCursor } = await this.callMethod(method, { ...params, cursor, limit: PAGE_SIZE });
+    if (!items.length && !cursor) return this.createAbsenceText();
+    const catalog = await this.loadCatalog(items, params.account === undefined ? [] : [params.account]);
+    const list = createElement("div", {}, createRecordTable(items, catalog, params.account));
+    if (!nextCursor) return list;
+    const button = createElement("button", { type: "button" }, "Show older");
+    button.addEventListener("click", async () => {
+      button.disabled = true;
+      const nextList = await this.createPagedTable(method, params, nextCursor).catch(createErrorText);
+      button.replaceWith(nextList);
+      showWarning(this);
+    });
+    list.append(button);
+    return list;
+  }
 }
 
 function parseId(text) {
-  if (!/^\s*\d{1,10}\s*$/.test(text)) throw new Error(`the value is "${text}", expected a whole number`);
+  if (!/^\s*\d+\s*$/.test(text) || Number(text) > MAX_ID) {
+    throw new Error(`the value is "${text}", expected a whole number up to ${MAX_ID}`);
+  }
   return Number(text);
 }
 
-// Amounts exceed the range in which a JavaScript number is exact.
-function formatAmount(minorUnits, { decimals, symbol }) {
-  const [amount, scale] = [BigInt(minorUnits), 10n ** BigInt(decimals)];
-  const fraction = decimals ? `.${(amount % scale).toString().padStart(decimals, "0")}` : "";
-  return `${formatInteger(amount / scale)}${fraction} ${symbol}`;
-}
-
-function formatFields(object) {
-  const formatField = ([name, value]) => `${name} ${typeof value === "object" ? `(${formatFields(value)})` : value}`;
-  return Object.entries(object).map(formatField).join(", ");
-}
-
-function createTable(headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  return createElement("table", {}, createRow("th", headings), ...rows.map((row) => createRow("td", row)));
-}
-
-function createRecordTable(records) {
-  if (!records.length) return createElement("p", {}, "No transaction was found.");
-  const rows = records.map(({ receipt, slot, commitment, wallet, reference }) => [
-    createElement("code", {}, receipt.id),
-    `${formatInteger(slot)}, ${commitment}`,
-    wallet === null ? "end of block" : `wallet ${wallet}`,
-    createElement("span", { className: receipt.code === "applied" ? "good" : "bad" }, receipt.code),
-    createElement("bdi", {}, reference),
-  ]);
-  return createTable(["Transaction", "Slot", "Sender", "Result", "Reference"], rows);
-}
-
-async function createAccountTable(accounts) {
-  const assets = await callMethod("getAssets", {});
-  const rows = accounts.map(({ id, wallet, asset, balance, held }) => [
-    `${id}`,
-    `${wallet}`,
-    formatAmount(balance, assets[asset]),
-    formatAmount(held, assets[asset]),
-  ]);
-  return createTable(["Account", "Wallet", "Balance", "Held"], rows);
+function parseTransactionId(text) {
+  const id = text.trim().toLowerCase();
+  const [character] = id.match(/[^0-9a-f]/u) ?? [];
+  const defect = character ? `contains "${character}"` : id.length === 64 ? null : `has ${id.length} characters`;
+  if (defect) throw new Error(`the transaction id ${defect}, expected 64 characters from 0 to 9 and a to f`);
+  return id;
 }
 
 // Each function returns the elements that answer a query.
-const LOOKUPS = {
-  async transaction(text) {
-    const record = await callMethod("getTransaction", { id: text.trim().toLowerCase() });
-    if (!record) return [createRecordTable([])];
-    const { events } = record.receipt;
-    const rows = events.slice(0, MAX_LISTED_EVENTS).map(({ type, ...fields }) => [type, formatFields(fields)]);
-    if (events.length > rows.length) rows.push([`${events.length - rows.length} more`, ""]);
-    return [createRecordTable([record]), createTable(["Event", "Fields (amounts in minor units)"], rows)];
+const QUERIES = {
+  async transaction(lookup, text) {
+    const record = await lookup.callMethod("getTransaction", { id: parseTransactionId(text) });
+    return record ? createRecordDetails(record, await lookup.loadCatalog([record])) : [lookup.createAbsenceText()];
   },
-  async reference(reference) {
-    const page = await callMethod("findTransactions", { reference, limit: MAX_LISTED_RECORDS });
-    return [createRecordTable(page.items)];
+  async reference(lookup, reference) {
+    return [await lookup.createPagedTable("findTransactions", { reference })];
   },
-  async account(text) {
+  async account(lookup, text) {
     const account = parseId(text);
-    const table = await createAccountTable([await callMethod("getBalance", { account })]);
-    const history = callMethod("getHistory", { account, limit: MAX_LISTED_RECORDS });
-    return [table, await history.then((page) => createRecordTable(page.items), createErrorText)];
+    const table = await lookup.createAccountTable([await lookup.callMethod("getBalance", { account })]);
+    return [table, await lookup.createPagedTable("getHistory", { account }).catch(createErrorText)];
   },
-  async wallet(text) {
-    const { accounts, nonce, key } = await callMethod("getWallet", { wallet: parseId(text) });
+  async wallet(lookup, text) {
+    const { accounts, nonce, key } = await lookup.callMethod("getWallet", { wallet: parseId(text) });
     const keyTable = createTable(["Key", "Next nonce"], [[createElement("code", {}, key), `${nonce}`]]);
-    return [keyTable, await createAccountTable(accounts)];
+    return [keyTable, await lookup.createAccountTable(accounts)];
   },
 };
 
@@ -90,10 +114,27 @@ function createErrorText(error) {
 
 let latestLookup = null;
 
-getElement("lookup").addEventListener("submit", async (event) => {
+function showWarning(lookup) {
+  if (lookup !== latestLookup) return;
+  Object.assign(getElement("lookup-warning"), { textContent: lookup.warning, hidden: !lookup.warning });
+}
+
+async function runQuery() {
+  const [[kind, text] = []] = new URLSearchParams(location.hash.slice(1));
+  const lookup = (latestLookup = new Lookup());
+  let elements = [];
+  if (Object.hasOwn(QUERIES, kind)) {
+    [getElement("lookup-kind").value, getElement("lookup-text").value] = [kind, text];
+    elements = await QUERIES[kind](lookup, text).catch((error) => [createErrorText(error)]);
+  }
+  if (lookup === latestLookup) getElement("lookup-result").replaceChildren(...elements);
+  showWarning(lookup);
+}
+
+getElement("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
-  const lookup = LOOKUPS[getElement("lookup-kind").value](getElement("lookup-text").value);
-  latestLookup = lookup;
-  const elements = await lookup.catch((error) => [createErrorText(error)]);
-  if (latestLookup === lookup) getElement("lookup-result").replaceChildren(...elements);
+  history.pushState(null, "", `#${new URLSearchParams({ [getElement("lookup-kind").value]: getElement("lookup-text").value })}`);
+  runQuery();
 });
+addEventListener("hashchange", runQuery);
+runQuery();

@@ -1,16 +1,19 @@
 // Polls status.json and shows it.
 
 import { createElement, fetchJson, formatInteger, getElement, setText } from "./dom.js";
+import { showFinality } from "./records.js";
 
 const POLL_INTERVAL_MS = 500;
+const STATUS_TIMEOUT_MS = 2_000;
 const AVERAGED_SAMPLE_COUNT = 10;
 const CHART_SAMPLE_COUNT = 120;
 const CHART_HEIGHT = 40;
 const TOWER_HEIGHT = 32;
 const SLOTS_PER_WINDOW = 4;
 const MAX_LISTED_LEADERS = 6;
+const MAX_MESH_VALIDATORS = 64;
 const MAX_LISTED_VETOES = 5;
-const STATE_CLASSES = { ready: "good", halted: "bad", unreachable: "bad" };
+const STATE_CLASSES = { ready: "good", halted: "bad", suspended: "bad", unreachable: "bad" };
 const AUDITOR_CLASSES = { agreeing: "good", serial: "warning", mismatch: "bad" };
 const STAGE_LABELS = {
   until_ack: "Acked",
@@ -22,13 +25,29 @@ const STAGE_LABELS = {
 // Each sample is a status with its arrival time, oldest first.
 let samples = [];
 
-function showCondition({ state, reason }) {
+// Returns what an operator does next, as text and commands.
+function listNextSteps({ condition, confirmedSlot, incidentFile }) {
+  const createCode = (text) => createElement("code", {}, text);
+  const lastSlot = `The last confirmed slot is ${formatInteger(confirmedSlot ?? 0)}. `;
+  if (condition.state === "suspended") {
+    const evidence = incidentFile ? ["Keep ", createCode(incidentFile), ". "] : [];
+    return [lastSlot, ...evidence, "Follow “After a wrong answer” in docs/guard.md."];
+  }
+  if (condition.state !== "halted") return [];
+  const command = incidentFile ? ["Run ", createCode(`mesa incident ${incidentFile}`), ". "] : [];
+  return [lastSlot, ...command, "Do not delete the data directory. Follow “A halt” in docs/operations.md."];
+}
+
+function showCondition(status) {
+  const { state, reason } = status.condition;
   const [label, className] = [state.replace("_", " "), STATE_CLASSES[state] ?? "warning"];
   Object.assign(getElement("state"), { textContent: label, className: `badge ${className}` });
   const notice = Object.assign(getElement("notice"), { hidden: state === "ready", className });
-  const text = `This validator is ${label}: ${reason}`;
-  // Screen readers announce an alert each time that its text is set.
-  if (notice.textContent !== text) notice.textContent = text;
+  const steps = listNextSteps(status);
+  const content = createElement("div", {}, `This validator is ${label}: ${reason}`);
+  if (steps.length) content.append(createElement("p", {}, ...steps));
+  // Screen readers announce an alert each time that its content is set.
+  if (notice.textContent !== content.textContent) notice.replaceChildren(content);
   document.querySelector("main").classList.toggle("stale", state === "unreachable");
 }
 
@@ -37,7 +56,7 @@ function showProgress(earlier, latest) {
   document.title = `Mesa validator ${node.validator}: ${latest.condition.state}`;
   setText("validator", `validator ${node.validator}`);
   setText("chain", `Chain ${latest.chainName} · ${latest.chainId.slice(0, 16)}`);
-  setText("current-slot", formatInteger(Math.max(node.currentSlot, node.executedSlot)));
+  setText("current-slot", formatInteger(node.currentSlot));
   setText("current-detail", `led by validator ${node.leader}`);
   setText("confirmed-slot", formatInteger(confirmedSlot));
   setText("confirmed-detail", `executed up to ${formatInteger(node.executedSlot)}`);
@@ -88,15 +107,19 @@ function showTower(tower) {
   setText("tower-top", tower.length > 1 ? describeVote(tower.at(-1)) : "");
 }
 
-function showValidators({ leaders, connections, node }) {
+function showValidators({ leaders, connections, haltedPeers, node }) {
   const windows = leaders.slice(0, MAX_LISTED_LEADERS).map(([windowIndex, leader]) => {
     const firstSlot = createElement("small", {}, `slot ${formatInteger(windowIndex * SLOTS_PER_WINDOW)}`);
     return createElement("li", { className: leader === node.validator ? "own" : "" }, `validator ${leader}`, firstSlot);
   });
   getElement("leaders").replaceChildren(...windows);
   const peers = connections.map((isConnected, index) => {
-    const className = index === node.validator ? "own" : isConnected ? "connected" : "disconnected";
-    return createElement("li", { className, title: className }, `${index}`);
+    if (index === node.validator) return createElement("li", { className: "own", title: "own" }, `${index}`);
+    // In a larger network, most validators are not neighbors.
+    const isExpected = connections.length <= MAX_MESH_VALIDATORS;
+    const state = haltedPeers.includes(index) ? "halted" : isConnected ? "connected" : isExpected ? "unreachable" : "remote";
+    const label = ["halted", "unreachable"].includes(state) ? [createElement("small", {}, state)] : [];
+    return createElement("li", { className: state, title: state }, `${index}`, ...label);
   });
   getElement("peers").replaceChildren(...peers);
   setText("peer-count", `Connected to ${node.network.connectedPeerCount} of ${connections.length - 1} peers`);
@@ -106,18 +129,19 @@ function showValidators({ leaders, connections, node }) {
 
 async function pollStatus() {
   try {
-    const latest = { ...(await fetchJson("status.json")), timeMs: performance.now() };
+    const latest = { ...(await fetchJson("status.json", STATUS_TIMEOUT_MS)), timeMs: performance.now() };
     const hasRestarted = latest.guard.block_count < samples.at(-1)?.guard.block_count;
     samples = [...(hasRestarted ? [] : samples.slice(-CHART_SAMPLE_COUNT)), latest];
     const earlier = samples.at(-1 - AVERAGED_SAMPLE_COUNT) ?? samples[0];
-    showCondition(latest.condition);
+    showCondition(latest);
+    showFinality(latest.finalizedSlot);
     showProgress(earlier, latest);
     showLatency(earlier, latest);
     showTower(latest.node.tower);
     showValidators(latest);
   } catch (error) {
     samples = [];
-    showCondition({ state: "unreachable", reason: error.message });
+    showCondition({ condition: { state: "unreachable", reason: error.message } });
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
