@@ -119,6 +119,7 @@ async def test_wrong_outcomes_are_errors(cluster: Cluster, bob: Wallet) -> None:
         (PAYMENT, lambda value: value[0]["receipt"].update(code="overflow"), "contradict its instruction"),
         (PAYMENT, lambda value: value[0]["receipt"]["events"][2].update(amount="6"), "contradict its"),
         (PAYMENT, lambda value: value[0]["receipt"].update(id="0" * 64), "the receipt's id"),
+        (PAYMENT, lambda value: value[0].update(id="0" * 64), "the result's id"),
         (PAYMENT, lambda value: value[0].update(status="superseded"), "but it executed"),
         (PAYMENT, lambda value: value[0].update(status="expired"), "its expiry slot is ahead"),
         (

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use mesa_client::api::methods::{GetOrders, GetWallet};
-use mesa_client::api::{Commitment, DEFAULT_RPC_ADDRESS, Topic, Update};
+use mesa_client::api::{Commitment, DEFAULT_RPC_ADDRESS, EventInfo, OrderEvent, Topic, Update};
 use mesa_client::{Client, ClientOptions, Wallet};
 use mesa_crypto::KeyFile;
 use mesa_types::{AssetId, Instruction, MarketId, Quote, ShortList, Side};
@@ -27,7 +27,9 @@ async fn main() -> anyhow::Result<()> {
     let mut addresses: Vec<_> = std::env::args().skip(2).collect();
     addresses.extend(addresses.is_empty().then(|| DEFAULT_RPC_ADDRESS.into()));
     let carol = KeyFile::read(&Path::new(&directory).join("wallets/carol.json"))?;
-    let client = Client::connect(&addresses, ClientOptions::default()).await?;
+    // A delayed round expires before the scheduled cancel, instead of quoting old prices.
+    let options = ClientOptions { transaction_lifetime: CANCEL_DELAY / 2, ..ClientOptions::default() };
+    let client = Client::connect(&addresses, options).await?;
     let wallet =
         Wallet::open(client.clone(), carol.wallet.context("the key has no wallet")?, carol.key).await?;
 
@@ -67,6 +69,11 @@ async fn main() -> anyhow::Result<()> {
         let transactions = wallet.sign_instructions(instructions).await?;
         let outcomes = wallet.submit_transactions(&transactions, Commitment::Confirmed).await?;
         println!("Quotes around {middle_price}: {}", outcomes[1]);
+        for event in outcomes[1].get_applied().iter().flat_map(|record| &record.receipt.events) {
+            if let EventInfo::OrderCancelled(quote @ OrderEvent { quantity: 0, .. }) = event {
+                println!("Skipped the quote at {}", quote.price);
+            }
+        }
 
         // A notification arrives for each block with a fill, and about once a second otherwise.
         if let Update::Trades { trades } = fills.receive_notification().await?.update {

@@ -1,18 +1,24 @@
 //! Streaming submission: many transactions in flight on one socket, and one notification per block.
 
 use std::fmt::Write;
+use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use futures_util::SinkExt;
+use mesa_api::GenesisInfo;
 use mesa_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_REQUEST_BYTES};
-use mesa_api::methods::StreamTransactions;
+use mesa_api::methods::{GetGenesis, StreamTransactions};
 use mesa_api::{BlockOutcomes, Method, Refusals, ServerMessage, Watermark};
+use mesa_types::ChainId;
 use mesa_types::transaction::MAX_TRANSACTION_BYTES;
+use parking_lot::Mutex;
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::ClientError;
-use crate::socket::{SocketReader, SocketWriter, open_socket};
+use crate::checks::{SentSequences, SentTransaction};
+use crate::connection::{Request, decode_response};
+use crate::socket::{CONNECT_TIMEOUT, SocketReader, SocketWriter, open_socket};
 
 /// A message of this length still has room for the longest transaction.
 const MESSAGE_TARGET_BYTES: usize = MAX_REQUEST_BYTES - 2 * MAX_TRANSACTION_BYTES;
@@ -20,12 +26,25 @@ const MESSAGE_TARGET_BYTES: usize = MAX_REQUEST_BYTES - 2 * MAX_TRANSACTION_BYTE
 /// Opens a submission stream to the validator at `address`. Neither half spawns a task.
 ///
 /// While the connection lasts, each sequence number is reported exactly once, in `Outcomes` or `Refusals`.
-/// After an error, send the unreported transactions again on a new stream: that is safe.
+/// After an error, send the unreported transactions again on a new stream: that is safe. An outcome whose id is not
+/// that of the transaction sent under its number is an error. Before signing a `superseded` payment again, confirm
+/// that with [`Client::find_outcome`](crate::Client::find_outcome).
 pub async fn open_stream(address: &str) -> Result<(StreamSender, StreamReceiver), ClientError> {
-    let (writer, reader) = open_socket(address).await?;
+    let (mut writer, mut reader) = open_socket(address).await?;
+    let sent = writer.send(Message::text(Request::encode(0, GetGenesis::NAME, GetGenesis {}))).await;
+    sent.map_err(|error| ClientError::from_transport(address, error))?;
+    let text = tokio::time::timeout(CONNECT_TIMEOUT, reader.read_text()).await;
+    let text = text.map_err(|error| ClientError::from_transport(address, error))??;
+    let (chain_id, sequences) = (decode_response::<GenesisInfo>(&text)?.value.chain_id, Arc::default());
     Ok((
-        StreamSender { address: address.to_owned(), writer, early_outcomes: false },
-        StreamReceiver { reader },
+        StreamSender {
+            address: address.to_owned(),
+            writer,
+            early_outcomes: false,
+            chain_id,
+            sequences: Arc::clone(&sequences),
+        },
+        StreamReceiver { reader, sequences },
     ))
 }
 
@@ -34,11 +53,14 @@ pub struct StreamSender {
     address: String,
     writer: SocketWriter,
     early_outcomes: bool,
+    chain_id: ChainId,
+    sequences: Arc<Mutex<SentSequences>>,
 }
 
 /// The receiving half of a submission stream. The server disconnects a client that does not read it.
 pub struct StreamReceiver {
     reader: SocketReader,
+    sequences: Arc<Mutex<SentSequences>>,
 }
 
 /// A report on streamed transactions.
@@ -74,7 +96,9 @@ impl StreamSender {
             let option = if self.early_outcomes { r#""earlyOutcomes":true,"# } else { "" };
             write!(text, r#"{{"jsonrpc":"2.0","method":"{method}","params":{{{option}"firstSequence":{sequence},"transactions":["#)
                 .expect("writing to a String cannot fail");
+            let mut sent = Vec::new();
             for transaction in transactions.by_ref().take(MAX_BATCH_TRANSACTIONS) {
+                sent.push((sequence, SentTransaction::peek(&self.chain_id, transaction.as_ref())));
                 text.push('"');
                 STANDARD.encode_string(transaction, &mut text);
                 text.push_str("\",");
@@ -83,6 +107,7 @@ impl StreamSender {
                     break;
                 }
             }
+            self.sequences.lock().record_sent(sent);
             text.pop();
             text.push_str("]}}");
             let result = self.writer.send(Message::text(text)).await;
@@ -96,8 +121,14 @@ impl StreamReceiver {
     /// Waits for the next report. It is safe to cancel.
     pub async fn receive_event(&mut self) -> Result<StreamEvent, ClientError> {
         match serde_json::from_str(&self.reader.read_text().await?)? {
-            ServerMessage::Outcomes(outcomes) => Ok(StreamEvent::Outcomes(outcomes)),
-            ServerMessage::Refusals(refusals) => Ok(StreamEvent::Refusals(refusals)),
+            ServerMessage::Outcomes(outcomes) => {
+                self.sequences.lock().check_outcomes(&outcomes).map(|()| StreamEvent::Outcomes(outcomes))
+            }
+            ServerMessage::Refusals(refusals) => self
+                .sequences
+                .lock()
+                .check_reports(&refusals.sequences, &[])
+                .map(|()| StreamEvent::Refusals(refusals)),
             ServerMessage::Finalized(watermark) => Ok(StreamEvent::Finalized(watermark)),
             ServerMessage::Termination(termination) => Err(termination.error.into()),
             ServerMessage::Subscription(_) => Err(ClientError::InvalidResponse(

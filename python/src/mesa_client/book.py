@@ -2,7 +2,6 @@
 
 import heapq
 
-from .checks import check_book
 from .errors import InvalidResponseError
 from .models import Book, BookDelta, BookSnapshot, PriceLevel, Update
 
@@ -27,7 +26,12 @@ class LocalBook:
                     raise InvalidResponseError(f"{change} does not apply to a level of {previous} lots")
                 if quantity:
                     levels[change.price] = quantity
-            check_book(self.get_levels(1))
+            if (
+                any(change.added for change in update.changes)
+                and self._asks
+                and max(self._bids, default=0) >= min(self._asks)
+            ):
+                raise InvalidResponseError(f"{update} leaves the book crossed")
 
     def get_levels(self, depth: int = 100) -> Book:
         """Returns the best `depth` levels of each side."""

@@ -40,8 +40,19 @@ def check_record(chain_id: str, record: models.TransactionRecord) -> None:
         require(False, f"the record of {record.receipt.id} has a malformed transaction")
 
 
+def read_instruction(encoding: bytes) -> tuple[int, bytes, str]:
+    """Returns the tag of a transaction's instruction, the bytes after it, and the payment reference."""
+    offset = _LISTS_OFFSET
+    for item_bytes in (4, 5, 5):
+        offset += 1 + item_bytes * encoding[offset]
+    tag, fields = encoding[offset], encoding[offset + 1 :]
+    start = {1: _LEG.size, 2: 1 + _LEG.size * fields[0], 15: _LEG.size + 8}.get(tag)
+    reference = fields[start + 1 : start + 1 + fields[start]] if start else b""
+    return tag, fields, reference.decode(errors="replace")
+
+
 def _check_transaction_record(signed: SignedTransaction, record: models.TransactionRecord) -> None:
-    receipt, encoding, offset = record.receipt, signed.encoding, _LISTS_OFFSET
+    receipt, encoding = record.receipt, signed.encoding
     require_equal(
         "id, wallet and nonce",
         (receipt.id, record.wallet, record.nonce),
@@ -49,14 +60,8 @@ def _check_transaction_record(signed: SignedTransaction, record: models.Transact
     )
     require(receipt.code in FINAL_CODE_NAMES.values(), "a record has a code that consumes no nonce")
     require(record.slot <= signed.expiry_slot, "a record's slot is above its transaction's expiry slot")
-    for item_bytes in (4, 5, 5):
-        offset += 1 + item_bytes * encoding[offset]
-    tag, fields = encoding[offset], encoding[offset + 1 :]
-    reference = b""
-    if tag in (1, 2, 15):
-        start = {1: _LEG.size, 2: 1 + _LEG.size * fields[0], 15: _LEG.size + 8}[tag]
-        reference = fields[start + 1 : start + 1 + fields[start]]
-    require_equal("reference", record.reference, reference.decode(errors="replace"))
+    tag, fields, reference = read_instruction(encoding)
+    require_equal("reference", record.reference, reference)
 
     signed_fee, fee_account = struct.unpack_from("<QI", encoding, _FEE_OFFSET)
     fee, effects = 0, receipt.events

@@ -5,8 +5,10 @@ import time
 from collections.abc import Sequence
 from typing import TypeGuard
 
+import msgspec
+
 from .checks import check_context, check_records, check_response
-from .connection import Connection
+from .connection import Connection, decode_json
 from .errors import MesaError, OutcomeUnknownError
 from .failover import RETRY_DELAY_SECONDS, Endpoints
 from .models import (
@@ -33,6 +35,10 @@ _ATTEMPT_SECONDS = 2
 """How long a validator holds one request before it reports the pending transactions and their gaps."""
 _PROGRESS_SLOTS = 96
 """Three times the slots that finalization takes. A validator that ends nothing for so long is left."""
+
+
+class _ResultId(msgspec.Struct):
+    id: str | None
 
 
 def is_applied(outcome: Outcome) -> TypeGuard[Executed]:
@@ -168,9 +174,12 @@ class Submission:
             nonlocal send_count
             connection = await self._endpoints.get_connection(endpoint_index)
             send_count += 1
-            response = await connection.call_method(
-                "submitAndWait", params, Response[list[TransactionStatus]]
-            )
+            result = await connection.call_method("submitAndWait", params, msgspec.Raw)
+            response = decode_json(result, Response[list[TransactionStatus]])
+            for item, transaction in zip(
+                decode_json(result, Response[list[_ResultId]]).value, transactions, strict=False
+            ):
+                require_equal("the result's id", item.id, transaction.id)
             check_context(response.context, self._commitment)
             await check_statuses(connection, self._genesis.chain_id, transactions, response)
             return response.value

@@ -88,3 +88,42 @@ pub(crate) fn check_receipt_decoding(source: &[u8], receipt: &Receipt) -> Result
     );
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use mesa_types::receipt::{OrderChange, ReceiptList};
+    use mesa_types::{Code, Event, MarketId, TransactionId, WalletId};
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn rounded_amount_is_detected_and_an_added_field_is_not() {
+        let source = r#"{"value":[{"balance":"9007199254740993","added":1}]}"#;
+        check_json_decoding(source, &json!({ "value": [{ "balance": "9007199254740993" }] })).unwrap();
+        assert!(
+            check_json_decoding(source, &json!({ "value": [{ "balance": "9007199254740992" }] })).is_err()
+        );
+        assert!(check_json_decoding(source, &json!({ "value": [] })).is_err());
+    }
+
+    #[test]
+    fn swapped_fill_fields_are_detected() {
+        let encode_fill = |quantity, remaining| {
+            let maker = OrderChange {
+                market: MarketId(1),
+                wallet: WalletId(2),
+                client_order_id: 3,
+                side: Side::Sell,
+                price: 5,
+                quantity,
+            };
+            let mut receipts = ReceiptList::default();
+            receipts.push(TransactionId([7; 32]), Code::Applied, 0, &[Event::Fill { maker, remaining }]);
+            receipts
+        };
+        let (source, swapped) = (encode_fill(4, 6), encode_fill(6, 4));
+        check_receipt_decoding(source.as_bytes(), &source.get(0).unwrap().into()).unwrap();
+        assert!(check_receipt_decoding(source.as_bytes(), &swapped.get(0).unwrap().into()).is_err());
+    }
+}

@@ -4,10 +4,12 @@
 mod decoding;
 mod receipts;
 mod responses;
+mod sequences;
 
 pub(crate) use decoding::{check_json_decoding, check_receipt_decoding};
 pub(crate) use receipts::check_record;
 pub(crate) use responses::{check_book, check_notification, check_response};
+pub(crate) use sequences::{SentSequences, SentTransaction};
 
 use crate::ClientError;
 

@@ -224,3 +224,77 @@ fn matches_order(
         _ => false,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use mesa_api::Commitment;
+    use mesa_api::encoding::Base64;
+    use mesa_types::{ReceiptView, Slot};
+    use serde_json::Value;
+
+    use super::*;
+    use crate::checks::check_receipt_decoding;
+
+    /// The id of the vectors' chain.
+    const CHAIN_ID: ChainId = ChainId([7; 32]);
+
+    /// Returns the record of each transaction that consumed its nonce.
+    fn list_records(vectors: &str) -> Vec<TransactionRecord> {
+        let decode_hex = |value: &Value| hex::decode(value.as_str().unwrap()).unwrap();
+        let mut records = Vec::new();
+        for block in serde_json::from_str::<Value>(vectors).unwrap()["blocks"].as_array().unwrap() {
+            let mut payload = bytes::Bytes::from(decode_hex(&block["payload"]));
+            for bytes in block["receipts"].as_array().unwrap().split_last().unwrap().1.iter().map(decode_hex)
+            {
+                let length = bytes::Buf::get_u16_le(&mut payload);
+                let entry = payload.split_to(length.into());
+                let receipt = mesa_api::Receipt::from(ReceiptView::decode_prefix(&mut &bytes[..]).unwrap());
+                check_receipt_decoding(&bytes, &receipt).unwrap();
+                if !receipt.code.is_rejection() {
+                    let body = Transaction::decode(&entry).unwrap().body;
+                    records.push(TransactionRecord {
+                        slot: Slot(0),
+                        height: 0,
+                        timestamp_ms: 0,
+                        entry_index: 0,
+                        commitment: Commitment::Finalized,
+                        wallet: Some(body.envelope.wallet),
+                        nonce: Some(body.envelope.nonce),
+                        reference: String::from_utf8_lossy(body.instruction.get_reference()).into(),
+                        transaction: Base64(entry),
+                        receipt,
+                    });
+                }
+            }
+        }
+        records
+    }
+
+    #[test]
+    fn receipts_of_each_rules_version_pass_and_altered_ones_fail() {
+        for vectors in [
+            include_str!("../../../../docs/execution-vectors.json"),
+            include_str!("../../../../docs/execution-vectors-2.json"),
+        ] {
+            let mut alteration_count = 0;
+            for record in list_records(vectors) {
+                check_record(&CHAIN_ID, &record).unwrap();
+                for index in 0..record.receipt.events.len() {
+                    let mut altered = record.clone();
+                    match &mut altered.receipt.events[index] {
+                        EventInfo::Debit(change) | EventInfo::Credit(change) => change.account.0 += 1,
+                        EventInfo::OrderPlaced(order) => order.quantity += 1,
+                        EventInfo::Fill { maker, .. } => maker.market.0 += 1,
+                        EventInfo::HoldPlaced { hold_id, .. } | EventInfo::HoldClosed { hold_id, .. } => {
+                            *hold_id += 1
+                        }
+                        _ => continue,
+                    }
+                    assert!(check_record(&CHAIN_ID, &altered).is_err(), "{altered:?}");
+                    alteration_count += 1;
+                }
+            }
+            assert!(alteration_count > 50, "alteration_count is {alteration_count}");
+        }
+    }
+}

@@ -72,7 +72,7 @@ fn check_records<'a>(
     Ok(())
 }
 
-/// Checks the answer to `method`. `options` is `None` for a method that is not a read.
+/// Checks the answer to `method`. `options` is `None` if the request had none.
 pub(crate) fn check_response<M: Method>(
     chain_id: &ChainId,
     method: &M,
@@ -87,6 +87,8 @@ pub(crate) fn check_response<M: Method>(
                 (method as &dyn Any).downcast_ref::<$name>(),
                 (&response.value as &dyn Any).downcast_ref::<<$name as Method>::Output>(),
             ) {
+                // Each of these methods is a read, whose default commitment is finalized.
+                check_context(context, options.unwrap_or_default())?;
                 return $check;
             }
         )*};
