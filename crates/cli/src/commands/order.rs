@@ -318,11 +318,20 @@ async fn build_replacement(
 ) -> anyhow::Result<Instruction> {
     let bids = replace.bid.iter().map(|text| (Side::Buy, text));
     let levels = bids.chain(replace.ask.iter().map(|text| (Side::Sell, text)));
-    let quotes = (generate_order_id()..).zip(levels).map(|(client_order_id, (side, text))| {
+    let method = GetOrders { market: market.id, wallet: sender.wallet.get_id() };
+    let seat = sender.get_client().read(&method, mesa_api::ReadOptions::CONFIRMED).await?.value;
+    let mut orders = seat.map(|seat| seat.orders).unwrap_or_default();
+    let quotes = (generate_order_id()..).zip(levels).map(|(new_id, (side, text))| {
         let fields = text.split_once('@').and_then(|(quantity, price)| Some((quantity.parse().ok()?, price)));
         let (quantity, price) =
             fields.with_context(|| format!("quote is {text:?}, expected QUANTITY@PRICE"))?;
-        Ok(Quote { client_order_id, side, price: parse_price(price, &sender.catalog, market)?, quantity })
+        let price = parse_price(price, &sender.catalog, market)?;
+        // A quote keeps its time priority only under the id of the resting order.
+        let index = orders
+            .iter()
+            .position(|order| (order.side, order.price, order.quantity) == (side, price, quantity));
+        let client_order_id = index.map_or(new_id, |index| orders.remove(index).client_order_id);
+        Ok(Quote { client_order_id, side, price, quantity })
     });
     let quotes =
         ShortList::try_from_iter(quotes.collect::<anyhow::Result<Vec<_>>>()?).context("too many quotes")?;

@@ -1,6 +1,6 @@
 //! `mesa statement`: exports an account's finalized postings as CSV, reconciled from opening to closing balance.
 
-use std::io::Write;
+use std::io::{Seek, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
@@ -10,12 +10,13 @@ use mesa_types::{Slot, WalletId};
 
 use crate::output::OutputFormat;
 use crate::user::account_history::{AccountHistory, parse_time};
-use crate::user::amount::{format_amount, parse_amount, parse_signed_amount};
+use crate::user::amount::{format_amount, parse_amount};
 use crate::user::catalog::{Catalog, find_account};
 use crate::user::format::{BYTE_ORDER_MARK, escape_for_display_in_spreadsheet, escape_for_spreadsheet};
 use crate::user::keys::OwnerArguments;
 use crate::user::network::NetworkArguments;
 use crate::user::postings::{Posting, PostingRow, resolve_counterparties};
+use crate::user::reconciliation::Reconciliation;
 use crate::user::{PendingFile, run_future};
 
 #[derive(clap::Args)]
@@ -62,6 +63,13 @@ struct Summary {
     rows: Option<Vec<PostingRow>>,
 }
 
+impl Summary {
+    fn check_totals(&self, reconciliation: &Reconciliation) -> anyhow::Result<()> {
+        let amounts = [&self.opening_balance, &self.credits, &self.debits, &self.closing_balance];
+        reconciliation.check_totals(amounts.map(String::as_str), self.row_count)
+    }
+}
+
 /// An account's history up to one finalized block.
 struct Ledger<'a> {
     history: AccountHistory<'a>,
@@ -77,6 +85,11 @@ impl Ledger<'_> {
         mut write_row: impl FnMut(PostingRow) -> anyhow::Result<()>,
     ) -> anyhow::Result<Summary> {
         let (history, decimals) = (&self.history, self.asset.decimals);
+        let mut reconciliation = Reconciliation::new(decimals);
+        let mut write_row = |row: PostingRow| {
+            reconciliation.check_row(row.kind, row.amount.as_deref().unwrap_or_default(), &row.balance)?;
+            write_row(row)
+        };
         let find_height = async |time: Option<u64>, default| match time {
             Some(timestamp_ms) => history.find_height(timestamp_ms).await,
             None => Ok(default),
@@ -103,34 +116,19 @@ impl Ledger<'_> {
                     "transaction {id} is dated {}, outside the period",
                     row.time
                 );
-                let amount =
-                    row.amount.as_ref().and_then(|text| parse_signed_amount(text, decimals)).unwrap_or(0);
-                *(if amount < 0 { &mut debits } else { &mut credits }) += amount.abs();
-                let expected = format(opening + credits - debits);
-                ensure!(
-                    row.balance == expected,
-                    "the balance after transaction {id} is {}, expected {expected}",
-                    row.balance
-                );
+                *(if posting.amount < 0 { &mut debits } else { &mut credits }) += posting.amount.abs();
                 write_row(row)?;
                 row_count += 1;
             }
             Ok(())
         };
         let closing = history.visit_postings(first_height..end_height, opening, write_postings).await?;
-        let expected = opening + credits - debits;
-        ensure!(
-            closing == expected,
-            "the closing balance is {}, expected {}",
-            format(closing),
-            format(expected)
-        );
         write_row(build_balance_row("closing_balance", closing))?;
         let [opening_balance, credits, debits, closing_balance] =
             [opening, credits, debits, closing].map(format);
         let (wallet, asset, finalized_slot) =
             (history.latest.value.wallet, self.asset.symbol.clone(), history.latest.context.slot);
-        Ok(Summary {
+        let summary = Summary {
             wallet,
             asset,
             finalized_slot,
@@ -140,7 +138,8 @@ impl Ledger<'_> {
             closing_balance,
             row_count,
             rows: None,
-        })
+        };
+        summary.check_totals(&reconciliation).map(|()| summary)
     }
 
     async fn export_csv(
@@ -192,6 +191,12 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
             (Some(path), _) => {
                 let mut file = PendingFile::create(path)?;
                 let summary = ledger.export_csv(&arguments, file.get_writer()).await?;
+                file.get_writer().rewind()?;
+                summary.check_totals(&Reconciliation::read_csv(
+                    file.get_writer(),
+                    asset.decimals,
+                    arguments.decimal_comma,
+                )?)?;
                 file.commit_file().map(|()| summary)?
             }
             (None, OutputFormat::Json) => {

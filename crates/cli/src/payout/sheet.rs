@@ -153,6 +153,10 @@ fn parse_payment(
     let amount = parse_cell_amount(get_cell(Some(columns.amount)), asset, options.decimal_separator)?;
     check_alignment(record, columns, asset, options)?;
     let reference = get_cell(columns.reference);
+    ensure!(
+        !reference.contains("E+") || reference.replace(',', ".").parse::<f64>().is_err(),
+        "reference {reference:?} is in scientific notation, which has lost digits; format the cell as text"
+    );
     parse_reference(reference).map_err(anyhow::Error::msg)?;
     Ok(Payment { wallet, asset: asset.id, amount, reference: reference.to_owned() })
 }
@@ -293,6 +297,7 @@ mod tests {
             ("wallet,amount,reference,note\n2,1,250.50,January", "cells 1,250.50 may be one amount"),
             ("wallet,amount,reference\n2,12,50", "cells 12,50 may be one amount"),
             ("wallet,amount,asset,reference\n2,12,0,USD", "cells 12,0 may be one amount"),
+            ("wallet,amount,reference\n2,5.00,1.23457E+15", "scientific notation"),
             ("name,wallet,amount,reference\n2,10,123", "has 3 cells, expected 4"),
             ("wallet,amount,Currency Code\n2,5,EUR", "asset is EUR, expected USD"),
             ("wallet,amount,Währung\n2,5,CHF", "a cell says CHF"),

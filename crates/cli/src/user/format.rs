@@ -17,7 +17,15 @@ pub fn format_name(value: &impl serde::Serialize) -> String {
 pub fn format_time(timestamp_ms: u64) -> String {
     let timestamp =
         i64::try_from(timestamp_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
-    timestamp.map_or_else(|| timestamp_ms.to_string(), |timestamp| format!("{timestamp:.3}"))
+    let Some(text) = timestamp.map(|timestamp| format!("{timestamp:.3}")) else {
+        return timestamp_ms.to_string();
+    };
+    assert_eq!(
+        super::account_history::parse_time(&text, 0),
+        Ok(timestamp_ms),
+        "the formatted time {text} parses back"
+    );
+    text
 }
 
 /// Aligns `rows` under `header`. Columns whose title starts with `>` align to the right.

@@ -9,6 +9,7 @@ pub mod keys;
 pub mod network;
 mod pending_file;
 pub mod postings;
+pub mod reconciliation;
 pub mod sent_transactions;
 
 pub use pending_file::PendingFile;

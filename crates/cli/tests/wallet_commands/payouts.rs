@@ -120,7 +120,10 @@ fn ledger_stops_a_paid_list_however_it_is_reached() {
     std::fs::hard_link(directory.join("pay.csv"), directory.join("hard.csv")).unwrap();
     shell.write_file("copy.csv", list);
     shell.write_file("saved.csv", "Ref;To;Amount;Ccy\r\n7;2;5,00;eur\r\nGeb?hr;2;100,00;eur\r\n");
-    for arguments in ["hard.csv", "copy.csv", "copy.csv --dry-run", "saved.csv", "saved.csv --skip-paid"] {
+    shell.write_file("bare.csv", "wallet,amount,asset\n2,100,EUR\n2,5,EUR\n");
+    for arguments in
+        ["bare.csv", "hard.csv", "copy.csv", "copy.csv --dry-run", "saved.csv", "saved.csv --skip-paid"]
+    {
         shell.assert_failure(
             &format!("payout {arguments} --key alice"),
             "already shows 2 of the 2 unpaid rows",

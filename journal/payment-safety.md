@@ -1,0 +1,92 @@
+# Paying once, and showing the right result
+
+Version 0.1.0 let a user who followed the manual pay twice, and its clients showed whatever a validator sent. Each case below was reproduced on a
+running cluster first. Figures are from a shared 32-core VM over loopback, with the optimized dev profile, at a load average of 125 to 240.
+
+## A payout file that was paid before
+
+The journal lies beside the file, so a copy in another directory was a new payout.
+
+| Option | Verdict |
+| --- | --- |
+| A journal per user, keyed by a hash of the rows | Not built. It misses another machine and a list with one more row |
+| A hash of the list in a transaction | Not built. It costs a fee or the reference, misses an edited list, and knows nothing of earlier payouts |
+| Search the payer's history for each row | Chosen. It needs no state and covers payments made by other means |
+
+The search checks the running balance from the genesis to the current state, so an index that lost a payment stops the payout instead of permitting it. It is linear
+in the payer's history: refusing a copy of 100,000 rows took 5.2 s, against 12.0 s for paying them. `--since` bounds it.
+
+The first version compared references after removing case, punctuation and leading zeros. Saving a paid file in 73 other ways showed that this was too narrow: dates became
+`Jan 31, 2027` or `46418`, and a list that lost its reference column passed as new. Dates are now normalized, and a whole list matches with or without references. Ignoring references altogether
+was rejected, because every monthly payroll would need `--pay-again`, and a confirmation that is always given protects nobody. For the same reason `--skip-paid` skips only equal references.
+
+The search cannot see transactions in flight. Rows are therefore signed in a canonical order from the nonce of the searched state: two runs of one list sign the same row for each nonce, and one wins.
+What remains: two concurrent runs of lists that differ, or whose nonces an unrelated transaction has shifted, can both pay a row. Excluding that takes a `noop` for each of 2,048 nonces per run.
+Another payer's key, or rewritten references, also make a new list.
+
+Rows were also misread: above a sorted header, inside stray quotes, split at an unquoted comma, or under an unknown currency column. Guessing the right reading was rejected; each is refused by line.
+A hosts file has the same problem without a remedy, since any word is a valid host name. A title shows only as a mix of kinds of host, so that is refused. A title above plain names still passes.
+
+## Two equal payments
+
+Two processes read the same nonce and slot, signed the same bytes, and both reported the one execution: 34 successes for 20 payments.
+
+| Option | Verdict |
+| --- | --- |
+| A lock file per wallet | One machine only, and no help to the libraries |
+| Random low bits of `expiry_slot` | A few bits at most before the lifetime changes |
+| Random bytes in the reference or the fee | Visible to the payee, or costs money |
+| A declared read of a random asset id that cannot exist | Chosen: 32 bits for 5 bytes, and legal in every rules version |
+
+A `noop` has no salt, or a repeated gap repair would conflict with its own previous attempt.
+
+## An interrupted payment
+
+Expiry counts slots, which stop in a halt, so "wait 30 s, look it up, pay again" paid twice. A command now syncs the signed bytes before it sends them. The record is in a state directory rather
+than beside the key, which is often mounted read-only. `expired` is one validator's word and no proof shows an absence, so `resolve` consumes the nonce with a `noop` and proves that receipt instead.
+A lookup reports an absence only after a quorum round.
+
+## Checking answers
+
+The checks aim at single defects, so each compares two things that come from different code: events with the signed instruction, decoded values with their encoding,
+`superseded` with the record of the nonce,
+a balance with the last posting, a stream's id with the sent bytes, a statement with its own text read back. The commands also compare each receipt with its proof.
+A false alarm would make an account's history unreadable, so both clients run their checks over the execution vectors of every rules version.
+
+| Path | Cost |
+| --- | --- |
+| Rust submission stream: id of each transaction, and its table entry | 0.4 us per transaction (best of 1,950 batches of 500) |
+| Python wallet: salt, fee and checks | 61, 74, 61 us per payment before; 92, 113, 111 us after (CPU, alternating) |
+
+A statement's opening balance was derived from its first posting, so missing postings were absorbed.
+It now comes from the preceding posting or the genesis state, and the closing balance from the next posting or a proof.
+
+Not detected by a client: a plausible wrong book level,
+hold or trade; omitted postings that cancel exactly; a stream's code or `superseded`;
+the balances of an `open_read_pipeline` or a bare `Connection`; a correct value under the wrong label in a table.
+
+## Leaving a frozen validator
+
+A frozen process keeps its sockets open, so only the 8 s request timeout noticed it.
+
+| Option | Verdict |
+| --- | --- |
+| A short timeout | Not built. A finalized call takes 32 slots, and a slow link would never finish a large request |
+| Server heartbeats | Not built. Old validators lack them, and silence still cannot tell a frozen server from a slow link |
+| Probe after 100 ms of silence; after 150 ms more, also ask the next validator | Chosen |
+
+The first attempt continues during the second. On a slow link it has a head start and wins, so a wrong suspicion costs a duplicate request and no change of validator.
+Sending signed bytes twice is safe,
+but a refusal is then no outcome. A submission also changed validator after every 2 s without an outcome, which flaps where finality takes longer; it now waits 96 slots.
+
+`measure_failover` (an example of each client) runs continuously on 4 validators while the active one gets `SIGSTOP`. The longest wait in ms, in three alternating runs:
+
+| Client | Read | Submission | Subscription |
+| --- | --- | --- | --- |
+| Python 0.1.0 | 8077, 8025, 8005 | 8418, 8155, 8116 | 8406, 8159, 8112 |
+| Python | 256, 263, 254 | 404, 291, 257 | 193, 176, 257 |
+| Rust | 248, 249, 252 | 257, 250, 246 | 233, 171, 164 |
+
+Each changed validator once. Without a fault, neither changed it with 16 ms or 1,000 ms slots, nor in the tests' link that delays every answer by 600 ms.
+Each further frozen validator in the list adds 300 ms.
+A validator that answers probes but has lost its peers is left only when it refuses or a timeout passes.
