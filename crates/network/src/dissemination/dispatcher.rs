@@ -6,11 +6,8 @@ use bytes::Bytes;
 use mesa_types::{Slot, ValidatorId};
 use parking_lot::Mutex;
 
-use super::encoder::{encode_direct, list_peers};
-use super::{
-    DecodeJob, DisseminationConfig, DisseminationOptions, OutgoingProposal, ReceivedProposal, ShardCollector,
-    ShardError,
-};
+use super::encoder::{ShardPlanner, encode_direct, list_peers};
+use super::{DecodeJob, DisseminationConfig, OutgoingProposal, ReceivedProposal, ShardCollector, ShardError};
 
 /// A command of the [`ShardDispatcher`].
 #[derive(Debug)]
@@ -29,7 +26,7 @@ pub enum ShardAction {
 /// The part of dissemination that runs on the caller's thread. Erasure coding is left to the caller.
 pub struct ShardDispatcher {
     peers: Vec<ValidatorId>,
-    options: DisseminationOptions,
+    planner: ShardPlanner,
     collector: Mutex<ShardCollector>,
 }
 
@@ -39,10 +36,10 @@ impl ShardDispatcher {
         config: &DisseminationConfig,
         is_plausible: impl Fn(ValidatorId, Slot) -> bool + Send + 'static,
     ) -> Self {
-        let DisseminationConfig { committee, own_id, max_block_bytes, options, .. } = config;
+        let DisseminationConfig { committee, own_id, max_block_bytes, .. } = config;
         Self {
             peers: list_peers(*own_id, committee.get_validator_count()),
-            options: options.clone(),
+            planner: ShardPlanner::new(config),
             collector: Mutex::new(ShardCollector::new(
                 committee.clone(),
                 *own_id,
@@ -54,7 +51,7 @@ impl ShardDispatcher {
 
     /// Sends this validator's `proposal` to all others.
     pub fn send_proposal(&self, proposal: OutgoingProposal, mut run_action: impl FnMut(ShardAction)) {
-        if self.options.is_direct(self.peers.len() + 1, proposal.bytes.len()) {
+        if self.planner.is_direct(proposal.bytes.len()) {
             encode_direct(&proposal, self.peers.clone(), |to, frame| {
                 run_action(ShardAction::Send { to, frame })
             });

@@ -31,23 +31,48 @@ pub fn get_shard_limit(validator_count: usize, max_block_bytes: usize) -> usize 
     )
 }
 
-impl DisseminationOptions {
-    /// Whether a proposal of `proposal_length` bytes is sent whole to every peer.
-    pub(super) fn is_direct(&self, validator_count: usize, proposal_length: usize) -> bool {
-        validator_count <= self.direct_max_validators.max(MIN_SHARDED_VALIDATORS - 1)
-            || proposal_length <= self.direct_max_bytes
+/// Decides how this validator's proposals are split.
+pub(super) struct ShardPlanner {
+    options: DisseminationOptions,
+    peer_count: usize,
+    /// The most peers that can fail while the others still hold a quorum of stake.
+    faulty_count: usize,
+    shard_limit: usize,
+}
+
+impl ShardPlanner {
+    pub fn new(
+        DisseminationConfig { committee, own_id, max_block_bytes, options, .. }: &DisseminationConfig,
+    ) -> Self {
+        let peers = list_peers(*own_id, committee.get_validator_count());
+        let mut stakes: Vec<_> = peers.iter().map(|peer| committee.get_stake(*peer)).collect();
+        stakes.sort_unstable();
+        let tolerated_stake = committee.get_total_stake() - committee.get_quorum_stake();
+        let subtract_stake = |remaining_stake: &mut u64, stake: u64| {
+            *remaining_stake = remaining_stake.checked_sub(stake)?;
+            Some(())
+        };
+        Self {
+            options: options.clone(),
+            peer_count: peers.len(),
+            faulty_count: stakes.into_iter().scan(tolerated_stake, subtract_stake).count(),
+            shard_limit: get_shard_limit(committee.get_validator_count(), *max_block_bytes),
+        }
+    }
+
+    /// Whether a proposal of `proposal_length` bytes is sent whole to every peer. With very unequal stakes, a quorum
+    /// can have too few members to relay enough shards at the highest expansion.
+    pub fn is_direct(&self, proposal_length: usize) -> bool {
+        self.peer_count < self.options.direct_max_validators.max(MIN_SHARDED_VALIDATORS - 1)
+            || proposal_length <= self.options.direct_max_bytes
+            || self.peer_count - self.faulty_count < self.peer_count.div_ceil(MAX_EXPANSION)
     }
 
     /// Returns the number of all shards and of data shards.
-    fn choose_shard_counts(
-        &self,
-        validator_count: usize,
-        proposal_length: usize,
-        shard_limit: usize,
-    ) -> (usize, usize) {
-        let (peer_count, faulty_count) = (validator_count - 1, (validator_count - 1) / 3);
+    fn choose_shard_counts(&self, proposal_length: usize) -> (usize, usize) {
+        let Self { ref options, peer_count, faulty_count, shard_limit } = *self;
         let count_data_shards = |shard_count: usize, tolerated_count: usize| {
-            let preferred_count = (shard_count * 100).div_ceil(self.expansion_percent.max(100));
+            let preferred_count = (shard_count * 100).div_ceil(options.expansion_percent.max(100));
             (
                 shard_count,
                 preferred_count.clamp(shard_count.div_ceil(MAX_EXPANSION), shard_count - tolerated_count),
@@ -55,7 +80,7 @@ impl DisseminationOptions {
         };
         // The codec pads the data and the recovery shards to a power of two, so 16 + 16 is half the work of 20 + 19.
         let power_of_two = 1 << peer_count.ilog2();
-        let counts = match self.relay_count {
+        let counts = match options.relay_count {
             0 if power_of_two / 2 >= faulty_count && power_of_two >= MIN_RELAYS => {
                 count_data_shards(power_of_two, faulty_count)
             }
@@ -102,13 +127,18 @@ pub fn encode_direct(
 /// Builds the frames of this validator's proposals. It keeps the codec's work buffer.
 pub struct ProposalEncoder {
     config: DisseminationConfig,
+    planner: ShardPlanner,
     codec: ReedSolomonEncoder,
 }
 
 impl ProposalEncoder {
     /// Builds an encoder.
     pub fn new(config: DisseminationConfig) -> Self {
-        Self { config, codec: ReedSolomonEncoder::new(1, 1, 2).expect("one shard of two bytes is supported") }
+        Self {
+            planner: ShardPlanner::new(&config),
+            config,
+            codec: ReedSolomonEncoder::new(1, 1, 2).expect("one shard of two bytes is supported"),
+        }
     }
 
     /// Passes each frame of `proposal` to `send`, with its recipient. Connected peers are preferred as relays.
@@ -118,17 +148,15 @@ impl ProposalEncoder {
         is_connected: impl Fn(ValidatorId) -> bool,
         mut send: impl FnMut(ValidatorId, Bytes),
     ) -> Result<(), reed_solomon_simd::Error> {
-        let DisseminationConfig { committee, own_id, key, max_block_bytes, options } = &self.config;
+        let DisseminationConfig { committee, own_id, key, options, .. } = &self.config;
         let (validator_count, bytes) = (committee.get_validator_count(), &proposal.bytes);
         let mut peers = list_peers(*own_id, validator_count);
-        if options.is_direct(validator_count, bytes.len()) {
+        if self.planner.is_direct(bytes.len()) {
             encode_direct(proposal, peers, send);
             return Ok(());
         }
 
-        let shard_limit = get_shard_limit(validator_count, *max_block_bytes);
-        let (shard_count, data_shard_count) =
-            options.choose_shard_counts(validator_count, bytes.len(), shard_limit);
+        let (shard_count, data_shard_count) = self.planner.choose_shard_counts(bytes.len());
         let shard_length = get_shard_length(bytes.len(), data_shard_count);
         let (whole_shards, remainder) = bytes.split_at(bytes.len() / shard_length * shard_length);
         let mut padded_shards = remainder.to_vec();

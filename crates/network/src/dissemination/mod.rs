@@ -30,7 +30,7 @@ pub struct DisseminationOptions {
     /// if needed for the fault tolerance that `relay_count` states.
     pub expansion_percent: usize,
     /// The number of shards, each relayed by one connected peer. 0 selects the fewest that tolerate a
-    /// third of the validators as faulty relays and decode fast (32 at 40). Fewer save messages and
+    /// third of the stake as faulty relays and decode fast (32 at 40). Fewer save messages and
     /// decoding time, but tolerate only a third of the relays; see `journal/transport.md`.
     pub relay_count: usize,
     /// A proposal of at most this length is sent whole to every peer.

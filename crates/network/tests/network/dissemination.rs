@@ -40,8 +40,13 @@ fn build_options(expansion_percent: usize) -> DisseminationOptions {
 }
 
 pub fn build_committee(validator_count: u8) -> Committee {
+    build_weighted_committee(&vec![1; validator_count.into()])
+}
+
+fn build_weighted_committee(stakes: &[u64]) -> Committee {
     let scheme = SignatureScheme::Ed25519;
-    let build_info = |seed| ValidatorKeys::from_seed([seed; 32]).to_validator_info(1, scheme);
+    let build_info =
+        |(seed, stake): (u8, &u64)| ValidatorKeys::from_seed([seed; 32]).to_validator_info(*stake, scheme);
     let genesis = Genesis {
         version: 1,
         name: "test".into(),
@@ -51,7 +56,7 @@ pub fn build_committee(validator_count: u8) -> Committee {
         window_timeout_ms: 200,
         epoch_length_windows: 100,
         max_block_bytes: 1 << 20,
-        validators: (0..validator_count).map(build_info).collect(),
+        validators: (0..).zip(stakes).map(build_info).collect(),
     };
     Committee::new(&genesis).unwrap()
 }
@@ -62,7 +67,11 @@ pub fn build_proposal(length: usize, tag: u8) -> Bytes {
 
 impl Network {
     fn new(validator_count: u8, options: DisseminationOptions) -> Self {
-        let committee = Arc::new(build_committee(validator_count));
+        Self::from_stakes(&vec![1; validator_count.into()], options)
+    }
+
+    fn from_stakes(stakes: &[u64], options: DisseminationOptions) -> Self {
+        let (committee, validator_count) = (Arc::new(build_weighted_committee(stakes)), stakes.len() as u16);
         let key = SigningKey::from_seed([LEADER.0 as u8; 32]);
         let build_collector = |id| {
             ShardCollector::new(committee.clone(), ValidatorId(id), MAX_BLOCK_BYTES, |_, slot| {
@@ -79,7 +88,7 @@ impl Network {
             }),
             decoder: ProposalDecoder::default(),
             disconnected_peers: Vec::new(),
-            collectors: (0..validator_count.into()).map(build_collector).collect(),
+            collectors: (0..validator_count).map(build_collector).collect(),
             proposals: vec![Vec::new(); validator_count.into()],
             committee,
         }
@@ -149,6 +158,23 @@ proptest! {
         let down_validators: Vec<_> = candidates.take(usize::from(validator_count - 1) / 3).collect();
         let mut network = Network::new(validator_count, build_options(expansion_percent));
         let proposal = build_proposal(length, 0);
+        network.disseminate(5, &proposal, &down_validators);
+        network.assert_received(&[proposal], &down_validators);
+    }
+
+    #[test]
+    fn proposal_arrives_at_the_smallest_quorum_of_unequal_stakes(
+        stakes in prop::collection::vec(prop_oneof![8 => 1..10u64, 1 => 1..100u64, 1 => 1..1_000u64], 4..41),
+        expansion_percent in 0..600usize,
+    ) {
+        let mut network = Network::from_stakes(&stakes, build_options(expansion_percent));
+        let mut down_validators: Vec<_> = (0..stakes.len() as u16).filter(|id| *id != LEADER.0).collect();
+        down_validators.sort_by_key(|id| stakes[usize::from(*id)]);
+        let sum_stakes = |ids: &[u16]| ids.iter().map(|id| stakes[usize::from(*id)]).sum::<u64>();
+        while network.committee.get_total_stake() - sum_stakes(&down_validators) < network.committee.get_quorum_stake() {
+            down_validators.pop();
+        }
+        let proposal = build_proposal(10_000, 0);
         network.disseminate(5, &proposal, &down_validators);
         network.assert_received(&[proposal], &down_validators);
     }
