@@ -26,6 +26,10 @@ pub enum HaltReason {
     ConflictingCertificate { block_id: BlockId, confirmed_id: BlockId },
     #[error("{description}")]
     Local { description: String },
+    #[error(
+        "the network has certified a block of rules version {certified}, and this build supports up to version {supported}; restart on a newer build"
+    )]
+    UnsupportedRulesVersion { certified: u8, supported: u8 },
 }
 
 impl HaltReason {

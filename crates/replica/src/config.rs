@@ -1,15 +1,11 @@
-//! Derives the core's settings from the topology and the operator's tuning.
+//! Derives the core's settings from the topology.
 
-use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_consensus::{Config, MAX_FULL_MESH_VALIDATORS, Protocol};
 use mesa_overlay::Grid;
 use mesa_types::ValidatorId;
-
-/// The lag at which replay is compared with a snapshot download.
-const SNAPSHOT_LAG_BLOCKS: u64 = 500;
 
 /// How consensus messages, proposals and transactions travel. Repair and state sync always go directly.
 #[derive(Clone, Copy, Debug)]
@@ -31,30 +27,20 @@ impl Topology {
     }
 }
 
-/// The settings that may differ from the core's defaults. None of them affects results.
+/// The settings that the simulator varies. A validator uses the defaults. None of them affects results.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ConsensusTuning {
     /// Whether a mesh sends most ACKs and votes through collectors. `None` leaves it to the number of validators.
     pub uses_collectors: Option<bool>,
-    /// Whether a mesh abandons the windows of silent leaders early.
+    /// Whether a mesh abandons the windows of late leaders early.
     pub skips_silent_leaders: bool,
-    /// See [`Config::finalizes_early`].
-    pub finalizes_early: bool,
     /// Replaces the default of [`Config::shared_read_interval`].
     pub shared_read_interval: Option<Duration>,
-    /// See [`Config::slot_doubling_bytes`].
-    pub slot_doubling_bytes: Option<NonZeroU32>,
 }
 
 impl Default for ConsensusTuning {
     fn default() -> Self {
-        Self {
-            uses_collectors: None,
-            skips_silent_leaders: true,
-            finalizes_early: true,
-            shared_read_interval: None,
-            slot_doubling_bytes: None,
-        }
+        Self { uses_collectors: None, skips_silent_leaders: true, shared_read_interval: None }
     }
 }
 
@@ -69,7 +55,6 @@ pub fn build_core_config(
 ) -> Config {
     let defaults = Config::new(protocol, validator, nonce_seed);
     let common = Config {
-        snapshot_lag_blocks: SNAPSHOT_LAG_BLOCKS,
         shared_read_interval: tuning.shared_read_interval.unwrap_or(defaults.shared_read_interval),
         ..defaults
     };

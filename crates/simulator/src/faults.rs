@@ -69,6 +69,13 @@ impl Simulation {
                     self.start_process(index)?;
                 }
             }
+            Fault::InstallBuild(group, rules_version) => {
+                for index in group {
+                    self.kill_process(index);
+                    self.scenario.rules_versions.insert(index, rules_version);
+                    self.start_process(index)?;
+                }
+            }
             Fault::CorruptResult(index) => {
                 self.processes[index].guard_faults.corrupts_result = true;
                 self.processes[index].is_honest = false;

@@ -37,6 +37,8 @@ pub(crate) struct Connections {
 pub(crate) struct Network {
     pub topology: Topology,
     pub quality: LinkQuality,
+    /// The extra delay between processes in different thirds of the list.
+    pub site_delay: Duration,
     /// What each process adds to the delay of its frames.
     pub send_delays: Vec<Duration>,
     pub connections: Arc<RwLock<Connections>>,
@@ -62,6 +64,7 @@ impl Network {
         Self {
             topology,
             quality,
+            site_delay: Duration::ZERO,
             send_delays: vec![Duration::ZERO; process_count],
             connections: Arc::new(connections.into()),
             partition: None,
@@ -116,6 +119,8 @@ impl Network {
         if self.is_cut(from, to) || (loss > 0.0 && random.random_bool(loss)) {
             return [None; 2];
         }
+        let get_site = |process: usize| process * 3 / self.send_delays.len();
+        let delay = if get_site(from) == get_site(to) { delay } else { delay + self.site_delay };
         let is_duplicated = duplication > 0.0 && random.random_bool(duplication);
         [true, is_duplicated]
             .map(|arrives| arrives.then(|| self.send_delays[from] + delay + draw_duration(random, jitter)))

@@ -127,10 +127,9 @@ impl Simulation {
             uses_collectors: scenario.uses_collectors,
             skips_silent_leaders: scenario.skips_silent_leaders,
             shared_read_interval: scenario.shared_read_interval,
-            ..ConsensusTuning::default()
         };
         let (topology, nonce_seed) = (self.network.topology, self.random.random());
-        let config = build_core_config(
+        let mut config = build_core_config(
             self.protocol.clone(),
             scenario.slot_duration,
             validator,
@@ -138,6 +137,8 @@ impl Simulation {
             topology,
             &tuning,
         );
+        config.supported_rules_version = scenario.get_rules_version(validator.to_index());
+        config.activation_grace = scenario.activation_grace;
         let snapshot = process.disk.snapshot.clone();
         let restore = Restore {
             safety_state: process.disk.safety_state.clone(),

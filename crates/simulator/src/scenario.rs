@@ -1,10 +1,12 @@
 //! The description of one simulated run.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mesa_consensus::SafetyRule;
 use mesa_crypto::SigningKey;
 use mesa_network::DisseminationOptions;
+use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::genesis::GENESIS_VERSION;
 use mesa_types::transaction::MAX_TRANSACTION_BYTES;
 use mesa_types::{Genesis, Hash, SignatureScheme, ValidatorInfo};
@@ -43,6 +45,12 @@ pub struct Scenario {
     pub has_clients: bool,
     /// The links when no fault degrades them.
     pub links: LinkQuality,
+    /// The extra one-way delay between three sites. The first third of the validators is in the first site, and so on.
+    pub site_delay: Duration,
+    /// The highest rules version of each validator whose build is not the latest.
+    pub rules_versions: BTreeMap<usize, u8>,
+    /// Replaces the default of `Config::activation_grace`.
+    pub activation_grace: Duration,
     /// The largest deviation of a clock's rate, in percent.
     pub clock_skew_percent: u32,
     /// The mean interval between client transactions.
@@ -137,6 +145,8 @@ pub enum Fault {
     ProgramBug(Vec<usize>),
     /// Restarts the listed processes without their [`Fault::ProgramBug`].
     FixBuild(Vec<usize>),
+    /// Restarts the listed validators on a build that supports this rules version.
+    InstallBuild(Vec<usize>, u8),
     /// Both executors of a process agree on a wrong result for the next block.
     CorruptResult(usize),
     /// The auditor of a process refuses every block from now on, so the process vetoes and stays halted.
@@ -162,6 +172,9 @@ impl Scenario {
             padded_block_bytes: 0,
             has_clients: true,
             links: LinkQuality { delay, jitter: delay, loss: 0.0, duplication: 0.0 },
+            site_delay: Duration::ZERO,
+            rules_versions: BTreeMap::new(),
+            activation_grace: from_millis(10_000),
             clock_skew_percent: 0,
             transaction_interval: from_millis(10),
             packing_duration: Duration::from_micros(300),
@@ -197,6 +210,10 @@ impl Scenario {
     /// Lists the first process of every validator.
     pub fn list_validators(&self) -> Vec<usize> {
         (0..self.stakes.len()).collect()
+    }
+
+    pub(crate) fn get_rules_version(&self, validator: usize) -> u8 {
+        self.rules_versions.get(&validator).copied().unwrap_or(LATEST_RULES_VERSION)
     }
 
     pub(crate) fn build_genesis(&self) -> Genesis {

@@ -122,6 +122,7 @@ impl Simulation {
             scenario: scenario.clone(),
         };
         validators.into_iter().for_each(|validator| simulation.add_process(validator));
+        simulation.network.site_delay = scenario.site_delay;
         let start = (Duration::ZERO, Fault::Start((0..simulation.processes.len()).collect()));
         for (time, fault) in std::iter::once(start).chain(scenario.faults) {
             simulation.schedule_event(time, Event::Fault(Box::new(fault)));

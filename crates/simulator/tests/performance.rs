@@ -144,7 +144,12 @@ fn a_leader_that_is_catching_up_hands_over_its_window_at_once() {
 
 #[test]
 fn reputation_removes_a_dead_leader_until_it_returns() {
-    let scenario = Scenario { epoch_length_windows: 28, skips_silent_leaders: false, ..Scenario::new(3, 7) };
+    let scenario = Scenario {
+        rules_versions: (0..7).map(|validator| (validator, 1)).collect(),
+        epoch_length_windows: 28,
+        skips_silent_leaders: false,
+        ..Scenario::new(3, 7)
+    };
     let mut simulation = start_network(scenario);
     // Counts the windows of an epoch that have no block.
     let count_missed = |simulation: &Simulation, epoch: u64| {

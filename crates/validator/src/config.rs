@@ -1,15 +1,17 @@
 //! The validator's TOML configuration. `docs/operations.md` lists every key.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::Context;
 use mesa_guard::Strategy;
-use mesa_network::{DisseminationOptions, TransportOptions};
-use mesa_replica::ConsensusTuning;
+use mesa_network::TransportOptions;
+use mesa_rpc::RpcConfig;
 use serde::{Deserialize, Serialize};
+
+/// Keys in `[tuning]` that released configuration files contain, and that are now constants.
+const REMOVED_TUNING_KEYS: [&str; 5] =
+    ["dissemination", "finalizes_early", "shared_read_interval_us", "slot_doubling_bytes", "uses_collectors"];
 
 /// One validator's settings. Relative paths are relative to the configuration file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,20 +49,8 @@ pub struct Tuning {
     pub mempool_capacity: usize,
     /// The minimum interval between two batches forwarded to one leader.
     pub forward_interval_ms: u64,
-    /// The minimum interval between two broadcasts that serve only finalized reads, while many validators read. Defaults
-    /// to 300 us per validator, and at least a quarter of a slot. A lower value makes reads faster where messages are
-    /// cheap, and slows writes and reads where they are not (`journal/finalized-reads.md`).
-    pub shared_read_interval_us: Option<u64>,
-    /// Whether a confirmation finalizes its root before this validator has executed the confirmed block itself.
-    pub finalizes_early: bool,
     /// The static cost up to which this validator fills its blocks. A transfer costs about 255.
     pub block_cost_target: u64,
-    /// Lengthens the slot after a block in proportion to its payload, to double at this many bytes. It saves about 4%
-    /// of CPU near saturation but adds latency, so the default 0 fixes the slot. Try 4,000,000 if validators fall behind
-    /// (`journal/speed.md`).
-    pub slot_doubling_bytes: u32,
-    /// Whether most ACKs and votes go through collectors instead of to everyone, in a mesh of 16 or more.
-    pub uses_collectors: bool,
     /// A snapshot is written after this many transactions.
     pub snapshot_interval_transactions: u64,
     /// A snapshot is written after this many blocks, however few transactions they hold.
@@ -76,8 +66,12 @@ pub struct Tuning {
     pub execution_strategy: Strategy,
     /// Peer connections.
     pub transport: TransportOptions,
-    /// How this validator sends its blocks.
-    pub dissemination: DisseminationOptions,
+    /// The keys of earlier releases that the file names. They have no effect, and the validator warns about them.
+    #[serde(skip)]
+    pub ignored_keys: Vec<&'static str>,
+    /// The limits of the API.
+    #[serde(skip_serializing_if = "RpcConfig::is_default")]
+    pub rpc: RpcConfig,
 }
 
 impl Default for Tuning {
@@ -86,11 +80,7 @@ impl Default for Tuning {
             core_count: None,
             mempool_capacity: 131_072,
             forward_interval_ms: 3,
-            shared_read_interval_us: None,
-            finalizes_early: true,
             block_cost_target: 3_500_000,
-            uses_collectors: true,
-            slot_doubling_bytes: 0,
             snapshot_interval_transactions: 1_000_000,
             snapshot_interval_blocks: 30_000,
             snapshot_min_interval_s: 30,
@@ -99,7 +89,8 @@ impl Default for Tuning {
             served_check_cpu_percent: crate::served_check::DEFAULT_CPU_PERCENT,
             execution_strategy: Strategy::Auto,
             transport: TransportOptions::default(),
-            dissemination: DisseminationOptions::default(),
+            ignored_keys: Vec::new(),
+            rpc: RpcConfig::default(),
         }
     }
 }
@@ -112,8 +103,14 @@ impl Config {
     /// Reads the file at `path` and resolves its relative paths.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let context = || format!("cannot read config file {}", path.display());
-        let mut config: Self =
-            toml::from_str(&std::fs::read_to_string(path).with_context(context)?).with_context(context)?;
+        let mut config =
+            Self::parse_text(&std::fs::read_to_string(path).with_context(context)?).with_context(context)?;
+        config
+            .tuning
+            .rpc
+            .check_values()
+            .map_err(|cause| anyhow::anyhow!("in [tuning.rpc], {cause}"))
+            .with_context(context)?;
         let directory = path.parent().unwrap_or(Path::new(""));
         for field in [
             &mut config.genesis_file,
@@ -124,6 +121,17 @@ impl Config {
         ] {
             *field = directory.join(&field);
         }
+        Ok(config)
+    }
+
+    fn parse_text(text: &str) -> Result<Self, toml::de::Error> {
+        let mut table: toml::Table = text.parse()?;
+        let mut ignored_keys = Vec::new();
+        if let Some(toml::Value::Table(tuning)) = table.get_mut("tuning") {
+            ignored_keys.extend(REMOVED_TUNING_KEYS.into_iter().filter(|key| tuning.remove(*key).is_some()));
+        }
+        let mut config: Self = table.try_into()?;
+        config.tuning.ignored_keys = ignored_keys;
         Ok(config)
     }
 
@@ -140,18 +148,33 @@ impl Config {
 }
 
 impl Tuning {
-    pub(crate) fn to_consensus_tuning(&self) -> ConsensusTuning {
-        ConsensusTuning {
-            uses_collectors: (!self.uses_collectors).then_some(false),
-            finalizes_early: self.finalizes_early,
-            shared_read_interval: self.shared_read_interval_us.map(Duration::from_micros),
-            slot_doubling_bytes: NonZeroU32::new(self.slot_doubling_bytes),
-            ..ConsensusTuning::default()
-        }
-    }
-
     /// Returns the configured core count, or the machine's.
     pub fn get_core_count(&self) -> usize {
         self.core_count.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from)).max(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const REQUIRED_KEYS: &str = r#"
+        genesis_file = "genesis.json"
+        genesis_snapshot_file = "genesis.snapshot"
+        peers_file = "peers.json"
+        key_file = "key.json"
+        data_directory = "data"
+        peer_listen = "127.0.0.1:9000"
+    "#;
+
+    #[test]
+    fn removed_tuning_keys_are_ignored_and_unknown_ones_are_refused() {
+        let released = "[tuning]\nfinalizes_early = true\nshared_read_interval_us = 9\nslot_doubling_bytes = 0\n\
+            uses_collectors = true\nmempool_capacity = 7\n[tuning.dissemination]\nrelay_count = 0";
+        let tuning = Config::parse_text(&format!("{REQUIRED_KEYS}{released}")).unwrap().tuning;
+        assert_eq!((tuning.mempool_capacity, tuning.ignored_keys), (7, REMOVED_TUNING_KEYS.to_vec()));
+        let error =
+            Config::parse_text(&format!("{REQUIRED_KEYS}[tuning]\nuses_colectors = true")).unwrap_err();
+        assert!(error.to_string().contains("uses_colectors"), "{error}");
     }
 }

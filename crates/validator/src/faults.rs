@@ -32,14 +32,11 @@ pub(crate) fn inject_fault(
     slot: Slot,
     repeat_interval_transactions: Option<u64>,
 ) -> anyhow::Result<()> {
+    if let Ok(faults) = kind.parse() {
+        node.inbox.schedule_fault(slot, ConsensusFault::Misbehave(faults));
+        return Ok(());
+    }
     let fault = match kind.split_once(':').unwrap_or((kind, "")) {
-        ("equivocate", "") => ConsensusFault::Misbehave(Faults { equivocate: true, ..Faults::default() }),
-        ("wrong-hash", "") => {
-            ConsensusFault::Misbehave(Faults { vote_wrong_hash: true, ..Faults::default() })
-        }
-        ("false-veto", "") => {
-            ConsensusFault::Misbehave(Faults { send_false_vetoes: true, ..Faults::default() })
-        }
         ("store", name) => {
             let mesa_guard::FaultKind::Output(fault) = name.parse()? else {
                 anyhow::bail!("fault kind is {kind:?}, expected store: and a fault that changes no hash");

@@ -8,7 +8,7 @@ use anyhow::Context;
 use mesa_consensus::{CommitteeAuthenticator, Core, Protocol};
 use mesa_mempool::Mempool;
 use mesa_overlay::CachingAuthenticator;
-use mesa_replica::{Replica, Topology, build_core_config};
+use mesa_replica::{ConsensusTuning, Replica, Topology, build_core_config};
 use mesa_rpc::RpcServer;
 use mesa_storage::{DataDirectory, ReadLevel};
 use tokio::runtime::Runtime;
@@ -36,6 +36,9 @@ use crate::{Config, block_server, committer, log_writer};
 
 /// Runs a validator in this process. It returns only with a fatal error or [`crate::RestartRequired`].
 pub fn run_validator(config: &Config) -> anyhow::Result<()> {
+    for key in &config.tuning.ignored_keys {
+        tracing::warn!("the configuration key tuning.{key} has no effect in this release; delete it");
+    }
     let core_count = config.tuning.get_core_count();
     // A huge page per thread and size class triples the memory of a validator with a small state.
     #[cfg(target_os = "linux")]
@@ -71,7 +74,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     };
     let (router, transport) =
         Router::start(config, &identity, protocol.clone(), topology, authenticator.clone(), receivers)?;
-    let tuning = config.tuning.to_consensus_tuning();
+    let tuning = ConsensusTuning::default();
     let core_config =
         build_core_config(protocol.clone(), slot_duration, validator, rand::random(), topology, &tuning);
     let core = Core::new(core_config, authenticator, restore, Duration::ZERO)?;

@@ -42,6 +42,8 @@ impl Disputes {
 
 impl Core {
     pub(super) fn restore_halt(&mut self) {
+        // U4 halts again if this build lacks the version too.
+        self.state.halt.take_if(|reason| matches!(reason, HaltReason::UnsupportedRulesVersion { .. }));
         if let Some(reason) = &self.state.halt {
             self.disputes.awaits_replay = reason.get_replayable_block().is_some();
             self.outputs.push(Output::Halted(reason.clone()));

@@ -85,11 +85,10 @@ impl Core {
     pub(super) fn halt_if_unsupported(&mut self) {
         let anchor = self.get_anchor();
         if !self.is_supported(anchor) && self.state.halt.is_none() {
-            let description = format!(
-                "the network has certified a block of rules version {}, and this build supports up to version {}",
-                anchor.rules_version, self.config.supported_rules_version
-            );
-            self.enter_halt(HaltReason::Local { description });
+            self.enter_halt(HaltReason::UnsupportedRulesVersion {
+                certified: anchor.rules_version,
+                supported: self.config.supported_rules_version,
+            });
         }
     }
 }

@@ -15,13 +15,14 @@ use prometheus_client::registry::{Metric, Registry};
 use super::Monitor;
 use super::condition::State;
 
-const HALT_REASON_NAMES: [&str; 6] = [
+const HALT_REASON_NAMES: [&str; 7] = [
     "executor_mismatch",
     "tie_break_failed",
     "result_disputed",
     "result_changed",
     "conflicting_certificate",
     "local",
+    "unsupported_rules_version",
 ];
 
 fn get_halt_reason_index(reason: &HaltReason) -> usize {
@@ -32,6 +33,7 @@ fn get_halt_reason_index(reason: &HaltReason) -> usize {
         HaltReason::ResultChanged { .. } => 3,
         HaltReason::ConflictingCertificate { .. } => 4,
         HaltReason::Local { .. } => 5,
+        HaltReason::UnsupportedRulesVersion { .. } => 6,
     }
 }
 

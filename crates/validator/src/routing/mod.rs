@@ -84,9 +84,7 @@ impl Router {
             overlay: None,
         };
         match topology {
-            Topology::Mesh => {
-                router.disseminator = Some(router.clone().start_disseminator(config, identity)?)
-            }
+            Topology::Mesh => router.disseminator = Some(router.clone().start_disseminator(identity)?),
             Topology::Overlay(_) => {
                 let overlay_config = overlay::build_config(identity, protocol, authenticator);
                 router.overlay = Some(OverlayHandle::start(overlay_config, router.clone())?);
@@ -101,13 +99,13 @@ impl Router {
         Ok((router, running))
     }
 
-    fn start_disseminator(self, config: &Config, identity: &Identity) -> std::io::Result<Disseminator> {
+    fn start_disseminator(self, identity: &Identity) -> std::io::Result<Disseminator> {
         let dissemination_config = DisseminationConfig {
             committee: identity.committee.clone(),
             own_id: identity.validator,
             key: identity.keys.get_signing_key().clone(),
             max_block_bytes: identity.genesis.max_block_bytes as usize,
-            options: config.tuning.dissemination.clone(),
+            options: Default::default(),
         };
         let routes = self.routes.clone();
         Disseminator::start(
