@@ -46,7 +46,7 @@ pub struct PackingLimits {
 
 #[derive(Default)]
 struct OriginQueue {
-    /// Each batch's window and unread frames.
+    /// Each batch's window and unread frames, sorted by window.
     batches: VecDeque<(u64, Bytes)>,
     byte_count: usize,
 }
@@ -116,7 +116,9 @@ impl LeaderPool {
         if !payload.is_empty() && self.byte_count + queue.byte_count + payload.len() <= MAX_QUEUED_BYTES {
             queue.byte_count += payload.len();
             self.byte_count += payload.len();
-            queue.batches.push_back((window, payload));
+            // When we lead consecutive windows, a batch for the second must not block later ones for the first.
+            let index = queue.batches.partition_point(|(batch_window, _)| *batch_window <= window);
+            queue.batches.insert(index, (window, payload));
         }
     }
 
