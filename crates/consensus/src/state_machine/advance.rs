@@ -65,6 +65,9 @@ impl Core {
             Input::Message { message: Message::Timeout(signed, _), .. } => {
                 self.uses_early_timeouts() && signed.statement.window > self.state.last_timeout_window
             }
+            Input::Message { message: Message::Ack(signed), .. } => {
+                self.timer.get_backoff_steps() > 0 && self.tree.get(signed.statement.block_id).is_none()
+            }
             Input::Message { .. } | Input::Proposal { .. } | Input::ReadBarrier { .. } => false,
             _ => true,
         }

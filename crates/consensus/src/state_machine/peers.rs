@@ -10,7 +10,7 @@ use crate::budget::{Service, VerificationBudget, Waste};
 use crate::config::Config;
 use crate::interface::Output;
 use crate::message::{Message, Proposal, SignedHistory};
-use crate::statement::{Signed, Statement};
+use crate::statement::{Ack, Signed, Statement};
 use crate::window::{Window, get_window, is_last_slot};
 
 /// A peer that failed a repair request is avoided for this many window timeouts.
@@ -53,6 +53,10 @@ impl Peers {
 
     pub fn get_history(&self, peer: ValidatorId) -> SignedHistory {
         self.records.get(&peer).map(|record| record.history.clone()).unwrap_or_default()
+    }
+
+    pub fn get_latest_ack(&self, peer: ValidatorId) -> Option<Ack> {
+        self.records.get(&peer)?.history.ack.as_ref().map(|signed| signed.statement)
     }
 
     /// Iterates over the peers whose latest TIMEOUT is for `window`.

@@ -72,7 +72,13 @@ impl Core {
             && self.uses_early_timeouts()
             && self.predict_leader(self.state.get_window()) == self.config.validator;
         let slot_duration = self.protocol.slot_duration;
-        let start_at = since + if is_urgent { slot_duration / 2 } else { slot_duration };
+        let stalled_leader = self.get_stalled_leader().filter(|_| !gap.is_certified);
+        let start_at = since
+            + match stalled_leader {
+                Some(_) => self.protocol.window_timeout / 4,
+                None if is_urgent => slot_duration / 2,
+                None => slot_duration,
+            };
         let fetch = self.repair.fetch.filter(|fetch| fetch.block_id == gap.block_id);
         let mut fetch =
             fetch.unwrap_or(Fetch { block_id: gap.block_id, attempt_count: 0, next_attempt_at: start_at });
@@ -96,7 +102,9 @@ impl Core {
             // The urgent attempts ask 2, 4 and 8 peers, which is over 1/3 of 40.
             let peer_count = if is_urgent { 1 << fetch.attempt_count } else { 1 };
             for _ in 0..self.config.repair_peers.len().clamp(1, peer_count) {
-                let peer = self.choose_repair_peer()?;
+                let peer = stalled_leader
+                    .filter(|_| fetch.attempt_count == 1)
+                    .or_else(|| self.choose_repair_peer())?;
                 self.counters.repair_request_count += 1;
                 self.outputs.send_message(peer, Message::BlockRequest(gap.block_id));
             }
@@ -106,6 +114,16 @@ impl Core {
         }
         self.repair.fetch = Some(fetch);
         Some(fetch.next_attempt_at)
+    }
+
+    /// Returns the current leader if it is a direct peer and a window has timed out since the last confirmation.
+    ///
+    /// Shards tolerate 1/3 of the validators by number, and faulty validators with little stake may be more. Only the
+    /// leader then has its blocks, and only its ACKs name them.
+    fn get_stalled_leader(&self) -> Option<ValidatorId> {
+        let leader =
+            (self.timer.get_backoff_steps() > 0).then(|| self.predict_leader(self.state.get_window()))?;
+        self.config.repair_peers.contains(&leader).then_some(leader)
     }
 
     /// Whether `slot` is too far above our highest certified block to reach it one block at a time.
@@ -128,7 +146,11 @@ impl Core {
         let restart_block = self
             .get_restart_block()
             .map(|ack| (self.restart.find_missing_ancestor(ack.block_id), ack.slot, false));
-        std::iter::once(certified).chain(restart_block).chain(orphans).find_map(
+        let leader_ack = self.get_stalled_leader().and_then(|leader| self.peers.get_latest_ack(leader));
+        let announced = leader_ack
+            .filter(|ack| get_window(ack.slot) == window)
+            .map(|ack| (ack.block_id, ack.slot, false));
+        std::iter::once(certified).chain(restart_block).chain(orphans).chain(announced).find_map(
             |(block_id, slot, is_certified)| {
                 let lowest = self.orphans.iter_chain(block_id).last().map(|orphan| orphan.block.get_header());
                 let (block_id, slot_bound) =
