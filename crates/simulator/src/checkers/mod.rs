@@ -113,6 +113,11 @@ impl Checkers {
                 self.agreement.check_finalized(process, *block_id, finalized, &confirmation.vote)
             }
             // Only injected executor faults may halt an honest validator.
+            Effect::HaltChanged(Some(HaltReason::UnsupportedRulesVersion { certified, supported }))
+                if certified > supported =>
+            {
+                Ok(())
+            }
             Effect::HaltChanged(Some(reason)) if reason.get_replayable_block().is_none() => {
                 Err(Violation::FalseHalt { process, reason: reason.clone() })
             }
