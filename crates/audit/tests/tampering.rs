@@ -10,7 +10,7 @@ use mesa_audit::{AuditError, EncodedBlock, Progress, Replay, Report, StartError,
 use mesa_auditor::{Auditor, Genesis, Head};
 use serde_json::{Value, json};
 use support::instructions::encode_transfer;
-use support::{Chain, build_block, build_snapshot, derive_key, encode, seal_snapshot, sign_digest};
+use support::{Chain, build_snapshot, build_versioned_block, derive_key, encode, seal_snapshot, sign_digest};
 use tokio::net::TcpListener;
 
 const BLOCK_COUNT: u64 = 9;
@@ -51,9 +51,13 @@ fn sign_confirmation(head: &Head, root: &Head, signer_count: u32) -> Option<Base
 
 /// Executes a transfer of `amount` in a child of the chain's head.
 fn append_block(chain: &mut Chain, amount: u64) -> EncodedBlock {
+    append_versioned_block(chain, 1, amount)
+}
+
+fn append_versioned_block(chain: &mut Chain, version: u8, amount: u64) -> EncodedBlock {
     let parent = chain.auditor.get_head();
     let entry = chain.sign_draft(&chain.draft_transaction(1, encode_transfer(4, 7, amount)));
-    let (header, payload) = build_block(&parent, 10 * (parent.height + 1), &[entry]);
+    let (header, payload) = build_versioned_block(version, &parent, 10 * (parent.height + 1), &[entry]);
     let result = chain
         .auditor
         .execute_block(&chain.auditor.get_checker().check_block(&header, &payload).unwrap())
@@ -230,6 +234,16 @@ async fn blocks_without_a_confirmation_are_never_reported_as_verified() {
     let mut history = History::build_chain();
     history.blocks.truncate(6);
     assert!(matches!(history.audit_once(0).await.0, Err(AuditError::MissingBlock { height: 7, .. })));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_falling_rules_version_is_found() {
+    let mut history = History::build_chain();
+    let mut chain = history.load_chain(0);
+    history.blocks = [1, 2, 2, 1].map(|version| append_versioned_block(&mut chain, version, 1)).into();
+    let (outcome, _) = history.audit_once(0).await;
+    let Err(AuditError::Finding(finding)) = outcome else { panic!("{outcome:?}, expected a finding") };
+    assert_eq!((finding.height, &*finding.cause), (4, "its rules version is 1, expected at least 2"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,31 +1,33 @@
 //! Decides what is checked when, within a budget of CPU time.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use mesa_auditor::GenesisError;
-use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::block::{AuditedBlock, Position};
-use crate::checks::{blocks, history, proofs, state, subscriptions, transactions};
+use crate::checks::{blocks, genesis_balances, history, proofs, state, subscriptions, transactions};
 use crate::expected::Topic;
 use crate::feed::{ClientAnswer, Feed, Source};
 use crate::session::{Connection, Session, View, get_message_height};
 use crate::targets::Targets;
-use crate::verdict::{CheckResult, Failure, Mismatch, allow_inconclusive, require_known};
+use crate::verdict::{CheckResult, Mismatch, allow_inconclusive, require_known};
 
 /// The checks that do not depend on a new receipt run this often.
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// The budget accumulates for at most this long.
 const BURST_DURATION: Duration = Duration::from_secs(10);
+/// What the checks of the first receipt of a kind may cost besides the budget.
+const NEW_KIND_CREDIT: Duration = Duration::from_millis(20);
 /// The longest wait for a block, and the pause while the server does not answer.
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The sampled bytes of each class of client answers per second of the budget. Checking them takes about a fifth of it.
-const SAMPLED_BYTES_PER_CPU_SECOND: f64 = 10e6;
+const SAMPLED_BYTES_PER_CPU_SECOND: f64 = 5e6;
 /// A receipt is checked again when the finalized height exceeds its block's by these counts: once the store's base
 /// state has it, and once only the history does.
 const RECHECK_DISTANCES: [u64; 2] = [4, 48];
@@ -37,7 +39,7 @@ const FORMER_HOLD_ACCOUNT_COUNT: usize = 32;
 
 /// A check that waits for the finalized height.
 enum DelayedCheck {
-    State(Targets),
+    State(Targets, View),
     Receipt(Position),
 }
 
@@ -50,6 +52,7 @@ pub struct Checker {
     revisits: Vec<Position>,
     early_answers: VecDeque<ClientAnswer>,
     former_hold_accounts: VecDeque<u32>,
+    genesis_snapshot: Option<File>,
     round_count: u64,
 }
 
@@ -84,8 +87,14 @@ impl Checker {
             revisits: Vec::new(),
             early_answers: VecDeque::new(),
             former_hold_accounts: VecDeque::new(),
+            genesis_snapshot: None,
             round_count: 0,
         })
+    }
+
+    /// Also checks `getGenesisBalance`, against this file.
+    pub fn set_genesis_snapshot(&mut self, file: File) {
+        self.genesis_snapshot = Some(file);
     }
 
     /// Takes the feed's confirmed blocks without checking anything, and waits up to `timeout` for the first.
@@ -109,7 +118,7 @@ impl Checker {
         let max_budget_s = BURST_DURATION.as_secs_f64() * cpu_share;
         let (mut budget_s, mut refill_time) = (max_budget_s, Instant::now());
         let (mut round_time, mut quorum_read_time) = (Instant::now(), Instant::now());
-        let mut is_busy = false;
+        let (mut is_busy, mut credit_s) = (false, 0.0);
         while !is_stopping() {
             self.ingest_blocks(if is_busy { Duration::ZERO } else { IDLE_INTERVAL });
             let refill_s =
@@ -123,8 +132,15 @@ impl Checker {
                 .store(start_cpu_time.as_micros() as u64, Ordering::Relaxed);
             self.session.feed.allow_samples((refill_s * SAMPLED_BYTES_PER_CPU_SECOND) as usize);
             self.check_client_answers()?;
-            is_busy = budget_s > 0.0;
-            let result = if !is_busy {
+            is_busy = budget_s + credit_s > 0.0;
+            let result = if self.session.kinds.has_new_kind() {
+                // A kind is new only once, so this exceeds the budget by a bounded amount.
+                (credit_s, is_busy) = (credit_s + NEW_KIND_CREDIT.as_secs_f64(), true);
+                self.session
+                    .kinds
+                    .take_candidate(false)
+                    .map_or(Ok(()), |position| self.check_new_receipt(position))
+            } else if !is_busy {
                 Ok(())
             } else if quorum_read_time.elapsed() >= quorum_read_interval {
                 quorum_read_time = Instant::now();
@@ -139,7 +155,9 @@ impl Checker {
                 result.unwrap_or(Ok(()))
             };
             self.session.conclude_check(result)?;
-            budget_s -= (get_thread_cpu_time() - start_cpu_time).as_secs_f64();
+            let used_s = (get_thread_cpu_time() - start_cpu_time).as_secs_f64();
+            budget_s -= (used_s - credit_s).max(0.0);
+            credit_s = (credit_s - used_s).max(0.0);
         }
         Ok(())
     }
@@ -195,17 +213,17 @@ impl Checker {
     }
 
     /// Has the auditor sample `targets`, and checks them once the sample is finalized.
-    fn delay_state_check(&mut self, targets: Targets) {
+    fn delay_state_check(&mut self, targets: Targets, view: View) {
         self.session.feed.request_samples(targets.iter_sample_requests());
         self.delay_check(
             self.session.window.get_tip_height() + RECHECK_DISTANCES[0],
-            DelayedCheck::State(targets),
+            DelayedCheck::State(targets, view),
         );
     }
 
     fn run_delayed_check(&mut self, check: DelayedCheck) -> CheckResult {
         match check {
-            DelayedCheck::State(targets) => state::check_targets(&mut self.session, draw_view(), &targets),
+            DelayedCheck::State(targets, view) => state::check_targets(&mut self.session, view, &targets),
             DelayedCheck::Receipt((height, index)) => {
                 let block = blocks::load_block(&mut self.session, height)?;
                 let is_finalized = height <= self.get_finalized_height();
@@ -235,7 +253,11 @@ impl Checker {
             self.former_hold_accounts.truncate(FORMER_HOLD_ACCOUNT_COUNT);
             targets.hold_accounts.extend(former);
         }
-        self.delay_state_check(targets.clone());
+        self.delay_state_check(targets.clone(), View::FINALIZED);
+        self.delay_check(
+            height + RECHECK_DISTANCES[1],
+            DelayedCheck::State(targets.clone(), View::CONFIRMED),
+        );
         self.delay_check(height + RECHECK_DISTANCES[1], DelayedCheck::Receipt((height, index)));
         let view = View { is_finalized: false, min_slot: Some(block.head.slot) };
         state::check_targets(&mut self.session, view, &targets)?;
@@ -269,77 +291,76 @@ impl Checker {
         if is_complete {
             allow_inconclusive(transactions::check_resubmission(session, view, block, index))?;
             allow_inconclusive(proofs::check_receipt_proof(session, view, block, index))?;
-            blocks::check_summary(session, view, Some(block.head.height))?;
+            allow_inconclusive(blocks::check_summary(session, view, Some(block.head.height)))?;
         }
         Ok(())
     }
 
-    /// Checks random records, the latest block, an earlier receipt, and one of the rarer methods in turn.
+    /// Checks random records, the latest block, earlier receipts, and one of the costlier methods in turn.
     fn run_round(&mut self) -> CheckResult {
         let tip = require_known(self.session.window.get_tip().cloned())?;
-        blocks::check_slot(&mut self.session, View::CONFIRMED)?;
+        blocks::check_slot(&mut self.session, View { min_slot: Some(tip.head.slot + 2), ..View::CONFIRMED })?;
         self.round_count += 1;
+        let view = if self.round_count.is_multiple_of(2) { View::FINALIZED } else { View::CONFIRMED };
         let targets = Targets::draw_random(&self.session.window);
         let market = targets.as_ref().and_then(|targets| Some(targets.seats.first()?.0)).unwrap_or(0);
-        targets.into_iter().for_each(|targets| self.delay_state_check(targets));
-        let (session, view) = (&mut self.session, draw_view());
-        let is_local = session.feed.source == Source::Local;
-        if is_local && !tip.payload.is_empty() {
-            allow_inconclusive(transactions::check_awaited_outcomes(session))?;
-        }
-        allow_inconclusive(blocks::check_summary(session, view, None))?;
-        allow_inconclusive(subscriptions::check_start(session, view, &Topic::Book(market)))?;
-        let finalized_height = session.feed.get_bounds(true).published;
-        if is_local {
+        targets.into_iter().for_each(|targets| self.delay_state_check(targets, draw_view()));
+        let (finalized_height, session) = (self.get_finalized_height(), &mut self.session);
+        if session.feed.source == Source::Local {
+            if !tip.payload.is_empty() {
+                allow_inconclusive(transactions::check_awaited_outcomes(session))?;
+            }
             allow_inconclusive(blocks::check_time_search(
                 session,
                 view,
                 draw_earlier_height(finalized_height),
             ))?;
         }
-        let account_count = tip.get_state().map_or(1, |state| state.account_count);
-        let tip_view = View { is_finalized: false, min_slot: Some(tip.head.slot) };
-        allow_inconclusive(match self.round_count % 4 {
-            0 => subscriptions::check_start(
-                session,
-                view,
-                if rand::random() { &Topic::Slots } else { &Topic::Blocks },
-            ),
-            1 => {
-                allow_inconclusive(blocks::check_status(session))?;
-                blocks::check_raw_block(session, tip_view, &tip)
-            }
-            2 => {
+        let written = Targets::draw_written(&session.window, finalized_height);
+        state::check_targets(session, view, &written)?;
+        allow_inconclusive(blocks::check_summary(session, view, None))?;
+        allow_inconclusive(subscriptions::check_start(session, view, &Topic::Book(market)))?;
+        let topic = if self.round_count % 4 < 2 { Topic::Slots } else { Topic::Blocks };
+        allow_inconclusive(subscriptions::check_start(session, view, &topic))?;
+        if let Some(snapshot) = &self.genesis_snapshot {
+            allow_inconclusive(genesis_balances::check_genesis_balance(session, view, snapshot))?;
+        }
+        allow_inconclusive(match self.round_count % 3 {
+            0 => blocks::check_status(session).and_then(|()| blocks::check_genesis(session)),
+            1 => blocks::check_raw_blocks(session, View::CONFIRMED, tip.head.height, view.is_finalized),
+            _ => {
                 // A finalized proof takes as long as finality, during which nothing else is checked.
-                let view = if rand::random_ratio(1, 4) { View::FINALIZED } else { View::CONFIRMED };
+                let account_count = tip.get_state().map_or(1, |state| state.account_count);
                 proofs::check_account_proof(session, view, rand::random_range(0..account_count))
             }
-            _ => {
-                allow_inconclusive(blocks::check_genesis(session))?;
-                blocks::check_slot(session, tip_view)?;
-                subscriptions::check_replay(session, tip_view, &Topic::Blocks, &tip)
-            }
         })?;
-        self.check_earlier_receipt(finalized_height)
+        allow_inconclusive(self.check_remembered_receipt())?;
+        self.check_random_receipt(finalized_height)
     }
 
-    /// Alternates between the receipts that the kinds remember and a random one.
-    fn check_earlier_receipt(&mut self, finalized_height: u64) -> CheckResult {
-        let random = &mut rand::rng();
+    /// Checks the receipts that the kinds remember in turn, as they move through the store's indexes.
+    fn check_remembered_receipt(&mut self) -> CheckResult {
         if self.revisits.is_empty() {
             self.revisits = self.session.kinds.list_checked();
+            self.revisits.shuffle(&mut rand::rng());
         }
-        let (block, index) = match self.revisits.pop_if(|_| self.round_count.is_multiple_of(2)) {
-            Some((height, index)) => (blocks::load_block(&mut self.session, height)?, index),
-            None if finalized_height > 0 => {
-                let block = blocks::fetch_block(&mut self.session, draw_earlier_height(finalized_height))?;
-                let index = random.random_range(0..block.count_receipts().max(1));
-                (block, index)
-            }
-            None => return Err(Failure::Inconclusive),
-        };
-        self.delay_state_check(Targets::from_receipt(&block, index));
-        self.run_delayed_check(DelayedCheck::Receipt((block.head.height, index)))
+        let (height, index) = require_known(self.revisits.pop())?;
+        let block = blocks::load_block(&mut self.session, height)?;
+        self.delay_state_check(Targets::from_receipt(&block, index), draw_view());
+        self.run_delayed_check(DelayedCheck::Receipt((height, index)))
+    }
+
+    /// Checks a block of any age, also from before this process started.
+    fn check_random_receipt(&mut self, finalized_height: u64) -> CheckResult {
+        let block = blocks::load_block(&mut self.session, draw_earlier_height(finalized_height))?;
+        require_known((block.head.height <= finalized_height).then_some(()))?;
+        allow_inconclusive(transactions::check_random_statuses(
+            &mut self.session,
+            draw_view_of(&block),
+            &block,
+        ))?;
+        let index = rand::random_range(0..block.count_receipts().max(1));
+        self.check_receipt(draw_view_of(&block), &block, index, false)
     }
 
     /// Reads through the path that waits for a quorum. The treasury changes in most blocks.

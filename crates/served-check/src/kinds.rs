@@ -9,7 +9,7 @@ use rand::Rng;
 use crate::block::{AuditedBlock, Position};
 
 /// The shortest time between two checks of one kind.
-const KIND_INTERVAL: Duration = Duration::from_secs(2);
+const KIND_INTERVAL: Duration = Duration::from_secs(3);
 const CLASSES_PER_PROPERTY: usize = 256;
 
 /// A kind is a property with one of its classes. A receipt has several kinds.
@@ -134,6 +134,11 @@ impl Kinds {
         let kind = kinds.min_by_key(|kind| kind.check_time)?;
         let is_due = !is_paced || kind.check_time.is_none_or(|time| time.elapsed() >= KIND_INTERVAL);
         kind.candidate.take_if(|_| is_due)
+    }
+
+    /// Whether a kind that was never checked has a candidate.
+    pub fn has_new_kind(&self) -> bool {
+        self.0.iter().any(|kind| kind.candidate.is_some() && kind.check_time.is_none())
     }
 
     /// Counts a check of the receipt at `index` for each of its kinds.

@@ -15,6 +15,8 @@ use crate::window::Window;
 
 /// A receipt with many events contributes this many, besides its first, its last and its largest.
 const RANDOM_EVENT_COUNT: usize = 2;
+/// A round reads one written account and wallet of each of this many blocks, which is about all since the last round.
+const WRITTEN_BLOCK_COUNT: u64 = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Targets {
@@ -114,6 +116,19 @@ impl Targets {
             wallets,
             has_registry: true,
         })
+    }
+
+    /// Returns accounts and wallets that the blocks up to `height` wrote. Their values need no sample.
+    pub fn draw_written(window: &Window, height: u64) -> Self {
+        let draw_ids = |table| {
+            let states =
+                (0..WRITTEN_BLOCK_COUNT).filter_map(|age| window.get_state(height.checked_sub(age)?));
+            let changes = states
+                .flat_map(|state| state.result.iter_changes().take(2))
+                .filter(|changes| changes.table == table);
+            changes.filter_map(|changes| changes.indexes.choose(&mut rand::rng()).copied()).collect()
+        };
+        Self { accounts: draw_ids(Table::Accounts), wallets: draw_ids(Table::Wallets), ..Self::default() }
     }
 
     pub fn iter_sample_requests(&self) -> impl Iterator<Item = SampleRequest> {

@@ -19,7 +19,9 @@ use crate::threads::Supervisor;
 use crate::{Config, RestartRequired};
 
 /// The default of `served_check_cpu_percent`.
-pub(crate) const DEFAULT_CPU_PERCENT: f64 = 0.0;
+pub(crate) const DEFAULT_CPU_PERCENT: f64 = 1.0;
+/// The time to detect a bug depends on the absolute budget, so a smaller machine gets that of this many cores.
+const MIN_BUDGET_CORE_COUNT: usize = 4;
 /// This file in the incident directory makes the next start rebuild the derived data, which then renames it.
 const PENDING_REBUILD_FILE: &str = "rebuild.pending";
 const LAST_REBUILD_FILE: &str = "rebuild.done";
@@ -91,14 +93,17 @@ impl ServedCheck {
         let answer_feed = feed.clone();
         server.set_answer_observer(Box::new(move |text| answer_feed.observe_answer(text)));
         let genesis_json = serde_json::to_vec(&identity.genesis)?;
-        let cpu_share =
-            config.tuning.served_check_cpu_percent / 100.0 * config.tuning.get_core_count() as f64;
+        let cpu_share = config.tuning.served_check_cpu_percent / 100.0
+            * config.tuning.get_core_count().max(MIN_BUDGET_CORE_COUNT) as f64;
         let quorum_read_interval = QUORUM_READ_INTERVAL * identity.genesis.validators.len() as u32;
         let restart_delay = RESTART_GROUP_INTERVAL * (u32::from(identity.validator.0) % RESTART_GROUP_COUNT);
         let incident_directory = get_incident_directory(config);
+        // A validator that has a later snapshot runs without this file, and then refuses `getGenesisBalance`.
+        let genesis_snapshot = std::fs::File::open(&config.genesis_snapshot_file).ok();
         Ok(supervisor.spawn_thread("served-check", move || {
             let connection = ServerConnection { server: server.clone(), runtime, session: None };
             let mut checker = Checker::new(feed, &genesis_json, Box::new(connection))?;
+            genesis_snapshot.into_iter().for_each(|file| checker.set_genesis_snapshot(file));
             let Err(mismatch) = checker.run_continuously(cpu_share, quorum_read_interval, || false) else { return Ok(()) };
             drop(checker);
             server.suspend_answers(format!("an answer differed from the auditor's ({mismatch})"));

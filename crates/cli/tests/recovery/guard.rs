@@ -30,27 +30,34 @@ fn inject_fault(network: &PaymentCluster, kind: &str, indexes: std::ops::Range<u
     indexes.for_each(|index| network.cluster.send_admin_request(index, &request).unwrap());
 }
 
-/// Submits a payment of one cent from carol without waiting, and returns the validator's answer as JSON.
-fn submit_payment(network: &PaymentCluster, index: usize) -> String {
+/// Signs a payment of one cent from carol. A halted validator may report no nonce, so tests sign before the halt.
+fn sign_payment(network: &PaymentCluster) -> Base64 {
     let key_file = network.cluster.get_directory().read_wallet("carol").unwrap();
     let leg = Leg { from: CAROL_EUR, to: OPERATOR_EUR, amount: 1 };
     network.runtime.block_on(async {
-        let address = network.cluster.get_rpc_address(index);
-        let client = Client::connect(&[&address], ClientOptions::default()).await.unwrap();
+        let client =
+            Client::connect(&[network.cluster.get_rpc_address(0)], ClientOptions::default()).await.unwrap();
         let wallet = Wallet::open(client, key_file.wallet.unwrap(), key_file.key).await.unwrap();
         let transfer = Instruction::Transfer { leg, reference: Reference::default() };
-        let transactions = wallet.sign_instructions(vec![transfer]).await.unwrap();
-        let request = Submit { transactions: vec![Base64(transactions[0].bytes.clone())] };
-        let response = Connection::connect(&address).await.unwrap().call(&request).await.unwrap();
+        Base64(wallet.sign_instructions(vec![transfer]).await.unwrap()[0].bytes.clone())
+    })
+}
+
+/// Submits `payment` without waiting, and returns the validator's answer as JSON.
+fn submit_payment(network: &PaymentCluster, index: usize, payment: &Base64) -> String {
+    network.runtime.block_on(async {
+        let connection = Connection::connect(&network.cluster.get_rpc_address(index)).await.unwrap();
+        let response = connection.call(&Submit { transactions: vec![payment.clone()] }).await.unwrap();
         serde_json::to_string(&response.value).unwrap()
     })
 }
 
+/// With `minContextSlot`, a halted validator returns its own state without asking a quorum.
 fn read_operator_balance(network: &PaymentCluster) -> u64 {
     network.runtime.block_on(async {
         let connection = Connection::connect(&network.cluster.get_rpc_address(1)).await.unwrap();
         connection
-            .read(&GetBalance { account: OPERATOR_EUR }, ReadOptions::CONFIRMED)
+            .read(&GetBalance { account: OPERATOR_EUR }, ReadOptions::CONFIRMED.with_min_slot(Slot(0)))
             .await
             .unwrap()
             .value
@@ -71,12 +78,13 @@ fn wait_until_halted(network: &mut PaymentCluster, index: usize) -> Status {
 #[test]
 fn a_logic_bug_halts_the_network_and_a_correct_build_resumes_it() {
     let mut network = start_cluster();
+    let payment = sign_payment(&network);
     inject_fault(&network, "lost-write", 0..VALIDATOR_COUNT);
     let initial_balance = read_operator_balance(&network);
-    assert!(submit_payment(&network, 0).contains("pending"));
+    assert!(submit_payment(&network, 0, &payment).contains("pending"));
     let statuses: Vec<_> = (0..VALIDATOR_COUNT).map(|index| wait_until_halted(&mut network, index)).collect();
     assert_eq!(read_operator_balance(&network), initial_balance);
-    assert!(submit_payment(&network, 1).contains("halted"));
+    assert!(submit_payment(&network, 1, &payment).contains("halted"));
 
     // Step 1 of the procedure: examine the bundle with the corrected build.
     let [bundle] = &list_files(&network.get_data_path(0).join("incidents"), "incident")[..] else {
@@ -108,10 +116,11 @@ fn a_logic_bug_halts_the_network_and_a_correct_build_resumes_it() {
 #[test]
 fn a_validator_with_a_local_bug_stops_alone_and_recovers() {
     let mut network = start_cluster();
+    let payment = sign_payment(&network);
     inject_fault(&network, "wrong-receipt", 3..4);
     network.confirm_payments(0);
     wait_until_halted(&mut network, 3);
-    assert!(submit_payment(&network, 3).contains("halted"));
+    assert!(submit_payment(&network, 3, &payment).contains("halted"));
     network.confirm_payments(1);
     network.wait_for_blocks(1, 1);
 
@@ -137,6 +146,82 @@ fn a_transient_fault_on_every_validator_is_settled_without_an_operator() {
             .wait_until_status(index, |status| status.node.auditor == AuditorState::Agreeing)
             .unwrap();
     }
+}
+
+fn read_log(network: &PaymentCluster, index: usize) -> String {
+    std::fs::read_to_string(network.cluster.get_log_path(index)).unwrap()
+}
+
+#[test]
+fn a_wrong_delta_is_vetoed_before_any_client_sees_it() {
+    let mut network = start_cluster();
+    let payment = sign_payment(&network);
+    inject_fault(&network, "delta-missing-record", 0..VALIDATOR_COUNT);
+    assert!(submit_payment(&network, 0, &payment).contains("pending"));
+    for index in 0..VALIDATOR_COUNT {
+        wait_until_halted(&mut network, index);
+        assert!(read_log(&network, index).contains("a delta without record"));
+    }
+}
+
+#[test]
+fn a_wrong_answer_causes_one_rebuild_and_then_silence() {
+    let mut network = start_cluster();
+    let incident_directory = network.get_data_path(0).join("incidents");
+    inject_fault(&network, "store:delta-wrong-record", 0..1);
+    network.confirm_payments(1);
+    // The fault ends with its process, so the rebuild repairs the store.
+    network.cluster.wait_until_status(1, |_| incident_directory.join("rebuild.done").exists()).unwrap();
+    network.wait_for_log_line(0, "the served-answer check failed");
+    network.cluster.wait_until_ready().unwrap();
+    network.wait_for_blocks(0, 1);
+    network.assert_has_payments(0);
+    assert_eq!(list_files(&incident_directory, "json").len(), 1);
+
+    inject_fault(&network, "store:delta-wrong-record", 0..1);
+    network.confirm_payments(1);
+    network.wait_for_log_line(0, "the mismatch recurred after a rebuild");
+    let answer = network.runtime.block_on(async {
+        let connection = Connection::connect(&network.cluster.get_rpc_address(0)).await?;
+        connection.read(&GetBalance { account: OPERATOR_EUR }, ReadOptions::CONFIRMED).await
+    });
+    assert!(answer.unwrap_err().is_retryable());
+    // It still votes: with another validator stopped, no quorum exists without it.
+    network.cluster.kill_validator(3).unwrap();
+    network.confirm_payments(1);
+    assert!(
+        (1..VALIDATOR_COUNT).all(|index| !read_log(&network, index).contains("served-answer check failed"))
+    );
+}
+
+#[test]
+fn an_audit_reports_a_wrong_balance_beside_correct_blocks() {
+    let mut network = PaymentCluster::start(Tuning {
+        core_count: Some(1),
+        served_check_cpu_percent: 0.0,
+        ..Tuning::default()
+    });
+    inject_fault(&network, "store:delta-missing-record", 0..1);
+    network.confirm_payments(1);
+    network.wait_for_blocks(0, 40);
+    let run_audit = |index| {
+        let mut command = Command::new(PROGRAM);
+        command.args([
+            "audit",
+            "--output",
+            "json",
+            "--rpc",
+            &network.cluster.get_rpc_address(index),
+            "--genesis",
+        ]);
+        let output = command.arg(network.cluster.get_directory().get_genesis_path()).output().unwrap();
+        (output.status.success(), parse_output(&output))
+    };
+    let (is_success, report) = run_audit(0);
+    assert!(!is_success && report["finding"].is_null(), "{report}");
+    assert!(report["wrong_answer"]["difference"].as_str().unwrap().contains("balance"), "{report}");
+    let (is_success, report) = run_audit(1);
+    assert!(is_success, "{report}");
 }
 
 fn run_benchmark(faults: &[&str]) -> (bool, Value) {

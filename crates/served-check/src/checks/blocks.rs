@@ -13,6 +13,9 @@ use crate::verdict::{
     require_known,
 };
 
+/// A block is requested together with its parent if that is smaller than this.
+const MAX_PAIRED_PAYLOAD_BYTES: usize = 64 << 10;
+
 /// Returns the block at `height`. One that has left the window is fetched from the server.
 pub(crate) fn load_block(session: &mut Session, height: u64) -> CheckResult<Arc<AuditedBlock>> {
     session.get_block(height).or_else(|_| fetch_block(session, height))
@@ -52,16 +55,29 @@ fn check_confirmation(session: &Session, raw: &Value, block: &AuditedBlock) -> C
     )
 }
 
-/// Compares the bytes of `block`, which the auditor has executed and `view` includes.
-pub(crate) fn check_raw_block(session: &mut Session, view: View, block: &AuditedBlock) -> CheckResult {
-    let omits_receipts = rand::random_ratio(1, 4);
-    let params = json!({"firstHeight": block.head.height, "limit": 1, "omitReceipts": omits_receipts});
+/// Compares the bytes of the last blocks up to `height`, which `view` includes.
+pub(crate) fn check_raw_blocks(
+    session: &mut Session,
+    view: View,
+    height: u64,
+    omits_receipts: bool,
+) -> CheckResult {
+    let last = session.get_block(height)?;
+    let parent =
+        session.get_block(height - 1).ok().filter(|parent| parent.payload.len() < MAX_PAIRED_PAYLOAD_BYTES);
+    let blocks = Vec::from_iter(parent.into_iter().chain([last]));
+    let params =
+        json!({"firstHeight": blocks[0].head.height, "limit": blocks.len(), "omitReceipts": omits_receipts});
     let answer = session.read_value::<GetRawBlocks>(view, params)?;
-    let receipts = if omits_receipts { &[] } else { block.get_all_receipt_bytes() };
-    let expected = json!([{"header": encode_base64(&block.header_bytes), "payload": encode_base64(&block.payload),
-        "receipts": encode_base64(receipts), "result": encode_base64(&block.encode_result())}]);
-    compare_json("value", &answer.value, &expected)?;
-    check_confirmation(session, &answer.value[0], block)
+    // The list may stop early.
+    let blocks = &blocks[..answer.value.as_array().map_or(0, Vec::len).clamp(1, blocks.len())];
+    let encode_raw_block = |block: &Arc<AuditedBlock>| {
+        let receipts = if omits_receipts { &[] } else { block.get_all_receipt_bytes() };
+        json!({"header": encode_base64(&block.header_bytes), "payload": encode_base64(&block.payload),
+            "receipts": encode_base64(receipts), "result": encode_base64(&block.encode_result())})
+    };
+    compare_json("value", &answer.value, &blocks.iter().map(encode_raw_block).collect())?;
+    check_confirmation(session, &answer.value[blocks.len() - 1], &blocks[blocks.len() - 1])
 }
 
 /// Compares the summary of the block at `height`, which `view` includes, or else of the latest block.

@@ -18,6 +18,7 @@ use crate::verdict::{
 };
 
 const MAX_PAGES: usize = 3;
+const DEFAULT_LIMIT: u64 = 100;
 /// The expected records come from at most this many blocks on each side of the checked one, and this many receipts.
 const MAX_ADJACENT_BLOCKS: u64 = 64;
 const MAX_SCANNED_RECEIPTS: u32 = 8192;
@@ -119,6 +120,10 @@ fn check_account_history(
             has_posting,
         )?;
     }
+    if random.random_ratio(1, 8) {
+        let params = json!({"account": account, "minHeight": height, "maxHeight": height});
+        check_pages::<GetHistory>(session, view, params, &known, has_posting)?;
+    }
     Ok(())
 }
 
@@ -135,11 +140,11 @@ fn check_pages<M: Method>(
         |first: Position, second: Position| if is_ascending { first < second } else { first > second };
     let (min_height, max_height) =
         (params["minHeight"].as_u64().unwrap_or(0), params["maxHeight"].as_u64().unwrap_or(u64::MAX));
-    let (limit, mut previous) = (read_number(&params, "limit")?, None);
+    let (limit, mut previous) = (params["limit"].as_u64().unwrap_or(DEFAULT_LIMIT), None);
     for _ in 0..MAX_PAGES {
-        let mut answer = session.read_value::<M>(view, params.clone())?;
+        let answer = session.read_value::<M>(view, params.clone())?;
         let (heights, cursor) =
-            (min_height..=max_height.min(answer.height), answer.value["nextCursor"].take());
+            (min_height..=max_height.min(answer.height), answer.value["nextCursor"].clone());
         let (page_start, mut actual) = (previous, Vec::new());
         let records = read_list(&answer.value, "items")?;
         ensure_correct!(
@@ -174,7 +179,7 @@ fn check_pages<M: Method>(
             "the page has the records at (height, entryIndex) {actual:?}, expected {:?}",
             &expected[..expected.len().min(20)]
         );
-        if cursor.is_null() {
+        if cursor.is_null() || limit == DEFAULT_LIMIT {
             break;
         }
         params["cursor"] = cursor;

@@ -4,6 +4,7 @@
 //! to name the positions that it expects.
 
 pub(crate) mod blocks;
+pub(crate) mod genesis_balances;
 pub(crate) mod history;
 pub(crate) mod proofs;
 pub(crate) mod state;

@@ -21,7 +21,7 @@ use crate::window::Window;
 
 const DEFAULT_DEPTH: usize = 100;
 const MAX_HOLD_PAGES: usize = 3;
-/// Of a list of accounts, this many are also read alone.
+/// Of a list of accounts or wallets, this many are also read alone.
 const SINGLE_READ_COUNT: usize = 2;
 
 /// Whether a record exists at a height, or `None` if that is unknown.
@@ -54,7 +54,11 @@ pub(crate) fn check_targets(session: &mut Session, view: View, targets: &Targets
     if !targets.wallets.is_empty() {
         allow_inconclusive(check_nonces(session, view, &targets.wallets))?;
     }
-    targets.wallets.iter().try_for_each(|&wallet| allow_inconclusive(check_wallet(session, view, wallet)))
+    targets
+        .wallets
+        .iter()
+        .take(SINGLE_READ_COUNT)
+        .try_for_each(|&wallet| allow_inconclusive(check_wallet(session, view, wallet)))
 }
 
 /// Reads something that belongs to the record `id`. The answer must be `not_found` exactly if that does not exist.
@@ -184,7 +188,7 @@ fn check_holds(session: &mut Session, view: View, account: u32) -> CheckResult {
     let (mut cursor, mut last_key) = (Value::Null, None);
     let get_key = |hold: &Hold| Some((hold.hold_id, hold.from));
     for _ in 0..MAX_HOLD_PAGES {
-        let mut answer = read_existing::<GetHolds>(
+        let answer = read_existing::<GetHolds>(
             session,
             view,
             json!({"account": account, "cursor": cursor}),
@@ -196,7 +200,7 @@ fn check_holds(session: &mut Session, view: View, account: u32) -> CheckResult {
             hold.amount > 0 && [hold.from, hold.to].contains(&account) && get_key(hold) > last_key
         });
         holds.sort_by_key(get_key);
-        cursor = answer.value["nextCursor"].take();
+        cursor = answer.value["nextCursor"].clone();
         if !cursor.is_null() {
             holds.truncate(read_list(&answer.value, "items")?.len());
         }

@@ -25,11 +25,12 @@ pub(crate) fn check_topics(
 ) -> CheckResult {
     let events = select_events(block, index);
     let mut topics = Vec::new();
-    // One account at a time shows an event that is not routed to it.
-    let accounts = events.iter().filter(|event| !matches!(event, Event::Fee(_)) || events.len() == 1);
-    topics.extend(
-        accounts.flat_map(get_concerned_accounts).flatten().take(2).map(|id| Topic::Accounts(vec![id])),
-    );
+    let account_events = events.iter().filter(|event| !matches!(event, Event::Fee(_)) || events.len() == 1);
+    // One account at a time shows an event that is not routed to it. The other accounts of a list do not exist.
+    for id in account_events.flat_map(get_concerned_accounts).flatten().take(2) {
+        let accounts = if rand::random() { vec![id] } else { vec![u32::MAX - 1, id, u32::MAX - 2] };
+        topics.push(Topic::Accounts(accounts));
+    }
     topics.extend(events.iter().find_map(|event| match event {
         Event::OrderPlaced(order) | Event::OrderCancelled(order) | Event::Fill { order, .. } => {
             Some(Topic::Book(order.market))

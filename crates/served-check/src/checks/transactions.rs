@@ -21,6 +21,7 @@ use crate::verdict::{
 /// No wallet reaches this nonce, and no chain this slot.
 const UNREACHED_NUMBER: u64 = 1 << 52;
 const MALFORMED_TRANSACTION: &str = "AA==";
+const RANDOM_STATUS_COUNT: usize = 8;
 const WAIT_TIMEOUT_MS: u64 = 1000;
 /// How long, and how often, the live check looks for a block between its execution and its confirmation.
 const UNCONFIRMED_SEARCH_TIMEOUT: Duration = Duration::from_millis(40);
@@ -107,6 +108,27 @@ pub(crate) fn check_lookups(
     }
     let answer = session.read_value::<GetTransaction>(view, json!({"id": other_id}))?;
     compare_json("value", &answer.value, &Value::Null)
+}
+
+/// Asks for the statuses of random entries of `block`, which `view` includes, in one call.
+pub(crate) fn check_random_statuses(session: &mut Session, view: View, block: &AuditedBlock) -> CheckResult {
+    let (mut keys, mut expected) = (Vec::new(), Vec::new());
+    for index in (0..block.count_receipts()).choose_multiple(&mut rand::rng(), RANDOM_STATUS_COUNT) {
+        if let Some(receipt) = block.get_receipt(index).filter(|receipt| !receipt.is_rejected())
+            && let Some(view) = block.get_transaction(index)
+        {
+            let transaction = view.transaction;
+            keys.push(json!({"id": hex::encode(receipt.id), "wallet": transaction.sender.wallet,
+                "nonce": transaction.nonce, "expirySlot": transaction.expiry_slot}));
+            expected.push(encode_executed(block, index));
+        }
+    }
+    require_known(keys.first())?;
+    let answer = session.read_value::<GetTransactionStatuses>(view, json!({"transactions": keys}))?;
+    expected
+        .into_iter()
+        .enumerate()
+        .try_for_each(|(index, status)| compare_status(&answer.value[index], Some(status)))
 }
 
 /// Returns a batch of the entry at `index`, two other executed entries and a malformed one, which is `None`.

@@ -1,6 +1,6 @@
 //! A one-validator chain of random blocks, with both executors and the real store and server. It has no consensus.
 
-use std::io;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
@@ -40,8 +40,8 @@ const PROFILE: Profile = Profile {
 
 /// Changes a block between the guard and the store.
 pub type StoreFault = fn(&mut ExecutedBlock);
-/// May replace a message on its way to the checker.
-pub type MessageFilter = Box<dyn FnMut(&str, Bytes) -> Bytes + Send>;
+/// Receives the last request, and may replace a message on its way to the checker.
+pub type MessageFilter = Box<dyn FnMut(&serde_json::Value, Bytes) -> Bytes + Send>;
 
 struct TestNode {
     chain_id: ChainId,
@@ -65,6 +65,7 @@ pub struct TestChain {
     pub feed: Arc<Feed>,
     server: RpcServer,
     genesis_json: Vec<u8>,
+    genesis_snapshot: std::fs::File,
     runtime: Runtime,
     is_stopping: Arc<AtomicBool>,
     producer: Option<JoinHandle<()>>,
@@ -93,6 +94,8 @@ impl TestChain {
         chain.result = genesis.compute_result();
         let mut snapshot_bytes = chain.encode_snapshot();
         snapshot_bytes[12..44].copy_from_slice(&chain_id.0);
+        let mut genesis_snapshot = tempfile::tempfile().unwrap();
+        genesis_snapshot.write_all(&snapshot_bytes).unwrap();
         let directory = DataDirectory::open(temporary_directory.path(), chain_id).unwrap();
         let (log, _) = BlockLog::open(&directory, 0).unwrap();
         let snapshot =
@@ -132,6 +135,7 @@ impl TestChain {
             feed,
             server,
             genesis_json,
+            genesis_snapshot,
             runtime,
             is_stopping,
             producer: Some(producer),
@@ -141,9 +145,15 @@ impl TestChain {
 
     pub fn create_checker(&self, filter: MessageFilter) -> Checker {
         let session = self.runtime.block_on(async { self.server.open_internal_session() });
-        let connection =
-            TestConnection { session, runtime: self.runtime.handle().clone(), method: String::new(), filter };
-        Checker::new(self.feed.clone(), &self.genesis_json, Box::new(connection)).unwrap()
+        let connection = TestConnection {
+            session,
+            runtime: self.runtime.handle().clone(),
+            request: Default::default(),
+            filter,
+        };
+        let mut checker = Checker::new(self.feed.clone(), &self.genesis_json, Box::new(connection)).unwrap();
+        checker.set_genesis_snapshot(self.genesis_snapshot.try_clone().unwrap());
+        checker
     }
 
     /// Returns the server's response to a client.
@@ -274,14 +284,13 @@ impl Node for TestNode {
 struct TestConnection {
     session: InternalSession,
     runtime: Handle,
-    /// The method of the last request.
-    method: String,
+    request: serde_json::Value,
     filter: MessageFilter,
 }
 
 impl Connection for TestConnection {
     fn send_text(&mut self, text: String) -> io::Result<()> {
-        self.method = serde_json::from_str::<serde_json::Value>(&text)?["method"].as_str().unwrap().into();
+        self.request = serde_json::from_str(&text)?;
         assert!(self.runtime.block_on(self.session.send_message(text.into())));
         Ok(())
     }
@@ -290,6 +299,6 @@ impl Connection for TestConnection {
         let message = self
             .runtime
             .block_on(async { tokio::time::timeout(timeout, self.session.receive_message()).await });
-        Ok(message.ok().map(|text| (self.filter)(&self.method, text.unwrap())))
+        Ok(message.ok().map(|text| (self.filter)(&self.request, text.unwrap())))
     }
 }

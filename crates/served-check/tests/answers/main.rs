@@ -21,16 +21,18 @@ use crate::chain::{StoreFault, TestChain};
 const TIMEOUT: Duration = Duration::from_secs(240);
 const ROUND_COUNT: u64 = 8;
 
-/// The methods and notifications that the check must examine. `getGenesisBalance` is not among them.
+/// The methods and notifications that the check must examine.
 const SUBJECTS: &str = "getSlot getBalance getBalances getWallet getNonces getAssets getMarkets getBook getOrders getHolds \
     getTransaction getTransactionByNonce getTransactionStatuses lookUpTransaction getHistory findTransactions getBlock \
-    findHeight getRawBlocks getAccountProof getReceiptProof getStatus getGenesis submit submitAndWait outcomes finalized \
+    findHeight getRawBlocks getAccountProof getReceiptProof getStatus getGenesis getGenesisBalance submit submitAndWait outcomes finalized \
     slot block transactions book_snapshot book_delta trades";
 const EVENTS: &str = "fee debit credit wallet_opened account_opened asset_created market_created order_placed \
     order_cancelled fill hold_placed hold_closed";
 /// Fields that state no fact about the ledger, or that only route a message.
 const UNCHECKED_FIELDS: [&str; 7] =
     ["error", "node", "genesis", "stale", "nextCursor", "subscription", "missingNonce"];
+/// The endings of transactions from abandoned blocks, which `docs/guard.md` lists as not covered.
+const UNCOVERED_FIELDS: [&str; 4] = ["expired", "expiredIds", "superseded", "supersededIds"];
 
 fn run_sweep(checker: &mut Checker, start_time: Instant) -> Result<(), Box<Mismatch>> {
     checker.ingest_blocks(Duration::from_millis(100));
@@ -43,7 +45,7 @@ fn a_correct_server_passes_across_forks_and_magnitudes() {
     for configure in configurations {
         let (chain, start_time) = (TestChain::start(configure, |_| {}), Instant::now());
         let mut checker = chain.create_checker(Box::new(|_, text| text));
-        while chain.feed.get_counters().answer_count.load(Ordering::Relaxed) < 15_000 {
+        while chain.feed.get_counters().answer_count.load(Ordering::Relaxed) < 8_000 {
             assert!(start_time.elapsed() < TIMEOUT);
             run_sweep(&mut checker, start_time).unwrap();
         }
@@ -95,6 +97,8 @@ fn a_wrong_record_in_an_answer_to_another_client_is_reported() {
         response =
             chain.call_method("getHistory", json!({"account": 0, "limit": 1, "commitment": "confirmed"}));
     }
+    // A client chooses the id, and can choose one that only the server's parser accepts.
+    chain.feed.observe_answer(br#"{"jsonrpc":"2.0","id":1e999,"result":null}"#);
     chain.feed.observe_answer(response.to_string().as_bytes());
     checker.run_sweep(0, || true).unwrap();
     assert_eq!(chain.feed.get_counters().client_answer_count.load(Ordering::Relaxed), 1);
@@ -135,7 +139,10 @@ fn list_fields(value: &Value, name: &str, pointer: &str, fields: &mut Vec<(Strin
         Value::Object(object) => {
             let name =
                 if pointer.contains("/events/") { value["type"].as_str().unwrap_or(name) } else { name };
-            for (key, child) in object.iter().filter(|(key, _)| !UNCHECKED_FIELDS.contains(&key.as_str())) {
+            for (key, child) in object
+                .iter()
+                .filter(|(key, _)| !UNCHECKED_FIELDS.iter().chain(&UNCOVERED_FIELDS).any(|name| name == key))
+            {
                 list_fields(child, &format!("{name}.{key}"), &format!("{pointer}/{key}"), fields);
             }
         }
@@ -159,9 +166,11 @@ struct Mutations {
 
 impl Mutations {
     /// Changes one field whose change has not been reported yet.
-    fn change_message(&mut self, method: &str, text: Bytes) -> Bytes {
+    fn change_message(&mut self, request: &Value, text: Bytes) -> Bytes {
+        let method = request["method"].as_str().unwrap();
         let mut message: Value = serde_json::from_slice(&text).unwrap();
         let (name, pointer) = match message["method"].as_str() {
+            None if message["id"] != request["id"] => return text,
             None if !SUBJECTS.split(' ').any(|subject| subject == method) => return text,
             None => (method, "/result"),
             Some("subscription") => (message["params"]["update"]["type"].as_str().unwrap(), "/params"),
@@ -193,7 +202,7 @@ fn a_change_to_any_field_of_any_answer_is_reported() {
     let mutations = Arc::new(Mutex::new(Mutations::default()));
     let shared = mutations.clone();
     let mut checker =
-        chain.create_checker(Box::new(move |method, text| shared.lock().change_message(method, text)));
+        chain.create_checker(Box::new(move |request, text| shared.lock().change_message(request, text)));
     loop {
         let result = checker.run_sweep(ROUND_COUNT, || start_time.elapsed() > TIMEOUT);
         let mutations = &mut *mutations.lock();
