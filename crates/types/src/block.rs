@@ -14,7 +14,7 @@ pub const FIRST_RULES_VERSION: u8 = 1;
 /// The rules version that the specification's main text describes.
 pub const LATEST_RULES_VERSION: u8 = 2;
 /// The highest rules version that this build acks and executes. A header with a higher one still decodes.
-pub const MAX_SUPPORTED_RULES_VERSION: u8 = 1;
+pub const MAX_SUPPORTED_RULES_VERSION: u8 = LATEST_RULES_VERSION;
 /// The maximum payload length. A genesis may set a lower one.
 pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 /// The maximum number of entries in a payload.

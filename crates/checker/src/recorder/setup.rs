@@ -7,6 +7,7 @@ use mesa_api::methods::{GetGenesis, GetNonces, GetWallet};
 use mesa_api::{AccountInfo, Commitment, EventInfo, GenesisInfo, MarketInfo, TransactionStatus, WalletInfo};
 use mesa_crypto::SigningKey;
 use mesa_testnet::derive_wallet_key;
+use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::{
     AssetId, Code, Envelope, Hash, Instruction, Leg, ShortList, Slot, TransactionBody, WalletId,
 };
@@ -54,8 +55,9 @@ impl Funder<'_> {
     ) -> anyhow::Result<Vec<EventInfo>> {
         let mut outstanding = Vec::new();
         for instruction in instructions {
-            let body =
+            let mut body =
                 TransactionBody::new(self.envelope, ShortList::try_from_iter([self.operator])?, instruction);
+            body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, self.envelope.fee);
             outstanding.push(self.signer.sign_transaction(self.transport, &body, None).await);
             self.envelope.nonce += 1;
         }

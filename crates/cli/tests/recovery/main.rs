@@ -4,6 +4,7 @@
 mod guard;
 mod history;
 mod support;
+mod upgrade;
 
 use std::path::Path;
 use std::process::Command;

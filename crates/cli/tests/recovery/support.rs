@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_mesa");
 pub const VALIDATOR_COUNT: usize = 4;
-const PAYMENTS_PER_BATCH: usize = 20;
+pub const PAYMENTS_PER_BATCH: usize = 20;
 const ALICE_USD: AccountId = AccountId(3);
 const BOB_USD: AccountId = AccountId(6);
 /// 1,000,000 USD in cents.

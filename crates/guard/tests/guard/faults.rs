@@ -55,7 +55,10 @@ fn inject_fault(test: &TestGuard, kind: &str, from_slot: Slot, repeat_interval_t
 
 /// Starts a guard whose fault begins after one block, and runs that block.
 fn start_with_fault(kind: &str) -> (TestGuard, Chain) {
-    let mut chain = build_genesis();
+    start_from_genesis(build_genesis(), kind)
+}
+
+fn start_from_genesis(mut chain: Chain, kind: &str) -> (TestGuard, Chain) {
     let test = TestGuard::start(&chain);
     inject_fault(&test, kind, Slot(chain.slot.0 + 2), None);
     test.assert_executes(&append_target_block(&mut chain, PADDING_COUNT));
@@ -325,7 +328,7 @@ fn an_unknown_fault_name_is_refused() {
 
 #[test]
 fn the_bundle_format_matches_its_fixture() {
-    let (test, mut chain) = start_with_fault("lost-write");
+    let (test, mut chain) = start_from_genesis(Chain { rules_version: 1, ..build_genesis() }, "lost-write");
     test.execute_block(&append_target_block(&mut chain, PADDING_COUNT));
     let bytes = std::fs::read(test.directory.path().join("incidents/slot-5.incident")).unwrap();
     assert!(bytes == crate::incidents::FIXTURE);

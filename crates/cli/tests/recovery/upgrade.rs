@@ -1,0 +1,72 @@
+//! A chain of the first release activates the latest rules version.
+
+use std::path::Path;
+use std::process::Command;
+
+use mesa_client::Connection;
+use mesa_client::api::ReadOptions;
+use mesa_client::api::methods::GetRawBlocks;
+use mesa_testnet::{LocalCluster, TestNetwork};
+use mesa_types::block::{FIRST_RULES_VERSION, LATEST_RULES_VERSION};
+use mesa_types::{Code, ReceiptList};
+
+use crate::support::*;
+
+/// Lists the rules version and the entries' codes of each confirmed block.
+fn list_blocks(network: &PaymentCluster) -> Vec<(u8, Vec<Code>)> {
+    network.runtime.block_on(async {
+        let connection = Connection::connect(&network.cluster.get_rpc_address(0)).await.unwrap();
+        let height = network.cluster.fetch_status(0).unwrap().confirmed_height;
+        let mut blocks = Vec::new();
+        while (blocks.len() as u64) < height {
+            let request =
+                GetRawBlocks { first_height: blocks.len() as u64 + 1, limit: None, omit_receipts: false };
+            for block in connection.read(&request, ReadOptions::CONFIRMED).await.unwrap().value {
+                let receipts = ReceiptList::decode(block.receipts.0.to_vec()).unwrap();
+                let codes = receipts.iter().take(receipts.len() - 1).map(|receipt| receipt.get_code());
+                blocks.push((block.header.rules_version, codes.collect()));
+            }
+        }
+        blocks
+    })
+}
+
+/// The fixture is the disk of a one-validator network of the first release, without a snapshot. Its ten transactions
+/// have other results under version 2: among them are an `open_wallet` for `min_fee`, a hold for a year, a crossing
+/// `replace_quotes`, and a quote after a scheduled cancel.
+#[test]
+fn blocks_of_version_1_replay_and_pass_the_audit_after_the_activation() {
+    let network = TestNetwork { seed: "fixture".into(), tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    let mut cluster = LocalCluster::create(PROGRAM, network).unwrap();
+    cluster.wipe_validator(0).unwrap();
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/recovery/fixtures/rules-version-1");
+    copy_directory(&fixture.join("genesis"), cluster.get_directory().get_path());
+    copy_directory(&fixture.join("data"), &cluster.get_config(0).data_directory);
+    let mut network = PaymentCluster::resume(cluster, Vec::new());
+    network.wait_for_blocks(0, 1);
+    network.confirm_payments(0);
+    network.cluster.kill_validator(0).unwrap();
+    network.cluster.restart_validator(0).unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    network.wait_for_blocks(0, 1);
+
+    let blocks = list_blocks(&network);
+    assert!(blocks.is_sorted_by_key(|(rules_version, _)| *rules_version));
+    let list_codes = |expected_version| {
+        let blocks = blocks.iter().filter(move |(rules_version, _)| *rules_version == expected_version);
+        Vec::from_iter(blocks.flat_map(|(_, codes)| codes.iter().copied()))
+    };
+    assert_eq!(
+        list_codes(FIRST_RULES_VERSION),
+        [&[Code::Applied; 7][..], &[Code::WouldCross], &[Code::Applied; 2]].concat()
+    );
+    assert_eq!(list_codes(LATEST_RULES_VERSION), [Code::Applied; PAYMENTS_PER_BATCH]);
+
+    let mut audit = Command::new(PROGRAM);
+    audit.args(["audit", "--output", "json", "--rpc", &network.cluster.get_rpc_address(0), "--genesis"]);
+    let output = audit.arg(network.cluster.get_directory().get_genesis_path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["start_height"], 0);
+    assert!(report["confirmed_height"].as_u64().unwrap() >= blocks.len() as u64, "{report}");
+}
