@@ -113,8 +113,10 @@ impl From<mesa_types::TransactionId> for IdPrefix {
 
 impl Serialize for IdPrefix {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut digits = [0; 16];
-        hex::encode_to_slice(self.0, &mut digits).expect("8 bytes have 16 digits");
+        // Once per streamed transaction, so without the iterators of `hex::encode_to_slice`.
+        let value = u64::from_be_bytes(self.0);
+        let digits: [u8; 16] =
+            std::array::from_fn(|index| b"0123456789abcdef"[(value >> (60 - 4 * index)) as usize & 15]);
         serializer.serialize_str(str::from_utf8(&digits).expect("digits are ASCII"))
     }
 }

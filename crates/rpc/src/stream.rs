@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mesa_api::methods::StreamTransactions;
-use mesa_api::{BlockOutcomes, Commitment, Refusals, RpcError, ServerMessage, TransactionKey, Watermark};
-use mesa_types::{ExecutedBlock, ReceiptView, TransactionId};
+use mesa_api::{
+    BlockOutcomes, Commitment, IdPrefix, Refusals, RpcError, ServerMessage, TransactionKey, Watermark,
+};
+use mesa_types::{ExecutedBlock, ReceiptView};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -110,8 +112,8 @@ impl TransactionStream {
                 Ok(FinalStatus::Executed(record)) => {
                     push_executed(get_outcomes(), sequence, record.get_receipt(), record.index)
                 }
-                Ok(FinalStatus::Superseded) => push_superseded(get_outcomes(), sequence, key.id),
-                Ok(FinalStatus::Expired) => push_expired(get_outcomes(), sequence, key.id),
+                Ok(FinalStatus::Superseded) => push_superseded(get_outcomes(), sequence, key.id.into()),
+                Ok(FinalStatus::Expired) => push_expired(get_outcomes(), sequence, key.id.into()),
                 Err(error) => refusals.push((sequence, error)),
             }
         }
@@ -138,20 +140,28 @@ fn push_executed(outcomes: &mut BlockOutcomes, sequence: u64, receipt: ReceiptVi
     outcomes.ids.push(receipt.get_id().into());
 }
 
-fn push_superseded(outcomes: &mut BlockOutcomes, sequence: u64, id: TransactionId) {
+fn push_superseded(outcomes: &mut BlockOutcomes, sequence: u64, id: IdPrefix) {
     outcomes.superseded.push(sequence);
-    outcomes.superseded_ids.push(id.into());
+    outcomes.superseded_ids.push(id);
 }
 
-fn push_expired(outcomes: &mut BlockOutcomes, sequence: u64, id: TransactionId) {
+fn push_expired(outcomes: &mut BlockOutcomes, sequence: u64, id: IdPrefix) {
     outcomes.expired.push(sequence);
-    outcomes.expired_ids.push(id.into());
+    outcomes.expired_ids.push(id);
 }
 
 impl OutcomeSink for TransactionStream {
     fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: Vec<(u64, Ending<'_>)>) {
         let header = block.block.get_header();
-        let mut outcomes = BlockOutcomes { slot: header.slot, height: header.height, ..Default::default() };
+        let mut outcomes = BlockOutcomes {
+            slot: header.slot,
+            height: header.height,
+            sequences: Vec::with_capacity(endings.len()),
+            codes: Vec::with_capacity(endings.len()),
+            entry_indexes: Vec::with_capacity(endings.len()),
+            ids: Vec::with_capacity(endings.len()),
+            ..Default::default()
+        };
         let (ending_count, mut refusals) = (endings.len(), Vec::new());
         for (sequence, ending) in endings {
             match ending {

@@ -7,7 +7,7 @@
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use mesa_api::{Commitment, RpcError, TransactionKey, Watermark};
+use mesa_api::{Commitment, IdPrefix, RpcError, TransactionKey, Watermark};
 use mesa_types::{Envelope, ExecutedBlock, Slot, TransactionId, WalletId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -30,8 +30,8 @@ pub(crate) enum Ending<'a> {
         entry_index: u32,
         entry: &'a [u8],
     },
-    Superseded(TransactionId),
-    Expired(TransactionId),
+    Superseded(IdPrefix),
+    Expired(IdPrefix),
     /// The block and the state disagree about the transaction.
     Contradicted(Box<RpcError>),
 }
@@ -122,21 +122,19 @@ impl Table {
             }
             let Some(Envelope { wallet, nonce, .. }) = Envelope::peek(entry) else { continue };
             let shard = self.get_shard(wallet, nonce);
-            let Some(watchers) = shard.watchers.get_mut(&(wallet, nonce)) else { continue };
+            let Some(mut watchers) = shard.watchers.remove(&(wallet, nonce)) else { continue };
             let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
-            if receipt.get_code().is_rejection() {
-                continue;
-            }
+            let is_rejected = receipt.get_code().is_rejection();
             let mut receipt_check = None;
             watchers.retain(|watcher| {
-                if !is_selected(watcher) {
+                if is_rejected || !is_selected(watcher) {
                     return true;
                 }
                 let ending = if watcher.id == receipt.get_id() {
                     Ending::Executed { entry_index, entry }
                 } else {
                     match receipt_check.get_or_insert_with(|| backend.check_receipt(entry, receipt)) {
-                        Ok(()) => Ending::Superseded(watcher.id),
+                        Ok(()) => Ending::Superseded(watcher.id.into()),
                         Err(error) => Ending::Contradicted(error.clone().into()),
                     }
                 };
@@ -144,8 +142,8 @@ impl Table {
                 watcher_count -= 1;
                 false
             });
-            if watchers.is_empty() {
-                shard.watchers.remove(&(wallet, nonce));
+            if !watchers.is_empty() {
+                shard.watchers.insert((wallet, nonce), watchers);
             }
         }
         self.watcher_count = watcher_count;
@@ -279,7 +277,7 @@ impl Tracker {
                         format!("nonce {nonce} of wallet {wallet} is consumed, but no block did so");
                     Ending::Contradicted(backend.report_contradiction(description).into())
                 } else {
-                    Ending::Expired(watcher.id)
+                    Ending::Expired(watcher.id.into())
                 };
                 deliveries.push_ending(&watcher, ending);
             }
