@@ -6,7 +6,7 @@
 #[path = "../tests/server/chain.rs"]
 mod chain;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use mesa_client::{StreamEvent, open_stream};
@@ -29,6 +29,11 @@ fn read_cpu_time(is_selected: impl Fn(&str) -> bool) -> Duration {
         is_selected(name.trim()).then_some(Duration::from_nanos(nanoseconds))
     };
     std::fs::read_dir("/proc/self/task").unwrap().filter_map(|entry| read_thread(entry.ok()?.path())).sum()
+}
+
+fn read_thread_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.try_into().expect("CPU time is not negative")
 }
 
 fn build_transfers(chain_id: &ChainId, count: usize) -> Vec<Bytes> {
@@ -95,9 +100,9 @@ async fn main() {
             let entries = producer_chain.take_ready_transactions();
             for entries in entries.chunks(20_000) {
                 let block = producer_chain.store_block(entries);
-                let start = Instant::now();
+                let start = read_thread_time();
                 producer_chain.notify_servers(&block);
-                matching_time += start.elapsed();
+                matching_time += read_thread_time() - start;
             }
             count += entries.len();
         }
