@@ -29,7 +29,7 @@ pub(crate) fn build_rpc_config(config: &crate::Config, genesis: &Genesis) -> Rpc
         submission_threads: config.tuning.get_core_count().div_ceil(4),
         read_timeout: mesa_api::limits::compute_read_timeout(genesis.slot_duration_ms),
         stall_timeout: Duration::from_millis(genesis.window_timeout_ms) * STALL_WINDOW_TIMEOUTS,
-        ..RpcConfig::default()
+        ..config.tuning.rpc.clone()
     }
 }
 
