@@ -202,6 +202,23 @@ fn cluster_resumes_its_directory_and_its_validators_die_with_it() {
     assert_failure(directory.path(), "cluster --validators 3", "--validators is 3, expected 2");
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn terminated_cluster_exits_after_its_validators() {
+    let directory = tempfile::tempdir().unwrap();
+    let ports = PortReservation::reserve_ports(6).unwrap();
+    let arguments = format!("cluster --validators 2 --base-port {}", ports.base_port);
+    let mut child = build_command(directory.path(), &arguments).stdout(Stdio::piped()).spawn().unwrap();
+    let line = BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(
+        Command::new("sh").args(["-c", &format!("kill -TERM {}", child.id())]).status().unwrap().success()
+    );
+    assert!(child.wait().unwrap().success());
+    for validator in serde_json::from_str::<Value>(&line).unwrap()["validators"].as_array().unwrap() {
+        assert!(!Path::new(&format!("/proc/{}", validator["pid"])).exists());
+    }
+}
+
 #[cfg(feature = "fault-injection")]
 mod faults {
     use super::*;

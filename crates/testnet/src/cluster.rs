@@ -216,6 +216,7 @@ impl LocalCluster {
 
     /// Fails with the end of its log if a validator has exited by itself.
     pub fn check_processes(&mut self) -> anyhow::Result<()> {
+        anyhow::ensure!(!crate::is_interrupted(), "interrupted by a signal");
         for index in 0..self.validators.len() {
             if let Some(status) = self.take_exit_status(index)? {
                 bail!(

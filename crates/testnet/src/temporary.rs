@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tokio::signal::unix::{SignalKind, signal};
+
+use crate::interrupt::handle_interrupt;
 
 /// A validator that is still running may add a file while its directory is removed.
 const MAX_REMOVAL_ATTEMPTS: usize = 10;
@@ -35,18 +36,7 @@ impl Drop for TemporaryDirectory {
 
 /// Makes SIGINT and SIGTERM remove the directory of every temporary cluster and then end this process.
 pub fn remove_clusters_on_interrupt() -> io::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    let (mut interrupt, mut terminate) = {
-        let _guard = runtime.enter();
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?)
-    };
-    std::thread::Builder::new().name("interrupt".into()).spawn(move || {
-        runtime.block_on(async {
-            tokio::select! {
-                _ = interrupt.recv() => {}
-                _ = terminate.recv() => {}
-            }
-        });
+    handle_interrupt(|| {
         // The lock is held until the exit, so a thread that drops a cluster cannot end the process first.
         let paths = LIVE_PATHS.lock();
         for path in paths.iter() {
@@ -55,6 +45,5 @@ pub fn remove_clusters_on_interrupt() -> io::Result<()> {
             }
         }
         std::process::exit(INTERRUPTED_EXIT_CODE)
-    })?;
-    Ok(())
+    })
 }

@@ -47,6 +47,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     }
     let mut cluster = LocalCluster::open(std::env::current_exe()?, directory)?;
     check_arguments(&arguments, &cluster)?;
+    mesa_testnet::defer_interrupts()?;
     cluster.start_stopped()?;
     // On a network of several hosts, readiness depends on when the others start.
     cluster.set_wait_timeout(Duration::MAX);
@@ -94,9 +95,9 @@ fn print_cluster(cluster: &LocalCluster, output: OutputFormat) -> anyhow::Result
     Ok(())
 }
 
-/// Runs until every validator has exited. The rest of the cluster outlives a single exit.
+/// Runs until every validator has exited or a signal arrives. The rest of the cluster outlives a single exit.
 fn report_exits(cluster: &mut LocalCluster) -> anyhow::Result<()> {
-    loop {
+    while !mesa_testnet::is_interrupted() {
         for index in 0..cluster.get_validator_count() {
             if let Some(status) = cluster.take_exit_status(index)? {
                 eprintln!("A validator exited with {status}; see {}", cluster.get_log_path(index).display());
@@ -108,4 +109,5 @@ fn report_exits(cluster: &mut LocalCluster) -> anyhow::Result<()> {
         );
         std::thread::sleep(POLL_INTERVAL);
     }
+    Ok(())
 }
