@@ -107,7 +107,7 @@ async def test_proven_receipts_equal_the_reported_ones_for_every_event(
     operator = await Wallet.open(client, cluster.read_key("operator"))
     outcomes = await alice.execute_instructions(
         [
-            instructions.place_hold(ALICE_EUR, BOB_EUR, 50, 2**64 - 1),
+            instructions.place_hold(ALICE_EUR, BOB_EUR, 50, 2**28),
             instructions.deposit(0, ALICE_ACME, 10),
             instructions.place_order(0, Quote(2**64 - 1, "sell", 100, 5)),
             instructions.place_order(0, Quote(1, "sell", 101, 5)),
@@ -141,6 +141,19 @@ async def test_proven_receipts_equal_the_reported_ones_for_every_event(
     assert (await client.get_block(record.height)).value.slot == record.slot
     assert (await client.find_height(0)).value == 1
     assert (await client.get_status()).node.auditor == "agreeing"
+
+
+async def test_quotes_cannot_return_after_a_scheduled_cancel(client: Client, alice: Wallet) -> None:
+    quotes = instructions.replace_quotes(0, [Quote(1, "sell", 100, 1)])
+    order = instructions.place_order(0, Quote(2, "sell", 100, 1))
+    *_, skipped, failed = await alice.execute_instructions(
+        [instructions.deposit(0, ALICE_ACME, 10), quotes, instructions.schedule_cancel(0, 1), quotes, order]
+    )
+    assert require_applied(skipped).receipt.list_skipped_quotes() == [
+        models.OrderCancelled(0, alice.id, 1, "sell", 100, 0)
+    ]
+    assert isinstance(failed, models.Executed) and failed.receipt.code == "seat_suspended"
+    assert (await client.get_book(0)).value.asks == []
 
 
 def flip_bit(data: bytes, index: int) -> bytes:

@@ -16,7 +16,6 @@ _TRANSACTION_VERSION = 1
 _AUTHORIZATION_BYTES = 96
 _MAX_TRANSACTION_BYTES = 8192
 _FIRST_SALT = 1 << 16
-_OPEN_WALLET_TAG = 5
 _ENVELOPE = struct.Struct("<BIQQQIB")
 """The version, wallet, nonce, expiry slot, fee, fee account and cosigner count."""
 
@@ -78,8 +77,7 @@ class TransactionBody:
     def compute_required_fee(self, min_fee: int) -> int:
         """Returns the lowest `fee` that every rules version accepts."""
         length = len(self.encode()) + _AUTHORIZATION_BYTES * (1 + len(self.cosigners))
-        state_units = 3 if self.instruction.encoding[0] == _OPEN_WALLET_TAG else 0
-        return min_fee * (1 + length // 1024 + len(self.cosigners) // 4 + state_units)
+        return min_fee * (1 + length // 1024 + len(self.cosigners) // 4)
 
     def encode(self) -> bytes:
         instruction = self.instruction

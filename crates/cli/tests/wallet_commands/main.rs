@@ -102,3 +102,23 @@ fn adjacent_statements_join_without_gap_or_overlap() {
     shell.assert_failure("statement bob --asset EUR --opening-balance 5", "history is inconsistent");
     shell.assert_failure("statement bob --from 01/02/2027", "expected a date such as");
 }
+
+#[test]
+fn quotes_are_kept_skipped_and_suspended() {
+    let shell = Shell::start(1);
+    shell.run_text("order deposit --key bob --amount 5 --asset ACME");
+    shell.run_text("order place --key bob --side sell --quantity 5 --price 20");
+    // Nothing remains for fees after this deposit and five more transactions.
+    shell.run_text("order deposit --key alice --amount 999999.94 --asset USD");
+    let list_orders = || shell.run_json("order list alice")["value"]["orders"].take();
+    shell.run_text("order replace --key alice --bid 1@10 --bid 1@11");
+    let first_order = list_orders()[0].take();
+    shell.assert_failure("order replace --key alice --bid 1@20 --bid 1@10", "skipped with would_cross");
+    assert_eq!(list_orders(), serde_json::json!([first_order]));
+    shell.run_text("order schedule-cancel --key alice --after 0s");
+    shell.assert_failure("order replace --key alice --bid 1@10", "skipped with seat_suspended");
+    shell.assert_failure("order place --key alice --side buy --quantity 1 --price 10", "seat_suspended");
+    assert_eq!(shell.read_balance("alice", "USD"), "0.00");
+    shell.run_text("order withdraw --key alice --amount 999999.94 --asset USD");
+    assert_eq!(shell.run_json("statement alice")["closing_balance"], "999999.94");
+}
