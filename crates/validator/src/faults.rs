@@ -43,6 +43,7 @@ pub(crate) fn inject_fault(
             };
             return node.served_check.store_fault.set(fault).ok().context("a store fault is already active");
         }
+        ("panic", "") => panic!("injected panic"),
         ("consensus-stall", duration_ms) => {
             ConsensusFault::Stall(Duration::from_millis(duration_ms.parse()?))
         }

@@ -31,7 +31,7 @@ use crate::restore::{RestoredState, restore_state};
 use crate::routing::{Receivers, Router};
 use crate::served_check::{ServedCheck, run_pending_rebuild};
 use crate::state_sync::{StateSync, SyncHandle};
-use crate::threads::{Supervisor, start_worker_pool};
+use crate::threads::{Supervisor, install_panic_hook, start_worker_pool};
 use crate::{Config, block_server, committer, log_writer};
 
 /// Runs a validator in this process. It returns only with a fatal error or [`crate::RestartRequired`].
@@ -39,6 +39,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     for key in &config.tuning.ignored_keys {
         tracing::warn!("the configuration key tuning.{key} has no effect in this release; delete it");
     }
+    install_panic_hook();
     let core_count = config.tuning.get_core_count();
     // A huge page per thread and size class triples the memory of a validator with a small state.
     #[cfg(target_os = "linux")]

@@ -16,6 +16,16 @@ pub(crate) fn start_worker_pool(core_count: usize) -> Result<(), rayon::ThreadPo
     builder.thread_name(|index| format!("worker-{index}")).build_global()
 }
 
+/// Makes a panic in any thread or task abort the process. A release build does so anyway; others would unwind only that
+/// thread, and leave a validator running without it.
+pub(crate) fn install_panic_hook() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::abort();
+    }));
+}
+
 /// Reports errors that end the process. The validator is crash-only: its disk is valid at every instant,
 /// so it has no shutdown sequence.
 #[derive(Clone)]
