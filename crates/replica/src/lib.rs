@@ -5,6 +5,7 @@
 //! | --- | --- | --- |
 //! | [`Replica`] | What each output of the core and each event of the guard causes | `consensus` |
 //! | [`EventQueue`] | How much one peer may queue, and what wakes the consensus thread | All producers |
+//! | [`OverlayQuota`] | How much one peer may queue for the overlay | `net-io-*` and `overlay` |
 //! | [`Router`] | The encoding, the channel and the receiver of all traffic | All senders, and `net-io-*` |
 //! | [`ReceiptExchange`] | When to fetch and to serve receipts for early outcomes | `receipts` |
 //! | [`ReplaySample`] | Whether a snapshot is faster than replaying blocks | `sync-client` |
@@ -16,6 +17,7 @@ mod effect;
 mod event_queue;
 mod execution;
 mod log;
+mod overlay_quota;
 mod receipts;
 mod routing;
 mod sync_policy;
@@ -29,6 +31,7 @@ pub use effect::{Effect, Event};
 pub use event_queue::EventQueue;
 pub use execution::ResultError;
 pub use log::{LogBatch, LogEntry};
+pub use overlay_quota::OverlayQuota;
 pub use receipts::{ReceiptEvent, ReceiptExchange, ReceiptHost};
 pub use routing::{Outbound, Route, Router};
 pub use sync_policy::{REPLAY_SAMPLE_DURATION, ReplaySample};

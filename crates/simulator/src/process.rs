@@ -9,7 +9,8 @@ use mesa_mempool::Mempool;
 use mesa_network::dissemination::{DisseminationConfig, ProposalEncoder, ShardDispatcher};
 use mesa_overlay::{CachingAuthenticator, Overlay, OverlayConfig};
 use mesa_replica::{
-    ConsensusTuning, EventQueue, LogEntry, ReceiptExchange, Replica, Router, Topology, build_core_config,
+    ConsensusTuning, EventQueue, LogEntry, OverlayQuota, ReceiptExchange, Replica, Router, Topology,
+    build_core_config,
 };
 use mesa_types::ValidatorId;
 use rand::Rng;
@@ -48,7 +49,14 @@ pub(crate) struct Process {
 #[allow(clippy::large_enum_variant, reason = "a process has one")]
 pub(crate) enum Dissemination {
     Shards(ShardDispatcher, ProposalEncoder),
-    Overlay(Overlay),
+    Overlay(OverlayThread),
+}
+
+pub(crate) struct OverlayThread {
+    pub overlay: Overlay,
+    pub quota: OverlayQuota,
+    /// The sender and the length of each frame that counts against the quota, and when the thread reaches it.
+    pub queued_frames: VecDeque<(ValidatorId, usize, Duration)>,
 }
 
 /// What a crash destroys.
@@ -83,7 +91,7 @@ pub(crate) struct Running {
 impl Running {
     pub fn get_overlay(&self) -> Option<&Overlay> {
         match &self.dissemination {
-            Dissemination::Overlay(overlay) => Some(overlay),
+            Dissemination::Overlay(thread) => Some(&thread.overlay),
             Dissemination::Shards(..) => None,
         }
     }
@@ -172,7 +180,7 @@ impl Simulation {
                     ProposalEncoder::new(config),
                 )
             }
-            Topology::Overlay(_) => {
+            Topology::Overlay(grid) => {
                 let config = OverlayConfig {
                     protocol: self.protocol.clone(),
                     committee,
@@ -183,7 +191,11 @@ impl Simulation {
                     seed: self.random.random(),
                 };
                 let is_connected = self.network.build_connection_test(index, validator);
-                Dissemination::Overlay(Overlay::new(config, is_connected, reading))
+                Dissemination::Overlay(OverlayThread {
+                    overlay: Overlay::new(config, is_connected, reading),
+                    quota: OverlayQuota::new(grid, validator),
+                    queued_frames: VecDeque::new(),
+                })
             }
         };
         let running = Running {

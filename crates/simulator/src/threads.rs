@@ -9,7 +9,7 @@ use mesa_replica::{Event, ReceiptEvent, Replica, Router};
 
 use crate::checkers::Violation;
 use crate::costs::Thread;
-use crate::process::{Dissemination, Running};
+use crate::process::{Dissemination, OverlayThread, Running};
 use crate::simulation::{LocalEvent, Simulation};
 
 fn is_due(deadline: Option<Duration>, reading: Duration) -> bool {
@@ -99,9 +99,34 @@ impl Simulation {
         }
     }
 
+    /// Handles `event` at once, unless its sender has too many frames that the thread has not reached in virtual time.
+    pub(crate) fn post_overlay_event(&mut self, index: usize, event: mesa_overlay::Event) {
+        let (process, now) = (&mut self.processes[index], self.now);
+        let reading = process.read_clock(now);
+        let Some(Dissemination::Overlay(thread)) =
+            process.running.as_mut().map(|running| &mut running.dissemination)
+        else {
+            unreachable!("process {index} routed an event to an overlay that it lacks")
+        };
+        while let Some((from, length, _)) = thread.queued_frames.pop_front_if(|(.., time)| *time <= now) {
+            thread.quota.release_frame(from, length);
+        }
+        if let mesa_overlay::Event::Frame { from, frame } = &event {
+            if !thread.quota.admit_frame(*from, frame.len()) {
+                return;
+            }
+            let start = self.cores.charge_thread(index, Thread::Overlay, now, Duration::ZERO);
+            thread.queued_frames.push_back((*from, frame.len(), start));
+        }
+        thread.overlay.handle_event(reading, event);
+        self.cores.charge_thread(index, Thread::Overlay, now, self.meter.take_cost());
+    }
+
     /// Follows the overlay's actions once its verifications are paid for, and returns whether any ran now.
     fn run_overlay_thread(&mut self, index: usize, reading: Duration) -> Result<bool, Violation> {
-        let Dissemination::Overlay(overlay) = &mut self.get_running(index).dissemination else {
+        let Dissemination::Overlay(OverlayThread { overlay, .. }) =
+            &mut self.get_running(index).dissemination
+        else {
             return Ok(false);
         };
         if is_due(overlay.get_next_deadline(), reading) {

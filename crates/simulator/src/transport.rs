@@ -106,11 +106,8 @@ impl Simulation {
                 self.report.relayed_shard_count += relay_count;
                 self.report.discarded_shard_count += u64::from(result.is_err());
             }
-            (Route::Overlay(event), Dissemination::Overlay(overlay)) => {
-                overlay.handle_event(reading, event);
-                self.cores.charge_thread(index, Thread::Overlay, self.now, self.meter.take_cost());
-            }
-            (Route::Disseminate(_) | Route::ShardFrame { .. } | Route::Overlay(_), _) => {
+            (Route::Overlay(event), _) => self.post_overlay_event(index, event),
+            (Route::Disseminate(_) | Route::ShardFrame { .. }, _) => {
                 unreachable!("the router of process {index} has the process's topology")
             }
             (Route::PeerInputs { from, mut inputs }, _) => {

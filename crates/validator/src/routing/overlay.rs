@@ -1,20 +1,16 @@
 //! The thread that runs the overlay of a large network.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use mesa_consensus::{Authenticator, Protocol};
 use mesa_overlay::{Event, Grid, Overlay, OverlayConfig};
-use mesa_types::ValidatorId;
+use mesa_replica::OverlayQuota;
 
 use super::Router;
 use crate::identity::Identity;
 
-/// The frame bytes that one neighbor, or all other validators together, may have queued.
-const MAX_QUEUED_BYTES_PER_PEER: usize = 2 << 20;
 /// The events whose actions share frames.
 const MAX_BATCH_LENGTH: usize = 256;
 const LOG_INTERVAL: Duration = Duration::from_secs(30);
@@ -35,52 +31,28 @@ pub(super) fn build_config(
     }
 }
 
-/// Counts the queued bytes of each neighbor. The entry at our own index stands for all other validators.
-struct QueueUsage {
-    grid: Grid,
-    own_id: ValidatorId,
-    byte_counts: Vec<AtomicUsize>,
-}
-
-impl QueueUsage {
-    fn get_byte_count(&self, peer: ValidatorId) -> &AtomicUsize {
-        &self.byte_counts
-            [if self.grid.are_neighbors(peer, self.own_id) { peer } else { self.own_id }.to_index()]
-    }
-}
-
-fn get_queued_length(frame: &Bytes) -> usize {
-    frame.len() + size_of::<Event>()
-}
-
 /// Posting never blocks. Peers' frames are bounded here, and each local event is one output of the core or the mempool.
 #[derive(Clone)]
 pub(super) struct OverlayHandle {
     events: Sender<Event>,
-    usage: Arc<QueueUsage>,
+    quota: Arc<OverlayQuota>,
 }
 
 impl OverlayHandle {
     pub fn start(config: OverlayConfig, router: Router) -> std::io::Result<Self> {
-        let validator_count = config.committee.get_validator_count();
-        let byte_counts = (0..validator_count).map(|_| AtomicUsize::new(0)).collect();
-        let usage =
-            Arc::new(QueueUsage { grid: Grid::new(validator_count), own_id: config.own_id, byte_counts });
+        let quota =
+            Arc::new(OverlayQuota::new(Grid::new(config.committee.get_validator_count()), config.own_id));
         let (event_sender, events) = crossbeam_channel::unbounded();
         let connections = router.network.clone();
         let overlay = Overlay::new(config, move |peer| connections.is_connected(peer), Duration::ZERO);
-        let service = OverlayService { overlay, start: Instant::now(), events, usage: usage.clone(), router };
+        let service = OverlayService { overlay, start: Instant::now(), events, quota: quota.clone(), router };
         std::thread::Builder::new().name("overlay".into()).spawn(|| service.run())?;
-        Ok(Self { events: event_sender, usage })
+        Ok(Self { events: event_sender, quota })
     }
 
     pub fn post_event(&self, event: Event) {
-        if let Event::Frame { from, frame } = &event {
-            let byte_count = self.usage.get_byte_count(*from);
-            if byte_count.load(Ordering::Relaxed) >= MAX_QUEUED_BYTES_PER_PEER {
-                return;
-            }
-            byte_count.fetch_add(get_queued_length(frame), Ordering::Relaxed);
+        if matches!(&event, Event::Frame { from, frame } if !self.quota.admit_frame(*from, frame.len())) {
+            return;
         }
         // The thread ends only with the last handle.
         let _ = self.events.send(event);
@@ -92,7 +64,7 @@ struct OverlayService {
     /// The origin of the overlay's clock.
     start: Instant,
     events: Receiver<Event>,
-    usage: Arc<QueueUsage>,
+    quota: Arc<OverlayQuota>,
     router: Router,
 }
 
@@ -108,7 +80,7 @@ impl OverlayService {
             };
             for event in std::iter::once(first_event).chain(self.events.try_iter().take(MAX_BATCH_LENGTH)) {
                 if let Event::Frame { from, frame } = &event {
-                    self.usage.get_byte_count(*from).fetch_sub(get_queued_length(frame), Ordering::Relaxed);
+                    self.quota.release_frame(*from, frame.len());
                 }
                 self.overlay.handle_event(self.start.elapsed(), event);
             }

@@ -1,0 +1,62 @@
+//! Bounds the frames that wait for the overlay's thread.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use mesa_overlay::{Event, Grid};
+use mesa_types::ValidatorId;
+
+/// The frame bytes that one neighbor, or all other validators together, may have queued.
+const MAX_QUEUED_BYTES_PER_PEER: usize = 2 << 20;
+
+/// Counts the queued bytes of each neighbor. The entry at our own index stands for all other validators.
+pub struct OverlayQuota {
+    grid: Grid,
+    own_id: ValidatorId,
+    byte_counts: Vec<AtomicUsize>,
+}
+
+impl OverlayQuota {
+    /// Builds the quota of `own_id`, with nothing queued.
+    pub fn new(grid: Grid, own_id: ValidatorId) -> Self {
+        let byte_counts = (0..grid.get_validator_count()).map(|_| AtomicUsize::new(0)).collect();
+        Self { grid, own_id, byte_counts }
+    }
+
+    /// Returns whether a frame of `length` bytes from `peer` may be queued, and counts it if so.
+    pub fn admit_frame(&self, peer: ValidatorId, length: usize) -> bool {
+        let byte_count = self.get_byte_count(peer);
+        let is_admitted = byte_count.load(Ordering::Relaxed) < MAX_QUEUED_BYTES_PER_PEER;
+        if is_admitted {
+            byte_count.fetch_add(length + size_of::<Event>(), Ordering::Relaxed);
+        }
+        is_admitted
+    }
+
+    /// Records that the overlay has taken an admitted frame.
+    pub fn release_frame(&self, peer: ValidatorId, length: usize) {
+        self.get_byte_count(peer).fetch_sub(length + size_of::<Event>(), Ordering::Relaxed);
+    }
+
+    fn get_byte_count(&self, peer: ValidatorId) -> &AtomicUsize {
+        let account = if self.grid.are_neighbors(peer, self.own_id) { peer } else { self.own_id };
+        &self.byte_counts[account.to_index()]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_neighbor_has_a_quota_and_all_other_validators_share_one() {
+        let (grid, own_id) = (Grid::new(100), ValidatorId(0));
+        let (neighbors, others): (Vec<_>, Vec<_>) =
+            (1..100).map(ValidatorId).partition(|peer| grid.are_neighbors(*peer, own_id));
+        let quota = OverlayQuota::new(grid, own_id);
+        let admit_frame = |peer| quota.admit_frame(peer, MAX_QUEUED_BYTES_PER_PEER);
+        let peers = [neighbors[0], neighbors[0], neighbors[1], others[0], others[1]];
+        assert_eq!(peers.map(admit_frame), [true, false, true, true, false]);
+        quota.release_frame(others[0], MAX_QUEUED_BYTES_PER_PEER);
+        assert_eq!([others[1], neighbors[0]].map(admit_frame), [true, false]);
+    }
+}
