@@ -95,17 +95,26 @@ impl Entry {
             let opens_account = matches!(transaction.instruction, Instruction::OpenAccount { .. });
             transaction.count_signers() as u64 * SIGNATURE_COST + u64::from(opens_account) * OPEN_ACCOUNT_COST
         });
-        let extra_fee_units = transaction.as_ref().map_or(0, |transaction| {
-            let opens_wallet = matches!(transaction.instruction, Instruction::OpenWallet { .. });
-            bytes.len() / 1024 + transaction.cosigners.len() / 4 + 3 * usize::from(opens_wallet)
-        });
+        let cosigner_count = transaction.as_ref().map_or(0, |transaction| transaction.cosigners.len());
         Self {
-            fee_units: 1 + extra_fee_units as u8,
+            fee_units: (1 + bytes.len() / 1024 + cosigner_count / 4) as u8,
             transaction,
             id: ZERO,
             has_valid_signatures: false,
             static_cost: bytes.len() as u64 + extra_cost,
         }
+    }
+
+    /// Returns the sender's wallet, the fee account and the accounts of a transfer, for prefetching. Others are 0.
+    #[inline]
+    pub fn list_likely_records(&self) -> [u32; 4] {
+        self.transaction.as_ref().map_or([0; 4], |transaction| {
+            let (from, to) = match transaction.instruction {
+                Instruction::Transfer(leg) => (leg.from, leg.to),
+                _ => (0, 0),
+            };
+            [transaction.sender.wallet, transaction.fee_account, from, to]
+        })
     }
 
     fn count_signers(&self) -> usize {

@@ -35,7 +35,7 @@ fn first_invalid_signature_ends_the_block() {
 }
 
 #[test]
-fn required_fee_counts_bytes_cosigners_and_new_wallets() {
+fn required_fee_counts_bytes_and_cosigners() {
     // A `noop` with no declaration has 133 bytes, a cosigner adds 100 and a declaration 5.
     for (instruction, cosigner_count, read_count, units) in [
         (encode_noop(), 0, 178, 1),
@@ -43,7 +43,7 @@ fn required_fee_counts_bytes_cosigners_and_new_wallets() {
         (encode_noop(), 3, 0, 1),
         (encode_noop(), 4, 0, 2),
         (encode_noop(), 31, 0, 11),
-        (encode_open_wallet(derive_key(9)), 0, 0, 4),
+        (encode_open_wallet(derive_key(9)), 0, 0, 1),
     ] {
         for (version, fee, is_too_low) in [(2, units - 1, true), (2, units, false), (1, 1, false)] {
             let receipt = Chain { version, ..Chain::new() }.run_adjusted(1, instruction.clone(), |draft| {
