@@ -41,33 +41,36 @@ fn draft_transaction(wallet: u32, nonce: u64, writes: Vec<(u8, u32)>, instructio
     }
 }
 
-/// Elapsed and CPU milliseconds.
-type Sample = [f64; 2];
+/// Milliseconds: elapsed, CPU time of the process, and CPU time of the calling thread.
+type Sample = [f64; 3];
 
 fn measure_action<T>(action: impl FnOnce() -> T) -> (T, Sample) {
-    let get_cpu_ms = || {
-        let time = clock_gettime(ClockId::ProcessCPUTime);
+    let get_cpu_ms = |clock| {
+        let time = clock_gettime(clock);
         time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
     };
-    let (start, start_cpu_ms) = (Instant::now(), get_cpu_ms());
+    let clocks = [ClockId::ProcessCPUTime, ClockId::ThreadCPUTime];
+    let (start, start_cpu_ms) = (Instant::now(), clocks.map(get_cpu_ms));
     let output = action();
     let elapsed_ms = start.elapsed().as_secs_f64() * 1e3;
     // The kernel accounts for another thread's CPU time when that thread stops running.
     std::thread::sleep(std::time::Duration::from_micros(200));
-    (output, [elapsed_ms, get_cpu_ms() - start_cpu_ms])
+    let cpu_ms = clocks.map(get_cpu_ms);
+    (output, [elapsed_ms, cpu_ms[0] - start_cpu_ms[0], cpu_ms[1] - start_cpu_ms[1]])
 }
 
 fn print_samples(label: &str, entry_count: usize, samples: &[Sample]) {
-    let [elapsed_ms, cpu_ms] = [0, 1].map(|column| {
+    let [elapsed_ms, cpu_ms, thread_cpu_ms] = [0, 1, 2].map(|column| {
         let mut values: Vec<f64> = samples.iter().map(|sample| sample[column]).collect();
         values.sort_by(f64::total_cmp);
         values
     });
     let (median, worst) = (elapsed_ms[samples.len() / 2], elapsed_ms[samples.len() - 1]);
     let rate = entry_count as f64 / median / 1e3;
-    let cpu_us = cpu_ms[samples.len() / 2] * 1e3 / entry_count as f64;
+    let [cpu_us, thread_cpu_us] =
+        [cpu_ms, thread_cpu_ms].map(|values| values[samples.len() / 2] * 1e3 / entry_count as f64);
     println!(
-        "{label:<26} {entry_count:>6} tx: median {median:>7.3} ms, worst {worst:>7.3} ms, {rate:.2}M tx/s, CPU {cpu_us:.3} us/tx"
+        "{label:<26} {entry_count:>6} tx: median {median:>7.3} ms, worst {worst:>7.3} ms, {rate:.2}M tx/s, CPU {cpu_us:.3} us/tx, of which the caller {thread_cpu_us:.3}"
     );
 }
 
@@ -188,8 +191,8 @@ fn main() {
     // The first stage reads no state.
     let wallet_count = if is_execution { WALLET_COUNT as usize } else { 1 };
     let snapshot = build_snapshot(&vec![derive_key(0); wallet_count], ASSET_COUNT, u64::MAX);
-    let (_, [verify_ms, _]) = measure_action(|| verify_snapshot(&snapshot[..]).unwrap());
-    let (auditor, [load_ms, _]) = measure_action(|| Auditor::load_snapshot(&snapshot[..]).unwrap());
+    let (_, [verify_ms, ..]) = measure_action(|| verify_snapshot(&snapshot[..]).unwrap());
+    let (auditor, [load_ms, ..]) = measure_action(|| Auditor::load_snapshot(&snapshot[..]).unwrap());
     println!(
         "{} MB snapshot, {} threads, verify_snapshot {verify_ms:.0} ms, load_snapshot {load_ms:.0} ms",
         snapshot.len() / 1_000_000,

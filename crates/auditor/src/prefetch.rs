@@ -15,6 +15,12 @@ pub fn prefetch_item<T: Pod>(items: &[T], index: usize) {
     }
 }
 
+/// Starts to load up to 16 cache lines of `items`.
+#[inline]
+pub fn prefetch_slice<T>(items: &[T]) {
+    items.iter().step_by((64 / size_of::<T>()).max(1)).take(16).for_each(prefetch_value);
+}
+
 /// Starts to load the cache line in which the value begins.
 #[inline]
 pub fn prefetch_value<T>(_value: &T) {

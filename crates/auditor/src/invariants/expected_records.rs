@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use bytemuck::Pod;
 
 use super::{Verdict, ensure_invariant, violate_invariant};
+use crate::prefetch::{prefetch_item, prefetch_value};
 use crate::table::Changes;
 
 /// Starts at the prior values, and must end at the written ones (invariant 8).
@@ -16,8 +17,8 @@ pub struct ExpectedRecords<'a, T> {
     values: Vec<T>,
     /// The table's length so far.
     length: u32,
-    /// A hash table with linear probing: 0, or one more than a position in `changes`.
-    buckets: Vec<u32>,
+    /// A hash table with linear probing. A bucket holds an index and one more than its position in `changes`, or zeros.
+    buckets: Vec<[u32; 2]>,
     /// Random, because clients choose the indexes.
     multiplier: u64,
     shift: u32,
@@ -25,23 +26,23 @@ pub struct ExpectedRecords<'a, T> {
 
 impl<'a, T: Pod + Debug> ExpectedRecords<'a, T> {
     pub fn new(record_name: &'static str, table: &'a [T], changes: &'a Changes<T>) -> Self {
-        let bucket_count = (4 * changes.indexes.len()).next_power_of_two().max(2);
+        let bucket_count = (2 * changes.indexes.len()).next_power_of_two().max(2);
         let mut records = Self {
             record_name,
             table,
             changes,
             values: changes.before.clone(),
             length: changes.old_length,
-            buckets: vec![0; bucket_count],
+            buckets: vec![[0; 2]; bucket_count],
             multiplier: rand::random::<u64>() | 1,
             shift: u64::BITS - bucket_count.ilog2(),
         };
         for (position, &index) in (1..).zip(&changes.indexes) {
             let mut bucket = records.hash_index(index);
-            while records.buckets[bucket] != 0 {
+            while records.buckets[bucket][1] != 0 {
                 bucket = (bucket + 1) & (bucket_count - 1);
             }
-            records.buckets[bucket] = position;
+            records.buckets[bucket] = [index, position];
         }
         records
     }
@@ -57,12 +58,23 @@ impl<'a, T: Pod + Debug> ExpectedRecords<'a, T> {
     fn find_position(&self, index: u32) -> Option<usize> {
         let mut bucket = self.hash_index(index);
         loop {
-            let position = self.buckets[bucket].checked_sub(1)? as usize;
-            if self.changes.indexes[position] == index {
-                return Some(position);
+            let [stored_index, position] = self.buckets[bucket];
+            if stored_index == index || position == 0 {
+                return (position as usize).checked_sub(1);
             }
             bucket = (bucket + 1) & (self.buckets.len() - 1);
         }
+    }
+
+    #[inline]
+    pub fn prefetch_bucket(&self, index: u32) {
+        prefetch_value(&self.buckets[self.hash_index(index)]);
+    }
+
+    /// Prefetches the record in the first bucket of `index`, which usually is the right one.
+    #[inline]
+    pub fn prefetch_record(&self, index: u32) {
+        prefetch_item(&self.values, (self.buckets[self.hash_index(index)][1] as usize).wrapping_sub(1));
     }
 
     /// Returns the current value of a record, written or not.

@@ -1,15 +1,16 @@
 //! Invariants 7 to 10 within the markets: each order event is one that a transaction or a deadline accounts for, and
 //! the events explain every change to a seat or order.
 
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::BTreeMap;
 
 use super::book::ExpectedBook;
 use super::priority::Rank;
 use super::{
     Execution, Summaries, Verdict, ensure_invariant, expect_event, expect_no_event, violate_invariant,
 };
-use crate::block;
+use crate::block::Entry;
 use crate::events::{Event, Events, OrderEvent, Receipt};
+use crate::prefetch::prefetch_slice;
 use crate::receipts::Code;
 use crate::records::{BUY, MAX_MARKET_ORDERS, SELL};
 use crate::transaction::{Instruction, NewOrder, Quote, TimeInForce, Transaction};
@@ -17,21 +18,15 @@ use crate::transaction::{Instruction, NewOrder, Quote, TimeInForce, Transaction}
 /// The fills and cancellations after which a taker may stop early.
 const MATCH_QUOTA: usize = 4096;
 
-struct Books<'a> {
-    execution: Execution<'a>,
-    books: BTreeMap<u32, ExpectedBook<'a>>,
+/// What a block did in one market, in order.
+#[derive(Default)]
+struct Activity<'a> {
+    /// With their entry indexes.
+    transactions: Vec<(usize, &'a Transaction)>,
+    scheduled_cancellations: Vec<OrderEvent>,
 }
 
-impl<'a> Books<'a> {
-    fn get_book(&mut self, market: u32) -> Verdict<&mut ExpectedBook<'a>> {
-        Ok(match self.books.entry(market) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(ExpectedBook::new(self.execution, market)?),
-        })
-    }
-}
-
-fn find_market(entry: &block::Entry) -> Option<(u32, &Transaction)> {
+fn find_market(entry: &Entry) -> Option<(u32, &Transaction)> {
     use Instruction::*;
     let transaction = entry.transaction.as_ref()?;
     match transaction.instruction {
@@ -45,32 +40,19 @@ fn find_market(entry: &block::Entry) -> Option<(u32, &Transaction)> {
     }
 }
 
+/// Takes one market at a time, so that its orders stay in the cache.
 pub fn check_markets(execution: Execution, summaries: &Summaries) -> Verdict {
-    let mut books = Books { execution, books: BTreeMap::new() };
-    execution.check_entries(
-        |entry| find_market(entry).is_some(),
-        |entry, receipt| {
-            let (market, transaction) = find_market(entry).expect("the entry is a market instruction");
-            if receipt.code == Code::Applied as u16 {
-                follow_instruction(execution, books.get_book(market)?, transaction, receipt)?;
-            } else if receipt.code == Code::Overflow as u16 {
-                check_overflow(books.get_book(market)?, &transaction.instruction, receipt.index)?;
-            }
-            Ok(())
-        },
-    )?;
-    let slot = execution.block.header.slot;
+    let mut activities: BTreeMap<u32, Activity> =
+        execution.changes.books.iter().map(|changes| (changes.market, Activity::default())).collect();
+    for (index, entry) in execution.block.entries.iter().enumerate() {
+        if let Some((market, transaction)) = find_market(entry) {
+            activities.entry(market).or_default().transactions.push((index, transaction));
+        }
+    }
     for event in execution.get_block_receipt()?.iter_events() {
         match event {
             Event::OrderCancelled(order) => {
-                let book = books.get_book(order.market)?;
-                let deadline = book.get_seat(order.wallet)?.cancel_at_slot;
-                ensure_invariant!(
-                    10,
-                    (1..=slot).contains(&deadline),
-                    "{event:?} precedes cancel_at_slot {deadline}"
-                );
-                book.reduce_order(order, 0, order.side)?;
+                activities.entry(order.market).or_default().scheduled_cancellations.push(order)
             }
             Event::OrderPlaced(_) | Event::Fill { .. } => {
                 violate_invariant!(7, "the block receipt has {event:?}")
@@ -78,10 +60,45 @@ pub fn check_markets(execution: Execution, summaries: &Summaries) -> Verdict {
             _ => {}
         }
     }
-    for changes in &execution.changes.books {
-        books.get_book(changes.market)?;
+    activities.iter().try_for_each(|(market, activity)| check_market(execution, summaries, *market, activity))
+}
+
+fn check_market(execution: Execution, summaries: &Summaries, market: u32, activity: &Activity) -> Verdict {
+    let is_checked = |receipt: Receipt| [Code::Applied as u16, Code::Overflow as u16].contains(&receipt.code);
+    if execution.state.markets.find_record(market).is_none() && activity.scheduled_cancellations.is_empty() {
+        for (index, _) in &activity.transactions {
+            ensure_invariant!(
+                7,
+                !is_checked(execution.get_receipt(*index)?),
+                "entry {index} ran in unknown market {market}"
+            );
+        }
+        return Ok(());
     }
-    books.books.values().try_for_each(|book| book.compare_records(summaries))
+    let mut book = ExpectedBook::new(execution, market)?;
+    for (position, &(index, transaction)) in activity.transactions.iter().enumerate() {
+        if let Some(&(next_index, next_transaction)) = activity.transactions.get(position + 1) {
+            prefetch_slice(execution.receipts.find_receipt(next_index).unwrap_or_default());
+            if let Instruction::ReplaceQuotes { quotes, .. } = &next_transaction.instruction {
+                prefetch_slice(quotes);
+            }
+        }
+        execution.check_entry(index, |receipt| match receipt.code {
+            _ if !is_checked(receipt) => Ok(()),
+            0 => follow_instruction(execution, &mut book, transaction, receipt),
+            _ => check_overflow(&book, &transaction.instruction, receipt.index),
+        })?;
+    }
+    for &order in &activity.scheduled_cancellations {
+        let (slot, deadline) = (execution.block.header.slot, book.get_seat(order.wallet)?.cancel_at_slot);
+        ensure_invariant!(
+            10,
+            (1..=slot).contains(&deadline),
+            "{order:?} was cancelled before cancel_at_slot {deadline}"
+        );
+        book.reduce_order(order, 0, order.side)?;
+    }
+    book.compare_records(summaries)
 }
 
 /// The code `overflow` names a quote whose exact amounts do overflow.
@@ -179,8 +196,9 @@ fn follow_replacement(
     }
     let mut has_skipped = false;
     for quote in iter_quotes(false) {
-        let skipped = Event::OrderCancelled(describe_quote(book, sender, Quote { quantity: 0, ..quote }));
-        if !is_atomic && events.peek_event() == Some(skipped) {
+        let skipped = describe_quote(book, sender, Quote { quantity: 0, ..quote });
+        if !is_atomic && matches!(events.peek_event(), Some(Event::OrderCancelled(order)) if order == skipped)
+        {
             events.next();
             has_skipped = true;
         } else {

@@ -13,7 +13,7 @@ mod priority;
 mod signers;
 mod summaries;
 
-use crate::block::{CheckedBlock, Entry};
+use crate::block::CheckedBlock;
 use crate::events::{Event, Events, Receipt};
 use crate::fault::Fault;
 use crate::receipts::Receipts;
@@ -98,19 +98,12 @@ impl<'a> Execution<'a> {
         self.get_receipt(self.block.entry_count)
     }
 
-    /// Calls `check` with each entry that `is_selected`, and names the entry in a violation.
+    /// Calls `check` with the receipt at `index`, and names the entry in a violation.
     #[inline]
-    fn check_entries(
-        self,
-        is_selected: impl Fn(&Entry) -> bool,
-        mut check: impl FnMut(&'a Entry, Receipt<'a>) -> Verdict,
-    ) -> Verdict {
-        for (index, entry) in self.block.entries.iter().enumerate().filter(|(_, entry)| is_selected(entry)) {
-            check(entry, self.get_receipt(index)?).map_err(|violation| {
-                Violation::new(violation.invariant, format_args!("in entry {index}, {}", violation.detail))
-            })?;
-        }
-        Ok(())
+    fn check_entry(self, index: usize, check: impl FnOnce(Receipt<'a>) -> Verdict) -> Verdict {
+        check(self.get_receipt(index)?).map_err(|violation| {
+            Violation::new(violation.invariant, format_args!("in entry {index}, {}", violation.detail))
+        })
     }
 }
 

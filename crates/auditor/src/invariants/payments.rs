@@ -14,6 +14,9 @@ use crate::receipts::{CloseReason, Code};
 use crate::records::{Account, Asset, Hold, Market, NONE, Wallet, is_vacant};
 use crate::transaction::{HoldKey, Instruction, Leg, NewOrder, Transaction};
 
+/// The entries between the prefetches of a bucket and of its record, and between that and the use.
+const PREFETCH_DISTANCE: usize = 4;
+
 struct PaymentCheck<'a> {
     execution: Execution<'a>,
     wallets: ExpectedRecords<'a, Wallet>,
@@ -41,7 +44,22 @@ pub fn check_payments(execution: Execution) -> Verdict {
         holds: collect_live_holds(&changes.holds.before),
         fee_total: 0,
     };
-    execution.check_entries(|_| true, |entry, receipt| check.follow_entry(entry, receipt))?;
+    let entries = &execution.block.entries;
+    for (index, entry) in entries.iter().enumerate() {
+        if let Some([wallet, accounts @ ..]) =
+            entries.get(index + 2 * PREFETCH_DISTANCE).map(Entry::list_likely_records)
+        {
+            check.wallets.prefetch_bucket(wallet);
+            accounts.into_iter().for_each(|account| check.accounts.prefetch_bucket(account));
+        }
+        if let Some([wallet, accounts @ ..]) =
+            entries.get(index + PREFETCH_DISTANCE).map(Entry::list_likely_records)
+        {
+            check.wallets.prefetch_record(wallet);
+            accounts.into_iter().for_each(|account| check.accounts.prefetch_record(account));
+        }
+        execution.check_entry(index, |receipt| check.follow_entry(entry, receipt))?;
+    }
     check.follow_block_receipt(execution.get_block_receipt()?.iter_events())?;
     compare_wallets(&check.wallets)?;
     check.assets.compare_records(|_, _| 1)?;

@@ -12,7 +12,7 @@ mod registry;
 use crate::ZERO;
 use crate::block::{CheckedBlock, Entry};
 use crate::fault::Fault;
-use crate::prefetch::{prefetch_item, prefetch_value};
+use crate::prefetch::{prefetch_item, prefetch_slice};
 use crate::receipts::{Code, EventTag, Receipts};
 use crate::records::Account;
 use crate::state::State;
@@ -80,17 +80,13 @@ impl Interpreter<'_> {
     fn prefetch_records(&self, entries: &[Entry]) {
         // Collecting the indexes first keeps the prefetches adjacent, within the CPU's reorder window.
         let mut indexes = [[0; 4]; PREFETCH_ENTRY_COUNT];
-        let transactions = entries.iter().filter_map(|entry| entry.transaction.as_ref());
-        for (indexes, transaction) in indexes.iter_mut().zip(transactions) {
-            let (from, to) = match transaction.instruction {
-                Instruction::Transfer(leg) => (leg.from, leg.to),
-                Instruction::ReplaceQuotes { ref quotes, .. } => {
-                    quotes.iter().step_by(2).for_each(prefetch_value);
-                    (0, 0)
-                }
-                _ => (0, 0),
-            };
-            *indexes = [transaction.sender.wallet, transaction.fee_account, from, to];
+        for (indexes, entry) in indexes.iter_mut().zip(entries) {
+            *indexes = entry.list_likely_records();
+            if let Some(Transaction { instruction: Instruction::ReplaceQuotes { quotes, .. }, .. }) =
+                &entry.transaction
+            {
+                prefetch_slice(quotes);
+            }
         }
         let (wallets, accounts) = (&self.state.wallets[..], &self.state.accounts[..]);
         for [wallet, account_ids @ ..] in indexes {
