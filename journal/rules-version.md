@@ -59,7 +59,8 @@ The price: one forged entry from a faulty origin voids the rest of an honest lea
 ## Fees
 
 A fee proportional to cost would have changed the price of every released client's transfer. Whole units with an allowance keep ordinary transactions at `min_fee`; the largest, 32 quotes, has 943 bytes.
-`open_wallet` is four units because it stores as much as four accounts. An account, hold, order or seat stays at one unit.
+`open_wallet` first cost four units, because it stores as much as four accounts. That was removed: it broke the released clients' `wallet open` on every network with fees, and a factor of four bounds nothing.
+So one fee still buys about 430 bytes of permanent memory, and `min_fee` is the only price of state growth.
 
 For a maker without a fee balance, taking the fee from the seat fails in markets that do not trade asset 0, and adds a flow of funds to every invariant. So exits run unpaid. Execution cannot keep unpaid
 entries out of a block, since a failed one takes the same space; admission does, by requiring that an exit uses up an order or a deposit. The worst case is 32 unpaid cancels for two paid transactions.

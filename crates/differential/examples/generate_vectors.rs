@@ -31,11 +31,10 @@ fn list_special_cases(transaction: &Transaction<'_>, receipt: ReceiptView<'_>) -
             cases.push(format!("skip code {}", receipt.get_index()));
             cases.extend((placed_count + skipped_count < quotes.len()).then(|| "kept quote".to_owned()));
         }
-        Instruction::PlaceHold { .. } | Instruction::OpenWallet { .. }
-            if matches!(code, Code::InvalidParameter | Code::FeeTooLow) =>
-        {
+        Instruction::PlaceHold { .. } if code == Code::InvalidParameter => {
             cases.push(format!("{tag:?} {code:?}"));
         }
+        _ if code == Code::FeeTooLow && body.envelope.fee > 1 => cases.push("fee above min_fee".to_owned()),
         _ => {}
     }
     cases

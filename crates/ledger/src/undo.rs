@@ -2,6 +2,7 @@
 
 use bytemuck::Pod;
 use mesa_types::state::TableDelta;
+use rustc_hash::FxHashSet;
 
 use crate::sort::sort_distinct;
 use crate::table::Table;
@@ -101,17 +102,15 @@ impl<R> Journal<R> {
     where
         R: PartialEq,
     {
-        let mut writes = Vec::from_iter(
-            (0u64..).zip(&self.priors).map(|(position, (index, _))| u64::from(*index) << 32 | position),
-        );
-        writes.sort_unstable();
-        writes.dedup_by_key(|write| *write >> 32);
-        let changes = writes.into_iter().filter_map(|write| {
-            let (index, prior) = &self.priors[write as u32 as usize];
+        // Most writes repeat an index, so dropping the repeats first leaves little to sort.
+        let mut seen_indexes = FxHashSet::default();
+        let first_writes = self.priors.iter().filter(|(index, _)| seen_indexes.insert(*index));
+        let mut changes = Vec::from_iter(first_writes.filter_map(|(index, prior)| {
             let record = read_record(*index);
             (*index >= self.length || record != *prior).then_some((*index, record))
-        });
-        TableDelta(changes.collect())
+        }));
+        changes.sort_unstable_by_key(|(index, _)| *index);
+        TableDelta(changes)
     }
 
     /// Returns the written indexes, sorted and without repeats.

@@ -7,8 +7,6 @@ use crate::{AccountId, AssetId, Instruction, MarketId, TransactionBody};
 
 const BYTES_PER_FEE_UNIT: usize = 1024;
 const COSIGNERS_PER_FEE_UNIT: usize = 4;
-/// A wallet and its first account take as much permanent state as four accounts.
-const OPEN_WALLET_EXTRA_FEE_UNITS: usize = 3;
 
 impl TransactionBody {
     /// Computes the lowest fee that a block of `rules_version` accepts. It does not depend on `envelope.fee`, and
@@ -25,9 +23,7 @@ impl TransactionBody {
         }
         let body_length = 1 + borsh::object_length(self).expect("a body's length fits in usize");
         let length = body_length + (1 + self.cosigners.len()) * size_of::<Authorization>();
-        let is_open_wallet = matches!(self.instruction, Instruction::OpenWallet { .. });
-        let state_units = if is_open_wallet { OPEN_WALLET_EXTRA_FEE_UNITS } else { 0 };
-        (1 + length / BYTES_PER_FEE_UNIT + self.cosigners.len() / COSIGNERS_PER_FEE_UNIT + state_units) as u8
+        (1 + length / BYTES_PER_FEE_UNIT + self.cosigners.len() / COSIGNERS_PER_FEE_UNIT) as u8
     }
 
     /// Returns the market that the transaction leaves if it is an exit, which runs even if its fee cannot be paid.
@@ -98,7 +94,7 @@ mod tests {
     }
 
     #[test]
-    fn the_required_fee_grows_with_length_signers_and_permanent_state() {
+    fn the_required_fee_grows_with_length_and_signers() {
         let legs = (1..=64).map(|index| Leg { from: AccountId(index), to: AccountId(64 + index), amount: 1 });
         let settle = Instruction::Settle {
             legs: ShortList::try_from_iter(legs).unwrap(),
@@ -115,7 +111,7 @@ mod tests {
             (build_body(4, Instruction::Noop), 14),
             (build_padded_noop(178), 7),
             (build_padded_noop(179), 14),
-            (build_body(0, Instruction::OpenWallet { key: PublicKey::ZERO }), 28),
+            (build_body(0, Instruction::OpenWallet { key: PublicKey::ZERO }), 7),
             (build_body(31, settle), 84),
         ] {
             assert_eq!(body.compute_required_fee(LATEST_RULES_VERSION, 7), expected_fee, "{body:?}");

@@ -31,9 +31,9 @@ fn list_blocks(network: &PaymentCluster) -> Vec<(u8, Vec<Code>)> {
     })
 }
 
-/// The fixture is the disk of a one-validator network of the first release, without a snapshot. Its ten transactions
-/// have other results under version 2: among them are an `open_wallet` for `min_fee`, a hold for a year, a crossing
-/// `replace_quotes`, and a quote after a scheduled cancel.
+/// The fixture is the disk of a one-validator network of the first release, without a snapshot. Three of its ten
+/// transactions have other results under version 2: a hold for a year, a crossing `replace_quotes`, and a quote after
+/// a scheduled cancel.
 #[test]
 fn blocks_of_version_1_replay_and_pass_the_audit_after_the_activation() {
     let network = TestNetwork { seed: "fixture".into(), tuning: build_tuning(), ..TestNetwork::new_local(1) };

@@ -4,22 +4,23 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use mesa_differential::{CHAIN_ID, INITIAL_BALANCE, Signing, get_account, get_key};
 use mesa_executor::{PreparedBlock, Strategy};
-use mesa_types::{Code, Instruction, Side};
+use mesa_types::{Code, Instruction, ShortList, Side, WalletId};
 
 use crate::support::*;
 
 #[test]
-fn opening_a_wallet_costs_four_times_the_minimum_fee() {
+fn a_transaction_with_nine_signers_costs_three_times_the_minimum_fee() {
     for (rules_version, min_fee, fee, expected_code) in [
-        (2, 2, 7, Code::FeeTooLow),
-        (2, 2, 8, Code::Applied),
+        (2, 2, 5, Code::FeeTooLow),
+        (2, 2, 6, Code::Applied),
         (2, 0, 0, Code::Applied),
-        (2, 1 << 62, 0, Code::FeeTooLow),
-        (2, 1 << 62, u64::MAX, Code::InsufficientFeeFunds),
+        (2, 1 << 63, 0, Code::FeeTooLow),
+        (2, 1 << 63, u64::MAX, Code::InsufficientFeeFunds),
         (1, 2, 2, Code::Applied),
     ] {
         let mut pair = start_pair_under(rules_version, |tables| tables.global.min_fee = min_fee);
-        let mut body = pair.chain.build_body(1, 0, Instruction::OpenWallet { key: get_key(0) });
+        let mut body = pair.chain.build_body(1, 0, Instruction::Noop);
+        body.cosigners = ShortList::try_from_iter([WalletId(1); 8]).unwrap();
         body.envelope.fee = fee;
         let entry = Signing::Simulated.sign_transaction(&body, |_| get_key(1));
         let executed = pair.execute_block(pair.chain.build_block(&[entry]), Strategy::Serial);
