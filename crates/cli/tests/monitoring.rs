@@ -81,7 +81,10 @@ fn the_alerts_the_dashboard_and_the_manual_match_the_exported_metrics() {
 
 #[test]
 fn the_manual_lists_every_configuration_key() {
-    let cluster = LocalCluster::create(PROGRAM, build_network(1)).unwrap();
+    let mut network = build_network(1);
+    // A table of defaults is not written.
+    network.tuning.rpc.max_connections += 1;
+    let cluster = LocalCluster::create(PROGRAM, network).unwrap();
     let mut tables = vec![serde_json::to_value(cluster.get_config(0)).unwrap()];
     while let Some(table) = tables.pop() {
         for (key, value) in table.as_object().unwrap() {
@@ -125,6 +128,28 @@ fn the_monitoring_port_answers_lookups_and_no_other_method() {
     assert_eq!(serde_json::from_str::<Value>(&body).unwrap()["result"]["value"]["balance"], "100000000");
     assert_eq!(fetch("/lookup/submit?params=%7B%7D").0, 404);
     assert_eq!(fetch("/lookup/getBalance?params=%7B").0, 400);
+}
+
+#[test]
+fn configured_rpc_limits_reach_the_server() {
+    let mut network = build_network(1);
+    network.tuning.rpc.max_subscriptions = 77;
+    network.tuning.rpc.allowed_origins = vec!["https://wallet.example".into()];
+    let cluster = LocalCluster::start(PROGRAM, network).unwrap();
+    assert!(
+        build_fetcher(&cluster)("/metrics").1.contains("mesa_rpc_capacity{resource=\"subscriptions\"} 77\n")
+    );
+    let post_call = |origin: &str| {
+        let request =
+            ureq::post(format!("http://{}", cluster.get_config(0).rpc_listen)).header("Origin", origin);
+        let request = request.config().proxy(None).http_status_as_error(false).build();
+        let call = r#"{"jsonrpc":"2.0","id":1,"method":"getGenesisBalance","params":{"account":3}}"#;
+        let mut response = request.send(call).unwrap();
+        (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
+    };
+    assert_eq!(post_call("https://other.example").0, 403);
+    let (code, body) = post_call("https://wallet.example");
+    assert!(code == 200 && body.contains(r#""value":"100000000""#), "{code}: {body}");
 }
 
 #[test]

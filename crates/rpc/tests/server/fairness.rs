@@ -93,7 +93,7 @@ async fn submit_behind_backlog(fixture: &Fixture, backlog: &[Bytes]) -> Vec<Vec<
         let batch = [fixture.sign_transfer(2, 0, 1)];
         let open_gate = async {
             wait_until(|| fixture.get_usage(Resource::SubmissionBytes) > 8 * job_bytes(backlog)).await;
-            // The session queues the job before it reads the next request.
+            // The job is queued right after it is charged, so long before this round trip ends.
             fixture.connection.call(&GetSlot {}).await.unwrap();
             gate.open();
         };
@@ -235,7 +235,7 @@ async fn new_connection_replaces_an_idle_one() {
 
 #[tokio::test]
 async fn only_a_connection_without_work_times_out() {
-    let fixture = Fixture::start_with(RpcConfig { idle_timeout_ms: 1000, ..build_config() }).await;
+    let fixture = Fixture::start_with(RpcConfig { idle_timeout_ms: 3000, ..build_config() }).await;
     let mut subscriber = open_socket(&fixture).await;
     assert!(subscribe_slots(&mut subscriber, 0).await);
     let mut idle = open_socket(&fixture).await;

@@ -1,0 +1,33 @@
+# Block times and stale answers
+
+## Block time
+
+Records carried their leader's timestamp. With one of four clocks two days ahead, 7 of 30 rows of a statement were dated after its end. Headers cannot change for old blocks, so the
+served time must be a function of stored headers. It must also be known at confirmation, because `submitAndWait` returns it.
+
+| Option | Why not |
+| --- | --- |
+| The median of the blocks on both sides, as `findHeight` had | Needs later blocks, so a record's time would change |
+| The median of the preceding window | Lags by half a window (1.3 s at 40 validators), and descends when a faulty leader switches from ahead to behind |
+| The running maximum of that median | Monotonic in every case, but needs the whole history or a new stored column |
+| Extrapolating each timestamp by slots | Skipped slots pass faster than real time, so it overshoots |
+| **Extrapolating by heights, and the maximum of the last window's medians** | Chosen |
+
+The options were compared by reasoning. The tests run five attacks by a third of 4, 7, 40 and 64 leaders: the time ascends, and is off by at most 1 ms per block of the window when
+blocks take 1 ms more than a slot. With the clock two days ahead on a real cluster, all 30 rows are in the period.
+
+What remains: the first half window after an outage is dated at its start, since one leader's jump cannot be told from a wrong clock. A chain's first window has too few clocks.
+The time can descend if honest clocks step back by more than a window lasts.
+
+## Stale answers
+
+A halted validator said that a finalized payment did not exist. Comparing a block's time with the local clock would trust two clocks, so staleness uses the monotonic time since the last
+confirmed block. That alone is wrong after a pause: the socket buffers deliver old blocks at once, and the validator looks current. A stall therefore ends only when a read barrier
+that began after it has passed.
+
+Only marking results would leave released clients, which ignore the field, showing old balances. Only refusing would hide the state from an operator during a halt. So a plain
+read needs a quorum round, `minContextSlot` gets a marked answer, and an absence is always an error.
+
+A wrong guess: that the round passes when the whole network is halted. In the test of a network-wide halt it fails. By the rules, a halted validator reports no further
+confirmation, so a root that its peers had voted for may never be finalized on it. That would also explain `quorum_unavailable` with 2 of 4 validators halted, where the others vote
+once more without a quorum. The round cannot ignore such a root, which a quorum that it does not see may have finalized.

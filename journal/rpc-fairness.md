@@ -1,0 +1,68 @@
+# Fairness among RPC clients
+
+## Problem
+
+Every resource of the server was one pool with one FIFO queue. One client that followed the manual's retry stalled a validator's other clients for over 10 s, because each
+resubmitted transaction was looked up on disk on the admission thread. Four slow readers made all history reads fail, 32 connections took all subscriptions, and 511 idle
+sockets locked everyone out. Quotas by address alone cannot fix this: behind a proxy, and in every local test, all clients have one address.
+
+## Decisions
+
+| Resource | Options | Choice |
+| --- | --- | --- |
+| Thread time | A rate limit per connection; round robin by job; virtual time by cost | Virtual time, by address and then by connection. A rate limit needs a number that fits no client, and jobs differ in cost by 10,000 times |
+| Lookups of retries | A cache of recent receipts; the read threads | The read threads, 64 lookups per turn. A cache helps only recent retries, and leaves the slow path on the admission thread |
+| Invalid signatures | Close the connection; charge it | Charge it. A proxy's connection may carry others' payments. Batches take 32 transactions from a new connection, 8 after an invalid signature, and 256 once it has sent valid ones |
+| Held memory, subscriptions, awaited outcomes | A fixed quota; "less than what is free"; the same with a reserve | With a reserve. A fixed quota of 1/512 is too small for one busy gateway. Without the reserve, greedy clients that never release halve the rest each, and 12 of them exhaust 2,048 |
+| Connections | Refuse the newcomer; evict | Evict the idlest of the address that has the most. One that awaits something counts as idle for at most 1 s: ranking it as never idle would let sockets with one subscription each displace active clients |
+| Expiry of awaited outcomes | One scan of the table; an index by expiry slot; 64 shards | Shards, with about 4,096 watchers per block. An index costs every transaction an entry that outlives it |
+
+The alternatives were rejected by reasoning, and only the choices were built. Two details of the queue came from working through its tests' cases:
+
+- If the mean virtual time is that of the last job served, a stream of new connections holds it still and starves old ones. It therefore advances by each job's cost divided by the active members.
+- Busy connections that began with the same credit as a light one keep it, and tie with it. They lose 1/32 of each job's cost until they reach the mean.
+
+## Measurements
+
+Four local validators with `core_count=2`, on 32 shared cores at load averages of 30 to 180, one run each. The released build is `--release`, and the new one is a development build
+that also has the lock-free store. A probe sends 50 payments a second through each of two validators, and the heavy client uses only the first. The machine's noise exceeded the
+effect in the new build, so the second validator is the control. Values are the probe's p99 in ms, through the first / the second validator.
+
+| Heavy client | Released | New |
+| --- | --- | --- |
+| Resubmits 20,000 executed transfers (it took 18.2 s, and now 0.6 s) | 18,014 / 110 | 43 / 35 |
+| Retries 2,048, 16 calls in flight | 11,003 / 43 | 97 / 93 |
+| 2,048 copies of an executed cancel-all, 8 in flight | 19,848 / 79 | 75 / 65 |
+| 2,048 invalid signatures, 16 in flight | 582 / 79 | 235 / 227 |
+| 1 MiB of parameters, 4 in flight | 204 / 53 | 78 / 62 |
+| Batches of 100 `getRawBlocks`, 2 in flight | 2,080 / 83 | 93 / 76 |
+| Batches of 100 `getBalances` of 1,000, 4 in flight | 193 / 55 | 127 / 70 |
+| `getBook` on 250,000 levels, 16 in flight | 181 / 79 | 159 / 162 |
+| Book snapshots in a loop | 199 / 59 | 42 / 45 |
+| `getHistory` of 1,000, 16 in flight | 82 / 76 | 191 / 108 |
+| Four slow HTTP readers | 1,799 / 99, and others' reads refused | 121 / 120, none refused |
+| 32 connections subscribe to everything; 600 idle sockets | Others refused | Others served |
+
+The rows for `getBalances` and `getHistory` are at 1.8 times their control, above the target of 1.5. Heavy readers also get less: 272 history pages against 720, and 7 batches of raw
+blocks against 74, since a connection has two threads at a low priority.
+
+`measure_server 100000 50` gives the server's CPU time per streamed transaction, with both builds running at once at load averages of 110 to 200:
+
+| Build | Median of 8 runs, in us: connection, admission, matching |
+| --- | --- |
+| Released | 1.00, 1.41, 0.35 |
+| New, with id prefixes in outcomes | 1.08, 1.44, 0.43 |
+| New, with `base64-simd` (4 runs) | 0.92, 1.26, 0.42, against 0.89, 1.26, 0.40 without it in the same runs. Not kept; it replaced one call of `decode_vec` |
+
+Runs of one build differ by up to 40%, so only the 0.08 us for the id prefixes is likely to be real. Matching was first timed by the wall clock, which showed a doubling that was waiting for a core.
+
+## Why JSON-RPC uses no library
+
+HTTP, WebSocket and JSON come from hyper, axum and serde. What is written here is the envelope and the routing, about 450 lines in `request.rs`, `responder.rs` and `dispatch.rs`.
+`jsonrpsee` was not benchmarked. It would replace those lines and `session.rs`, but its server owns the connection loop, and the API depends on four things in that loop:
+
+- The protocol has notifications that belong to no subscription (`outcomes`, `refusals`, `finalized`), subscription numbers that the client chooses, and `streamTransactions` without an `id`.
+  A library's subscriptions have server-chosen ids and a fixed envelope, so released clients would break.
+- Limits count bytes until they are written, across a connection's calls and notifications. A limit on the number of queued messages admits 128 bytes or 6 MB each.
+- A session stops reading at 8 MiB of requests, and hands streamed batches to admission in order without a task per call.
+- Finalized reads that arrive together share one barrier on the connection's task ([finalized-reads.md](finalized-reads.md)).
