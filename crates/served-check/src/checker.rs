@@ -14,7 +14,8 @@ use crate::block::{AuditedBlock, Position};
 use crate::checks::{blocks, genesis_balances, history, proofs, state, subscriptions, transactions};
 use crate::expected::Topic;
 use crate::feed::{ClientAnswer, Feed, Source};
-use crate::session::{Connection, Session, View, get_message_height};
+use crate::messages::get_message_height;
+use crate::session::{Connection, Session, View};
 use crate::targets::Targets;
 use crate::verdict::{CheckResult, Mismatch, allow_inconclusive, require_known};
 
@@ -392,7 +393,9 @@ impl Checker {
                 }
                 feed.counters.client_answer_count.fetch_add(1, Ordering::Relaxed);
                 let batch = message.as_array().map_or(std::slice::from_ref(&message), Vec::as_slice);
-                batch.iter().try_for_each(|message| self.session.check_message(message, finalized_height))
+                batch.iter().try_for_each(|message| {
+                    self.session.get_message_checker().check_message(message, finalized_height)
+                })
             });
             self.session.conclude_check(result)?;
         }

@@ -14,6 +14,7 @@ mod clock;
 mod expected;
 mod feed;
 mod kinds;
+mod messages;
 mod session;
 mod targets;
 mod verdict;

@@ -1,4 +1,4 @@
-//! Requests to the server, and the checks that apply to every message, whatever was asked.
+//! Requests to the server. Every awaited message passes the checks of `messages` first.
 
 use std::io;
 use std::sync::Arc;
@@ -14,12 +14,11 @@ use serde_json::{Value, json};
 
 use crate::block::AuditedBlock;
 use crate::clock::Clock;
-use crate::expected::encode_record;
 use crate::feed::{Feed, Source};
 use crate::kinds::Kinds;
+use crate::messages::{MessageChecker, get_message_height};
 use crate::verdict::{
-    CheckResult, Failure, Mismatch, allow_inconclusive, compare_json, describe_difference, ensure_correct,
-    read_list, read_number, require_known,
+    CheckResult, Failure, Mismatch, compare_json, ensure_correct, read_number, require_known,
 };
 use crate::window::Window;
 
@@ -32,6 +31,7 @@ const MAX_DECODED_BYTES: usize = 64 << 10;
 /// The copy of the small tables is requested again after this many blocks, since its block may have been abandoned.
 const TABLE_REQUEST_INTERVAL_BLOCKS: u64 = 32;
 const NOT_FOUND: i64 = 3000;
+const INTERNAL_ERROR: i64 = -32603;
 
 /// A WebSocket session with the checked server. After an error, the next `send_text` opens a new one.
 pub trait Connection: Send {
@@ -40,6 +40,11 @@ pub trait Connection: Send {
 
     /// Returns the next message, or `None` after `timeout`.
     fn receive_text(&mut self, timeout: Duration) -> io::Result<Option<Bytes>>;
+
+    /// Returns how many answers the server has refused as contradictory, or 0 if that is unknown.
+    fn count_contradictions(&self) -> u64 {
+        0
+    }
 }
 
 /// The read options of a request.
@@ -174,10 +179,10 @@ impl Session {
                     self.check_confirmed_height(&message, height)?;
                     self.wait_for_height(height)?;
                 }
-                self.check_message(&message, finalized_height)?;
+                self.get_message_checker().check_message(&message, finalized_height)?;
                 return Ok(message);
             } else if message["method"] == "finalized" {
-                self.check_message(&message, finalized_height)?;
+                self.get_message_checker().check_message(&message, finalized_height)?;
             }
         }
         Err(self.count_unanswered())
@@ -225,8 +230,22 @@ impl Session {
 
     /// Returns the result of a call, or `None` for the error `not_found`.
     pub fn call_method<M: Method>(&mut self, params: Value) -> CheckResult<Option<Value>> {
-        let id = self.send_request::<M>(params)?;
-        let mut response = self.receive_message(|message| message["id"] == id)?;
+        let exchange_messages = |session: &mut Self| {
+            let id = session.send_request::<M>(params.clone())?;
+            session.receive_message(|message| message["id"] == id)
+        };
+        let mut response = exchange_messages(self)?;
+        // The server refuses an answer on which its state and its indexes disagree. If that recurs, one of them is wrong.
+        if response["error"]["code"] == INTERNAL_ERROR {
+            let contradiction_count = self.connection.count_contradictions();
+            response = exchange_messages(self)?;
+            ensure_correct!(
+                response["error"]["code"] != INTERNAL_ERROR
+                    || self.connection.count_contradictions() == contradiction_count,
+                "the server's own data contradict each other: {}",
+                response["error"]["message"]
+            );
+        }
         match response["error"]["code"].as_i64() {
             None => self
                 .compare_decoded::<ServedResponse<M::Output>>(&response["result"])
@@ -275,68 +294,8 @@ impl Session {
         require_known(self.window.get_block(height).cloned())
     }
 
-    /// Checks what a message says by itself: its position, its records and its outcomes.
-    pub fn check_message(&self, message: &Value, finalized_height: u64) -> CheckResult {
-        let body = message.get("result").unwrap_or(&message["params"]);
-        let position = body.get("context").unwrap_or(body);
-        let is_finalized = position["commitment"] == "finalized" || message["method"] == "finalized";
-        if let Some(height) = get_message_height(message) {
-            check_finality(is_finalized, height, finalized_height)?;
-            if let Some(block) = self.window.get_block(height) {
-                compare_json("the position", position, &json!({"slot": block.head.slot}))?;
-            }
-        }
-        match message["method"].as_str() {
-            Some("outcomes") => allow_inconclusive(self.check_outcomes(body)),
-            _ => self.check_records(body, is_finalized, finalized_height),
-        }
-    }
-
-    fn check_outcomes(&self, outcomes: &Value) -> CheckResult {
-        let block = self.get_block(read_number(outcomes, "height")?)?;
-        let indexes = read_list(outcomes, "entryIndexes")?;
-        let (mut codes, mut ids) = (Vec::new(), Vec::new());
-        for index in indexes {
-            let receipt = find_executed_receipt(&block, index)?.1;
-            codes.push(receipt.code);
-            ids.push(hex::encode(&receipt.id[..8]));
-        }
-        let (actual, expected) = (read_list(outcomes, "sequences")?.len(), indexes.len());
-        ensure_correct!(actual == expected, "outcomes has {actual} sequences, expected {expected}");
-        compare_json("codes", &outcomes["codes"], &codes.into())?;
-        outcomes.get("ids").map_or(Ok(()), |actual| compare_json("ids", actual, &ids.into()))
-    }
-
-    /// Compares each record within `json` with the receipt at the position that it names.
-    fn check_records(&self, json: &Value, is_finalized: bool, finalized_height: u64) -> CheckResult {
-        let check_child = |child| self.check_records(child, is_finalized, finalized_height);
-        match json {
-            Value::Array(items) => items.iter().try_for_each(check_child),
-            Value::Object(fields) if fields.contains_key("entryIndex") && json["receipt"].is_object() => {
-                let height = read_number(json, "height")?;
-                check_finality(is_finalized || json["commitment"] == "finalized", height, finalized_height)?;
-                if let Some(id) = fields.get("id") {
-                    compare_json("receipt.id", &json["receipt"]["id"], id)?;
-                }
-                let Some(block) = self.window.get_block(height) else { return Ok(()) };
-                let (index, receipt) = find_executed_receipt(block, &json["entryIndex"])?;
-                compare_json("record", json, &encode_record(block, index, &receipt))?;
-                self.check_block_time(json, height)
-            }
-            Value::Object(fields) => fields.values().try_for_each(check_child),
-            _ => Ok(()),
-        }
-    }
-
-    /// Checks the `timestampMs` of a record or a summary of the block at `height`.
-    pub fn check_block_time(&self, json: &Value, height: u64) -> CheckResult {
-        // A remote server may be of a release that reports the leader's clock.
-        let is_leader_time = |block: &Arc<AuditedBlock>| json["timestampMs"] == block.header.timestamp_ms;
-        if self.feed.source == Source::Remote && self.window.get_block(height).is_none_or(is_leader_time) {
-            return Ok(());
-        }
-        let time = self.clock.find_time(height);
-        time.map_or(Ok(()), |time| compare_json("timestampMs", &json["timestampMs"], &time.into()))
+    pub fn get_message_checker(&self) -> MessageChecker<'_> {
+        MessageChecker { window: &self.window, clock: &self.clock, source: self.feed.source }
     }
 
     /// Turns the failure of the last check into a report.
@@ -350,36 +309,4 @@ impl Session {
             answer: String::from_utf8_lossy(&self.last_answer).into(),
         }))
     }
-}
-
-/// Returns the height of the block that a response or a notification reflects.
-pub(crate) fn get_message_height(message: &Value) -> Option<u64> {
-    match message["method"].as_str() {
-        Some("outcomes" | "finalized") => message["params"]["height"].as_u64(),
-        Some(_) => message["params"]["context"]["height"].as_u64(),
-        None => message["result"]["context"]["height"].as_u64(),
-    }
-}
-
-fn check_finality(is_finalized: bool, height: u64, finalized_height: u64) -> CheckResult {
-    ensure_correct!(
-        !is_finalized || height <= finalized_height,
-        "height {height} is reported as finalized, expected at most {finalized_height}"
-    );
-    Ok(())
-}
-
-fn find_executed_receipt<'a>(
-    block: &'a AuditedBlock,
-    index: &Value,
-) -> CheckResult<(u32, mesa_auditor::Receipt<'a>)> {
-    let number = index.as_u64().and_then(|index| u32::try_from(index).ok());
-    let receipt = number.and_then(|index| Some((index, block.get_receipt(index)?)));
-    receipt.filter(|(_, receipt)| !receipt.is_rejected()).ok_or_else(|| {
-        describe_difference(
-            "entryIndex",
-            index,
-            &format!("that of an executed entry at height {}", block.head.height),
-        )
-    })
 }

@@ -185,6 +185,10 @@ impl Connection for ServerConnection {
         if is_sent == Ok(true) { Ok(()) } else { Err(self.close_session()) }
     }
 
+    fn count_contradictions(&self) -> u64 {
+        self.server.get_statistics().contradiction_count
+    }
+
     fn receive_text(&mut self, timeout: Duration) -> io::Result<Option<Bytes>> {
         let session = self.session.as_mut().ok_or(io::ErrorKind::NotConnected)?;
         match self.runtime.block_on(async { tokio::time::timeout(timeout, session.receive_message()).await })

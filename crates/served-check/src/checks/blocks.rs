@@ -89,7 +89,7 @@ pub(crate) fn check_summary(session: &mut Session, view: View, height: Option<u6
     let answer = session.read_state::<GetBlock>(view, json!({"height": height}))?;
     let height = height.unwrap_or(answer.height);
     compare_json("value", &answer.value, &encode_block(&*session.get_block(height)?))?;
-    session.check_block_time(&answer.value, height)
+    session.get_message_checker().check_block_time(&answer.value, height)
 }
 
 /// Searches for the time of the block at `height`, or for the millisecond after it.
@@ -143,7 +143,7 @@ pub(crate) fn check_status(session: &mut Session) -> CheckResult {
             (&status[format!("{commitment}Slot")], read_number(status, &format!("{commitment}Height"))?);
         let position =
             json!({"result": {"context": {"slot": slot, "height": height, "commitment": commitment}}});
-        session.check_message(&position, session.get_max_finalized_height())?;
+        session.get_message_checker().check_message(&position, session.get_max_finalized_height())?;
     }
     Ok(())
 }

@@ -138,5 +138,9 @@ fn compare_updates(
     let expected =
         topic.encode_update(&*session.get_block(height)?).unwrap_or_else(|| json!({"type": "slot"}));
     compare_json("update", update, &expected)?;
-    if matches!(topic, Topic::Blocks) { session.check_block_time(update, height) } else { Ok(()) }
+    if matches!(topic, Topic::Blocks) {
+        session.get_message_checker().check_block_time(update, height)
+    } else {
+        Ok(())
+    }
 }

@@ -146,6 +146,7 @@ impl TestChain {
     pub fn create_checker(&self, filter: MessageFilter) -> Checker {
         let session = self.runtime.block_on(async { self.server.open_internal_session() });
         let connection = TestConnection {
+            server: self.server.clone(),
             session,
             runtime: self.runtime.handle().clone(),
             request: Default::default(),
@@ -282,6 +283,7 @@ impl Node for TestNode {
 }
 
 struct TestConnection {
+    server: RpcServer,
     session: InternalSession,
     runtime: Handle,
     request: serde_json::Value,
@@ -293,6 +295,10 @@ impl Connection for TestConnection {
         self.request = serde_json::from_str(&text)?;
         assert!(self.runtime.block_on(self.session.send_message(text.into())));
         Ok(())
+    }
+
+    fn count_contradictions(&self) -> u64 {
+        self.server.get_statistics().contradiction_count
     }
 
     fn receive_text(&mut self, timeout: Duration) -> io::Result<Option<Bytes>> {

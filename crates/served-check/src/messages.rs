@@ -1,0 +1,119 @@
+//! The checks that apply to any message of the server, whatever was asked and whoever asked.
+
+use std::sync::Arc;
+
+use serde_json::{Value, json};
+
+use crate::block::AuditedBlock;
+use crate::clock::Clock;
+use crate::expected::encode_record;
+use crate::feed::Source;
+use crate::verdict::{
+    CheckResult, allow_inconclusive, compare_json, describe_difference, ensure_correct, read_list,
+    read_number, require_known,
+};
+use crate::window::Window;
+
+pub(crate) struct MessageChecker<'a> {
+    pub window: &'a Window,
+    pub clock: &'a Clock,
+    pub source: Source,
+}
+
+impl MessageChecker<'_> {
+    /// Checks what a message says by itself: its position, its records and its outcomes.
+    pub fn check_message(&self, message: &Value, finalized_height: u64) -> CheckResult {
+        let body = message.get("result").unwrap_or(&message["params"]);
+        let position = body.get("context").unwrap_or(body);
+        let is_finalized = position["commitment"] == "finalized" || message["method"] == "finalized";
+        if let Some(height) = get_message_height(message) {
+            check_finality(is_finalized, height, finalized_height)?;
+            if let Some(block) = self.window.get_block(height) {
+                compare_json("the position", position, &json!({"slot": block.head.slot}))?;
+            }
+        }
+        match message["method"].as_str() {
+            Some("outcomes") => allow_inconclusive(self.check_outcomes(body)),
+            _ => self.check_records(body, is_finalized, finalized_height),
+        }
+    }
+
+    fn check_outcomes(&self, outcomes: &Value) -> CheckResult {
+        let block = require_known(self.window.get_block(read_number(outcomes, "height")?))?;
+        let indexes = read_list(outcomes, "entryIndexes")?;
+        let (mut codes, mut ids) = (Vec::new(), Vec::new());
+        for index in indexes {
+            let receipt = find_executed_receipt(block, index)?.1;
+            codes.push(receipt.code);
+            ids.push(hex::encode(&receipt.id[..8]));
+        }
+        let (actual, expected) = (read_list(outcomes, "sequences")?.len(), indexes.len());
+        ensure_correct!(actual == expected, "outcomes has {actual} sequences, expected {expected}");
+        compare_json("codes", &outcomes["codes"], &codes.into())?;
+        outcomes.get("ids").map_or(Ok(()), |actual| compare_json("ids", actual, &ids.into()))
+    }
+
+    /// Compares each record within `json` with the receipt at the position that it names.
+    fn check_records(&self, json: &Value, is_finalized: bool, finalized_height: u64) -> CheckResult {
+        let check_child = |child| self.check_records(child, is_finalized, finalized_height);
+        match json {
+            Value::Array(items) => items.iter().try_for_each(check_child),
+            Value::Object(fields) if fields.contains_key("entryIndex") && json["receipt"].is_object() => {
+                let height = read_number(json, "height")?;
+                check_finality(is_finalized || json["commitment"] == "finalized", height, finalized_height)?;
+                if let Some(id) = fields.get("id") {
+                    compare_json("receipt.id", &json["receipt"]["id"], id)?;
+                }
+                let Some(block) = self.window.get_block(height) else { return Ok(()) };
+                let (index, receipt) = find_executed_receipt(block, &json["entryIndex"])?;
+                compare_json("record", json, &encode_record(block, index, &receipt))?;
+                self.check_block_time(json, height)
+            }
+            Value::Object(fields) => fields.values().try_for_each(check_child),
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks the `timestampMs` of a record or a summary of the block at `height`.
+    pub fn check_block_time(&self, json: &Value, height: u64) -> CheckResult {
+        // A remote server may be of a release that reports the leader's clock.
+        let is_leader_time = |block: &Arc<AuditedBlock>| json["timestampMs"] == block.header.timestamp_ms;
+        if self.source == Source::Remote && self.window.get_block(height).is_none_or(is_leader_time) {
+            return Ok(());
+        }
+        let time = self.clock.find_time(height);
+        time.map_or(Ok(()), |time| compare_json("timestampMs", &json["timestampMs"], &time.into()))
+    }
+}
+
+/// Returns the height of the block that a response or a notification reflects.
+pub(crate) fn get_message_height(message: &Value) -> Option<u64> {
+    match message["method"].as_str() {
+        Some("outcomes" | "finalized") => message["params"]["height"].as_u64(),
+        Some(_) => message["params"]["context"]["height"].as_u64(),
+        None => message["result"]["context"]["height"].as_u64(),
+    }
+}
+
+fn check_finality(is_finalized: bool, height: u64, finalized_height: u64) -> CheckResult {
+    ensure_correct!(
+        !is_finalized || height <= finalized_height,
+        "height {height} is reported as finalized, expected at most {finalized_height}"
+    );
+    Ok(())
+}
+
+fn find_executed_receipt<'a>(
+    block: &'a AuditedBlock,
+    index: &Value,
+) -> CheckResult<(u32, mesa_auditor::Receipt<'a>)> {
+    let number = index.as_u64().and_then(|index| u32::try_from(index).ok());
+    let receipt = number.and_then(|index| Some((index, block.get_receipt(index)?)));
+    receipt.filter(|(_, receipt)| !receipt.is_rejected()).ok_or_else(|| {
+        describe_difference(
+            "entryIndex",
+            index,
+            &format!("that of an executed entry at height {}", block.head.height),
+        )
+    })
+}
