@@ -7,10 +7,10 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use mesa_auditor::GenesisError;
-use rand::seq::{IteratorRandom, SliceRandom};
-use rustix::time::{ClockId, clock_gettime};
+use rand::seq::SliceRandom;
 
 use crate::block::{AuditedBlock, Position};
+use crate::budget::{Budget, Period, get_thread_cpu_time};
 use crate::checks::{blocks, genesis_balances, history, proofs, state, subscriptions, transactions};
 use crate::expected::Topic;
 use crate::feed::{ClientAnswer, Feed, Source};
@@ -21,8 +21,11 @@ use crate::verdict::{CheckResult, Mismatch, allow_inconclusive, require_known};
 
 /// The checks that do not depend on a new receipt run this often.
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
-/// The budget accumulates for at most this long.
-const BURST_DURATION: Duration = Duration::from_secs(10);
+/// Holds and orders can end within a second, so they are sampled more often.
+const SMALL_TABLES_INTERVAL: Duration = Duration::from_millis(250);
+/// The most of the budget that each of these two uses. The rest is for new receipts and clients' answers.
+const ROUND_BUDGET_SHARE: f64 = 0.4;
+const SMALL_TABLES_BUDGET_SHARE: f64 = 0.15;
 /// What the checks of the first receipt of a kind may cost besides the budget.
 const NEW_KIND_CREDIT: Duration = Duration::from_millis(20);
 /// The longest wait for a block, and the pause while the server does not answer.
@@ -35,8 +38,6 @@ const RECHECK_DISTANCES: [u64; 2] = [4, 48];
 const MAX_DELAYED_CHECKS: usize = 1024;
 /// Early outcomes precede the auditor's result. This many wait for it.
 const MAX_EARLY_ANSWERS: usize = 256;
-/// The holds of this many accounts that had one are listed again with later holds, which reuse their table indexes.
-const FORMER_HOLD_ACCOUNT_COUNT: usize = 32;
 
 /// A check that waits for the finalized height.
 enum DelayedCheck {
@@ -52,13 +53,8 @@ pub struct Checker {
     /// The checked receipts that the rounds have yet to check again.
     revisits: Vec<Position>,
     early_answers: VecDeque<ClientAnswer>,
-    former_hold_accounts: VecDeque<u32>,
     genesis_snapshot: Option<File>,
     round_count: u64,
-}
-
-fn get_thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn draw_view() -> View {
@@ -87,7 +83,6 @@ impl Checker {
             delayed_checks: BTreeMap::new(),
             revisits: Vec::new(),
             early_answers: VecDeque::new(),
-            former_hold_accounts: VecDeque::new(),
             genesis_snapshot: None,
             round_count: 0,
         })
@@ -116,49 +111,35 @@ impl Checker {
         quorum_read_interval: Duration,
         is_stopping: impl Fn() -> bool,
     ) -> Result<(), Box<Mismatch>> {
-        let max_budget_s = BURST_DURATION.as_secs_f64() * cpu_share;
-        let (mut budget_s, mut refill_time) = (max_budget_s, Instant::now());
-        let (mut round_time, mut quorum_read_time) = (Instant::now(), Instant::now());
-        let (mut is_busy, mut credit_s) = (false, 0.0);
+        let (mut budget, mut refill_time) = (Budget::new(cpu_share), Instant::now());
+        let mut small_tables = Period::new(SMALL_TABLES_INTERVAL, cpu_share * SMALL_TABLES_BUDGET_SHARE);
+        let mut rounds = Period::new(ROUND_INTERVAL, cpu_share * ROUND_BUDGET_SHARE);
+        let mut quorum_reads = Period::new(quorum_read_interval, cpu_share);
+        let mut is_busy = false;
         while !is_stopping() {
             self.ingest_blocks(if is_busy { Duration::ZERO } else { IDLE_INTERVAL });
-            let refill_s =
-                std::mem::replace(&mut refill_time, Instant::now()).elapsed().as_secs_f64() * cpu_share;
-            budget_s = max_budget_s.min(budget_s + refill_s);
-            let start_cpu_time = get_thread_cpu_time();
-            self.session
-                .feed
-                .counters
-                .cpu_time_us
-                .store(start_cpu_time.as_micros() as u64, Ordering::Relaxed);
-            self.session.feed.allow_samples((refill_s * SAMPLED_BYTES_PER_CPU_SECOND) as usize);
+            let (start_cpu_time, feed) = (get_thread_cpu_time(), &self.session.feed);
+            let elapsed = std::mem::replace(&mut refill_time, Instant::now()).elapsed();
+            budget.refill_balance(elapsed);
+            feed.counters.cpu_time_us.store(start_cpu_time.as_micros() as u64, Ordering::Relaxed);
+            feed.allow_samples((elapsed.as_secs_f64() * cpu_share * SAMPLED_BYTES_PER_CPU_SECOND) as usize);
             self.check_client_answers()?;
-            is_busy = budget_s + credit_s > 0.0;
-            let result = if self.session.kinds.has_new_kind() {
+            let result = if small_tables.is_due() {
+                Some(small_tables.run_check(|| self.check_small_tables()))
+            } else if rounds.is_due() {
+                Some(rounds.run_check(|| self.run_round()))
+            } else if quorum_reads.is_due() {
+                Some(quorum_reads.run_check(|| self.check_quorum_read()))
+            } else if self.session.kinds.has_new_kind() {
                 // A kind is new only once, so this exceeds the budget by a bounded amount.
-                (credit_s, is_busy) = (credit_s + NEW_KIND_CREDIT.as_secs_f64(), true);
-                self.session
-                    .kinds
-                    .take_candidate(false)
-                    .map_or(Ok(()), |position| self.check_new_receipt(position))
-            } else if !is_busy {
-                Ok(())
-            } else if quorum_read_time.elapsed() >= quorum_read_interval {
-                quorum_read_time = Instant::now();
-                self.check_quorum_read()
-            } else if round_time.elapsed() >= ROUND_INTERVAL {
-                let result = self.run_round();
-                round_time = Instant::now();
-                result
+                budget.grant_credit(NEW_KIND_CREDIT);
+                self.session.kinds.take_candidate(false).map(|position| self.check_new_receipt(position))
             } else {
-                let result = self.run_next_check();
-                is_busy = result.is_some();
-                result.unwrap_or(Ok(()))
+                budget.is_available().then(|| self.run_next_check()).flatten()
             };
-            self.session.conclude_check(result)?;
-            let used_s = (get_thread_cpu_time() - start_cpu_time).as_secs_f64();
-            budget_s -= (used_s - credit_s).max(0.0);
-            credit_s = (credit_s - used_s).max(0.0);
+            is_busy = result.is_some();
+            self.session.conclude_check(result.unwrap_or(Ok(())))?;
+            budget.charge_time(get_thread_cpu_time() - start_cpu_time);
         }
         Ok(())
     }
@@ -183,7 +164,7 @@ impl Checker {
         }
         for _ in (0..round_count).take_while(|_| !is_stopping()) {
             self.ingest_blocks(Duration::ZERO);
-            let result = self.run_round();
+            let result = allow_inconclusive(self.check_small_tables()).and_then(|()| self.run_round());
             self.session.conclude_check(result)?;
         }
         for check in std::mem::take(&mut self.delayed_checks).into_values().take_while(|_| !is_stopping()) {
@@ -243,17 +224,7 @@ impl Checker {
     fn check_new_receipt(&mut self, (height, index): Position) -> CheckResult {
         let block = blocks::load_block(&mut self.session, height)?;
         self.session.kinds.record_check(&block, index);
-        let mut targets = Targets::from_receipt(&block, index);
-        if !targets.hold_accounts.is_empty() {
-            let former = self.former_hold_accounts.iter().copied().choose_multiple(&mut rand::rng(), 3);
-            for &account in &targets.hold_accounts {
-                if !self.former_hold_accounts.contains(&account) {
-                    self.former_hold_accounts.push_front(account);
-                }
-            }
-            self.former_hold_accounts.truncate(FORMER_HOLD_ACCOUNT_COUNT);
-            targets.hold_accounts.extend(former);
-        }
+        let targets = Targets::from_receipt(&block, index);
         self.delay_state_check(targets.clone(), View::FINALIZED);
         self.delay_check(
             height + RECHECK_DISTANCES[1],
@@ -304,7 +275,8 @@ impl Checker {
         self.round_count += 1;
         let view = if self.round_count.is_multiple_of(2) { View::FINALIZED } else { View::CONFIRMED };
         let targets = Targets::draw_random(&self.session.window);
-        let market = targets.as_ref().and_then(|targets| Some(targets.seats.first()?.0)).unwrap_or(0);
+        let active_seats = Targets::draw_seats_and_holds(&self.session.window).seats;
+        let market = active_seats.first().map_or(0, |&(market, _)| market);
         targets.into_iter().for_each(|targets| self.delay_state_check(targets, draw_view()));
         let (finalized_height, session) = (self.get_finalized_height(), &mut self.session);
         if session.feed.source == Source::Local {
@@ -337,6 +309,11 @@ impl Checker {
         })?;
         allow_inconclusive(self.check_remembered_receipt())?;
         self.check_random_receipt(finalized_height)
+    }
+
+    fn check_small_tables(&mut self) -> CheckResult {
+        let targets = Targets::draw_seats_and_holds(&self.session.window);
+        state::check_targets(&mut self.session, draw_view(), &targets)
     }
 
     /// Checks the receipts that the kinds remember in turn, as they move through the store's indexes.

@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod block;
+mod budget;
 mod checker;
 mod checks;
 mod clock;

@@ -17,6 +17,8 @@ use crate::window::Window;
 const RANDOM_EVENT_COUNT: usize = 2;
 /// A round reads one written account and wallet of each of this many blocks, which is about all since the last round.
 const WRITTEN_BLOCK_COUNT: u64 = 64;
+/// About four times the distance to the finalized block.
+const RECENT_BLOCK_COUNT: u64 = 128;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Targets {
@@ -42,6 +44,10 @@ pub(crate) fn select_events(block: &AuditedBlock, index: u32) -> Vec<Event> {
     }
     events.shuffle(&mut rand::rng());
     events
+}
+
+fn draw_record<R: bytemuck::Pod>(bytes: &[u8]) -> Option<R> {
+    bytes.chunks_exact(size_of::<R>()).choose(&mut rand::rng()).map(bytemuck::pod_read_unaligned)
 }
 
 fn remove_duplicates<T: Ord>(items: &mut Vec<T>) {
@@ -116,6 +122,33 @@ impl Targets {
             wallets,
             has_registry: true,
         })
+    }
+
+    /// Returns seats and a hold that recent blocks wrote, which may since have reached the store's base state or
+    /// ended, and a live hold.
+    pub fn draw_seats_and_holds(window: &Window) -> Self {
+        let (height, random) = (window.get_tip_height(), &mut rand::rng());
+        let states = (0..RECENT_BLOCK_COUNT).map_while(|age| window.get_state(height.checked_sub(age)?));
+        let (mut seat_changes, mut hold_changes) = (Vec::new(), Vec::new());
+        for changes in states.flat_map(|state| state.result.iter_changes()) {
+            match changes.table {
+                Table::Seats(market) => seat_changes.push((market, changes.after)),
+                Table::Holds => hold_changes.extend([changes.before, changes.after]),
+                _ => {}
+            }
+        }
+        let mut targets = Self::default();
+        for &(market, bytes) in seat_changes.choose_multiple(random, 2) {
+            targets.seats.extend(draw_record::<Seat>(bytes).map(|seat| (market, seat.wallet)));
+        }
+        remove_duplicates(&mut targets.seats);
+        let written = hold_changes.choose(random).and_then(|bytes| draw_record::<Hold>(bytes));
+        let holds = window.read_table::<Hold>(Table::Holds, height).unwrap_or_default();
+        let live = holds.into_iter().filter(|hold| hold.amount > 0).choose(random);
+        for hold in written.into_iter().filter(|hold| hold.amount > 0).chain(live) {
+            targets.hold_accounts.push(if random.random() { hold.from } else { hold.to });
+        }
+        targets
     }
 
     /// Returns accounts and wallets that the blocks up to `height` wrote. Their values need no sample.
