@@ -15,8 +15,13 @@ use mesa_api::{GenesisInfo, MarketInfo, WalletInfo};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-/// The format version. Version 2 adds the calls on a stream's connection, and streams with early outcomes.
-pub const HISTORY_VERSION: u32 = 2;
+/// The format version.
+pub const HISTORY_VERSION: u32 = 3;
+
+/// Whether the audit reads every transaction from `validator`. It does so on at most 16, to bound the file's size.
+pub(crate) fn is_history_audited(validator: usize, validator_count: usize) -> bool {
+    validator.is_multiple_of(validator_count.div_ceil(16))
+}
 
 /// The network, and the clients' part of the state before the workload.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +48,7 @@ pub enum Defect {
     ForeignKey,
     /// A transfer that the wallet's trade key signs.
     TradeKey,
+    /// A fee below `min_fee`, or below the required fee once rules version 2 is finalized.
     FeeTooLow,
 }
 
@@ -149,9 +155,6 @@ pub fn read_history(
 fn parse_header(line: Option<std::io::Result<String>>) -> anyhow::Result<Header> {
     let header: Value = serde_json::from_str(&line.context("the file is empty, expected a header")??)?;
     let version = &header["promise_history_version"];
-    ensure!(
-        (1..=HISTORY_VERSION).any(|supported| *version == supported),
-        "promise_history_version is {version}, expected 1 to {HISTORY_VERSION}"
-    );
+    ensure!(*version == HISTORY_VERSION, "promise_history_version is {version}, expected {HISTORY_VERSION}");
     Ok(serde_json::from_value(header)?)
 }

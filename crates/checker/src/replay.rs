@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use mesa_api::{EventInfo, Receipt, TransactionRecord, TransactionStatus};
 use mesa_types::{Slot, TransactionId};
 
-use crate::model::State;
+use crate::model::{MAX_MODEL_RULES_VERSION, State};
 use crate::observations::{Observations, Source};
 
 /// A block that changed the clients' state.
@@ -17,6 +17,18 @@ pub struct ReplayedBlock<'a> {
     pub state: State,
 }
 
+/// The rules versions of the headers in the history, by height.
+pub struct RulesVersions(BTreeMap<u64, u8>);
+
+impl RulesVersions {
+    /// Returns the version at `height` if the nearest headers on both sides agree, because it never falls.
+    pub fn find_version(&self, height: u64) -> Option<u8> {
+        let (_, lower) = self.0.range(..=height).next_back()?;
+        let (_, upper) = self.0.range(height..).next()?;
+        (lower == upper).then_some(*lower)
+    }
+}
+
 pub struct Replay<'a> {
     /// The authoritative record of each executed transaction: the audit's, or else one at the highest commitment.
     pub records: HashMap<TransactionId, (Source, &'a TransactionRecord)>,
@@ -24,6 +36,7 @@ pub struct Replay<'a> {
     pub blocks: BTreeMap<u64, ReplayedBlock<'a>>,
     /// The history determines the state up to this height. It is `u64::MAX` after a complete audit.
     pub complete_height: u64,
+    pub rules_versions: RulesVersions,
 }
 
 impl<'a> Replay<'a> {
@@ -41,7 +54,16 @@ impl<'a> Replay<'a> {
         let initial_block =
             ReplayedBlock { transactions: Vec::new(), end_events: Vec::new(), state: state.clone() };
         let mut blocks = BTreeMap::from([(height, initial_block)]);
+        let headers = observations.list_headers().into_iter();
+        let rules_versions =
+            RulesVersions(headers.map(|(_, header)| (header.height, header.rules_version)).collect());
         while let Some(&slot) = slots.get(&(height + 1)) {
+            let is_due = |state: &State| state.find_next_due_slot().is_some_and(|due_slot| due_slot <= slot);
+            match rules_versions.find_version(height + 1) {
+                Some(version @ 1..=MAX_MODEL_RULES_VERSION) => state.rules_version = version,
+                _ if is_due(&state) || records_by_height.contains_key(&(height + 1)) => break,
+                _ => {}
+            }
             height += 1;
             let mut block_records = records_by_height.remove(&height).unwrap_or_default();
             block_records.sort_by_key(|record| (record.entry_index, record.receipt.id));
@@ -50,8 +72,7 @@ impl<'a> Replay<'a> {
                 Some((record, state.execute_transaction(record.receipt.id, body, slot)))
             };
             let transactions: Vec<_> = block_records.into_iter().filter_map(execute_record).collect();
-            let is_due = state.find_next_due_slot().is_some_and(|due_slot| due_slot <= slot);
-            if is_due || !transactions.is_empty() {
+            if is_due(&state) || !transactions.is_empty() {
                 let end_events = state.end_block(slot);
                 blocks.insert(height, ReplayedBlock { transactions, end_events, state: state.clone() });
             }
@@ -59,7 +80,7 @@ impl<'a> Replay<'a> {
         let is_final_state = records_by_height.is_empty() && state.find_next_due_slot().is_none();
         let followed_height = if is_final_state { u64::MAX } else { height };
         let complete_height = followed_height.min(find_unresolved_height(observations, &records));
-        Self { records, blocks, complete_height }
+        Self { records, blocks, complete_height, rules_versions }
     }
 
     /// Returns the state after the block at `height`, if the history determines it.

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, HashMap};
 use mesa_api::{Commitment, Context};
 use mesa_types::Hash;
 
-use crate::observations::Observations;
+use crate::model::MAX_MODEL_RULES_VERSION;
+use crate::observations::{Answer, Observations};
 use crate::replay::Replay;
 use crate::report::CheckReport;
 
@@ -71,6 +72,72 @@ pub fn check_commitment_depth(observations: &Observations, replay: &Replay<'_>, 
             format!(
                 "{source}: {context:?} implies that height {existing_height} exists, but {id} was signed at line {} and has height {}",
                 signed.line_number, record.height
+            )
+        });
+    }
+}
+
+/// Headers belong to the chain, their rules version never falls, and `getStatus` reports that of its confirmed block.
+pub fn check_rules_version(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
+    let block_ids: HashMap<_, _> =
+        observations.list_blocks().into_iter().map(|(_, block)| (block.height, block.id)).collect();
+    let mut headers = observations.list_headers();
+    headers.sort_by_key(|(_, header)| (header.height, std::cmp::Reverse(header.rules_version)));
+    let mut min_version = 1;
+    for (source, header) in headers {
+        let (height, version) = (header.height, header.rules_version);
+        report.require_condition((min_version..=MAX_MODEL_RULES_VERSION).contains(&version), || {
+            format!("{source}: height {height} has rules version {version}, expected {min_version} to {MAX_MODEL_RULES_VERSION}")
+        });
+        min_version = version;
+        if let Some(expected) = block_ids.get(&height) {
+            let actual = header.compute_id(&observations.header.genesis.chain_id);
+            report.require_equal(source, "id of the header", &actual, expected);
+        }
+    }
+    for call in &observations.calls {
+        if let Answer::GetStatus(_, status) = &call.answer
+            && let Some(expected) = replay.rules_versions.find_version(status.confirmed_height)
+        {
+            report.require_equal(call.source, "rulesVersion", &status.rules_version, &expected);
+        }
+    }
+}
+
+/// A block has one time in every block summary and record, times never fall, and `findHeight` inverts them.
+pub fn check_block_times(observations: &Observations, _: &Replay<'_>, report: &mut CheckReport) {
+    let blocks = observations
+        .list_blocks()
+        .into_iter()
+        .map(|(source, block)| (source, block.height, block.timestamp_ms));
+    let records = observations
+        .list_all_records()
+        .into_iter()
+        .map(|(source, record)| (source, record.height, record.timestamp_ms));
+    let mut times = BTreeMap::new();
+    for (source, height, time_ms) in blocks.chain(records) {
+        let (first_source, first_time_ms) = *times.entry(height).or_insert((source, time_ms));
+        report.require_condition(time_ms == first_time_ms, || {
+            format!("{source}: height {height} has time {time_ms}, but {first_time_ms} at {first_source}")
+        });
+    }
+    for ((lower_height, (_, lower_ms)), (height, (source, time_ms))) in times.iter().zip(times.iter().skip(1))
+    {
+        report.require_condition(time_ms >= lower_ms, || {
+            format!("{source}: height {height} has time {time_ms}, expected at least {lower_ms} of height {lower_height}")
+        });
+    }
+    for call in &observations.calls {
+        let Answer::FindHeight(method, found_height) = &call.answer else { continue };
+        let height = found_height.unwrap_or(call.context.height + 1);
+        let is_reached = |(_, (_, time_ms)): (_, &(_, u64))| *time_ms >= method.timestamp_ms;
+        let is_first = !times.range(..height).next_back().is_some_and(is_reached);
+        let is_match = found_height.is_none()
+            || height <= call.context.height && times.range(height..).next().is_none_or(is_reached);
+        report.require_condition(is_first && is_match, || {
+            format!(
+                "{}: {found_height:?} is not the first height at or after {} in {:?}",
+                call.source, method.timestamp_ms, call.context
             )
         });
     }

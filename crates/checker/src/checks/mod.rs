@@ -1,8 +1,10 @@
 //! One named check per promise. `docs/promises.md` maps the promises to these names.
 
+mod absence;
 mod chain;
 mod proofs;
 mod reads;
+mod repair;
 mod responses;
 mod streams;
 mod subscriptions;
@@ -35,11 +37,15 @@ const CHECKS: &[(&str, Check)] = &[
     ("stream_outcomes", streams::check_stream_outcomes),
     ("valid_responses", responses::check_valid_responses),
     ("recovery", responses::check_recovery),
+    ("early_outcomes", streams::check_early_outcomes),
+    ("stream_order", streams::check_stream_order),
+    ("rules_version", chain::check_rules_version),
+    ("block_times", chain::check_block_times),
+    ("lookup_verdicts", absence::check_lookup_verdicts),
+    ("absence", absence::check_absence),
+    ("heartbeats", subscriptions::check_heartbeats),
+    ("history_repair", repair::check_history_repair),
 ];
-
-/// The checks that need entries which a history of version 1 lacks.
-const VERSION_2_CHECKS: &[(&str, Check)] =
-    &[("early_outcomes", streams::check_early_outcomes), ("stream_order", streams::check_stream_order)];
 
 pub use streams::count_early_notifications;
 
@@ -50,6 +56,5 @@ pub fn run_checks(observations: &Observations) -> Vec<CheckReport> {
         check(observations, &replay, &mut report);
         report
     };
-    let added_checks = if observations.header.promise_history_version >= 2 { VERSION_2_CHECKS } else { &[] };
-    CHECKS.iter().chain(added_checks).map(run_check).collect()
+    CHECKS.iter().map(run_check).collect()
 }

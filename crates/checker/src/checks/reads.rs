@@ -9,24 +9,38 @@ use mesa_api::{
 use mesa_types::{AccountId, PublicKey, TransactionId};
 
 use crate::model::State;
-use crate::observations::{Answer, Call, Observations};
+use crate::observations::{Answer, Call, Observations, Source};
 use crate::replay::Replay;
 use crate::report::CheckReport;
 
+/// The responses that raised the highest finalized height, in order of arrival.
+pub struct FinalizedHeights(Vec<(Source, u64)>);
+
+impl FinalizedHeights {
+    pub fn new(observations: &Observations) -> Self {
+        let mut contexts = observations.list_contexts();
+        contexts.retain(|(_, context)| context.commitment == Commitment::Finalized);
+        contexts.sort_by_key(|(source, _)| source.time_us);
+        contexts.dedup_by(|(_, later), (_, earlier)| later.height <= earlier.height);
+        Self(contexts.into_iter().map(|(source, context)| (source, context.height)).collect())
+    }
+
+    /// Returns the highest height that was reported as finalized before `time_us`.
+    pub fn find_latest(&self, time_us: u64) -> Option<(Source, u64)> {
+        self.0[..self.0.partition_point(|(source, _)| source.time_us < time_us)].last().copied()
+    }
+}
+
 /// A finalized read reflects every block that any response had shown as finalized before it was sent.
 pub fn check_linearizable_reads(observations: &Observations, _: &Replay<'_>, report: &mut CheckReport) {
-    let mut contexts = observations.list_contexts();
-    contexts.retain(|(_, context)| context.commitment == Commitment::Finalized);
-    contexts.sort_by_key(|(source, _)| source.time_us);
-    contexts.dedup_by(|(_, later), (_, earlier)| later.height <= earlier.height);
+    let finalized_heights = FinalizedHeights::new(observations);
     for call in observations.calls.iter().filter(|call| call.options == Some(ReadOptions::FINALIZED)) {
-        let earlier_count = contexts.partition_point(|(source, _)| source.time_us < call.invoked_us);
-        let Some((source, context)) = contexts[..earlier_count].last() else { continue };
+        let Some((source, min_height)) = finalized_heights.find_latest(call.invoked_us) else { continue };
         let (_, height) = call.get_state_position();
-        report.require_condition(height >= context.height, || {
+        report.require_condition(height >= min_height, || {
             format!(
-                "{}: a read sent at {} us has height {height}, expected at least {} of {source}",
-                call.source, call.invoked_us, context.height
+                "{}: a read sent at {} us has height {height}, expected at least {min_height} of {source}",
+                call.source, call.invoked_us
             )
         });
     }
@@ -41,6 +55,10 @@ pub fn check_read_context(observations: &Observations, _: &Replay<'_>, report: &
             Answer::GetBlock(method, block) => {
                 block.height == method.height.unwrap_or(context.height) && block.height <= context.height
             }
+            Answer::GetRawBlocks(method, blocks) => {
+                let expected = (method.first_height <= context.height).then_some(method.first_height);
+                blocks.first().map(|block| block.header.height) == expected
+            }
             _ => true,
         };
         let is_requested = context.commitment >= options.commitment
@@ -52,7 +70,7 @@ pub fn check_read_context(observations: &Observations, _: &Replay<'_>, report: &
 }
 
 /// Iterates over the calls whose context has a known state.
-fn iter_reads<'a>(
+pub fn iter_reads<'a>(
     observations: &'a Observations,
     replay: &'a Replay<'_>,
 ) -> impl Iterator<Item = (&'a Call, &'a State)> {
@@ -186,7 +204,7 @@ pub fn check_transaction_lookups(observations: &Observations, replay: &Replay<'_
     }
 }
 
-fn is_status_valid(
+pub fn is_status_valid(
     call: &Call,
     state: &State,
     key: &TransactionKey,

@@ -13,8 +13,8 @@ pub fn check_valid_responses(observations: &Observations, _: &Replay<'_>, report
     for (source, cause) in &observations.malformed_responses {
         report.require_condition(false, || format!("{source}: {cause}"));
     }
-    for FailedCall { source, method, error } in &observations.failed_calls {
-        // A validator that lags may not have the block, the transaction or the clients' wallets yet.
+    for FailedCall { source, method, error, .. } in &observations.failed_calls {
+        // The `absence` check covers `not_found`.
         let is_permitted = error.get_name().is_retryable() || error.get_name() == ErrorCode::NotFound;
         report.require_condition(is_permitted && error.code == error.get_name() as i32, || {
             format!("{source}: {method} failed with {error}")
@@ -74,11 +74,11 @@ pub fn check_recovery(observations: &Observations, replay: &Replay<'_>, report: 
     });
     report.require_condition(replay.complete_height == u64::MAX, || {
         format!(
-            "a block or the transaction that consumed a nonce is missing above height {}",
+            "a block, its rules version or the transaction that consumed a nonce is missing above height {}",
             replay.complete_height
         )
     });
-    // The audit of a validator ends with its balances, and stops earlier if it is not ready.
+    // The audit of a validator's state ends with its balances, and stops earlier if it is not ready.
     let balance_reads = audit_calls.filter(|call| matches!(call.answer, Answer::GetBalances(..)));
     let recovered: HashSet<_> = balance_reads.map(|call| call.source.validator).collect();
     let addresses = &observations.header.addresses;

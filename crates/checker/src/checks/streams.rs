@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use mesa_api::{BlockOutcomes, ErrorCode, RpcError, ServerMessage};
+use mesa_api::{BlockOutcomes, ErrorCode, IdPrefix, RpcError, ServerMessage};
 use mesa_types::TransactionId;
 
 use super::responses::is_defect_error;
@@ -59,13 +59,26 @@ fn list_streams(observations: &Observations) -> Vec<Stream<'_>> {
     streams
 }
 
-/// What a notification says about one sequence number.
+/// What a notification says about one sequence number. The `usize` is its index in the block's parallel lists.
 enum Outcome<'a> {
-    /// With the index in the block's parallel lists.
     Executed(&'a BlockOutcomes, usize),
-    Superseded(&'a BlockOutcomes),
-    Expired(&'a BlockOutcomes),
+    Superseded(&'a BlockOutcomes, usize),
+    Expired(&'a BlockOutcomes, usize),
     Refused(&'a RpcError),
+}
+
+impl Outcome<'_> {
+    /// Describes how the id in the outcome differs from `id`, if it does. A refusal has none.
+    fn find_id_defect(&self, id: TransactionId) -> Option<String> {
+        let actual = match *self {
+            Self::Executed(block, index) => block.ids.get(index),
+            Self::Superseded(block, index) => block.superseded_ids.get(index),
+            Self::Expired(block, index) => block.expired_ids.get(index),
+            Self::Refused(_) => return None,
+        };
+        let is_match = actual.is_some_and(|IdPrefix(prefix)| id.0.starts_with(prefix));
+        (!is_match).then(|| format!("has id {actual:?}, expected the start of {id}"))
+    }
 }
 
 fn list_outcomes(message: &ServerMessage) -> Vec<(u64, Outcome<'_>)> {
@@ -73,8 +86,20 @@ fn list_outcomes(message: &ServerMessage) -> Vec<(u64, Outcome<'_>)> {
         ServerMessage::Outcomes(block) => {
             let executed = block.sequences.iter().enumerate();
             (executed.map(|(index, sequence)| (*sequence, Outcome::Executed(block, index))))
-                .chain(block.superseded.iter().map(|sequence| (*sequence, Outcome::Superseded(block))))
-                .chain(block.expired.iter().map(|sequence| (*sequence, Outcome::Expired(block))))
+                .chain(
+                    block
+                        .superseded
+                        .iter()
+                        .zip(0..)
+                        .map(|(sequence, index)| (*sequence, Outcome::Superseded(block, index))),
+                )
+                .chain(
+                    block
+                        .expired
+                        .iter()
+                        .zip(0..)
+                        .map(|(sequence, index)| (*sequence, Outcome::Expired(block, index))),
+                )
                 .collect()
         }
         ServerMessage::Refusals(refusals) => {
@@ -109,7 +134,7 @@ fn find_outcome_defect(
         _ if execution.is_some() => {
             Some(format!("is reported as superseded or expired, but executed as {execution:?}"))
         }
-        Outcome::Superseded(block) => {
+        Outcome::Superseded(block, _) => {
             let next_nonce = *replay.get_state(block.height)?.nonces.get(&envelope.wallet)?;
             (envelope.nonce >= next_nonce).then(|| {
                 format!(
@@ -118,7 +143,7 @@ fn find_outcome_defect(
                 )
             })
         }
-        Outcome::Expired(block) => (block.slot < envelope.expiry_slot).then(|| {
+        Outcome::Expired(block, _) => (block.slot < envelope.expiry_slot).then(|| {
             format!("is expired in slot {}, expected at least {}", block.slot, envelope.expiry_slot)
         }),
         Outcome::Refused(_) => None,
@@ -139,7 +164,9 @@ fn check_outcomes(
         for (source, message) in stream.messages {
             for (sequence, outcome) in list_outcomes(message) {
                 let defect = match unreported.remove(&sequence) {
-                    Some(id) => find_outcome_defect(observations, replay, id, outcome),
+                    Some(id) => outcome
+                        .find_id_defect(id)
+                        .or_else(|| find_outcome_defect(observations, replay, id, outcome)),
                     None => Some("is unknown or reported twice".to_owned()),
                 };
                 report.require_none(defect.map(|defect| format!("{source}: sequence {sequence} {defect}")));

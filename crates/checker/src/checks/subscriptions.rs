@@ -87,6 +87,20 @@ pub fn check_subscription_content(
     }
 }
 
+/// During the audit, when nothing trades, a subscription to the trades still gets a `slot` update.
+pub fn check_heartbeats(observations: &Observations, _: &Replay<'_>, report: &mut CheckReport) {
+    let Some(audit_start_us) = observations.audit_start_us else { return };
+    let has_heartbeat = iter_subscriptions(observations)
+        .filter(|(method, _)| matches!(method.topic, Topic::Trades { .. }))
+        .flat_map(|(_, socket)| iter_notifications(socket))
+        .any(|(source, notification)| {
+            source.time_us >= audit_start_us && notification.update == Update::Slot
+        });
+    report.require_condition(has_heartbeat, || {
+        "no subscription to the idle market got a slot update".to_owned()
+    });
+}
+
 /// An update without what the documentation leaves open.
 #[derive(Debug, PartialEq)]
 enum Content {

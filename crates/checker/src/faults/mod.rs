@@ -30,7 +30,7 @@ pub enum FaultKind {
     Wipe,
     /// Restarts under 1/3 of the validators on an earlier copy of their data directories.
     StaleDisk,
-    /// Restarts under 1/3 of the validators after damaging one of their files.
+    /// Waits until no validator is repairing, and restarts under 1/3 of them after damaging one of their files.
     CorruptDisk,
     /// Stalls every executor at the same slot.
     Stall,
@@ -95,6 +95,11 @@ impl<'a> FaultInjector<'a> {
         if !matches!(kind, FaultKind::Kill | FaultKind::KillAll | FaultKind::Pause) {
             self.cluster.wait_until_ready()?;
         }
+        if kind == FaultKind::CorruptDisk {
+            for index in 0..self.cluster.get_validator_count() {
+                self.cluster.wait_until_status(index, |status| !status.is_repairing)?;
+            }
+        }
         self.cluster.check_processes()?;
         eprintln!("{:8.3} s: {kind:?} on validators {targets:?}", self.start_time.elapsed().as_secs_f64());
         match kind {
@@ -152,8 +157,8 @@ impl<'a> FaultInjector<'a> {
             | FaultKind::ForgedSignature => validator_count,
             _ => max_faulty_count,
         };
-        // Validator 0 keeps its disk, so that one has the whole history even if no backfill completes.
-        let is_disk_fault = matches!(kind, FaultKind::Wipe | FaultKind::StaleDisk | FaultKind::CorruptDisk);
+        // Validator 0 keeps its disk, because a disk may be replaced while another validator still backfills.
+        let is_disk_fault = matches!(kind, FaultKind::Wipe | FaultKind::StaleDisk);
         let mut targets: Vec<_> = (usize::from(is_disk_fault)..validator_count).collect();
         targets.shuffle(&mut self.rng);
         targets.truncate(target_count);

@@ -5,30 +5,30 @@ use std::collections::BTreeMap;
 use mesa_api::{Book, EventInfo, OrderEvent, OrderInfo, PriceLevel, SeatInfo};
 use mesa_types::{AccountId, Code, Funding, Quote, SelfTrade, Side, Slot, TimeInForce, WalletId};
 
-use super::{Failure, State, require_condition};
+use super::{State, require_condition};
 
 /// Indexes into pairs of amounts.
 const BASE: usize = 0;
 const QUOTE: usize = 1;
 
 #[derive(Clone, Copy, Default)]
-struct Seat {
+pub(super) struct Seat {
     free: [u64; 2],
     locked: [u64; 2],
-    cancel_at_slot: Option<Slot>,
+    pub cancel_at_slot: Option<Slot>,
 }
 
 #[derive(Clone, Copy)]
-struct Order {
-    wallet: WalletId,
-    quote: Quote,
+pub(super) struct Order {
+    pub wallet: WalletId,
+    pub quote: Quote,
     sequence: u64,
 }
 
 #[derive(Clone, Default)]
 pub struct OrderBook {
-    seats: BTreeMap<WalletId, Seat>,
-    orders: Vec<Order>,
+    pub(super) seats: BTreeMap<WalletId, Seat>,
+    pub(super) orders: Vec<Order>,
     next_sequence: u64,
 }
 
@@ -61,21 +61,17 @@ impl OrderBook {
         })
     }
 
-    pub(super) fn find_next_cancel_slot(&self) -> Option<Slot> {
-        self.seats.values().filter_map(|seat| seat.cancel_at_slot).min()
-    }
-
-    fn get_seat(&mut self, wallet: WalletId) -> Result<&mut Seat, Code> {
+    pub(super) fn get_seat(&mut self, wallet: WalletId) -> Result<&mut Seat, Code> {
         self.seats.get_mut(&wallet).ok_or(Code::NoSeat)
     }
 
-    fn find_order(&self, wallet: WalletId, client_order_id: u64) -> Option<usize> {
+    pub(super) fn find_order(&self, wallet: WalletId, client_order_id: u64) -> Option<usize> {
         (self.orders.iter())
             .position(|order| (order.wallet, order.quote.client_order_id) == (wallet, client_order_id))
     }
 
     /// Returns the index of the best order that `quote` crosses.
-    fn find_match(&self, quote: Quote) -> Option<usize> {
+    pub(super) fn find_match(&self, quote: Quote) -> Option<usize> {
         let crossed = self.orders.iter().enumerate().filter(|(_, order)| is_crossing(quote, order.quote));
         let best =
             crossed.min_by_key(|(_, order)| (!order.quote.price.abs_diff(quote.price), order.sequence));
@@ -101,7 +97,7 @@ impl State {
         [quote.quantity * self.market.lot_size, quote.quantity * quote.price]
     }
 
-    fn build_order_event(&self, wallet: WalletId, quote: Quote) -> OrderEvent {
+    pub(super) fn build_order_event(&self, wallet: WalletId, quote: Quote) -> OrderEvent {
         let Quote { client_order_id, side, price, quantity } = quote;
         OrderEvent { market: self.market.id, wallet, client_order_id, side, price, quantity }
     }
@@ -138,15 +134,17 @@ impl State {
         self.credit_account(account, amount)
     }
 
-    fn check_quote(&self, quote: Quote) -> Result<(), Code> {
+    pub(super) fn check_quote(&self, quote: Quote) -> Result<(), Code> {
         require_condition(quote.quantity > 0, Code::InvalidAmount)?;
         require_condition(
             quote.price > 0 && quote.price.is_multiple_of(self.market.tick_size),
             Code::InvalidPrice,
-        )
+        )?;
+        let largest_amount = u128::from(quote.quantity) * u128::from(quote.price.max(self.market.lot_size));
+        require_condition(largest_amount <= u128::from(u64::MAX), Code::Overflow)
     }
 
-    fn rest_quote(&mut self, wallet: WalletId, quote: Quote) -> Result<(), Code> {
+    pub(super) fn rest_quote(&mut self, wallet: WalletId, quote: Quote) -> Result<(), Code> {
         let (paid, _) = select_assets(quote.side);
         let amount = self.compute_amounts(quote)[paid];
         let seat = self.book.get_seat(wallet)?;
@@ -158,7 +156,7 @@ impl State {
         Ok(())
     }
 
-    fn remove_order(&mut self, index: usize) {
+    pub(super) fn remove_order(&mut self, index: usize) {
         let Order { wallet, quote, .. } = self.book.orders.remove(index);
         let (paid, _) = select_assets(quote.side);
         let amount = self.compute_amounts(quote)[paid];
@@ -166,12 +164,6 @@ impl State {
         seat.locked[paid] -= amount;
         seat.free[paid] += amount;
         self.events.push(EventInfo::OrderCancelled(self.build_order_event(wallet, quote)));
-    }
-
-    fn remove_all_orders(&mut self, wallet: WalletId) {
-        while let Some(index) = self.book.orders.iter().position(|order| order.wallet == wallet) {
-            self.remove_order(index);
-        }
     }
 
     /// Fills `quantity` lots of the order at `index`, and returns the base and quote amounts.
@@ -195,6 +187,7 @@ impl State {
         time_in_force: TimeInForce,
         self_trade: SelfTrade,
         funding: Funding,
+        slot: Slot,
     ) -> Result<(), Code> {
         self.check_quote(quote)?;
         let (paid, received) = select_assets(quote.side);
@@ -209,6 +202,7 @@ impl State {
             }
         };
         let mut should_rest = time_in_force != TimeInForce::Ioc;
+        require_condition(!should_rest || !self.is_suspended(wallet, slot), Code::SeatSuspended)?;
         let is_duplicate = should_rest && self.book.find_order(wallet, quote.client_order_id).is_some();
         require_condition(!is_duplicate, Code::DuplicateOrderId)?;
         require_condition(available_amount >= self.compute_amounts(quote)[paid], Code::InsufficientFunds)?;
@@ -247,33 +241,5 @@ impl State {
     pub(super) fn cancel_order(&mut self, wallet: WalletId, client_order_id: u64) -> Result<(), Code> {
         self.remove_order(self.book.find_order(wallet, client_order_id).ok_or(Code::UnknownOrder)?);
         Ok(())
-    }
-
-    pub(super) fn replace_quotes(&mut self, wallet: WalletId, quotes: &[Quote]) -> Result<(), Failure> {
-        self.book.get_seat(wallet)?;
-        self.remove_all_orders(wallet);
-        let mut crossing_index = None;
-        for (index, &quote) in (0..).zip(quotes) {
-            crossing_index = crossing_index.or(self.book.find_match(quote).map(|_| index));
-            let is_new = self.book.find_order(wallet, quote.client_order_id).is_none();
-            self.check_quote(quote)
-                .and(require_condition(is_new, Code::DuplicateOrderId))
-                .and_then(|()| self.rest_quote(wallet, quote))
-                .map_err(|code| Failure(code, index))?;
-        }
-        crossing_index.map_or(Ok(()), |index| Err(Failure(Code::WouldCross, index)))
-    }
-
-    pub(super) fn schedule_cancel(&mut self, wallet: WalletId, slot: Slot) -> Result<(), Code> {
-        self.book.get_seat(wallet)?.cancel_at_slot = (slot.0 != 0).then_some(slot);
-        Ok(())
-    }
-
-    pub(super) fn run_scheduled_cancellations(&mut self, slot: Slot) {
-        let seats = self.book.seats.iter_mut();
-        let due_wallets: Vec<_> = seats
-            .filter_map(|(wallet, seat)| seat.cancel_at_slot.take_if(|due| *due <= slot).map(|_| *wallet))
-            .collect();
-        due_wallets.into_iter().for_each(|wallet| self.remove_all_orders(wallet));
     }
 }

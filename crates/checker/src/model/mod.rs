@@ -1,20 +1,26 @@
 //! A serial model of the clients' wallets, accounts, holds and market, written from `docs/specification.md`.
-//! It omits the rules that the workload cannot reach, such as overflows and table limits.
+//! It omits the rules that the workload cannot reach, such as table limits and evictions.
 
+mod fees;
 mod market;
 mod payments;
+mod quotes;
 
 use std::collections::BTreeMap;
 
-use mesa_api::{AccountInfo, BalanceEvent, EventInfo, HoldInfo, MarketInfo, Receipt};
+use mesa_api::{AccountInfo, EventInfo, HoldInfo, MarketInfo, Receipt};
 use mesa_types::instruction::Access;
 use mesa_types::receipt::HoldCloseReason;
 use mesa_types::{
     AccountId, Code, Instruction, PublicKey, Resource, Slot, TransactionBody, TransactionId, WalletId,
 };
 
+pub use self::fees::count_fee_units;
 pub use self::market::OrderBook;
 use crate::history::Header;
+
+/// The highest rules version that the model implements.
+pub const MAX_MODEL_RULES_VERSION: u8 = 2;
 
 /// A failure code and the index of the failing leg or quote.
 struct Failure(Code, u16);
@@ -38,7 +44,10 @@ pub struct State {
     pub trade_keys: BTreeMap<WalletId, PublicKey>,
     pub holds: Vec<HoldInfo>,
     pub book: OrderBook,
+    /// The rules version of the block that runs next.
+    pub rules_version: u8,
     market: MarketInfo,
+    min_fee: u64,
     /// The events of the receipt under construction.
     events: Vec<EventInfo>,
 }
@@ -55,7 +64,9 @@ impl State {
             trade_keys: BTreeMap::new(),
             holds: Vec::new(),
             book,
+            rules_version: 1,
             market,
+            min_fee: header.genesis.min_fee,
             events: Vec::new(),
         }
     }
@@ -71,13 +82,14 @@ impl State {
             let prior_state = self.clone();
             self.run_instruction(body, slot).inspect_err(|_| *self = prior_state)
         });
-        let Failure(code, index) = result.err().unwrap_or(Code::Applied.into());
+        let (code, index) =
+            result.map_or_else(|Failure(code, index)| (code, index), |index| (Code::Applied, index));
         Receipt { id, code, index, events: std::mem::take(&mut self.events) }
     }
 
     /// Returns the lowest slot whose block expires a hold or runs a scheduled cancellation.
     pub fn find_next_due_slot(&self) -> Option<Slot> {
-        self.holds.iter().map(|hold| hold.expiry_slot).chain(self.book.find_next_cancel_slot()).min()
+        self.holds.iter().map(|hold| hold.expiry_slot).chain(self.find_next_cancel_slot()).min()
     }
 
     /// Runs the end of the block at `slot`, and returns the clients' events of the block receipt.
@@ -90,16 +102,8 @@ impl State {
         std::mem::take(&mut self.events)
     }
 
-    fn charge_fee(&mut self, body: &TransactionBody) -> Result<(), Code> {
-        let account = self.get_account(body.envelope.fee_account).map_err(|_| Code::InvalidFeeAccount)?;
-        let amount = body.envelope.fee.min(account.balance - account.held);
-        account.balance -= amount;
-        let event = BalanceEvent { account: account.id, amount, balance: account.balance };
-        self.events.extend((amount > 0).then_some(EventInfo::Fee(event)));
-        require_condition(amount == body.envelope.fee, Code::InsufficientFeeFunds)
-    }
-
-    fn run_instruction(&mut self, body: &TransactionBody, slot: Slot) -> Result<(), Failure> {
+    /// Returns the `index` of the applied receipt.
+    fn run_instruction(&mut self, body: &TransactionBody, slot: Slot) -> Result<u16, Failure> {
         let mut is_declared = true;
         body.instruction.visit_required_resources(|resource, access| {
             is_declared &= resource == Resource::Account(body.envelope.fee_account)
@@ -129,10 +133,15 @@ impl State {
             Instruction::Deposit { account, amount, .. } => self.deposit_funds(sender, account, amount)?,
             Instruction::Withdraw { account, amount, .. } => self.withdraw_funds(sender, account, amount)?,
             Instruction::PlaceOrder { quote, time_in_force, self_trade, funding, .. } => {
-                self.place_order(sender, quote, time_in_force, self_trade, funding)?;
+                self.place_order(sender, quote, time_in_force, self_trade, funding, slot)?;
             }
             Instruction::CancelOrder { client_order_id, .. } => self.cancel_order(sender, client_order_id)?,
-            Instruction::ReplaceQuotes { ref quotes, .. } => self.replace_quotes(sender, quotes)?,
+            Instruction::ReplaceQuotes { ref quotes, .. } if self.rules_version == 1 => {
+                self.replace_all_quotes(sender, quotes)?
+            }
+            Instruction::ReplaceQuotes { ref quotes, .. } => {
+                return self.replace_changed_quotes(sender, quotes, slot);
+            }
             Instruction::ScheduleCancel { cancel_at_slot, .. } => {
                 self.schedule_cancel(sender, cancel_at_slot)?
             }
@@ -140,6 +149,6 @@ impl State {
             // The workload sends no other instruction with an effect.
             _ => {}
         }
-        Ok(())
+        Ok(0)
     }
 }

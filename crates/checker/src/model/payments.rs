@@ -6,6 +6,9 @@ use mesa_types::{AccountId, Code, Leg, Slot, TransactionBody};
 
 use super::{State, require_condition};
 
+/// The longest life of a hold from rules version 2 on.
+const MAX_HOLD_SLOT_COUNT: u64 = 1 << 28;
+
 impl State {
     pub(super) fn get_account(&mut self, id: AccountId) -> Result<&mut AccountInfo, Code> {
         self.accounts.iter_mut().find(|account| account.id == id).ok_or(Code::UnknownAccount)
@@ -52,8 +55,10 @@ impl State {
         self.check_route(body, leg)?;
         require_condition(expiry_slot >= slot, Code::HoldExpired)?;
         let (Leg { from, to, amount }, hold_id) = (leg, body.envelope.nonce);
+        let is_expiry_permitted = self.rules_version == 1 || expiry_slot.0 - slot.0 <= MAX_HOLD_SLOT_COUNT;
         let account = self.get_account(from)?;
         require_condition(account.wallet == body.envelope.wallet, Code::NotAuthorized)?;
+        require_condition(is_expiry_permitted, Code::InvalidParameter)?;
         account.held += amount;
         self.holds.push(HoldInfo { from, to, hold_id, amount, expiry_slot });
         self.events.push(EventInfo::HoldPlaced { from, to, hold_id, amount, expiry_slot });

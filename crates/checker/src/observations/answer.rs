@@ -1,13 +1,14 @@
 //! Decodes the parameters and the value of a successful call.
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{
-    FindTransactions, GetAccountProof, GetAssets, GetBalance, GetBalances, GetBlock, GetBook, GetHistory,
-    GetHolds, GetMarkets, GetNonces, GetOrders, GetReceiptProof, GetSlot, GetStatus, GetTransaction,
-    GetTransactionByNonce, GetTransactionStatuses, GetWallet, Submit, SubmitAndWait,
+    FindHeight, FindTransactions, GetAccountProof, GetAssets, GetBalance, GetBalances, GetBlock, GetBook,
+    GetHistory, GetHolds, GetMarkets, GetNonces, GetOrders, GetRawBlocks, GetReceiptProof, GetSlot,
+    GetStatus, GetTransaction, GetTransactionByNonce, GetTransactionStatuses, GetWallet, LookUpTransaction,
+    Submit, SubmitAndWait,
 };
-use mesa_api::{Method, SubmitResult};
+use mesa_api::{Method, SubmitResult, TransactionKey};
 use mesa_types::{ChainId, Transaction, TransactionId};
 use serde::Deserialize;
 use serde_json::Value;
@@ -18,6 +19,8 @@ macro_rules! define_answers {
         pub enum Answer {
             /// For `submit` and `submitAndWait`: the ids of the submitted transactions, and the results.
             Submission(Vec<TransactionId>, Vec<SubmitResult>),
+            /// For `lookUpTransaction`, with either form of its parameters.
+            Lookup(TransactionKey, SubmitResult),
             $(#[allow(dead_code, reason = "some methods have no parameter")] $method($method, Box<<$method as Method>::Output>),)*
         }
 
@@ -28,6 +31,9 @@ macro_rules! define_answers {
                     let transactions = Vec::deserialize(&params["transactions"])?;
                     Answer::Submission(compute_ids(chain_id, &transactions)?, Deserialize::deserialize(value)?)
                 }
+                LookUpTransaction::NAME => {
+                    Answer::Lookup(decode_lookup_key(chain_id, params)?, Deserialize::deserialize(value)?)
+                }
                 $($method::NAME => Answer::$method(Deserialize::deserialize(params)?, Deserialize::deserialize(value)?),)*
                 _ => bail!("method {method} is unknown"),
             })
@@ -36,6 +42,7 @@ macro_rules! define_answers {
 }
 
 define_answers!(
+    FindHeight,
     FindTransactions,
     GetAccountProof,
     GetAssets,
@@ -48,6 +55,7 @@ define_answers!(
     GetMarkets,
     GetNonces,
     GetOrders,
+    GetRawBlocks,
     GetReceiptProof,
     GetSlot,
     GetStatus,
@@ -56,6 +64,19 @@ define_answers!(
     GetTransactionStatuses,
     GetWallet
 );
+
+fn decode_lookup_key(chain_id: &ChainId, params: &Value) -> anyhow::Result<TransactionKey> {
+    let LookUpTransaction { key, transaction } = Deserialize::deserialize(params)?;
+    let Some(bytes) = transaction else { return key.context("the call has neither key nor transaction") };
+    let transaction = Transaction::decode(&bytes.0)?;
+    let (id, envelope) = (transaction.compute_id(chain_id), transaction.body.envelope);
+    Ok(TransactionKey {
+        id,
+        wallet: envelope.wallet,
+        nonce: envelope.nonce,
+        expiry_slot: envelope.expiry_slot,
+    })
+}
 
 pub fn compute_ids(chain_id: &ChainId, transactions: &[Base64]) -> anyhow::Result<Vec<TransactionId>> {
     transactions.iter().map(|bytes| Ok(Transaction::decode(&bytes.0)?.compute_id(chain_id))).collect()

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::Context as _;
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{StreamTransactions, Submit, SubmitAndWait, Subscribe};
-use mesa_api::{Context, Method, ReadOptions, RpcError, ServerMessage};
+use mesa_api::{Context, Method, ReadOptions, RpcError, ServerMessage, Staleness};
 use mesa_types::{Transaction, TransactionBody, TransactionId};
 use serde::Deserialize;
 use serde_json::Value;
@@ -50,6 +50,7 @@ pub struct Call {
     /// `None` unless the method is a read.
     pub options: Option<ReadOptions>,
     pub context: Context,
+    pub stale: Option<Staleness>,
     pub answer: Answer,
     pub is_audit: bool,
     /// The WebSocket that carried the call, or `None` for HTTP.
@@ -59,7 +60,10 @@ pub struct Call {
 /// A call with a JSON-RPC error.
 pub struct FailedCall {
     pub source: Source,
+    pub invoked_us: u64,
     pub method: String,
+    /// Null for the first request of a WebSocket.
+    pub params: Value,
     pub error: RpcError,
 }
 
@@ -173,8 +177,15 @@ impl Observations {
                 let source = Source { line_number, validator: socket.validator, time_us };
                 let result = if let Some(error) = message.get("error") {
                     let method = "WebSocket request".to_owned();
-                    RpcError::deserialize(error)
-                        .map(|error| self.failed_calls.push(FailedCall { source, method, error }))
+                    RpcError::deserialize(error).map(|error| {
+                        self.failed_calls.push(FailedCall {
+                            source,
+                            invoked_us: time_us,
+                            method,
+                            params: Value::Null,
+                            error,
+                        })
+                    })
                 } else if let Some(result) = message.get("result") {
                     Context::deserialize(&result["context"]).map(|context| socket.context = Some(context))
                 } else {
@@ -201,7 +212,7 @@ impl Observations {
     ) -> anyhow::Result<()> {
         if let Some(error) = body.get("error") {
             let (method, error) = (method.to_owned(), RpcError::deserialize(error)?);
-            self.failed_calls.push(FailedCall { source, method, error });
+            self.failed_calls.push(FailedCall { source, invoked_us, method, params, error });
             return Ok(());
         }
         let is_read = !method.starts_with("submit") && method != "getStatus";
@@ -213,8 +224,9 @@ impl Observations {
         let answer =
             answer::decode_answer(&self.header.genesis.chain_id, method, &params, &body["result"]["value"])?;
         self.highest_height = self.highest_height.max(context.height);
+        let stale = Deserialize::deserialize(&body["result"]["stale"])?;
         let is_audit = self.audit_start_us.is_some();
-        self.calls.push(Call { source, invoked_us, options, context, answer, is_audit, connection });
+        self.calls.push(Call { source, invoked_us, options, context, stale, answer, is_audit, connection });
         Ok(())
     }
 }

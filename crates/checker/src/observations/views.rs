@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use mesa_api::{
     BlockSummary, Commitment, Context, ServerMessage, TransactionRecord, TransactionStatus, Update,
 };
-use mesa_types::{Slot, TransactionId};
+use mesa_types::{BlockHeader, Slot, TransactionId};
 
 use super::{Answer, Call, Observations, Source};
 
@@ -19,6 +19,7 @@ impl Call {
             Answer::GetTransactionStatuses(method, statuses) => {
                 method.transactions.iter().map(|key| key.id).zip(statuses.iter()).collect()
             }
+            Answer::Lookup(key, result) => vec![(key.id, &result.status)],
             _ => Vec::new(),
         }
     }
@@ -64,6 +65,13 @@ impl Observations {
 
     /// Lists the record of every transaction in any response. It leaves out block receipts.
     pub fn list_records(&self) -> Vec<(Source, &TransactionRecord)> {
+        let mut records = self.list_all_records();
+        records.retain(|(_, record)| record.wallet.is_some());
+        records
+    }
+
+    /// Lists every record in any response, including block receipts.
+    pub fn list_all_records(&self) -> Vec<(Source, &TransactionRecord)> {
         let mut records = Vec::new();
         for call in &self.calls {
             records.extend(call.list_records().into_iter().map(|record| (call.source, record)));
@@ -73,8 +81,23 @@ impl Observations {
                 records.extend(transactions.iter().map(|record| (source, record)));
             }
         }
-        records.retain(|(_, record)| record.wallet.is_some());
         records
+    }
+
+    /// Lists the headers in raw blocks and proofs.
+    pub fn list_headers(&self) -> Vec<(Source, &BlockHeader)> {
+        let mut headers = Vec::new();
+        for Call { source, answer, .. } in &self.calls {
+            match answer {
+                Answer::GetRawBlocks(_, blocks) => {
+                    headers.extend(blocks.iter().map(|block| (*source, &block.header)))
+                }
+                Answer::GetAccountProof(_, proof) => headers.push((*source, &proof.block.header)),
+                Answer::GetReceiptProof(_, proof) => headers.push((*source, &proof.block.header)),
+                _ => {}
+            }
+        }
+        headers
     }
 
     pub fn list_blocks(&self) -> Vec<(Source, &BlockSummary)> {

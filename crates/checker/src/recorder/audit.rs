@@ -5,51 +5,36 @@ use std::sync::atomic::Ordering;
 use futures_util::StreamExt;
 use futures_util::stream::iter;
 use mesa_api::methods::{
-    GetAccountProof, GetBalances, GetBlock, GetBook, GetHistory, GetNonces, GetStatus,
-    GetTransactionStatuses, Subscribe,
+    GetAccountProof, GetBalances, GetBlock, GetBook, GetHistory, GetNonces, GetStatus, GetTransactionByNonce,
+    GetTransactionStatuses, LookUpTransaction, Subscribe,
 };
 use mesa_api::{Commitment, ReadOptions, Readiness, Topic};
-use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::Session;
 use super::instructions::MAX_DUE_SLOT_COUNT;
 use super::sender::RETRY_INTERVAL;
 use super::subscriber::follow_topic;
-use crate::history::Entry;
+use super::versions::read_versions_until;
+use crate::history::{Entry, is_history_audited};
 
 const CONCURRENT_AUDIT_COUNT: usize = 256;
-/// Above 1, so that a read which waits for an unresponsive validator does not delay the others.
-const CONCURRENT_STATUS_READ_COUNT: usize = 4;
 const STATUSES_PER_CALL: usize = 500;
 
-/// Returns once the statuses are read and at most `max_unreachable_count` validators have not answered.
+/// Returns once a heartbeat has arrived and at most `max_unreachable_count` validators have not answered.
 pub async fn run_audit(session: &Session, rng: &mut StdRng, max_unreachable_count: usize) {
     let transport = &session.transport;
     let last_due_slot = transport.get_highest_slot().0.saturating_add(MAX_DUE_SLOT_COUNT);
-    let after_height = Some(session.followed_height.load(Ordering::Relaxed));
-    let method =
-        Subscribe { subscription: 1, topic: Topic::Blocks, commitment: Commitment::Finalized, after_height };
-    follow_topic(session, rng, method, |slot| slot.0 < last_due_slot).await;
+    let build_subscription = |topic| {
+        let after_height = Some(session.followed_height.load(Ordering::Relaxed));
+        Subscribe { subscription: 1, topic, commitment: Commitment::Finalized, after_height }
+    };
+    follow_topic(session, rng, build_subscription(Topic::Blocks), |slot| slot.0 < last_due_slot).await;
+    read_versions_until(session, rng, session.followed_height.load(Ordering::Relaxed)).await;
     transport.record_entry(Entry::AuditStarted { time_us: transport.get_time_us() }).await;
-    tokio::join!(audit_transactions(session, rng), audit_validators(session, max_unreachable_count));
-}
-
-async fn audit_transactions(session: &Session, rng: &mut StdRng) {
-    let (transport, setup) = (&session.transport, &session.setup);
-    let account = setup.wallets[0].accounts[0].id;
-    transport.read_with_retries(rng, &GetAccountProof { account }).await;
-    let (min_height, max_height) = (Some(setup.initial_height + 1), None);
-    let method =
-        GetHistory { account, min_height, max_height, oldest_first: true, cursor: None, limit: None };
-    transport.read_with_retries(rng, &method).await;
-    let keys = session.list_transaction_keys();
-    let reads = keys.chunks(STATUSES_PER_CALL).map(|keys| {
-        let (mut rng, method) =
-            (StdRng::from_rng(rng), GetTransactionStatuses { transactions: keys.to_vec() });
-        async move { transport.read_with_retries(&mut rng, &method).await }
-    });
-    iter(reads).buffer_unordered(CONCURRENT_STATUS_READ_COUNT).count().await;
+    let idle_subscription = build_subscription(Topic::Trades { market: session.setup.market.id });
+    let heartbeat = follow_topic(session, rng, idle_subscription, |slot| slot.0 == 0);
+    tokio::join!(heartbeat, audit_validators(session, max_unreachable_count));
 }
 
 async fn audit_validators(session: &Session, max_unreachable_count: usize) {
@@ -79,5 +64,32 @@ async fn audit_validator(session: &Session, validator: usize) -> anyhow::Result<
         .await?;
     transport.call_read(validator, &GetNonces { wallets: session.list_wallets() }, options).await?;
     transport.call_read(validator, &GetBalances { accounts: session.list_accounts() }, options).await?;
+    if is_history_audited(validator, transport.addresses.len()) {
+        // A read makes a validator notice damage, so none may precede the end of the repair.
+        anyhow::ensure!(!status.value.is_repairing, "isRepairing is true, expected false");
+        audit_history(session, validator).await?;
+    }
+    Ok(())
+}
+
+/// Reads the status of every transaction from `validator`, and makes one call for each other check of reads.
+async fn audit_history(session: &Session, validator: usize) -> anyhow::Result<()> {
+    let (transport, setup, options) = (&session.transport, &session.setup, ReadOptions::FINALIZED);
+    let (wallet, account) = (setup.wallets[0].id, setup.wallets[0].accounts[0].id);
+    transport.call_read(validator, &GetAccountProof { account }, options).await?;
+    let (min_height, max_height) = (Some(setup.initial_height + 1), None);
+    let method =
+        GetHistory { account, min_height, max_height, oldest_first: true, cursor: None, limit: None };
+    transport.call_read(validator, &method, options).await?;
+    transport.call_read(validator, &GetTransactionByNonce { wallet, nonce: 1 << 40 }, options).await?;
+    let keys = session.list_transaction_keys();
+    transport
+        .call_read(validator, &LookUpTransaction { key: keys.last().copied(), transaction: None }, options)
+        .await?;
+    for keys in keys.chunks(STATUSES_PER_CALL) {
+        transport
+            .call_read(validator, &GetTransactionStatuses { transactions: keys.to_vec() }, options)
+            .await?;
+    }
     Ok(())
 }

@@ -1,18 +1,36 @@
 //! Draws random instructions over the clients' accounts and market. Many of them fail by design.
 
+use std::ops::Range;
+
+use mesa_api::MarketInfo;
 use mesa_types::{
-    AccountId, Envelope, Funding, Instruction, Leg, PublicKey, Quote, Reference, SelfTrade, ShortList, Side,
-    Slot, TimeInForce, TransactionBody, WalletId,
+    AccountId, Envelope, Funding, Instruction, Leg, PublicKey, Quote, Reference, Resource, SelfTrade,
+    ShortList, Side, Slot, TimeInForce, TransactionBody, WalletId,
 };
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use super::setup::Setup;
+use super::setup::{LARGE_WALLET_STRIDE, Setup};
+use crate::model::count_fee_units;
 
 /// Holds expire and scheduled cancellations run within this many slots.
 pub const MAX_DUE_SLOT_COUNT: u64 = 60;
-const ORDER_ID_COUNT: u64 = 6;
+/// Every `f64` above this is even.
+const MAX_EXACT_FLOAT: u64 = 1 << 53;
+const ORDER_IDS: Range<u64> = MAX_EXACT_FLOAT - 2..MAX_EXACT_FLOAT + 4;
+/// The `(price, quantity)` pairs around the limit of the products, for a tick size of 2 and a lot size of 3.
+const EXTREME_QUOTES: [(u64, u64); 6] = [
+    // The quote amount wraps to 0, to 4 and to 8.
+    (1 << 32, 1 << 32),
+    ((1 << 63) + 2, 2),
+    (8, (1 << 61) + 1),
+    // Only the base amount wraps, to 2.
+    (2, u64::MAX / 3 + 1),
+    // The products fit, but exceed every balance or cross no order.
+    (2, u64::MAX / 3),
+    (u64::MAX - 1, 1),
+];
 /// Indexes into a wallet's accounts.
 const BASE_ACCOUNT_INDEX: usize = 1;
 const QUOTE_ACCOUNT_INDEX: usize = 2;
@@ -25,16 +43,49 @@ pub struct InstructionGenerator<'a> {
     transaction_count: u64,
     /// The accounts and id of the last hold that this wallet tried to place.
     last_hold: Option<(Leg, u64)>,
+    /// The quotes of the last `replace_quotes`. The next one repeats some, which rules version 2 keeps.
+    last_quotes: Vec<Quote>,
+    has_scheduled_cancel: bool,
 }
 
 impl<'a> InstructionGenerator<'a> {
     pub fn new(setup: &'a Setup, wallet_index: usize, rng: StdRng) -> Self {
-        Self { setup, wallet_index, rng, transaction_count: 0, last_hold: None }
+        Self {
+            setup,
+            wallet_index,
+            rng,
+            transaction_count: 0,
+            last_hold: None,
+            last_quotes: Vec::new(),
+            has_scheduled_cancel: false,
+        }
     }
 
-    /// Draws a body for `envelope`. `current_slot` is the highest slot that the clients have seen.
-    pub fn draw_body(&mut self, envelope: Envelope, current_slot: Slot) -> TransactionBody {
-        let instruction = self.draw_instruction(envelope.nonce, current_slot);
+    /// Draws a body for `envelope`. `current_slot` is the highest slot that the clients have seen, and
+    /// `rules_version` is a lower bound for the block that runs it.
+    pub fn draw_body(
+        &mut self,
+        envelope: Envelope,
+        current_slot: Slot,
+        rules_version: u8,
+    ) -> TransactionBody {
+        let instruction = match self.rng.random_range(0..100) {
+            0..15 if self.has_scheduled_cancel => {
+                self.has_scheduled_cancel = false;
+                Instruction::ScheduleCancel { market: self.setup.market.id, cancel_at_slot: Slot(0) }
+            }
+            15..35 if self.wallet_index.is_multiple_of(LARGE_WALLET_STRIDE) => self.draw_large_instruction(),
+            // Under version 1 this hold would outlast the run.
+            35 if rules_version >= 2 => {
+                let (leg, reference) = (self.draw_leg(self.wallet_index), self.build_reference());
+                Instruction::PlaceHold {
+                    leg,
+                    expiry_slot: Slot(current_slot.0 + (1 << 28) + (1 << 20)),
+                    reference,
+                }
+            }
+            _ => self.draw_instruction(envelope.nonce, current_slot),
+        };
         let mut cosigners = match &instruction {
             Instruction::Settle { legs, .. } => legs.iter().map(|leg| self.find_owner(leg.from)).collect(),
             Instruction::CaptureHold { to, .. } | Instruction::VoidHold { to, .. } => {
@@ -48,7 +99,75 @@ impl<'a> InstructionGenerator<'a> {
         if self.rng.random_ratio(1, 50) {
             body.writes = ShortList::default();
         }
+        if self.rng.random_ratio(1, 15) {
+            self.enlarge_body(&mut body);
+            // With one read fewer, a body that was enlarged by reads is just below the next unit.
+            if self.rng.random_ratio(1, 3) {
+                body.reads = ShortList::try_from_iter(body.reads.iter().copied().skip(1))
+                    .expect("the list got shorter");
+            }
+        }
+        body.envelope.fee *= count_fee_units(&body);
         body
+    }
+
+    /// Adds the fewest cosigners or declared reads that raise the required fee of `body`.
+    pub fn enlarge_body(&mut self, body: &mut TransactionBody) {
+        let (unit_count, adds_cosigners) = (count_fee_units(body), self.rng.random());
+        while count_fee_units(body) == unit_count {
+            let wallet = body.envelope.wallet;
+            if adds_cosigners {
+                let cosigners = body.cosigners.iter().copied().chain([wallet]);
+                body.cosigners =
+                    ShortList::try_from_iter(cosigners).expect("8 cosigners are within the limit");
+            } else {
+                let reads = body.reads.iter().copied().chain([Resource::Wallet(wallet)]);
+                body.reads = ShortList::try_from_iter(reads).expect("255 reads have over 1,024 bytes");
+            }
+        }
+    }
+
+    /// Builds the instructions after which the seat is not suspended and, funds permitting, has a resting order
+    /// with `client_order_id`.
+    pub fn build_resting_order(&self, client_order_id: u64) -> [Instruction; 3] {
+        let MarketInfo { id: market, tick_size, lot_size, .. } = self.setup.market;
+        let account = self.get_account(self.wallet_index, BASE_ACCOUNT_INDEX);
+        let quote = Quote { client_order_id, side: Side::Sell, price: 100 * tick_size, quantity: 1 };
+        let (time_in_force, self_trade) = (TimeInForce::PostOnly, SelfTrade::CancelResting);
+        [
+            Instruction::Deposit { market, account, amount: 2 * lot_size },
+            Instruction::ScheduleCancel { market, cancel_at_slot: Slot(0) },
+            Instruction::PlaceOrder { market, quote, time_in_force, self_trade, funding: Funding::Seat },
+        ]
+    }
+
+    /// Draws an instruction whose amounts exceed 2^53. Only wallets that started with a large balance receive them.
+    fn draw_large_instruction(&mut self) -> Instruction {
+        let (market, account_index) = (self.setup.market.id, self.draw_account_index());
+        let account = self.get_account(self.wallet_index, account_index);
+        let amount = self.rng.random_range(MAX_EXACT_FLOAT..16 * MAX_EXACT_FLOAT);
+        match self.rng.random_range(0..8) {
+            0..2 => {
+                let payee_index = self.draw_wallet_index() / LARGE_WALLET_STRIDE * LARGE_WALLET_STRIDE;
+                let leg = Leg { from: account, to: self.get_account(payee_index, account_index), amount };
+                Instruction::Transfer { leg, reference: self.build_reference() }
+            }
+            2..4 => Instruction::Deposit { market, account, amount },
+            4 => Instruction::Withdraw { market, account, amount },
+            _ => {
+                // The bid is below every other price, so only a large sell reaches it.
+                let (side, time_in_force) = if self.rng.random_ratio(2, 3) {
+                    (Side::Buy, TimeInForce::Gtc)
+                } else {
+                    (Side::Sell, TimeInForce::Ioc)
+                };
+                let (client_order_id, price) =
+                    (self.rng.random_range(ORDER_IDS), self.setup.market.tick_size);
+                let quote = Quote { client_order_id, side, price, quantity: MAX_EXACT_FLOAT + amount / 32 };
+                let self_trade = SelfTrade::CancelTaking;
+                Instruction::PlaceOrder { market, quote, time_in_force, self_trade, funding: Funding::Seat }
+            }
+        }
     }
 
     /// Builds a transfer whose reference makes its id differ from that of every other transaction.
@@ -66,11 +185,11 @@ impl<'a> InstructionGenerator<'a> {
         match (self.rng.random_range(0..100), self.last_hold) {
             (0..1, _) => Instruction::SetTradeKey { key: PublicKey::ZERO },
             (1..3, _) => Instruction::SetTradeKey { key: self.setup.signer.trade_key.get_public_key() },
-            (3..30, _) => Instruction::Transfer {
+            (3..22, _) => Instruction::Transfer {
                 leg: self.draw_leg(self.wallet_index),
                 reference: self.build_reference(),
             },
-            (30..45, _) => {
+            (22..35, _) => {
                 let legs = (0..self.rng.random_range(2..=4)).map(|_| {
                     let payer_index = self.draw_wallet_index();
                     self.draw_leg(payer_index)
@@ -78,18 +197,26 @@ impl<'a> InstructionGenerator<'a> {
                 let legs = ShortList::try_from_iter(legs).expect("4 legs are within the limit");
                 Instruction::Settle { legs, reference: self.build_reference() }
             }
-            (45..52, _) => Instruction::Deposit { market, account, amount },
-            (52..58, _) => Instruction::Withdraw { market, account, amount: amount * 2 },
-            (58..78, _) => self.draw_order(),
-            (78..82, _) => {
-                Instruction::CancelOrder { market, client_order_id: self.rng.random_range(0..ORDER_ID_COUNT) }
+            (35..44, _) => Instruction::Deposit { market, account, amount },
+            (44..49, _) => Instruction::Withdraw { market, account, amount: amount * 2 },
+            (49..70, _) => self.draw_order(),
+            (70..74, _) => {
+                Instruction::CancelOrder { market, client_order_id: self.rng.random_range(ORDER_IDS) }
             }
-            (82..86, _) => {
-                let quotes = (0..self.rng.random_range(0..4)).map(|_| self.draw_quote());
-                let quotes = ShortList::try_from_iter(quotes).expect("3 quotes are within the limit");
+            (74..85, _) => {
+                let mut quotes = std::mem::take(&mut self.last_quotes);
+                quotes.retain(|_| self.rng.random_ratio(2, 3));
+                quotes.truncate(2);
+                quotes.extend((0..self.rng.random_range(0..3)).map(|_| self.draw_quote()));
+                self.last_quotes.clone_from(&quotes);
+                let quotes = ShortList::try_from_iter(quotes).expect("4 quotes are within the limit");
                 Instruction::ReplaceQuotes { market, quotes }
             }
-            (86..87, _) => Instruction::ScheduleCancel { market, cancel_at_slot: future_slot },
+            (85..87, _) => {
+                self.has_scheduled_cancel = true;
+                let cancel_at_slot = if self.rng.random() { future_slot } else { current_slot };
+                Instruction::ScheduleCancel { market, cancel_at_slot }
+            }
             (87..95, Some((Leg { from, to, amount }, hold_id))) => {
                 self.last_hold = None;
                 let amount = self.rng.random_range(0..=amount);
@@ -128,8 +255,13 @@ impl<'a> InstructionGenerator<'a> {
     fn draw_quote(&mut self) -> Quote {
         let (side, ticks) = if self.rng.random() { (Side::Buy, 2..7) } else { (Side::Sell, 4..9) };
         let tick_offset = u64::from(self.rng.random_ratio(1, 40));
+        let client_order_id = self.rng.random_range(ORDER_IDS);
+        if self.rng.random_ratio(1, 12) {
+            let &(price, quantity) = EXTREME_QUOTES.choose(&mut self.rng).expect("the array is not empty");
+            return Quote { client_order_id, side, price, quantity };
+        }
         Quote {
-            client_order_id: self.rng.random_range(0..ORDER_ID_COUNT),
+            client_order_id,
             side,
             price: self.rng.random_range(ticks) * self.setup.market.tick_size + tick_offset,
             quantity: self.rng.random_range(0..30),

@@ -8,6 +8,7 @@ mod setup;
 mod socket;
 mod subscriber;
 mod transport;
+mod versions;
 mod writer;
 
 use std::fs::File;
@@ -67,6 +68,7 @@ struct Session {
     is_running: AtomicBool,
     /// The height up to which the history holds every finalized block.
     followed_height: AtomicU64,
+    rules_version: versions::VersionTracker,
     transactions: Mutex<Vec<SignedTransaction>>,
 }
 
@@ -160,6 +162,7 @@ async fn run_session(options: RecorderOptions, run_workload: impl FnOnce()) -> a
         setup,
         round_interval: options.round_interval,
         is_running: AtomicBool::new(true),
+        rules_version: Default::default(),
         transactions: Mutex::default(),
     });
 
@@ -190,6 +193,7 @@ fn spawn_clients(session: &Arc<Session>, rng: &mut StdRng, read_interval: Durati
             subscriber::follow_topic(&session, &mut rng, method, |_| session.is_running()).await
         });
     }
+    clients.spawn(versions::follow_versions(session.clone(), StdRng::from_rng(rng)));
     clients.spawn(reader::run_reads(session.clone(), StdRng::from_rng(rng), read_interval));
     clients
 }

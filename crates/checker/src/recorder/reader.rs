@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_api::methods::{
-    FindTransactions, GetAccountProof, GetAssets, GetBalance, GetBalances, GetBlock, GetBook, GetHistory,
-    GetHolds, GetMarkets, GetNonces, GetOrders, GetReceiptProof, GetSlot, GetStatus, GetTransaction,
-    GetTransactionByNonce, GetTransactionStatuses, GetWallet,
+    FindHeight, FindTransactions, GetAccountProof, GetAssets, GetBalance, GetBalances, GetBlock, GetBook,
+    GetHistory, GetHolds, GetMarkets, GetNonces, GetOrders, GetReceiptProof, GetSlot, GetStatus,
+    GetTransaction, GetTransactionByNonce, GetTransactionStatuses, GetWallet, LookUpTransaction,
 };
 use mesa_api::{Commitment, ReadMethod, ReadOptions, Response, TransactionKey};
 use mesa_types::Transaction;
@@ -49,7 +49,7 @@ impl Reader {
         let transactions = session.sample_transactions(&mut self.rng, 4);
         let height =
             session.transport.get_highest_height().saturating_sub(self.rng.random_range(0..200)).max(1);
-        match self.rng.random_range(0..100) {
+        match self.rng.random_range(0..110) {
             0..15 => self.read_finalized_sequence().await?,
             15..18 => _ = self.read_value(&GetBalance { account }).await?,
             18..19 => _ = self.read_value(&GetAssets {}).await?,
@@ -88,6 +88,20 @@ impl Reader {
             }
             92..94 => _ = self.read_value(&GetAccountProof { account }).await?,
             94..96 => _ = self.read_value(&GetReceiptProof { id: transactions.first()?.key.id }).await?,
+            96..104 => {
+                let transaction = transactions.first()?;
+                let (key, transaction) = if self.rng.random() {
+                    (Some(transaction.key), None)
+                } else {
+                    (None, Some(transaction.bytes.clone()))
+                };
+                self.read_value(&LookUpTransaction { key, transaction }).await?;
+            }
+            104..106 => {
+                let block = self.read_value(&GetBlock { height: Some(height) }).await?.value;
+                let offset_ms = *[0, 1, 3_000].choose(&mut self.rng)?;
+                self.read_value(&FindHeight { timestamp_ms: block.timestamp_ms + offset_ms }).await?;
+            }
             _ => {
                 let validator = session.transport.select_validator(&mut self.rng);
                 session.transport.call_method(validator, &GetStatus {}, Duration::from_secs(5)).await.ok()?;

@@ -7,7 +7,6 @@ use mesa_api::methods::{GetGenesis, GetNonces, GetWallet};
 use mesa_api::{AccountInfo, Commitment, EventInfo, GenesisInfo, MarketInfo, TransactionStatus, WalletInfo};
 use mesa_crypto::SigningKey;
 use mesa_testnet::derive_wallet_key;
-use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::{
     AssetId, Code, Envelope, Hash, Instruction, Leg, ShortList, Slot, TransactionBody, WalletId,
 };
@@ -15,9 +14,14 @@ use rand::rngs::StdRng;
 
 use super::sender::{RETRY_INTERVAL, Signer, wait_for_final_status};
 use super::transport::Transport;
+use crate::model::count_fee_units;
 
 /// Small enough that many transfers fail or succeed depending on their order.
 const INITIAL_BALANCE: u64 = 10_000;
+/// An odd amount that no `f64` represents. 43 of them, for the most wallets, fit in the supply.
+const LARGE_BALANCE: u64 = (1 << 58) + 1;
+/// The wallets whose index is a multiple of this start with `LARGE_BALANCE` of each traded asset.
+pub const LARGE_WALLET_STRIDE: usize = 3;
 const FUNDED_TRANSACTION_COUNT: u64 = 200_000;
 
 /// The clients' part of the state after the setup.
@@ -30,7 +34,7 @@ pub struct Setup {
 }
 
 impl Setup {
-    /// Returns the fee of every valid transaction. It is not 0, so each one is in its fee account's history.
+    /// Returns the fee per unit. It is not 0, so each paid transaction is in its fee account's history.
     pub fn get_fee(&self) -> u64 {
         self.genesis.min_fee.max(1)
     }
@@ -57,7 +61,7 @@ impl Funder<'_> {
         for instruction in instructions {
             let mut body =
                 TransactionBody::new(self.envelope, ShortList::try_from_iter([self.operator])?, instruction);
-            body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, self.envelope.fee);
+            body.envelope.fee *= count_fee_units(&body);
             outstanding.push(self.signer.sign_transaction(self.transport, &body, None).await);
             self.envelope.nonce += 1;
         }
@@ -198,6 +202,9 @@ pub async fn run_setup(
     }
     let events = funder.apply_instructions(instructions, Commitment::Confirmed).await?;
     append_accounts(&mut wallets, &events, INITIAL_BALANCE);
+    for wallet in wallets.iter_mut().step_by(LARGE_WALLET_STRIDE) {
+        wallet.accounts[1..].iter_mut().for_each(|account| account.balance = LARGE_BALANCE);
+    }
     let id = events.iter().find_map(|event| match event {
         EventInfo::MarketCreated { market } => Some(*market),
         _ => None,

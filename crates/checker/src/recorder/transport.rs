@@ -218,7 +218,7 @@ mod tests {
 
     #[test]
     fn the_read_timeout_exceeds_the_servers_waits_on_a_chain_with_long_slots() {
-        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/history-v1.jsonl.gz");
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/history.jsonl.gz");
         let genesis = read_history(path.as_ref()).unwrap().0.genesis.genesis;
         let transport = Transport::new(Vec::new());
         transport.set_read_timeout(&Genesis { slot_duration_ms: 500, window_timeout_ms: 4_000, ..genesis });

@@ -3,20 +3,21 @@
 use std::time::Duration;
 
 use mesa_api::encoding::Base64;
-use mesa_api::methods::{GetNonces, StreamTransactions, Submit};
-use mesa_api::{Commitment, ReadOptions, ServerMessage, TransactionStatus};
-use mesa_types::{Envelope, Instruction, ShortList, Slot, TransactionBody};
+use mesa_api::methods::{GetNonces, GetOrders, StreamTransactions, Submit};
+use mesa_api::{Commitment, EventInfo, ReadOptions, ServerMessage, TransactionStatus};
+use mesa_types::{Envelope, Instruction, Leg, ShortList, Slot, TransactionBody};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde::Deserialize;
 
 use super::Session;
-use super::instructions::InstructionGenerator;
+use super::instructions::{InstructionGenerator, MAX_DUE_SLOT_COUNT};
 use super::sender::{
     RETRY_INTERVAL, SignedTransaction, list_encodings, submit_and_wait, wait_for_final_status,
 };
 use super::socket::SocketRead;
 use crate::history::Defect;
+use crate::model::count_fee_units;
 
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(1);
 const STREAM_LIFETIME: Duration = Duration::from_secs(2);
@@ -28,19 +29,23 @@ pub struct Writer<'a> {
     generator: InstructionGenerator<'a>,
     rng: StdRng,
     next_nonce: u64,
+    /// The lowest balance in a `fee` event. Nothing credits the fee account, so it is the current one between rounds.
+    fee_balance: u64,
 }
 
 impl<'a> Writer<'a> {
     pub fn new(session: &'a Session, wallet_index: usize, mut rng: StdRng) -> Self {
         let generator = InstructionGenerator::new(&session.setup, wallet_index, StdRng::from_rng(&mut rng));
-        Self { session, wallet_index, generator, rng, next_nonce: 0 }
+        let fee_balance = session.setup.wallets[wallet_index].accounts[0].balance;
+        Self { session, wallet_index, generator, rng, next_nonce: 0, fee_balance }
     }
 
     /// Runs rounds until the workload ends. On return, every signed nonce is consumed in a finalized block.
     pub async fn run_rounds(&mut self) {
         while self.session.is_running() {
             let transactions = match self.rng.random_range(0..100) {
-                0..15 => self.sign_batch(1, DEFAULT_EXPIRY_SLOT_COUNT).await,
+                0..2 => self.sign_unpaid_exit().await,
+                2..15 => self.sign_batch(1, DEFAULT_EXPIRY_SLOT_COUNT).await,
                 15..30 => self.submit_duplicates().await,
                 30..45 => self.submit_conflicts().await,
                 45..55 => self.submit_in_reverse_order().await,
@@ -86,6 +91,11 @@ impl<'a> Writer<'a> {
                         let envelope = self.build_envelope(transaction.key.nonce, u64::MAX);
                         outstanding.push(self.sign_noop(envelope).await);
                     }
+                    Some(TransactionStatus::Executed(record)) => {
+                        if let Some(EventInfo::Fee(fee)) = record.receipt.events.first() {
+                            self.fee_balance = self.fee_balance.min(fee.balance);
+                        }
+                    }
                     Some(_) => {}
                 }
             }
@@ -128,18 +138,61 @@ impl<'a> Writer<'a> {
         transactions
     }
 
+    /// Rests an order, holds the whole fee balance, and signs an exit that can pay nothing. If the validators refuse
+    /// the exit, it applies after the hold has expired.
+    async fn sign_unpaid_exit(&mut self) -> Vec<SignedTransaction> {
+        let (Session { setup, transport, .. }, client_order_id) = (self.session, self.next_nonce);
+        let (wallet, market) = (&setup.wallets[self.wallet_index], setup.market.id);
+        let transactions = self.sign_instructions(self.generator.build_resting_order(client_order_id)).await;
+        self.resolve_transactions(transactions, Commitment::Confirmed).await;
+        let fee_account = wallet.accounts[0].id;
+        let leg = Leg {
+            from: fee_account,
+            to: fee_account,
+            amount: self.fee_balance.saturating_sub(setup.get_fee()),
+        };
+        let expiry_slot = Slot(transport.get_highest_slot().0 + MAX_DUE_SLOT_COUNT - 1);
+        let transactions = self
+            .sign_instructions([Instruction::PlaceHold { leg, expiry_slot, reference: Default::default() }])
+            .await;
+        self.resolve_transactions(transactions, Commitment::Confirmed).await;
+        let exit = match self.rng.random_range(0..3) {
+            0 => Instruction::CancelOrder { market, client_order_id },
+            1 => Instruction::ReplaceQuotes { market, quotes: ShortList::default() },
+            _ => {
+                let (validator, method) = (self.select_validator(), GetOrders { market, wallet: wallet.id });
+                let options = ReadOptions::CONFIRMED.with_min_slot(transport.get_highest_slot());
+                let seat = transport
+                    .call_read(validator, &method, options)
+                    .await
+                    .ok()
+                    .and_then(|response| response.value);
+                Instruction::Withdraw {
+                    market,
+                    account: wallet.accounts[1].id,
+                    amount: seat.map_or(1, |seat| seat.base_free),
+                }
+            }
+        };
+        self.sign_instructions([exit]).await
+    }
+
     async fn submit_defective(&mut self) -> Vec<SignedTransaction> {
-        let mut envelope = self.build_envelope(self.next_nonce, DEFAULT_EXPIRY_SLOT_COUNT);
-        let defect = match (self.rng.random_range(0..4), self.session.setup.genesis.min_fee.checked_sub(1)) {
-            (0, Some(fee)) => {
-                envelope.fee = fee;
+        let envelope = self.build_envelope(self.next_nonce, DEFAULT_EXPIRY_SLOT_COUNT);
+        let (mut body, min_fee) =
+            (self.generator.draw_unique_transfer(envelope), self.session.setup.genesis.min_fee);
+        let defect = match self.rng.random_range(0..5) {
+            selector @ (0 | 1) if min_fee > 0 => {
+                if selector == 1 && self.session.rules_version.get_version() >= 2 {
+                    self.generator.enlarge_body(&mut body);
+                }
+                body.envelope.fee = min_fee * count_fee_units(&body) - 1;
                 Defect::FeeTooLow
             }
-            (1, _) => Defect::ForeignKey,
-            (2, _) => Defect::TradeKey,
+            2 => Defect::ForeignKey,
+            3 => Defect::TradeKey,
             _ => Defect::CorruptSignature,
         };
-        let body = self.generator.draw_unique_transfer(envelope);
         let transaction = self.session.sign_transaction(&body, Some(defect)).await;
         self.submit_without_waiting(&transaction).await;
         Vec::new()
@@ -243,7 +296,27 @@ impl<'a> Writer<'a> {
         let mut transactions = Vec::new();
         for _ in 0..transaction_count {
             let envelope = self.take_envelope(expiry_slot_count);
-            let body = self.generator.draw_body(envelope, self.session.transport.get_highest_slot());
+            let body = self.generator.draw_body(
+                envelope,
+                self.session.transport.get_highest_slot(),
+                self.session.rules_version.get_version(),
+            );
+            transactions.push(self.session.sign_transaction(&body, None).await);
+        }
+        transactions
+    }
+
+    async fn sign_instructions(
+        &mut self,
+        instructions: impl IntoIterator<Item = Instruction>,
+    ) -> Vec<SignedTransaction> {
+        let mut transactions = Vec::new();
+        for instruction in instructions {
+            let body = TransactionBody::new(
+                self.take_envelope(DEFAULT_EXPIRY_SLOT_COUNT),
+                ShortList::default(),
+                instruction,
+            );
             transactions.push(self.session.sign_transaction(&body, None).await);
         }
         transactions

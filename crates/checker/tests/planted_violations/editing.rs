@@ -2,13 +2,13 @@
 
 use std::path::Path;
 
+use mesa_api::encoding::Base64;
 use mesa_checker::history::{Entry, Header, Reply, read_history};
 use mesa_checker::{Report, check_entries};
 use serde_json::{Value, json};
 
-pub const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/history-v2.jsonl.gz");
-pub const VERSION_1_FIXTURE_PATH: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/history-v1.jsonl.gz");
+/// A recording of three validators, during which the network activates rules version 2.
+pub const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/history.jsonl.gz");
 
 pub struct History {
     pub header: Header,
@@ -17,11 +17,7 @@ pub struct History {
 
 impl History {
     pub fn load() -> Self {
-        Self::load_file(FIXTURE_PATH)
-    }
-
-    pub fn load_file(path: &str) -> Self {
-        let (header, entries) = read_history(Path::new(path)).unwrap();
+        let (header, entries) = read_history(Path::new(FIXTURE_PATH)).unwrap();
         Self { header, entries: entries.collect::<Result<_, _>>().unwrap() }
     }
 
@@ -112,14 +108,17 @@ impl History {
 
     /// Replaces a notification of three new transactions with one notification for each group of its indexes.
     pub fn split_outcomes(&mut self, early_outcomes: bool, groups: &[&[usize]]) {
-        let has_three_codes =
-            |params: &Value| params["codes"].as_array().is_some_and(|codes| codes.len() == 3);
+        let has_three_codes = |params: &Value| {
+            params["codes"].as_array().is_some_and(|codes| codes.len() == 3)
+                && params["superseded"].is_null()
+                && params["expired"].is_null()
+        };
         let index = self.find_stream(early_outcomes, 1, has_three_codes).1[0];
         let original = self.entries.remove(index);
         for group in groups {
             self.entries.insert(index, original.clone());
             let params = self.get_params(index);
-            for list in ["sequences", "codes", "entryIndexes"] {
+            for list in ["sequences", "ids", "codes", "entryIndexes"] {
                 params[list] = group.iter().map(|item_index| params[list][item_index].clone()).collect();
             }
         }
@@ -177,19 +176,103 @@ impl History {
         &mut self.find_message(|params| params["update"]["type"] == update_type)["update"]
     }
 
-    /// Returns the statuses of the final audit's last call.
-    pub fn get_audit_statuses(&mut self) -> &mut Vec<Value> {
-        self.find_value("getTransactionStatuses", |_| true).as_array_mut().unwrap()
+    /// Iterates over the reported statuses, the newest first, so the first of each transaction is the audit's last.
+    pub fn iter_audit_statuses(&mut self) -> impl Iterator<Item = &mut Value> {
+        self.iter_results("getTransactionStatuses")
+            .flat_map(|(_, result)| result["value"].as_array_mut().unwrap())
     }
 
     pub fn find_audit_record(&mut self, condition: impl Fn(&Value) -> bool) -> &mut Value {
-        let mut statuses = self.get_audit_statuses().iter_mut();
-        statuses.find(|status| status["status"] == "executed" && condition(status)).unwrap()
+        self.iter_audit_statuses().find(|status| status["status"] == "executed" && condition(status)).unwrap()
+    }
+
+    /// Iterates over the encoded headers of `getRawBlocks`, the newest first.
+    fn iter_headers(&mut self) -> impl Iterator<Item = &mut Value> {
+        self.iter_results("getRawBlocks").map(|(_, result)| &mut result["value"][0]["header"])
+    }
+
+    /// Sets the rules version of the newest `header_count` headers of `getRawBlocks`.
+    pub fn set_rules_version(&mut self, header_count: usize, version: u8) {
+        for header in self.iter_headers().take(header_count) {
+            let mut bytes: Base64 = serde_json::from_value(header.take()).unwrap();
+            bytes.0 = [&[version], &bytes.0[1..]].concat().into();
+            *header = json!(bytes);
+        }
+    }
+
+    /// Claims `version` for the whole run. Proofs would contradict it, so this removes them.
+    pub fn replace_rules_versions(&mut self, version: u8) {
+        self.set_rules_version(usize::MAX, version);
+        self.entries
+            .retain(|entry| !matches!(entry, Entry::Call { method, .. } if method.ends_with("Proof")));
+    }
+
+    /// Replaces the newest result of the method `name` whose parameters satisfy `condition` with `error`.
+    pub fn fail_call(&mut self, name: &str, condition: impl Fn(&Value) -> bool, error: Value) {
+        let body = self.entries.iter_mut().rev().find_map(|entry| match entry {
+            Entry::Call { method, params, reply: Reply::Body(body), .. }
+                if method == name && condition(params) && body["result"].is_object() =>
+            {
+                Some(body)
+            }
+            _ => None,
+        });
+        *body.unwrap() = json!({ "error": error });
+    }
+
+    pub fn find_lookup(&mut self, status: &str) -> &mut Value {
+        self.find_value("lookUpTransaction", |result| result["status"] == status)
+    }
+
+    /// Removes the entries of the audit that satisfy `condition`.
+    pub fn remove_audit_entries(&mut self, condition: impl Fn(&Entry) -> bool) {
+        let audit = self.entries.split_off(self.find_audit_index());
+        self.entries.extend(audit.into_iter().filter(|entry| !condition(entry)));
+    }
+
+    /// Sets the time of the block at `height` in every notification and `getBlock` response.
+    pub fn set_block_time(&mut self, height: u64, time_ms: u64) {
+        for entry in &mut self.entries {
+            let block = match entry {
+                Entry::SocketMessage { message, .. } => message.pointer_mut("/params/update"),
+                Entry::Call { reply: Reply::Body(body), .. } => body.pointer_mut("/result/value"),
+                _ => None,
+            };
+            if let Some(block) = block.filter(|block| block["height"] == height) {
+                block["timestampMs"] = json!(time_ms);
+            }
+        }
+    }
+
+    /// Passes every amount under `key` through `f64`, in all responses alike.
+    pub fn round_amounts(&mut self, key: &str) {
+        for entry in &mut self.entries {
+            if let Entry::Call { reply: Reply::Body(body), .. } | Entry::SocketMessage { message: body, .. } =
+                entry
+            {
+                round_amounts(body, key);
+            }
+        }
     }
 
     pub fn find_audit_index(&self) -> usize {
         self.entries.iter().position(|entry| matches!(entry, Entry::AuditStarted { .. })).unwrap()
     }
+}
+
+fn round_amounts(value: &mut Value, key: &str) {
+    if let Some(amount) = value[key].as_str().and_then(|text| text.parse::<f64>().ok()) {
+        value[key] = json!((amount as u64).to_string());
+    }
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(|item| round_amounts(item, key)),
+        Value::Object(fields) => fields.values_mut().for_each(|field| round_amounts(field, key)),
+        _ => {}
+    }
+}
+
+pub fn is_finalized_read(params: &Value) -> bool {
+    params["commitment"] == "finalized" && params["minContextSlot"].is_null()
 }
 
 /// Adds `addend` to a number or to a decimal string.
@@ -203,7 +286,8 @@ pub fn add_to_number(value: &mut Value, addend: i64) {
 /// Changes one character of a hexadecimal or base64 string.
 pub fn corrupt_text(value: &mut Value) {
     let mut text = value.as_str().unwrap().to_owned();
-    text.replace_range(20..21, if &text[20..21] == "0" { "1" } else { "0" });
+    let index = 20.min(text.len() - 1);
+    text.replace_range(index..=index, if &text[index..=index] == "0" { "1" } else { "0" });
     *value = text.into();
 }
 
@@ -221,9 +305,10 @@ pub fn has_codes(params: &Value) -> bool {
 
 /// Reports the first executed transaction of an `outcomes` notification in `list` instead.
 pub fn move_first_sequence(params: &mut Value, list: &str) {
-    let [sequence, ..] =
-        ["sequences", "codes", "entryIndexes"].map(|name| params[name].as_array_mut().unwrap().remove(0));
+    let [sequence, id, ..] = ["sequences", "ids", "codes", "entryIndexes"]
+        .map(|name| params[name].as_array_mut().unwrap().remove(0));
     params[list] = json!([sequence]);
+    params[format!("{list}Ids")] = json!([id]);
 }
 
 pub fn list_failed_checks(report: &Report) -> Vec<&'static str> {

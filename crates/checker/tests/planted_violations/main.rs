@@ -10,7 +10,7 @@ use mesa_types::Transaction;
 use serde_json::{Value, json};
 
 use self::editing::{
-    FIXTURE_PATH, History, VERSION_1_FIXTURE_PATH, add_to_number, build_refusal, corrupt_text, has_codes,
+    FIXTURE_PATH, History, add_to_number, build_refusal, corrupt_text, has_codes, is_finalized_read,
     is_nonempty, list_failed_checks, move_first_sequence,
 };
 
@@ -76,6 +76,26 @@ define_violation_tests! {
             let record = history.find_audit_record(|record| record["receipt"]["code"] == "insufficient_funds");
             record["receipt"]["code"] = json!("applied");
         },
+        wrapped_product_that_applied => |history| {
+            history.find_audit_record(|record| record["receipt"]["code"] == "overflow")["receipt"]["code"] = json!("applied");
+        },
+        amounts_rounded_in_every_response => |history| history.round_amounts("amount"),
+        order_ids_rounded_in_every_response => |history| history.round_amounts("clientOrderId"),
+        quantities_rounded_in_every_response => |history| history.round_amounts("quantity"),
+        version_1_results_under_version_2_headers => |history| history.replace_rules_versions(2),
+        version_2_results_under_version_1_headers => |history| history.replace_rules_versions(1),
+        order_on_a_suspended_seat => |history| {
+            history.find_audit_record(|record| record["receipt"]["code"] == "seat_suspended")["receipt"]["code"] = json!("applied");
+        },
+        unreported_skipped_quote => |history| {
+            let has_skipped_quote = |record: &Value| record["receipt"]["code"] == "applied" && record["receipt"]["index"] != 0;
+            history.find_audit_record(has_skipped_quote)["receipt"]["index"] = json!(0);
+        },
+        failed_unpaid_exit => |history| {
+            let is_unpaid = |record: &Value| record["receipt"]["events"][0]["type"] == "order_cancelled";
+            let receipt = &mut history.find_audit_record(is_unpaid)["receipt"];
+            (receipt["code"], receipt["events"]) = (json!("insufficient_fee_funds"), json!([]));
+        },
     }
     nonce_order: {
         reordered_nonces => |history| {
@@ -83,9 +103,9 @@ define_violation_tests! {
             history.find_audit_record(|record| record["nonce"].as_u64() > Some(10))["height"] = json!(first_height);
         },
         nonce_consumed_twice => |history| {
-            let statuses = history.get_audit_statuses().clone();
-            let index = statuses.iter().rposition(|status| status["status"] == "superseded").unwrap();
             let (params, result) = history.iter_results("getTransactionStatuses").next().unwrap();
+            let statuses = result["value"].as_array().unwrap().clone();
+            let index = statuses.iter().rposition(|status| status["status"] == "superseded").unwrap();
             let mut record = statuses.into_iter().rfind(|status| status["status"] == "executed").unwrap();
             record["receipt"]["id"] = params["transactions"][index]["id"].clone();
             add_to_number(&mut record["entryIndex"], 100);
@@ -95,6 +115,11 @@ define_violation_tests! {
     final_statuses: {
         expired_transaction_that_executed => |history| history.find_submission("executed")["status"] = json!("expired"),
         superseded_transaction_that_executed => |history| history.find_submission("executed")["status"] = json!("superseded"),
+        lookup_that_denies_a_later_execution => |history| {
+            for (_, result) in history.iter_results("lookUpTransaction").filter(|(_, result)| result["value"]["status"] == "pending") {
+                result["value"]["status"] = json!("expired");
+            }
+        },
         expiry_refusal_of_executed_transaction => |history| {
             let result = history.find_submission("executed");
             (result["status"], result["error"]) = (json!("refused"), build_refusal("expired", 1002));
@@ -142,6 +167,7 @@ define_violation_tests! {
             let height = history.header.initial_height;
             history.iter_results("getBalances").next().unwrap().1["context"]["height"] = json!(height);
         },
+        balances_rounded_in_every_response => |history| history.round_amounts("balance"),
         wrong_balance => |history| add_to_number(&mut history.find_value("getBalance", |_| true)["held"], 1),
         missing_trade_key => |history| history.find_value("getWallet", |wallet| wallet["tradeKey"].is_string())["tradeKey"] = Value::Null,
         wrong_supply => |history| {
@@ -154,8 +180,6 @@ define_violation_tests! {
         missing_price_level => |history| history.find_value("getBook", |book| is_nonempty(&book["bids"]))["bids"] = json!([]),
         wrong_seat => |history| add_to_number(&mut history.find_value("getOrders", Value::is_object)["baseFree"], 1),
         missing_hold => |history| {
-            // Only this recording has a read of a live hold.
-            *history = History::load_file(VERSION_1_FIXTURE_PATH);
             history.find_value("getHolds", |page| is_nonempty(&page["items"]))["items"] = json!([]);
         },
     }
@@ -164,7 +188,7 @@ define_violation_tests! {
         missing_nonce => |history| *history.find_value("getTransactionByNonce", Value::is_object) = Value::Null,
         missing_reference => |history| history.find_value("findTransactions", |page| is_nonempty(&page["items"]))["items"] = json!([]),
         pending_after_nonce_was_consumed => |history| {
-            let status = history.get_audit_statuses().iter_mut().find(|status| status["status"] == "superseded");
+            let status = history.iter_audit_statuses().find(|status| status["status"] == "superseded");
             *status.unwrap() = json!({ "status": "pending" });
         },
     }
@@ -199,8 +223,11 @@ define_violation_tests! {
         superseded_transaction_reported_as_expired => |history| {
             let params = history.find_outcomes(false, "superseded").as_object_mut().unwrap();
             let sequences = params.remove("superseded").unwrap();
-            params.insert("expired".into(), sequences);
+            let ids = params.remove("supersededIds").unwrap();
+            params.extend([("expired".into(), sequences), ("expiredIds".into(), ids)]);
         },
+        id_of_another_transaction => |history| corrupt_text(&mut history.find_outcomes(false, "codes")["ids"][0]),
+        missing_superseded_id => |history| history.find_outcomes(false, "superseded")["supersededIds"] = json!([]),
         valid_signature_refused => |history| {
             let index = history.find_stream(false, 1, has_codes).1[0];
             let params = json!({ "sequences": history.get_params(index)["sequences"], "error": build_refusal("invalid_signature", 1001) });
@@ -217,13 +244,12 @@ define_violation_tests! {
     }
     recovery: {
         unreachable_validator => |history| {
-            let audit = history.entries.split_off(history.find_audit_index());
-            let is_kept = |entry: &Entry| !matches!(entry, Entry::Call { validator: 2, method, .. } if method == "getBalances");
-            history.entries.extend(audit.into_iter().filter(is_kept));
+            history.remove_audit_entries(|entry| matches!(entry, Entry::Call { validator: 2, method, .. } if method == "getBalances"));
         },
     }
     early_outcomes: {
         wrong_code => |history| add_to_number(&mut history.find_outcomes(true, "codes")["codes"][0], 1),
+        id_of_another_transaction => |history| corrupt_text(&mut history.find_outcomes(true, "codes")["ids"][0]),
         wrong_entry_index => |history| add_to_number(&mut history.find_outcomes(true, "codes")["entryIndexes"][0], 1),
         repeated_after_own_execution => |history| history.repeat_outcomes(true),
         executed_transaction_reported_as_superseded => |history| move_first_sequence(history.find_outcomes(true, "codes"), "superseded"),
@@ -239,6 +265,51 @@ define_violation_tests! {
         two_notifications_for_a_block => |history| history.split_outcomes(false, &[&[0], &[1, 2]]),
         three_early_notifications_for_a_block => |history| history.split_outcomes(true, &[&[0], &[1], &[2]]),
     }
+    rules_version: {
+        version_that_falls => |history| history.set_rules_version(1, 1),
+        unknown_version => |history| history.set_rules_version(1, 3),
+        wrong_version_in_status => |history| history.find_value("getStatus", |_| true)["rulesVersion"] = json!(1),
+    }
+    block_times: {
+        record_with_another_time => |history| add_to_number(&mut history.find_audit_record(|_| true)["timestampMs"], 1),
+        time_that_falls_on_every_validator => |history| {
+            let height = history.header.initial_height + 2;
+            history.set_block_time(height, 1);
+        },
+        height_found_too_late => |history| add_to_number(history.find_value("findHeight", Value::is_number), 1),
+        height_found_too_early => |history| add_to_number(history.find_value("findHeight", Value::is_number), -1),
+        height_not_found => |history| *history.find_value("findHeight", Value::is_number) = Value::Null,
+    }
+    lookup_verdicts: {
+        pending_after_execution => |history| history.find_lookup("executed")["status"] = json!("pending"),
+        pending_after_nonce_was_consumed => |history| history.find_lookup("superseded")["status"] = json!("pending"),
+        superseded_while_it_can_apply => |history| history.find_lookup("pending")["status"] = json!("superseded"),
+        no_verdict => |history| history.find_lookup("pending")["status"] = json!("unknown"),
+        id_of_another_transaction => |history| corrupt_text(&mut history.find_lookup("pending")["id"]),
+    }
+    absence: {
+        null_from_a_stale_validator => |history| {
+            let (_, result) = history.iter_results("getTransactionByNonce").find(|(_, result)| result["value"].is_null()).unwrap();
+            result["stale"] = json!({ "cause": "halted", "ageMs": 45_000 });
+        },
+        existing_account_not_found => |history| history.fail_call("getBalance", is_finalized_read, build_refusal("not_found", 3000)),
+        finalized_block_not_found => |history| history.fail_call("getBlock", is_finalized_read, build_refusal("not_found", 3000)),
+        receipt_below_min_context_slot_not_found => |history| {
+            history.iter_results("getReceiptProof").next().unwrap().0["minContextSlot"] = json!(1u64 << 40);
+            history.fail_call("getReceiptProof", |_| true, build_refusal("not_found", 3000));
+        },
+    }
+    heartbeats: {
+        silent_topic => |history| history.remove_audit_entries(|entry| matches!(entry, Entry::SocketMessage { .. })),
+    }
+    history_repair: {
+        repair_that_never_ends => |history| {
+            history.remove_audit_entries(|entry| matches!(entry, Entry::Call { validator: 2, method, .. } if method == "getTransactionStatuses"));
+        },
+        damage_that_only_a_reader_finds => |history| {
+            history.fail_call("getHistory", |_| true, build_refusal("history_unavailable", 2005));
+        },
+    }
 }
 
 #[test]
@@ -250,12 +321,6 @@ fn early_outcomes_may_be_reordered_split_and_ahead_of_the_state() {
     history.rewind_stream_reads(true, false);
     let report = history.check_history();
     assert!(report.passed && report.early_notification_count > recorded_count, "{report}");
-}
-
-#[test]
-fn a_history_of_version_1_passes_without_the_later_checks() {
-    let report = check_history(Path::new(VERSION_1_FIXTURE_PATH)).unwrap();
-    assert!(report.passed && report.checks.iter().all(|check| check.name != "early_outcomes"), "{report}");
 }
 
 #[test]
@@ -280,8 +345,8 @@ fn a_check_without_observations_fails_the_report() {
 #[test]
 fn an_unknown_version_is_refused() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let header = Header { promise_history_version: 3, ..History::load().header };
+    let header = Header { promise_history_version: 2, ..History::load().header };
     HistoryWriter::new(file.reopen().unwrap(), &header).unwrap().finish_history().unwrap();
     let error = format!("{:#}", check_history(file.path()).unwrap_err());
-    assert!(error.ends_with("line 1: promise_history_version is 3, expected 1 to 2"), "{error}");
+    assert!(error.ends_with("line 1: promise_history_version is 2, expected 3"), "{error}");
 }
