@@ -23,6 +23,7 @@ mod process;
 mod receipts;
 mod report;
 mod scenario;
+mod schedule;
 mod signatures;
 mod simulation;
 mod state_sync;

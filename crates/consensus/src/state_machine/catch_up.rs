@@ -158,7 +158,7 @@ impl Core {
         let timeout = self
             .catch_up
             .last_chunk_duration
-            .map_or(limit, |duration| (duration * STRAGGLER_FACTOR).clamp(floor, limit.max(duration * 2)));
+            .map_or(limit, |duration| (duration * STRAGGLER_FACTOR).clamp(floor, limit));
         chunk.requested_at + timeout * (1 << (self.catch_up.expiry_count / 2).min(4))
     }
 
@@ -184,8 +184,12 @@ impl Core {
             let Some(proposal) = chunk.received.remove(&chunk.heights.start) else { return };
             chunk.heights.start += 1;
             let (peer, is_new) = (chunk.peer, self.tree.get(proposal.block.get_id()).is_none());
+            let certificate_count = self.certificates.obtained_count;
             if !self.link_fetched_proposal(peer, proposal) {
                 return self.restart_catch_up(peer);
+            }
+            if self.certificates.obtained_count > certificate_count {
+                self.reward_repair_peer(peer);
             }
             (self.catch_up.expiry_count, self.catch_up.restart_count) = (0, 0);
             if is_new {

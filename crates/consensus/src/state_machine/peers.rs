@@ -27,6 +27,8 @@ struct Peer {
     /// Unverified: only the peer itself reads it, and it verifies its own signatures (R2).
     history: SignedHistory,
     last_heard_at: Option<Duration>,
+    /// The range requests that it has failed since it last served a useful block. They expire at `avoided_until`.
+    failure_count: u32,
     avoided_until: Duration,
     budget: VerificationBudget,
     /// When the blocks that we sent it from memory are paid for, at the serving rate.
@@ -177,16 +179,18 @@ impl Core {
         }
     }
 
-    /// Returns the next peer to ask for blocks, preferring those that are sending and have not failed us.
+    /// Returns the next peer to ask for blocks, preferring those that are sending and have failed the fewest requests.
     pub(super) fn choose_repair_peer(&mut self) -> Option<ValidatorId> {
         let candidates = &self.config.repair_peers;
         let rank_peer = |offset: &usize| {
             let record = self.peers.records.get(&candidates[(self.peers.cursor + offset) % candidates.len()]);
             let silence =
                 record.and_then(|record| record.last_heard_at).map_or(Duration::MAX, |time| self.now - time);
-            let is_avoided = record.is_some_and(|record| record.avoided_until > self.now);
+            let failure_count = record
+                .filter(|record| record.avoided_until > self.now)
+                .map_or(0, |record| record.failure_count);
             let timeout = self.protocol.window_timeout;
-            (silence > timeout * DEAD_PEER_TIMEOUTS, is_avoided, silence > timeout * 2)
+            (silence > timeout * DEAD_PEER_TIMEOUTS, failure_count, silence > timeout * 2)
         };
         let offset = (1..=candidates.len()).min_by_key(rank_peer)?;
         self.peers.cursor = (self.peers.cursor + offset) % candidates.len();
@@ -195,6 +199,14 @@ impl Core {
 
     pub(super) fn avoid_repair_peer(&mut self, peer: ValidatorId) {
         let until = self.now + self.protocol.window_timeout * PENALTY_TIMEOUTS;
-        self.peers.records.entry(peer).or_default().avoided_until = until;
+        let record = self.peers.records.entry(peer).or_default();
+        record.failure_count =
+            if record.avoided_until > self.now { record.failure_count.saturating_add(1) } else { 1 };
+        record.avoided_until = until;
+    }
+
+    /// Forgets the failures of `peer`. An honest one is blamed too when its blocks do not extend a Byzantine peer's fork.
+    pub(super) fn reward_repair_peer(&mut self, peer: ValidatorId) {
+        self.peers.records.entry(peer).or_default().failure_count = 0;
     }
 }

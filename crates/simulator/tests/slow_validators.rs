@@ -1,0 +1,192 @@
+//! Routing around slow, dead and Byzantine leaders (W4 to W6, S3, S4), in virtual time.
+
+use std::time::Duration;
+
+use mesa_simulator::{BehaviorKind, Fault, LinkQuality, Scenario, Simulation, StallScope, from_millis};
+use rayon::prelude::*;
+
+/// The validators have measured their delays by then.
+const WARM_UP: Duration = from_millis(800);
+/// The window that follows the warm-up.
+const FIRST_WINDOW: u64 = 14;
+
+fn start_network(scenario: Scenario) -> Simulation {
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_for(WARM_UP).unwrap();
+    simulation
+}
+
+/// Returns for how long the transactions that took over `limit_ms` were being submitted.
+fn measure_affected_time(simulation: &Simulation, scenario: &Scenario, limit_ms: u64) -> Duration {
+    let latencies = simulation.list_latencies(WARM_UP);
+    scenario.transaction_interval
+        * latencies.iter().filter(|latency| **latency > from_millis(limit_ms)).count() as u32
+}
+
+#[test]
+fn one_delayed_validator_costs_at_most_one_slot_deadline() {
+    [40, 80, 150, 500].into_par_iter().for_each(|delay_ms| {
+        let scenario = Scenario::new_reference(1, Vec::new());
+        let leader = scenario.list_leaders(FIRST_WINDOW..).next().unwrap();
+        let mut simulation = start_network(scenario);
+        simulation.inject_fault(Fault::Delay(vec![leader], from_millis(delay_ms))).unwrap();
+        let first = simulation.measure_latency(from_millis(300)).unwrap();
+        let later = simulation.measure_latency(from_millis(3_500)).unwrap();
+        assert!(
+            first.max < from_millis(110) && later.max < from_millis(50),
+            "{delay_ms}: {first:?} {later:?}"
+        );
+    });
+}
+
+#[test]
+fn thirteen_consecutive_slow_or_dead_leaders_do_not_each_cost_a_deadline() {
+    let scenario = Scenario::new_reference(2, Vec::new());
+    let group: Vec<_> = scenario.list_leaders(FIRST_WINDOW..).take(13).collect();
+    [Fault::Delay(group.clone(), from_millis(150)), Fault::Silence(group)].into_par_iter().for_each(
+        |fault| {
+            let mut simulation = start_network(scenario.clone());
+            simulation.inject_fault(fault.clone()).unwrap();
+            simulation.measure_latency(from_millis(700)).unwrap();
+            let affected = measure_affected_time(&simulation, &scenario, 100);
+            let later = simulation.measure_latency(from_millis(2_000)).unwrap();
+            assert!(
+                affected < from_millis(300) && later.max < from_millis(80),
+                "{fault:?}: {affected:?} {later:?}"
+            );
+        },
+    );
+}
+
+#[test]
+fn three_sites_and_a_large_overlay_miss_no_window() {
+    let sites = Scenario { site_delay: from_millis(20), ..Scenario::new_reference(3, Vec::new()) };
+    [(sites, 3_000), (Scenario::new_large(3, 100), 8_000)].into_par_iter().for_each(
+        |(scenario, duration_ms)| {
+            let mut simulation = Simulation::new(scenario);
+            simulation.run_for(from_millis(duration_ms)).unwrap();
+            assert_eq!(simulation.list_confirmed_headers().last().unwrap().rules_version, 2);
+            assert_eq!(simulation.list_missed_windows(), [0; 0]);
+        },
+    );
+}
+
+#[test]
+fn identical_stalls_below_the_window_timeout_miss_no_window() {
+    [StallScope::Consensus, StallScope::Disk, StallScope::Process].into_par_iter().for_each(|scope| {
+        let scenario = Scenario::new(4, 16);
+        let (validators, mut simulation) = (scenario.list_validators(), start_network(scenario));
+        // The pause of 203 ms moves each stall to another position in its window.
+        for length_ms in [20, 35, 50, 70, 100].into_iter().flat_map(|length_ms| [length_ms; 4]) {
+            simulation.inject_fault(Fault::Stall(validators.clone(), scope, from_millis(length_ms))).unwrap();
+            simulation.run_for(from_millis(length_ms + 203)).unwrap();
+            assert_eq!(simulation.list_missed_windows(), [0; 0], "{scope:?} stall of {length_ms} ms");
+        }
+    });
+}
+
+#[test]
+fn deadlines_follow_a_sudden_rise_of_every_delay() {
+    let mut simulation = start_network(Scenario::new(5, 16));
+    let links = LinkQuality { delay: from_millis(30), jitter: from_millis(5), loss: 0.0, duplication: 0.0 };
+    simulation.inject_fault(Fault::DegradeLinks(links)).unwrap();
+    simulation.run_for(from_millis(2_000)).unwrap();
+    let (missed_windows, height) =
+        (simulation.list_missed_windows(), simulation.list_confirmed_headers().len());
+    assert!(missed_windows.len() <= 4, "{missed_windows:?}");
+    simulation.run_for(from_millis(2_000)).unwrap();
+    assert_eq!(simulation.list_missed_windows(), missed_windows);
+    assert!(simulation.list_confirmed_headers().len() > height + 50);
+}
+
+/// Ten validators with epochs of six rotations.
+fn build_small_network(byzantine: Vec<(usize, BehaviorKind)>) -> Scenario {
+    Scenario { byzantine, epoch_length_windows: 60, ..Scenario::new(6, 10) }
+}
+
+/// Runs until `window` is confirmed, and returns the validator that led each window as process 0 saw it.
+fn record_leaders(simulation: &mut Simulation, window: u64) -> Vec<(u64, usize)> {
+    let mut leaders = Vec::new();
+    while simulation.get_status(0).unwrap().confirmed_slot.0 < window * 4 {
+        simulation.run_for(from_millis(1)).unwrap();
+        let status = simulation.get_status(0).unwrap();
+        leaders.push((status.window, status.leader.to_index()));
+    }
+    leaders.dedup();
+    leaders
+}
+
+#[test]
+fn a_failing_leader_is_demoted_for_the_rest_of_each_epoch_and_returns() {
+    let scenario = build_small_network(Vec::new());
+    let mut simulation = start_network(scenario.clone());
+    simulation.inject_fault(Fault::Delay(vec![3], from_millis(80))).unwrap();
+    record_leaders(&mut simulation, 170);
+    let missed_windows = simulation.list_missed_windows();
+    let count_missed = |epoch| missed_windows.iter().filter(|window| *window / 60 == epoch).count();
+    // It has six windows in an epoch. One more is lost if it follows the miss within the demotion's lag.
+    assert!((2..=3).contains(&count_missed(0)) && (1..=2).contains(&count_missed(2)), "{missed_windows:?}");
+    assert!(missed_windows.iter().all(|window| scenario.list_leaders(*window..).next() == Some(3)));
+
+    simulation.inject_fault(Fault::HealNetwork).unwrap();
+    let leaders = record_leaders(&mut simulation, 240);
+    let count_led = |windows: std::ops::Range<u64>| {
+        leaders.iter().filter(|(window, leader)| windows.contains(window) && *leader == 3).count()
+    };
+    assert_eq!((count_led(171..180), count_led(180..240)), (0, 6));
+    assert_eq!(simulation.list_missed_windows(), missed_windows);
+}
+
+#[test]
+fn byzantine_predecessors_get_no_honest_leader_demoted() {
+    use BehaviorKind::*;
+    [LastSlotEquivocation, WithheldBlocks, SelectiveCertificates, SplitProposals].into_par_iter().for_each(
+        |kind| {
+            let scenario = build_small_network([2, 5, 7].map(|index| (index, kind)).into());
+            let mut simulation = start_network(scenario.clone());
+            for (window, leader) in record_leaders(&mut simulation, 300) {
+                let expected = scenario.list_leaders(window..).next().unwrap();
+                assert!(
+                    leader == expected || [2, 5, 7].contains(&expected),
+                    "{kind:?}: {expected} lost window {window}"
+                );
+            }
+        },
+    );
+}
+
+#[test]
+fn a_validator_that_starts_from_a_snapshot_derives_the_same_demotions() {
+    let scenario =
+        Scenario { prunes_history: true, ..build_small_network(vec![(3, BehaviorKind::NoProposals)]) };
+    let mut simulation = start_network(scenario);
+    for _ in 0..12 {
+        simulation.inject_fault(Fault::InstallBuild(vec![1], 2)).unwrap();
+        for _ in 0..60 {
+            simulation.run_for(from_millis(16)).unwrap();
+            let [reference, restarted] = [0, 1].map(|process| simulation.get_status(process).unwrap());
+            assert_eq!(restarted.counters.invalid_block_count, 0);
+            let is_in_step =
+                (reference.window, reference.confirmed_slot) == (restarted.window, restarted.confirmed_slot);
+            assert!(!is_in_step || reference.leader == restarted.leader, "window {}", reference.window);
+        }
+    }
+    simulation.check_liveness().unwrap();
+}
+
+#[test]
+fn a_restarted_validator_catches_up_despite_thirteen_slow_servers() {
+    // These are the first peers that validator 0 asks.
+    let byzantine = (1..=13).map(|index| (index, BehaviorKind::SlowRangeServer)).collect();
+    let mut simulation = start_network(Scenario { byzantine, has_clients: false, ..Scenario::new(7, 40) });
+    simulation.inject_fault(Fault::Kill(vec![0])).unwrap();
+    simulation.run_for(from_millis(3_000)).unwrap();
+    simulation.inject_fault(Fault::Start(vec![0])).unwrap();
+    simulation.run_for(from_millis(2_000)).unwrap();
+    let status = simulation.get_status(0).unwrap();
+    assert!(
+        status.last_voted_slot.is_some_and(|slot| slot.0 + 2 >= status.network_confirmed_slot.0),
+        "{status:?}"
+    );
+    assert_eq!(simulation.get_report().state_sync_count, 0);
+}
