@@ -8,6 +8,7 @@ use std::time::Duration;
 use mesa_types::{Slot, ValidatorId};
 
 use crate::config::Protocol;
+use crate::stake::StakeTable;
 use crate::window::Window;
 
 /// The typical delay is the median of this many completed windows, so a minority of slow leaders does not raise it.
@@ -19,6 +20,8 @@ const RETAINED_WINDOW_ENDS: usize = 32;
 const LATE_SCORE: usize = 2;
 const MAX_LATE_SCORE: usize = 4;
 const MAX_MISS_STEPS: u32 = 6;
+/// The limit while the leaders that have missed a deadline hold at most 1/3 of stake, and so may all be Byzantine.
+const MAX_MINORITY_MISS_STEPS: u32 = 2;
 
 #[derive(Clone, Copy, Default)]
 struct PeerPace {
@@ -42,6 +45,10 @@ pub(crate) struct Pacing {
     median_delay: Duration,
     /// A missed slot deadline adds 1, and a completed window subtracts 1. It follows a sudden rise of all delays.
     miss_steps: u32,
+    /// When we signed TIMEOUT for the current window.
+    abandoned_at: Option<Duration>,
+    /// How long the last window that we abandoned took to end. It measures the network when no window completes.
+    timeout_delay: Duration,
     peers: Vec<PeerPace>,
 }
 
@@ -55,6 +62,8 @@ impl Pacing {
             delays: VecDeque::new(),
             median_delay: Duration::ZERO,
             miss_steps: 0,
+            abandoned_at: None,
+            timeout_delay: Duration::ZERO,
             peers: vec![PeerPace::default(); protocol.stakes.get_validator_count()],
         }
     }
@@ -78,6 +87,9 @@ impl Pacing {
     /// Records that a quorum has finished `window`.
     pub fn end_window(&mut self, window: Window) {
         self.entered_at = self.clock;
+        if let Some(abandoned_at) = self.abandoned_at.take() {
+            self.timeout_delay = self.clock - abandoned_at;
+        }
         self.window_ends.push_back((window, self.clock));
         if self.window_ends.len() > RETAINED_WINDOW_ENDS {
             self.window_ends.pop_front();
@@ -99,17 +111,28 @@ impl Pacing {
         self.peers[leader.to_index()].has_missed_deadline = false;
     }
 
-    /// Records a missed slot deadline. A leader that misses repeatedly says nothing about the network's delay.
-    pub fn record_miss(&mut self, leader: ValidatorId) {
-        if !std::mem::replace(&mut self.peers[leader.to_index()].has_missed_deadline, true) {
-            self.miss_steps = (self.miss_steps + 1).min(MAX_MISS_STEPS);
+    /// Records our TIMEOUT for the current window, of which `block_count` blocks have arrived.
+    pub fn record_timeout(&mut self, stakes: &StakeTable, leader: ValidatorId, block_count: u64) {
+        self.abandoned_at = Some(self.clock);
+        // Peers that entered the window earlier reach their deadlines first, and W6 then precedes ours.
+        let is_miss =
+            self.get_time_to_deadline(block_count).is_some_and(|remaining| remaining < self.slot_duration);
+        // A leader that misses repeatedly says nothing about the network's delay.
+        if is_miss && !std::mem::replace(&mut self.peers[leader.to_index()].has_missed_deadline, true) {
+            let missers =
+                stakes.iter_validators().filter(|peer| self.peers[peer.to_index()].has_missed_deadline);
+            let is_minority = !stakes.exceeds_one_third(stakes.sum_stake(missers));
+            self.miss_steps =
+                (self.miss_steps + 1).min(if is_minority { MAX_MINORITY_MISS_STEPS } else { MAX_MISS_STEPS });
         }
     }
 
     /// W5: returns the running time left for the next block, after `block_count` blocks of the current window. After
     /// all of them, it is the time left for the last one's certificate. `None` while the delay is not measured.
     pub fn get_time_to_deadline(&self, block_count: u64) -> Option<Duration> {
-        let allowance = self.slot_duration + (self.slot_duration * 2).max(self.median_delay * 3);
+        let delay =
+            if self.miss_steps > 0 { self.median_delay.max(self.timeout_delay) } else { self.median_delay };
+        let allowance = self.slot_duration + (self.slot_duration * 2).max(delay * 3);
         let allowance = (1..self.miss_steps).fold(allowance, |allowance, _| allowance * 3 / 2);
         let deadline = self.entered_at + self.slot_duration * block_count as u32 + allowance;
         (self.delays.len() >= MIN_DELAY_SAMPLE_COUNT).then(|| deadline.saturating_sub(self.clock))

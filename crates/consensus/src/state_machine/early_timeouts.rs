@@ -78,17 +78,13 @@ impl Core {
         Some(self.now + remaining.min(heartbeat))
     }
 
-    /// Records a missed deadline, if the window that we are abandoning has used most of its allowance. Peers that
-    /// entered it earlier reach their deadlines first, and W6 then precedes ours.
+    /// Updates the measurements when we sign TIMEOUT for `window`.
     pub(super) fn record_abandoned_window(&mut self, window: Window) {
         let leader = self.predict_leader(window);
         if leader == self.config.validator {
             self.leader.record_missed_window(window);
         }
-        let remaining = self.pacing.get_time_to_deadline(self.count_received_blocks(window));
-        if remaining.is_some_and(|remaining| remaining < self.protocol.slot_duration) {
-            self.pacing.record_miss(leader);
-        }
+        self.pacing.record_timeout(&self.protocol.stakes, leader, self.count_received_blocks(window));
     }
 
     /// Takes a delay sample if `block_id`, whose certificate has just ended `window`, is that window's last block.
