@@ -1,4 +1,4 @@
-//! Proposing and pacing (P1 to P3).
+//! Proposing and pacing (P1 to P4).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -195,7 +195,7 @@ impl Core {
     }
 
     /// Whether missing `window` could be the second miss that S4 needs. We then do not start early, so a predecessor
-    /// that splits its last block cannot get us demoted (P3).
+    /// that splits its last block cannot get us demoted (P4).
     fn risks_demotion(&self, window: Window) -> bool {
         let get_epoch = |window| self.protocol.schedule.get_epoch(get_first_slot(window));
         let (completed, epoch) = (self.leader.completed_window, get_epoch(window));
