@@ -43,8 +43,19 @@ effect in the new build, so the second validator is the control. Values are the 
 | Four slow HTTP readers | 1,799 / 99, and others' reads refused | 121 / 120, none refused |
 | 32 connections subscribe to everything; 600 idle sockets | Others refused | Others served |
 
-The rows for `getBalances` and `getHistory` are at 1.8 times their control, above the target of 1.5. Heavy readers also get less: 272 history pages against 720, and 7 batches of raw
-blocks against 74, since a connection has two threads at a low priority.
+Heavy readers now get less: 272 history pages against 720, and 7 batches of raw blocks against 74, since a connection has two threads at a low priority.
+
+The two rows at 1.8 times their control were repeated three times, alternating with an idle control, at a load average of about 150:
+
+| Phase | p99 in ms, first / second validator |
+| --- | --- |
+| Idle | 39 / 41, 36 / 35, 34 / 36 |
+| `getHistory` of 1,000, 16 in flight | 51 / 46, 51 / 51, 56 / 47 |
+| Batches of 100 `getBalances` of 1,000, 4 in flight | 107 / 47, 111 / 45, 59 / 48 |
+
+**The batches miss the target of 1.5 times the control.** The first guess was a priority inversion on the queue's lock, but read threads at normal priority were no better. The runtime
+thread, of which `core_count=2` has one, spends about 9 ms of CPU per batch: it scans 400 kB of JSON twice, queues 200 jobs and writes 7 MB. That time is outside the fair queues. The next
+step is to move a connection with large messages to a second runtime at a low priority.
 
 `measure_server 100000 50` gives the server's CPU time per streamed transaction, with both builds running at once at load averages of 110 to 200:
 

@@ -141,7 +141,8 @@ impl<T> FairQueue<T> {
 
     /// Charges `peer` for its turn, makes `unfinished_job` its next job, and serves it no more during `pause`.
     pub fn end_turn(&self, peer: &Arc<Peer>, cost_us: u64, pause: Duration, unfinished_job: Option<T>) {
-        let state = &mut *self.state.lock();
+        let mut guard = self.state.lock();
+        let state = &mut *guard;
         let source = &peer.source.service_times[self.index];
         let sibling_count =
             state.flows.iter().filter(|flow| Arc::ptr_eq(&flow.peer.source, &peer.source)).count();
@@ -160,7 +161,9 @@ impl<T> FairQueue<T> {
         flow.resume_time = (!pause.is_zero()).then(|| Instant::now() + pause);
         unfinished_job.into_iter().for_each(|job| flow.jobs.push_front(job));
         // The caller looks for the next turn itself, so only further work needs another thread.
-        if state.flows.iter().filter(|flow| !flow.jobs.is_empty()).count() > 1 {
+        let has_further_work = state.flows.iter().filter(|flow| !flow.jobs.is_empty()).count() > 1;
+        drop(guard);
+        if has_further_work {
             self.has_jobs.notify_one();
         }
     }
