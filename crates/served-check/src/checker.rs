@@ -162,14 +162,24 @@ impl Checker {
             self.session.conclude_check(result)?;
             self.ingest_blocks(Duration::ZERO);
         }
-        for _ in (0..round_count).take_while(|_| !is_stopping()) {
-            self.ingest_blocks(Duration::ZERO);
-            let result = allow_inconclusive(self.check_small_tables()).and_then(|()| self.run_round());
-            self.session.conclude_check(result)?;
-        }
+        self.run_rounds(round_count, &is_stopping)?;
         for check in std::mem::take(&mut self.delayed_checks).into_values().take_while(|_| !is_stopping()) {
             self.ingest_blocks(Duration::ZERO);
             let result = self.run_delayed_check(check);
+            self.session.conclude_check(result)?;
+        }
+        Ok(())
+    }
+
+    /// Runs the periodic checks `round_count` times without a pause, or until `is_stopping` returns true.
+    pub fn run_rounds(
+        &mut self,
+        round_count: u64,
+        is_stopping: impl Fn() -> bool,
+    ) -> Result<(), Box<Mismatch>> {
+        for _ in (0..round_count).take_while(|_| !is_stopping()) {
+            self.ingest_blocks(Duration::ZERO);
+            let result = allow_inconclusive(self.check_small_tables()).and_then(|()| self.run_round());
             self.session.conclude_check(result)?;
         }
         Ok(())
@@ -299,7 +309,8 @@ impl Checker {
             allow_inconclusive(genesis_balances::check_genesis_balance(session, view, snapshot))?;
         }
         allow_inconclusive(match self.round_count % 3 {
-            0 => blocks::check_status(session).and_then(|()| blocks::check_genesis(session)),
+            0 => allow_inconclusive(blocks::check_status(session))
+                .and_then(|()| blocks::check_genesis(session)),
             1 => blocks::check_raw_blocks(session, View::CONFIRMED, tip.head.height, view.is_finalized),
             _ => {
                 // A finalized proof takes as long as finality, during which nothing else is checked.

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::block::AuditedBlock;
 use crate::expected::encode_block;
+use crate::feed::Source;
 use crate::session::{Session, View};
 use crate::verdict::{
     CheckResult, Failure, compare_json, encode_base64, ensure_correct, read_base64, read_number,
@@ -136,6 +137,7 @@ pub(crate) fn check_slot(session: &mut Session, view: View) -> CheckResult {
 }
 
 pub(crate) fn check_status(session: &mut Session) -> CheckResult {
+    let min_height = session.get_min_height(View::CONFIRMED);
     let status = &require_known(session.call_method::<GetStatus>(json!({}))?)?["value"];
     compare_json("chainId", &status["chainId"], &hex::encode(session.genesis.get_head().chain_id).into())?;
     for commitment in ["confirmed", "finalized"] {
@@ -145,7 +147,14 @@ pub(crate) fn check_status(session: &mut Session) -> CheckResult {
             json!({"result": {"context": {"slot": slot, "height": height, "commitment": commitment}}});
         session.get_message_checker().check_message(&position, session.get_max_finalized_height())?;
     }
-    Ok(())
+    // The version need not be read together with the height, so it is compared only where it does not change.
+    let (height, last_height) =
+        (read_number(status, "confirmedHeight")?, session.feed.get_bounds(false).announced);
+    require_known((session.feed.source == Source::Local).then_some(()))?;
+    session.wait_for_height(last_height)?;
+    let version = session.get_block(min_height.min(height))?.header.version;
+    require_known((session.get_block(last_height)?.header.version == version).then_some(()))?;
+    compare_json("rulesVersion", &status["rulesVersion"], &version.into())
 }
 
 pub(crate) fn check_genesis(session: &mut Session) -> CheckResult {

@@ -29,8 +29,8 @@ const SUBJECTS: &str = "getSlot getBalance getBalances getWallet getNonces getAs
 const EVENTS: &str = "fee debit credit wallet_opened account_opened asset_created market_created order_placed \
     order_cancelled fill hold_placed hold_closed";
 /// Fields that state no fact about the ledger, or that only route a message.
-const UNCHECKED_FIELDS: [&str; 7] =
-    ["error", "node", "genesis", "stale", "nextCursor", "subscription", "missingNonce"];
+const UNCHECKED_FIELDS: [&str; 8] =
+    ["error", "node", "genesis", "stale", "nextCursor", "subscription", "missingNonce", "maxRulesVersion"];
 /// The endings of transactions from abandoned blocks, which `docs/guard.md` lists as not covered.
 const UNCOVERED_FIELDS: [&str; 4] = ["expired", "expiredIds", "superseded", "supersededIds"];
 
@@ -203,8 +203,16 @@ fn a_change_to_any_field_of_any_answer_is_reported() {
     let shared = mutations.clone();
     let mut checker =
         chain.create_checker(Box::new(move |request, text| shared.lock().change_message(request, text)));
+    // A mismatch ends a pass, so each of the two kinds of pass repeats until it finds none.
+    let mut is_sweep = true;
     loop {
-        let result = checker.run_sweep(ROUND_COUNT, || start_time.elapsed() > TIMEOUT);
+        let is_stopping = || start_time.elapsed() > TIMEOUT;
+        let result = if is_sweep {
+            checker.run_sweep(0, is_stopping)
+        } else {
+            checker.run_rounds(ROUND_COUNT, is_stopping)
+        };
+        is_sweep ^= result.is_ok();
         let mutations = &mut *mutations.lock();
         if result.is_err_and(|mismatch| mismatch.answer == mutations.last.1) {
             mutations.reported.insert(mutations.last.0.clone());
