@@ -1,7 +1,8 @@
 //! Measures snapshot loading and both stages of the auditor on the reference mix: Zipf payers and payees, 92%
 //! transfers and 8% replacements of ten quotes on 12 markets.
 //!
-//! `cargo run --release -p mesa-auditor --example benchmark_auditor [check|execute] [ENTRY_COUNT]...`
+//! `cargo run --release -p mesa-auditor --example benchmark_auditor [check|execute|grow] [ENTRY_COUNT]...`
+//! `grow` opens wallets until there are 45M accounts.
 //! `RAYON_NUM_THREADS` sets the size of the pool. CPU time is that of the whole process.
 
 #[path = "../tests/support/mod.rs"]
@@ -9,7 +10,7 @@ mod support;
 
 use std::time::Instant;
 
-use mesa_auditor::{Auditor, LATEST_RULES_VERSION, verify_snapshot};
+use mesa_auditor::{Auditor, LATEST_RULES_VERSION, Table, verify_snapshot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
@@ -158,6 +159,21 @@ impl Workload {
         print_samples("execute_block", entry_count, &execution);
     }
 
+    fn measure_growth(&mut self) {
+        const ENTRY_COUNT: usize = 8000;
+        let instruction = encode_open_wallet(derive_key(1));
+        let mut samples = Vec::new();
+        while self.auditor.get_table_length(Table::Accounts) < 45_000_000 {
+            let draft_opening = |sender| self.draft_next(sender, vec![(5, 0)], instruction.clone());
+            let drafts: Vec<Draft> = (0..ENTRY_COUNT as u32).map(draft_opening).collect();
+            samples.push(self.execute_drafts(&drafts).1);
+        }
+        print_samples("execute_block, growing", ENTRY_COUNT, &samples);
+        let mut costs: Vec<(f64, usize)> = samples.iter().map(|sample| sample[1]).zip(0..).collect();
+        costs.sort_by(|left, right| right.0.total_cmp(&left.0));
+        println!("of {} blocks, the costliest (CPU ms, number) were {:.1?}", costs.len(), &costs[..5]);
+    }
+
     /// Measures a block in which every `invalid_interval`th signature is invalid.
     fn measure_checker(&mut self, label: &str, entry_count: usize, invalid_interval: usize) {
         let (head, checker) = (self.auditor.get_head(), self.auditor.get_checker());
@@ -182,7 +198,8 @@ impl Workload {
 }
 
 fn main() {
-    let is_execution = std::env::args().nth(1).is_none_or(|stage| stage != "check");
+    let stage = std::env::args().nth(1).unwrap_or_default();
+    let is_execution = stage != "check";
     let mut entry_counts: Vec<usize> =
         std::env::args().skip(2).map(|text| text.parse().expect("ENTRY_COUNT is not a number")).collect();
     if entry_counts.is_empty() {
@@ -201,7 +218,9 @@ fn main() {
     drop(snapshot);
     let mut workload =
         Workload { auditor, nonces: vec![0; WALLET_COUNT as usize], rng: StdRng::seed_from_u64(1) };
-    if is_execution {
+    if stage == "grow" {
+        workload.measure_growth();
+    } else if is_execution {
         workload.open_markets();
         entry_counts.iter().for_each(|entry_count| workload.measure_execution(*entry_count));
     } else {

@@ -246,14 +246,6 @@ impl Auditor {
         Ok(())
     }
 
-    /// Yields the changes of each block after `block_id`, oldest first.
-    pub(crate) fn iter_changes_after(
-        &self,
-        block_id: &Hash,
-    ) -> Result<impl Iterator<Item = &StateChanges> + use<'_>, UnknownBlock> {
-        Ok(self.undo_log.range(self.find_undo_position(block_id)?..).map(|undo| &*undo.changes))
-    }
-
     pub(crate) fn get_last_changes(&self) -> Option<&StateChanges> {
         self.undo_log.back().map(|undo| &*undo.changes)
     }

@@ -141,13 +141,6 @@ pub struct CheckedBlock {
 }
 
 impl CheckedBlock {
-    /// Yields the entry index, the id and the contents of each well-formed entry, up to the point where static costs
-    /// alone exceed the block's cost limit.
-    pub fn iter_transactions(&self) -> impl Iterator<Item = (usize, &Hash, &Transaction)> {
-        let entries = self.entries.iter().enumerate();
-        entries.filter_map(|(index, entry)| Some((index, &entry.id, entry.transaction.as_ref()?)))
-    }
-
     /// Whether every signature of every well-formed entry is valid.
     pub fn has_only_valid_signatures(&self) -> bool {
         self.entries.iter().all(|entry| entry.transaction.is_none() || entry.has_valid_signatures)

@@ -14,8 +14,6 @@ pub struct HoldIndex {
     pub by_id: BTreeMap<(u32, u32, u64), u32>,
     /// The number of live holds of each `from` account that has any.
     pub count_by_payer: BTreeMap<u32, u32>,
-    /// (`to`, table index).
-    pub by_payee: BTreeSet<(u32, u32)>,
     /// (`expiry_slot`, table index).
     pub by_expiry: BTreeSet<(u64, u32)>,
     pub vacant: VacancySet,
@@ -28,7 +26,6 @@ impl Index<Hold> for HoldIndex {
         } else {
             self.by_id.insert((hold.from, hold.to, hold.hold_id), index);
             *self.count_by_payer.entry(hold.from).or_default() += 1;
-            self.by_payee.insert((hold.to, index));
             self.by_expiry.insert((hold.expiry_slot, index));
         }
     }
@@ -42,7 +39,6 @@ impl Index<Hold> for HoldIndex {
                 Some(count) if *count > 1 => *count -= 1,
                 _ => drop(self.count_by_payer.remove(&hold.from)),
             }
-            self.by_payee.remove(&(hold.to, index));
             self.by_expiry.remove(&(hold.expiry_slot, index));
         }
     }

@@ -50,7 +50,6 @@ pub use events::{Event, Events, OrderEvent, Posting, Receipt};
 pub use fault::Fault;
 pub use genesis::{ConfirmationError, Genesis, GenesisError, Vote};
 pub use invariants::Violation;
-pub use queries::BookLevel;
 pub use receipts::{compute_receipts_hash, get_code_name};
 pub use signatures::{SignedDigest, get_backend_name, verify_signatures};
 pub use snapshot::{SnapshotError, verify_snapshot};

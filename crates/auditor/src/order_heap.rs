@@ -3,8 +3,6 @@
 //! Most orders are cancelled without ever being the best. A heap inserts and removes those in constant expected
 //! time, and any order in logarithmic time.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use crate::records::MAX_MARKET_ORDERS;
@@ -41,17 +39,6 @@ impl OrderHeap {
     /// Yields each index with its priority, in no particular order.
     pub fn iter_nodes(&self) -> impl Iterator<Item = (u32, u128)> {
         self.nodes.iter().map(|node| (node.index, node.priority))
-    }
-
-    /// Yields the indexes, the best first, in logarithmic time each.
-    pub fn iter_by_priority(&self) -> impl Iterator<Item = u32> {
-        let rank_node = |position: usize| Some(Reverse((self.nodes.get(position)?.priority, position)));
-        let mut frontier = BinaryHeap::from_iter(rank_node(0));
-        std::iter::from_fn(move || {
-            let Reverse((_, position)) = frontier.pop()?;
-            frontier.extend(self.get_children(position).filter_map(rank_node));
-            Some(self.nodes[position].index)
-        })
     }
 
     /// Returns the best index for which `is_eligible` holds. The time is linear in the number of ineligible indexes.

@@ -194,11 +194,20 @@ impl State {
 impl StateChanges {
     /// Yields the tables that have a written record.
     pub fn iter_tables(&self) -> impl Iterator<Item = TableChanges<'_>> {
-        let tables = [Table::Wallets, Table::Accounts, Table::Assets, Table::Holds, Table::Markets];
-        let book_tables =
-            self.books.iter().flat_map(|book| [Table::Seats(book.market), Table::Orders(book.market)]);
-        let changes = tables.into_iter().chain(book_tables).filter_map(|table| self.find_table(table));
-        changes.filter(|changes| !changes.indexes.is_empty())
+        let tables = [
+            TableChanges::new(Table::Wallets, &self.wallets),
+            TableChanges::new(Table::Accounts, &self.accounts),
+            TableChanges::new(Table::Assets, &self.assets),
+            TableChanges::new(Table::Holds, &self.holds),
+            TableChanges::new(Table::Markets, &self.markets),
+        ];
+        let book_tables = self.books.iter().flat_map(|BookChanges { market, seats, orders }| {
+            [
+                TableChanges::new(Table::Seats(*market), seats),
+                TableChanges::new(Table::Orders(*market), orders),
+            ]
+        });
+        tables.into_iter().chain(book_tables).filter(|changes| !changes.indexes.is_empty())
     }
 
     pub fn find_book(&self, market: u32) -> Option<&BookChanges> {
@@ -206,17 +215,5 @@ impl StateChanges {
             .binary_search_by_key(&market, |book| book.market)
             .ok()
             .map(|position| &self.books[position])
-    }
-
-    pub fn find_table(&self, table: Table) -> Option<TableChanges<'_>> {
-        Some(match table {
-            Table::Wallets => TableChanges::new(table, &self.wallets),
-            Table::Accounts => TableChanges::new(table, &self.accounts),
-            Table::Assets => TableChanges::new(table, &self.assets),
-            Table::Holds => TableChanges::new(table, &self.holds),
-            Table::Markets => TableChanges::new(table, &self.markets),
-            Table::Seats(market) => TableChanges::new(table, &self.find_book(market)?.seats),
-            Table::Orders(market) => TableChanges::new(table, &self.find_book(market)?.orders),
-        })
     }
 }

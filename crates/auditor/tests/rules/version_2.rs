@@ -1,5 +1,6 @@
 //! What rules version 2 changes. The other modules run version 1.
 
+use mesa_auditor::Table;
 use mesa_auditor::records::Seat;
 
 use crate::support::instructions::*;
@@ -18,8 +19,9 @@ fn encode_order_event(tag: u8, wallet: u32, (id, side, price, quantity): Quote) 
     encode![tag, 0u32, wallet, id, side, price, quantity]
 }
 
+/// The wallets from 1 have taken their seats in order.
 fn get_seat(chain: &Chain, wallet: u32) -> Seat {
-    *chain.auditor.find_seat(0, wallet).unwrap().1
+    bytemuck::pod_read_unaligned(chain.auditor.get_record(Table::Seats(0), wallet - 1).unwrap())
 }
 
 #[test]
