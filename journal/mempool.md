@@ -61,12 +61,15 @@ On `cac4a66` the outbox had one round-robin queue and one byte quota per window,
 | Count a pending debit of the fee account against later fees | Not built. A transfer that another wallet sends, with this one as a cosigner, evades it |
 | **Lanes at the origin, with a slow start per wallet** | Chosen |
 
-- A wallet's first 4 KiB in each slot use the priority lane. The rest uses the bulk lane, whose quota is per slot, so it cannot run out for a whole window. Blocked transactions
+- A wallet with at most 128 pending transactions sends its first 8 KiB of each slot in the priority lane. The rest uses the bulk lane, whose quota is per slot, so it cannot run out for a whole window. Blocked transactions
   come last, from an eighth of the quota, and only within 64 nonces of the chain.
-- A wallet may forward 256 transactions per slot plus those that it had confirmed in about the last two windows, up to 256 KiB. That bounds one wallet to about 100,000 transfers a second,
+- A wallet may forward 256 transactions per slot plus those that it had confirmed in about the last two windows, up to 192 KiB. That bounds one wallet to about 75,000 transfers a second,
   which is the price of keeping its backlog from doubling everyone's block. It also bounds what a wallet can put into blocks before a failed fee is seen.
 - The pending fees of a wallet never exceed its balance. After a failed fee, every validator drops that wallet's backlog and starts it from one transaction per slot.
 - Runnable transactions are a deque and blocked ones a B-tree. The single sorted deque made each insertion into the middle of a backlog copy up to 1.6 MB under the outbox lock.
+
+**Wrong guess:** the first limits were 256 KiB per wallet and 384 KiB per origin, and every wallet's first 4 KiB had priority. On 40 machines at the reference load (one run of 6 s each, median validator's p99,
+control 59 ms), a flood from one wallet gave 96 ms, only because all blocks were 2.5 times as large. A flood from 200 wallets gave 92, and 154 on its own validator, where their first turns used up the priority quota.
 
 ### Forged forwards
 

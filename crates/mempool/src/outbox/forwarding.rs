@@ -9,14 +9,16 @@ use mesa_types::{PayloadBuilder, Slot, WalletId};
 use super::PendingTransaction;
 use super::wallet_queue::WalletQueue;
 
-/// The length of one wallet's turn, and what it may send per slot in the priority lane.
+/// The length of one wallet's turn.
 const TURN_BYTES: usize = 4 << 10;
+/// A wallet uses the priority lane while it holds at most this many units, and for at most two turns per slot.
+const MAX_PRIORITY_UNITS: usize = 128;
 /// The maximum payload of one forwarded message.
 const MAX_BATCH_BYTES: usize = 256 << 10;
-/// One wallet's limit per slot: about 100,000 transfers a second with 16 ms slots.
-const MAX_WALLET_SLOT_BYTES: usize = 256 << 10;
+/// One wallet's limit per slot: about 75,000 transfers a second with 16 ms slots.
+const MAX_WALLET_SLOT_BYTES: usize = 192 << 10;
 /// The bulk lane of an origin in a large network has room for this many bytes per slot.
-const MIN_BULK_SLOT_LIMIT_BYTES: usize = 384 << 10;
+const MIN_BULK_SLOT_LIMIT_BYTES: usize = 192 << 10;
 /// The transactions per slot of a wallet without recent confirmations. Confirmations raise its allowance, so
 /// the entries that a wallet can put into blocks without paying stay in proportion to those that it paid for.
 const INITIAL_SLOT_ALLOWANCE: u64 = 256;
@@ -26,9 +28,9 @@ const INITIAL_GAP_ALLOWANCE: u64 = 64;
 /// Where a wallet waits. The first three are served in this order, each from its own quota.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Lane {
-    /// A wallet's first turn in a slot.
+    /// The first turns in a slot of a wallet without a backlog.
     Priority,
-    /// Its further turns.
+    /// All other runnable transactions.
     Bulk,
     /// Transactions behind a nonce gap.
     Blocked,
@@ -128,7 +130,7 @@ impl Target {
         } else if nonce > queue.get_missing_nonce() {
             let distance = nonce.saturating_sub(cursor.chain_nonce.max(queue.confirmed_nonce));
             (distance < INITIAL_GAP_ALLOWANCE + 2 * recent_count).then_some(Lane::Blocked)?
-        } else if cursor.sent_bytes < TURN_BYTES {
+        } else if cursor.sent_bytes < 2 * TURN_BYTES && queue.unit_count <= MAX_PRIORITY_UNITS {
             Lane::Priority
         } else {
             Lane::Bulk

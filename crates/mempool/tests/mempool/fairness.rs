@@ -64,10 +64,10 @@ fn blocked_backlog_is_forwarded_only_near_its_gap_and_last() {
 fn runnable_backlogs_never_delay_a_new_wallet() {
     let mut outbox = Outbox::new(1_000_000, BASE_QUOTA_BYTES);
     outbox.set_targets(&[1], &[]);
-    (0..20).for_each(|wallet| _ = insert_nonces(&mut outbox, wallet, 0..2_000));
+    (200..400).for_each(|wallet| _ = insert_nonces(&mut outbox, wallet, 0..256));
     let length = build_transaction(0, 0).bytes.len();
     for wallet in 100..104 {
-        assert!(drain_forwards(&mut outbox).len() * length < BASE_QUOTA_BYTES * 2 / 3);
+        assert!(drain_forwards(&mut outbox).len() * length < BASE_QUOTA_BYTES / 3);
         insert_nonces(&mut outbox, wallet, 0..1);
         assert_eq!(drain_forwards(&mut outbox), [(wallet, 0)]);
         outbox.start_slot();
@@ -86,7 +86,7 @@ fn allowance_grows_with_confirmations_up_to_the_wallet_limit() {
         outbox.start_slot();
         confirm_nonces(&mut outbox, slot, &[(1, nonce)]);
     }
-    let limit = (256usize << 10).div_ceil(build_transaction(1, 0).bytes.len());
+    let limit = (192usize << 10).div_ceil(build_transaction(1, 0).bytes.len());
     assert_eq!(counts, [256, 512, 1_024, limit, limit]);
 }
 
