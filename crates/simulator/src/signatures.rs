@@ -12,6 +12,9 @@ use mesa_types::{BlockId, ChainId, QuorumSignature, Signature, SignerSet, Signin
 
 use crate::costs::Costs;
 
+/// More than the shares and sums in one aggregate. A signature of another statement is off by far more.
+const MAX_FORGED_ERROR: u64 = 1 << 20;
+
 #[derive(Clone, Copy)]
 pub(crate) struct FakeAuthenticator {
     pub validator: ValidatorId,
@@ -38,6 +41,13 @@ impl FakeAuthenticator {
     pub fn sign_statement<S: Statement>(&self, chain_id: &ChainId, statement: S) -> Signed<S> {
         let share = self.sign_share(S::DOMAIN, &statement.compute_digest(chain_id));
         Signed { statement, signature: PartialSignature::Share(self.validator, share) }
+    }
+
+    /// Returns the value of `aggregate` minus the sum of its signers' genuine shares.
+    fn compute_error(domain: SigningDomain, digest: &[u8; 32], aggregate: &QuorumSignature) -> Option<u64> {
+        let SignatureData::Bls(actual) = &aggregate.data else { return None };
+        let values = aggregate.signers.iter().map(|signer| compute_value(signer, domain, digest));
+        Some(values.fold(read_value(&actual.0), u64::wrapping_sub))
     }
 
     /// Signs for every validator. The model checker uses it once enough of them really have signed.
@@ -88,9 +98,7 @@ impl Authenticator for FakeAuthenticator {
         digest: &[u8; 32],
         aggregate: &QuorumSignature,
     ) -> bool {
-        let values = aggregate.signers.iter().map(|signer| compute_value(signer, domain, digest));
-        let expected = values.fold(0, u64::wrapping_add);
-        matches!(&aggregate.data, SignatureData::Bls(value) if read_value(&value.0) == expected)
+        Self::compute_error(domain, digest, aggregate) == Some(0)
     }
 }
 
@@ -112,7 +120,7 @@ impl CostMeter {
 /// Records what each verification would cost with real keys.
 pub(crate) struct MeteredAuthenticator {
     pub inner: FakeAuthenticator,
-    /// Makes every share and every sum invalid, and accepts any aggregate.
+    /// Makes every share and every sum invalid, by adding 1, and accepts the aggregates that this yields.
     pub is_forging: bool,
     pub costs: Costs,
     pub meter: CostMeter,
@@ -158,6 +166,7 @@ impl Authenticator for MeteredAuthenticator {
     ) -> bool {
         let signer_count = aggregate.signers.iter().count() as u32;
         self.meter.add_cost(self.costs.aggregate + self.costs.aggregate_per_signer * signer_count);
-        self.is_forging || self.inner.verify_aggregate(domain, digest, aggregate)
+        let max_error = if self.is_forging { MAX_FORGED_ERROR } else { 0 };
+        FakeAuthenticator::compute_error(domain, digest, aggregate).is_some_and(|error| error <= max_error)
     }
 }

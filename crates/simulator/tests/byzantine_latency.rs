@@ -5,6 +5,8 @@ use rayon::prelude::*;
 
 /// Over one rotation, in which every validator leads once. A longer run has a lower p99, since leaders get demoted.
 const RUN_DURATION_MS: u64 = 2_800;
+/// Demoted leaders return and wrong vetoers are heard again after this long.
+const EPOCH_DURATION_MS: u64 = 320 * 4 * 16;
 
 /// Returns the limits of p99 and of the longest latency, in milliseconds. Without faults both are under 40.
 fn get_limits(kind: BehaviorKind) -> (u64, u64) {
@@ -56,4 +58,13 @@ fn every_behavior_of_one_validator_stays_within_its_limits() {
     };
     let failures: Vec<_> = BehaviorKind::ALL.into_par_iter().filter_map(check_behavior).collect();
     assert!(failures.is_empty(), "{failures:#.0?}");
+}
+
+#[test]
+fn thirteen_validators_with_every_behavior_among_them_keep_p99_under_the_window_timeout() {
+    let indexes = (0..13).map(|index| 3 * index + 1).cycle();
+    let mut simulation =
+        Simulation::new(Scenario::new_reference(1, indexes.zip(BehaviorKind::ALL).collect()));
+    let latency = simulation.measure_latency(from_millis(EPOCH_DURATION_MS)).unwrap();
+    assert!(latency.p99 <= from_millis(200), "{latency:.0?}");
 }

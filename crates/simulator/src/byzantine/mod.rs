@@ -233,7 +233,7 @@ pub(crate) trait Behavior {
         false
     }
 
-    /// Whether its authenticator produces only invalid signatures, and accepts any.
+    /// Whether its authenticator produces only invalid signatures, and accepts those of its kind.
     fn is_forging_signer(&self) -> bool {
         false
     }
