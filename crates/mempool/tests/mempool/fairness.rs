@@ -76,7 +76,8 @@ fn runnable_backlogs_never_delay_a_new_wallet() {
 
 #[test]
 fn allowance_grows_with_confirmations_up_to_the_wallet_limit() {
-    let mut outbox = Outbox::new(100_000, BASE_QUOTA_BYTES);
+    // The quota of 4 validators instead of 40, so that the origin's own limit does not bind first.
+    let mut outbox = Outbox::new(100_000, 10 * BASE_QUOTA_BYTES);
     insert_nonces(&mut outbox, 1, 0..20_000);
     outbox.set_targets(&[1], &[]);
     let (mut counts, mut nonce) = (Vec::new(), 0);
