@@ -68,3 +68,23 @@ Rehearsals: `mesa check-promises --local N`, development profile with `fault-inj
 
 Few outcomes are demonstrably early, probably because each wallet has one round in progress, and soon waits for the stalled validator over HTTP.
 In the first run the wiped validators replayed from genesis, so a wipe alone does not test state sync. Checking that run's 35 MB history took 5 s and 288 MB.
+
+## Rules version 2
+
+The checker had missed two planted bugs, amounts that pass through `f64` and a product that wraps in both executors, because its amounts were small.
+It also assumed one set of rules. The author again read only the documentation, the API types and the encodings.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Which version a block has | One finalized header every 500 ms, and a bisection when it changes. The version never falls, so two equal headers determine the blocks between them. | Every header: `getRawBlocks` includes the payload, up to 4 MiB. `rulesVersion` of `getStatus`: it is a claim under test, and does not give the first height. |
+| Large amounts | Every third wallet holds 2^58 + 1, and large transfers go only to those wallets. Large bids rest below every other price. | Large balances everywhere: hardly any transfer would fail, so the order of execution would not show. |
+| An unpaid exit | The wallet holds its whole fee balance for 59 slots. If the exit is refused, as under version 1, it applies when the hold expires. | Transferring the balance away: the wallet would need another's help to continue. |
+| The required fee | Computed from the specification. | The function in `mesa-types`: the primary executor and the clients use it, so an error would cancel out. |
+| Repair without a reader | The audit reads no old history from a validator until `isRepairing` is false, and any `history_unavailable` after that is a violation. | Retrying until the reads succeed: the reads themselves start the repair, which was the original bug. |
+| A false absence at `confirmed` | Judged by `stale`, `minContextSlot` and the context. | A bound on the age of the denied block: the API promises none. |
+
+The workload's own reads can still reveal damage before the audit, so `history_repair` does not replace the storage tests.
+
+The fixture is now a recording of an activation: three validators ran this build, and the fourth was upgraded from the first release after 4 s. It has 338 transactions
+under version 1 and 971 under version 2. Claiming either version for the whole run fails `serial_execution`. Eight more such recordings passed. Six were under half the size,
+but none of those had a fill above 2^53, and the one that we tried missed rounded quantities.
