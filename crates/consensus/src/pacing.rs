@@ -14,7 +14,7 @@ use crate::window::Window;
 /// The typical delay is the median of this many completed windows, so a minority of slow leaders does not raise it.
 const DELAY_SAMPLE_COUNT: usize = 15;
 /// There are no slot deadlines until this many windows have completed.
-const MIN_DELAY_SAMPLE_COUNT: usize = 8;
+const MIN_DELAY_SAMPLE_COUNT: usize = 3;
 const RETAINED_WINDOW_ENDS: usize = 32;
 /// A peer is late once its score reaches this value, so a single slow fsync does not count.
 const LATE_SCORE: usize = 2;
