@@ -111,7 +111,7 @@ pub struct Config {
     /// if those do not come. `None` asks everyone. R3 always needs a real quorum.
     pub restart_peers: Option<Vec<ValidatorId>>,
     /// Whether to abandon the windows of late leaders early (W4 to W6). It needs a full mesh, where lateness is observable.
-    pub skips_silent_leaders: bool,
+    pub uses_early_timeouts: bool,
     /// Whether most ACKs and votes go through collectors instead of to everyone. It needs a full mesh.
     pub uses_collectors: bool,
     /// The lag, in blocks, above which the core asks for a snapshot.
@@ -135,7 +135,7 @@ impl Config {
             supported_rules_version: MAX_SUPPORTED_RULES_VERSION,
             activation_grace: Duration::from_secs(3_600),
             repair_peers: protocol.stakes.iter_validators().filter(|peer| *peer != validator).collect(),
-            skips_silent_leaders: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
+            uses_early_timeouts: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
             restart_peers: None,
             uses_collectors: COLLECTING_VALIDATOR_COUNTS.contains(&protocol.stakes.get_validator_count()),
             snapshot_lag_blocks: 500,

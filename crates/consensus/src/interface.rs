@@ -33,7 +33,7 @@ pub enum Input {
     Vetoed { block_id: BlockId, auditor_result_hash: Hash },
     /// A re-run agreed with the auditor on `result_hash`. It answers [`Output::Recheck`], or follows
     /// [`Input::Vetoed`], where it also answers the [`Output::Execute`].
-    TieBreakSettled { block_id: BlockId, result_hash: Hash },
+    TieBreakResolved { block_id: BlockId, result_hash: Hash },
     /// A re-run disagreed with the auditor. The halt ends when the block replays correctly after a restart.
     TieBreakFailed { block_id: BlockId },
     /// Any other fault, such as a failed invariant scan. Only an operator ends this halt.

@@ -124,7 +124,7 @@ fn a_refuted_vetoer_causes_one_rerun_however_many_blocks_it_vetoes() {
     for (settled_index, expected_indexes) in [(19, vec![5]), (5, vec![])] {
         let block_id = chain[settled_index].block.get_id();
         let outputs =
-            harness.handle_input(Input::TieBreakSettled { block_id, result_hash: Hash(block_id.0) });
+            harness.handle_input(Input::TieBreakResolved { block_id, result_hash: Hash(block_id.0) });
         let rechecks = outputs.iter().filter_map(|output| match output {
             Output::Recheck(id) => chain.iter().position(|proposal| proposal.block.get_id() == *id),
             _ => None,

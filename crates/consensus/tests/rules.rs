@@ -158,7 +158,7 @@ fn a_veto_holds_finalization_and_covering_votes_until_the_rerun() {
     let status = harness.core.get_status();
     assert_eq!((status.confirmed_height, status.finalized_height), (33, 0));
     assert_eq!(
-        find_vote(&harness.handle_input(Input::TieBreakSettled { block_id, result_hash })),
+        find_vote(&harness.handle_input(Input::TieBreakResolved { block_id, result_hash })),
         Some(vote)
     );
     assert_eq!(harness.core.get_status().finalized_height, 1);

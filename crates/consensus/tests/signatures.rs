@@ -93,8 +93,7 @@ fn a_certificate_below_the_quorum_is_refused_and_mutes_its_sender() {
 fn timeouts_with_different_high_slots_form_one_certificate() {
     for scheme in SCHEMES {
         // Without W4, the core signs no TIMEOUT of its own, so all three peers are needed.
-        let mut harness =
-            Harness::new(scheme, 4, |config| config.skips_silent_leaders = false).finish_start();
+        let mut harness = Harness::new(scheme, 4, |config| config.uses_early_timeouts = false).finish_start();
         let certificate = harness.build_certificate(&harness.sign_block(&harness.build_template(4, None), 0));
         let genesis = Arc::new(BlockCertificate::Genesis(harness.get_genesis_id()));
         let mut send_timeout = |signer, high_slot, certificate: &Arc<BlockCertificate>| {

@@ -33,14 +33,14 @@ pub struct ConsensusTuning {
     /// Whether a mesh sends most ACKs and votes through collectors. `None` leaves it to the number of validators.
     pub uses_collectors: Option<bool>,
     /// Whether a mesh abandons the windows of late leaders early.
-    pub skips_silent_leaders: bool,
+    pub uses_early_timeouts: bool,
     /// Replaces the default of [`Config::shared_read_interval`].
     pub shared_read_interval: Option<Duration>,
 }
 
 impl Default for ConsensusTuning {
     fn default() -> Self {
-        Self { uses_collectors: None, skips_silent_leaders: true, shared_read_interval: None }
+        Self { uses_collectors: None, uses_early_timeouts: true, shared_read_interval: None }
     }
 }
 
@@ -60,7 +60,7 @@ pub fn build_core_config(
     };
     match topology {
         Topology::Mesh => Config {
-            skips_silent_leaders: tuning.skips_silent_leaders,
+            uses_early_timeouts: tuning.uses_early_timeouts,
             uses_collectors: tuning.uses_collectors.unwrap_or(common.uses_collectors),
             coalesces_read_rounds: true,
             ..common
@@ -69,7 +69,7 @@ pub fn build_core_config(
         Topology::Overlay(grid) => Config {
             repair_peers: grid.list_neighbors(validator),
             restart_peers: Some(grid.list_neighbors(validator)),
-            skips_silent_leaders: false,
+            uses_early_timeouts: false,
             uses_collectors: false,
             coalesces_read_rounds: false,
             read_round_interval: 2 * slot_duration,

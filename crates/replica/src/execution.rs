@@ -32,7 +32,7 @@ impl ExecutionResults {
                 let (block_id, result_hash) = (executed.block.get_id(), executed.result.compute_hash());
                 self.results.insert(block_id, executed);
                 Some(match self.vetoed_block.take_if(|vetoed| *vetoed == block_id) {
-                    Some(_) => Input::TieBreakSettled { block_id, result_hash },
+                    Some(_) => Input::TieBreakResolved { block_id, result_hash },
                     None => Input::Executed { block_id, result_hash },
                 })
             }
@@ -43,7 +43,7 @@ impl ExecutionResults {
             }
             // A vetoed block is settled by the `Executed` event that follows, which carries its receipts.
             GuardEvent::Settled { block_id, result_hash } => (self.vetoed_block != Some(block_id))
-                .then_some(Input::TieBreakSettled { block_id, result_hash }),
+                .then_some(Input::TieBreakResolved { block_id, result_hash }),
             GuardEvent::Discarded { block_id } => {
                 tracing::warn!(%block_id, "the guard discarded a block whose parent it does not hold");
                 None
@@ -98,9 +98,9 @@ mod tests {
         assert!(matches!(veto, Some(Input::Vetoed { .. })));
         let settled = GuardEvent::Settled { block_id, result_hash: Hash::ZERO };
         assert!(results.translate_event(settled.clone()).is_none());
-        assert!(matches!(execute_block(&mut results, &block).0, Some(Input::TieBreakSettled { .. })));
+        assert!(matches!(execute_block(&mut results, &block).0, Some(Input::TieBreakResolved { .. })));
         assert!(matches!(execute_block(&mut results, &block).0, Some(Input::Executed { .. })));
-        assert!(matches!(results.translate_event(settled), Some(Input::TieBreakSettled { .. })));
+        assert!(matches!(results.translate_event(settled), Some(Input::TieBreakResolved { .. })));
     }
 
     #[test]

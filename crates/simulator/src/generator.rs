@@ -38,7 +38,7 @@ pub fn generate_scenario(seed: u64, size: Size) -> Scenario {
     scenario.transaction_interval = from_millis(choose_item(random, &[10, 40]));
     scenario.read_interval = from_millis(choose_item(random, &[50, 50, 50, 1]));
     scenario.prunes_history = random.random_bool(0.3);
-    scenario.skips_silent_leaders = random.random_bool(0.8);
+    scenario.uses_early_timeouts = random.random_bool(0.8);
     scenario.uses_collectors = Some(seed % 2 == 1);
     if seed % 4 >= 2 {
         scenario.dissemination.direct_max_validators = 0;

@@ -133,7 +133,7 @@ impl Simulation {
         let (validator, reading) = (process.get_validator(), process.read_clock(self.now));
         let tuning = ConsensusTuning {
             uses_collectors: scenario.uses_collectors,
-            skips_silent_leaders: scenario.skips_silent_leaders,
+            uses_early_timeouts: scenario.uses_early_timeouts,
             shared_read_interval: scenario.shared_read_interval,
         };
         let (topology, nonce_seed) = (self.network.topology, self.random.random());

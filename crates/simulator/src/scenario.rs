@@ -64,7 +64,7 @@ pub struct Scenario {
     /// Whether validators delete the blocks below their snapshot.
     pub prunes_history: bool,
     /// Whether validators abandon the windows of silent leaders early.
-    pub skips_silent_leaders: bool,
+    pub uses_early_timeouts: bool,
     /// Whether most ACKs and votes go through collectors. `None` leaves it to the number of validators.
     pub uses_collectors: Option<bool>,
     /// Whether messages travel through the grid overlay instead of a full mesh.
@@ -181,7 +181,7 @@ impl Scenario {
             read_interval: from_millis(50),
             shared_read_interval: None,
             prunes_history: false,
-            skips_silent_leaders: true,
+            uses_early_timeouts: true,
             uses_collectors: None,
             uses_overlay: false,
             byzantine: Vec::new(),

@@ -1,7 +1,8 @@
 //! Networks whose builds support different rules versions (U1 to U4). A version 1 build announces nothing.
 
 use mesa_consensus::HaltReason;
-use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, from_millis};
+use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, Size, from_millis, generate_scenario};
+use rayon::prelude::*;
 
 fn with_old_builds(scenario: Scenario, validators: impl IntoIterator<Item = usize>) -> Scenario {
     Scenario { rules_versions: validators.into_iter().map(|validator| (validator, 1)).collect(), ..scenario }
@@ -109,4 +110,24 @@ fn announcers_that_withhold_their_acks_cannot_stop_the_old_version() {
     let height = simulation.list_confirmed_headers().len();
     assert_eq!(run_and_get_version(&mut simulation, 3_000), 1);
     assert!(simulation.list_confirmed_headers().len() > height + 90);
+}
+
+/// The random scenarios of `seeds.rs`, on version 1 builds that are upgraded one at a time during the faults.
+#[test]
+fn upgrades_during_random_faults_keep_every_property() {
+    let run_seed = |seed| {
+        let scenario = generate_scenario(seed, Size::Small);
+        let validators = scenario.list_validators();
+        let mut scenario = with_old_builds(scenario, validators.clone());
+        let end = scenario.faults.iter().map(|(time, _)| *time).max().unwrap_or_default();
+        for (step, validator) in (1..).zip(&validators) {
+            let time = end / 2 + end * step / (2 * validators.len() as u32 + 1);
+            scenario.faults.push((time, Fault::InstallBuild(vec![*validator], 2)));
+        }
+        let mut simulation = Simulation::new(scenario);
+        simulation.run_to_completion().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        let versions = simulation.list_confirmed_headers().iter().map(|header| header.rules_version);
+        (versions.clone().min(), versions.max()) == (Some(1), Some(2))
+    };
+    assert!((0..100).into_par_iter().filter(|seed| run_seed(*seed)).count() >= 50);
 }

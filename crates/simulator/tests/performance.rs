@@ -147,7 +147,7 @@ fn reputation_removes_a_dead_leader_until_it_returns() {
     let scenario = Scenario {
         rules_versions: (0..7).map(|validator| (validator, 1)).collect(),
         epoch_length_windows: 28,
-        skips_silent_leaders: false,
+        uses_early_timeouts: false,
         ..Scenario::new(3, 7)
     };
     let mut simulation = start_network(scenario);

@@ -63,7 +63,7 @@ impl Core {
             Input::Message { message: Message::RangeReply(_), .. } => self.catch_up.is_active(),
             Input::Message { message: Message::RestartReply(_), .. } => !self.recovery.is_active(),
             Input::Message { message: Message::Timeout(signed, _), .. } => {
-                self.uses_early_timeouts() && signed.statement.window > self.state.last_timeout_window
+                self.are_early_timeouts_active() && signed.statement.window > self.state.last_timeout_window
             }
             Input::Message { message: Message::Ack(signed), .. } => {
                 self.timer.get_backoff_steps() > 0 && self.tree.get(signed.statement.block_id).is_none()

@@ -11,21 +11,21 @@ use super::Core;
 use crate::window::{Window, get_first_slot, get_last_slot, get_next_slot};
 
 impl Core {
-    pub(super) fn uses_early_timeouts(&self) -> bool {
+    pub(super) fn are_early_timeouts_active(&self) -> bool {
         let max_skip_count = self.protocol.stakes.get_validator_count() / 3 + 3;
-        self.config.skips_silent_leaders && self.timer.get_backoff_steps() as usize <= max_skip_count
+        self.config.uses_early_timeouts && self.timer.get_backoff_steps() as usize <= max_skip_count
     }
 
     /// Whether `validator` is a peer that finishes windows late. Lateness is observable only in a full mesh.
     pub(super) fn is_late(&self, validator: ValidatorId) -> bool {
-        self.config.skips_silent_leaders
+        self.config.uses_early_timeouts
             && validator != self.config.validator
             && self.pacing.is_late(validator)
     }
 
     /// W4: whether we abandon `window` as soon as we are in it.
     pub(super) fn is_skipped(&self, leader: ValidatorId, window: Window) -> bool {
-        if !self.uses_early_timeouts() {
+        if !self.are_early_timeouts_active() {
             false
         } else if leader == self.config.validator {
             self.leader.has_forfeited(window)
@@ -62,7 +62,7 @@ impl Core {
 
     /// Returns when to look at the current `window` again. A time that is not in the future abandons it.
     pub(super) fn check_early_timeout(&self, window: Window) -> Option<Duration> {
-        if !self.uses_early_timeouts() {
+        if !self.are_early_timeouts_active() {
             return None;
         }
         let leader = self.predict_leader(window);

@@ -322,7 +322,7 @@ impl Core {
         let leaders = windows
             .map(|window| (window, self.predict_leader_after(head, window)))
             .filter(|(window, leader)| {
-                let is_abandoned = *window <= timeout_window && self.uses_early_timeouts();
+                let is_abandoned = *window <= timeout_window && self.are_early_timeouts_active();
                 !is_abandoned && !self.is_skipped(*leader, *window)
             })
             .take(VIEW_LEADER_COUNT)

@@ -157,7 +157,7 @@ impl Core {
             Input::Vetoed { block_id, auditor_result_hash } => {
                 self.handle_local_veto(block_id, auditor_result_hash)
             }
-            Input::TieBreakSettled { block_id, result_hash } => self.handle_tie_break(block_id, result_hash),
+            Input::TieBreakResolved { block_id, result_hash } => self.handle_tie_break(block_id, result_hash),
             Input::TieBreakFailed { block_id } => self.handle_failed_tie_break(block_id),
             Input::Halt { description } => self.enter_halt(crate::HaltReason::Local { description }),
             Input::ReadBarrier { request } => self.enqueue_read_request(request),

@@ -69,7 +69,7 @@ impl Core {
         let (_, since) = *self.repair.stalled_since.insert(stalled_since.unwrap_or((gap.block_id, self.now)));
         // The window's leader cannot propose without the block, and its predecessor may have withheld it on purpose.
         let is_urgent = gap.is_certified
-            && self.uses_early_timeouts()
+            && self.are_early_timeouts_active()
             && self.predict_leader(self.state.get_window()) == self.config.validator;
         let slot_duration = self.protocol.slot_duration;
         let stalled_leader = self.get_stalled_leader().filter(|_| !gap.is_certified);

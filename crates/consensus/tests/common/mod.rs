@@ -47,7 +47,19 @@ pub struct Harness {
 impl Harness {
     /// Creates the core, which then waits for R2 replies.
     pub fn new(scheme: SignatureScheme, validator_count: usize, configure: impl FnOnce(&mut Config)) -> Self {
-        let genesis = build_genesis(scheme, &vec![1; validator_count]);
+        Self::from_genesis(build_genesis(scheme, &vec![1; validator_count]), configure)
+    }
+
+    pub fn with_epoch_length(
+        validator_count: usize,
+        epoch_length_windows: u64,
+        configure: impl FnOnce(&mut Config),
+    ) -> Self {
+        let genesis = build_genesis(SignatureScheme::Ed25519, &vec![1; validator_count]);
+        Self::from_genesis(Genesis { epoch_length_windows, ..genesis }, configure)
+    }
+
+    fn from_genesis(genesis: Genesis, configure: impl FnOnce(&mut Config)) -> Self {
         let (protocol, committee) =
             (Arc::new(Protocol::new(&genesis)), Arc::new(Committee::new(&genesis).unwrap()));
         let restore =

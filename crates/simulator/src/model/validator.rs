@@ -196,7 +196,7 @@ impl<'a> StateTable<'a> {
         let protocol = &self.universe.protocol;
         let config = Config {
             repair_peers: Vec::new(),
-            skips_silent_leaders: false,
+            uses_early_timeouts: false,
             supported_rules_version: mesa_types::block::FIRST_RULES_VERSION,
             ..Config::new(protocol.clone(), SIGNER.validator, NONCE)
         };
