@@ -89,13 +89,15 @@ The fixture is now a recording of an activation: three validators ran this build
 under version 1 and 971 under version 2. Claiming either version for the whole run fails `serial_execution`. Eight more such recordings passed. Six were under half the size,
 but none of those had a fill above 2^53, and the one that we tried missed rounded quantities.
 
-Runs of `mesa check-promises --local 4`, development profile with `fault-injection`, on a shared 32-core machine with a load average of 120 to 165. None found a violation.
+Runs of `mesa check-promises --local 4`, development profile with `fault-injection`, on a shared 32-core machine with a load average of 120 to 165. None of these found a violation.
 
 | Seeds | Faults | Longest confirmation gap |
 | --- | --- | --- |
-| 1, 2, 3, 4, 6 | All 14 | 6.9 s |
-| 5, with `--load-rate 3000` | All 14 | 19.9 s, after three validators were killed |
+| 1, 2, 3, 4, 6, 11, 12, 13 | All 14 | 10.3 s |
+| 5 and 14, with `--load-rate 3000` | All 14 | 19.9 s, while three killed validators replayed from the genesis |
+| 15 | `corrupt-disk`, 22 times | 0.3 s |
 | 7, with `--load-rate 20000` | `corrupt-disk`, 7 times | 13.5 s |
 | 8 | `corrupt-disk`, `wipe`, `kill-all` | 6.3 s |
 
-A first run of seed 1 failed `recovery`: a validator received a SIGHUP around a `pause`, when the shell that had started the run in the background exited. Nothing in Mesa sends that signal.
+A first run of seed 1 failed `recovery`: a validator received a SIGHUP during or just after a `pause`. The shell that had started the run in the background exited at about that time.
+The sender was not identified; the validator, the test network and the commands never name that signal. The other runs of the table were not affected.
