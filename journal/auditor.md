@@ -4,6 +4,9 @@ The auditor gates every vote, so it is on the latency path, but it is only usefu
 right. It was written from `docs/specification.md` without opening the `types`, `ledger`, `executor`, `guard` or `crypto`
 sources. The only shared file is the list of Ed25519 edge cases.
 
+Invariants 7 to 10, which replaced the check of [invariant 5](#invariant-5) below, and growth without copies are in [auditor-invariants.md](auditor-invariants.md).
+The verifier that replaced the library's batches is in [auditor-signatures.md](auditor-signatures.md).
+
 The figures before [Speed on the reference mix](#speed-on-the-reference-mix) describe version 0.1.0. They are from
 that version's `RAYON_NUM_THREADS=8 cargo run --release -p mesa-auditor --example benchmark_auditor`: 3M wallets, 21M
 accounts, uniformly random transfers (the worst case for Merkle paths), medians of 41 blocks. The machine was a 32-core

@@ -17,10 +17,12 @@ use crate::snapshot::{self, SnapshotError};
 use crate::state::{State, StateChanges, TableChanges};
 use crate::{Hash, ZERO, hash_parts, programs};
 
-/// Smaller blocks are hashed on the calling thread, because waking `HASH_POOL` adds over 10% to their CPU time.
-const MIN_PARALLEL_RECEIPT_BYTES: usize = 192 << 10;
+/// Smaller blocks, of up to about 300 transactions, stay on the calling thread, because waking `HASH_POOL` would take
+/// about as long as its share of the work.
+const MIN_PARALLEL_RECEIPT_BYTES: usize = 48 << 10;
 
-/// Hashes while the calling thread checks the invariants. On the global pool these tasks would wait behind the next
+/// Hashes and checks the payments while the calling thread checks the markets.
+/// On the global pool these tasks would wait behind the next
 /// block's signature batches.
 static HASH_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     let builder =
