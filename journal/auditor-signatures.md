@@ -66,3 +66,5 @@ Ratios of CPU time to the build before, from one process that alternates both on
 The wrong guess was that spills limit the AVX2 code. Removing a quarter of the multiplication's instructions, all of them moves, gained nothing on this CPU. No CPU that really lacks AVX-512 was measured.
 
 The code is new and has had no external review. Its tests check each layer against big integers, at the limb bounds, and run the 613 edge cases on every backend with no library behind it.
+
+`MESA_DISABLE_AVX512=1` selects the AVX2 kernels of the verifier and of the hashing. Adding it showed that `message_hash` had never been built for AVX2, because a feature of `pulp` was off. It is now.

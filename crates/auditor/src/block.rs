@@ -1,5 +1,6 @@
 //! The stateless first stage: block id, decoding, transaction ids and signature verdicts.
 
+use crate::assignment::SignatureAssignment;
 use crate::cursor::Cursor;
 use crate::message_hash::hash_messages;
 use crate::signatures::{BlockSignature, select_valid_signatures};
@@ -141,7 +142,7 @@ pub struct CheckedBlock {
 }
 
 impl CheckedBlock {
-    /// Whether every signature of every well-formed entry is valid.
+    /// Whether every signature that was verified is valid.
     pub fn has_only_valid_signatures(&self) -> bool {
         self.entries.iter().all(|entry| entry.transaction.is_none() || entry.has_valid_signatures)
     }
@@ -168,14 +169,42 @@ impl BlockChecker {
         payload: &[u8],
         thread_count: usize,
     ) -> Result<CheckedBlock, BlockError> {
+        self.check_selected_signatures(header, payload, thread_count, None)
+    }
+
+    /// Like [`check_block_on_threads`](Self::check_block_on_threads), but treats each signature that is outside
+    /// `assignment` as valid.
+    pub fn check_assigned_signatures(
+        &self,
+        header: &[u8],
+        payload: &[u8],
+        thread_count: usize,
+        assignment: &SignatureAssignment,
+    ) -> Result<CheckedBlock, BlockError> {
+        self.check_selected_signatures(header, payload, thread_count, Some(assignment))
+    }
+
+    fn check_selected_signatures(
+        &self,
+        header: &[u8],
+        payload: &[u8],
+        thread_count: usize,
+        assignment: Option<&SignatureAssignment>,
+    ) -> Result<CheckedBlock, BlockError> {
         let (mut block, entry_bytes) = self.decode_block(header, payload)?;
+        let mut valid_counts = vec![0u8; block.entries.len()];
         let mut signatures = Vec::with_capacity(block.entries.len());
         for (entry_index, (entry, bytes)) in block.entries.iter().zip(entry_bytes).enumerate() {
             for signer in entry.split_body(bytes).1 {
-                signatures.push(BlockSignature { signer, transaction_id: &entry.id, entry_index });
+                if assignment
+                    .is_none_or(|assignment| assignment.is_assigned(bytemuck::from_bytes(&signer[..32])))
+                {
+                    signatures.push(BlockSignature { signer, transaction_id: &entry.id, entry_index });
+                } else {
+                    valid_counts[entry_index] += 1;
+                }
             }
         }
-        let mut valid_counts = vec![0u8; block.entries.len()];
         for entry_index in select_valid_signatures(signatures, thread_count, block.header.version > 1) {
             valid_counts[entry_index] += 1;
         }

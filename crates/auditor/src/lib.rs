@@ -11,10 +11,12 @@
 //! [`verify_snapshot`] scans a whole state, and [`Genesis`] verifies `genesis.json` and confirmations.
 #![forbid(unsafe_code)]
 
+mod assignment;
 mod auditor;
 mod block;
 mod column;
 mod commitment;
+mod cpu;
 mod cursor;
 mod events;
 mod fault;
@@ -43,6 +45,7 @@ extern crate self as mesa_auditor;
 #[path = "../tests/support/mod.rs"]
 mod test_support;
 
+pub use assignment::SignatureAssignment;
 pub use auditor::{Auditor, BlockResult, ExecuteError, Head, UnknownBlock};
 pub use block::{BlockChecker, BlockError, BlockHeader, CheckedBlock, LATEST_RULES_VERSION};
 pub use events::{Event, Events, OrderEvent, Posting, Receipt};

@@ -3,11 +3,11 @@
 //! `blake3::platform` is a hidden API with no stability guarantee, which is why the version of `blake3` is pinned.
 
 use blake3::IncrementCounter;
-use blake3::platform::Platform;
 use bytemuck::Pod;
 use rayon::prelude::*;
 
 use crate::column::Column;
+use crate::cpu::KERNELS;
 use crate::message_hash::{BLAKE3_IV, CHUNK_END_AND_ROOT, CHUNK_START};
 use crate::prefetch::prefetch_item;
 use crate::records::is_vacant;
@@ -25,7 +25,7 @@ const TASK_LENGTH: usize = 16_384;
 #[inline]
 fn hash_batch<const N: usize>(inputs: &[&[u8; N]]) -> [Hash; BATCH_LENGTH] {
     let mut outputs = [ZERO; BATCH_LENGTH];
-    Platform::detect().hash_many(
+    KERNELS.tree_nodes.hash_many(
         inputs,
         &BLAKE3_IV,
         0,

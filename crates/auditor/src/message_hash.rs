@@ -3,8 +3,9 @@
 //! The library hashes several inputs at once only if their length is a multiple of 64 bytes, which receipts and
 //! transaction bodies are not. Messages of more than one chunk are still passed to the library.
 
-use pulp::{Arch, Simd, WithSimd};
+use pulp::{Simd, WithSimd};
 
+use crate::cpu::KERNELS;
 use crate::{Hash, ZERO};
 
 const LANE_COUNT: usize = 16;
@@ -28,7 +29,7 @@ pub fn hash_messages<'a>(
     count: usize,
     get_message: impl Fn(usize) -> &'a [u8],
 ) -> Vec<Hash> {
-    let arch = Arch::new();
+    let arch = KERNELS.messages;
     let mut hashes = vec![ZERO; count];
     let mut hash_group = |indexes: &[usize]| {
         if indexes.len() < MIN_USED_LANES {

@@ -8,9 +8,11 @@ use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
 use commonware_parallel::Sequential;
-use mesa_auditor_ed25519::{Backend, MAX_BATCH_LENGTH, SignedMessage};
+use mesa_auditor_ed25519::{MAX_BATCH_LENGTH, SignedMessage};
 
 use crate::Hash;
+use crate::cpu::KERNELS;
+use crate::prefetch::prefetch_item;
 use crate::radix_sort::sort_by_index;
 use crate::transaction::SIGNER_BYTES;
 
@@ -26,8 +28,7 @@ const MIN_BATCH_LENGTH: usize = 4;
 /// cores; see `journal/auditor.md`.
 const MIN_TASK_SIGNATURES: usize = 384;
 const MAX_BATCH_SIGNATURES: usize = 4096;
-
-static BACKEND: LazyLock<Option<Backend>> = LazyLock::new(|| Backend::list_supported().first().copied());
+const PREFETCH_DISTANCE: usize = 16;
 
 /// A signature together with what it claims to sign.
 #[derive(Clone, Copy)]
@@ -71,7 +72,7 @@ fn verify_with_library(items: &[SignedMessage]) -> bool {
 }
 
 fn verify_batch(items: &[SignedMessage]) -> bool {
-    match *BACKEND {
+    match KERNELS.signatures {
         _ if items.len() < MIN_BATCH_LENGTH => items.iter().all(verify_single),
         Some(backend) => items.chunks(MAX_BATCH_LENGTH).all(|items| backend.verify_batch(items)),
         None => verify_with_library(items),
@@ -188,17 +189,22 @@ fn split_tasks<'a, 'b>(
 }
 
 fn list_items(signatures: &[KeyedSignature]) -> Vec<SignedMessage> {
-    let create_item = |(_, signature): &KeyedSignature| {
+    let create_item = |(position, (_, signature)): (usize, &KeyedSignature)| {
+        // Sorting by key has scattered the accesses over the block.
+        if let Some((_, later)) = signatures.get(position + PREFETCH_DISTANCE) {
+            prefetch_item(std::slice::from_ref(later.signer), 0);
+            prefetch_item(std::slice::from_ref(later.transaction_id), 0);
+        }
         let (key, bytes) = signature.signer.split_at(32);
         let (key, bytes) = (bytemuck::from_bytes(key), bytemuck::from_bytes(bytes));
         SignedDigest::new(key, bytes, TRANSACTION_DOMAIN, signature.transaction_id).0
     };
-    signatures.iter().map(create_item).collect()
+    signatures.iter().enumerate().map(create_item).collect()
 }
 
 /// Names the verifier of batches and the arithmetic that it uses on this CPU.
 pub fn get_backend_name() -> &'static str {
-    static NAME: LazyLock<String> = LazyLock::new(|| match *BACKEND {
+    static NAME: LazyLock<String> = LazyLock::new(|| match KERNELS.signatures {
         Some(backend) => format!("mesa-auditor-ed25519 ({})", backend.get_name()),
         None => "commonware-curve25519".into(),
     });
@@ -207,6 +213,8 @@ pub fn get_backend_name() -> &'static str {
 
 #[cfg(test)]
 mod tests {
+    use mesa_auditor_ed25519::Backend;
+
     use super::*;
     use crate::test_support::{derive_key, sign_digest};
 

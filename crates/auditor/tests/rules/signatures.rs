@@ -1,7 +1,7 @@
 //! Signature verdicts, alone and inside batches.
 
 use hex::FromHex;
-use mesa_auditor::{SignedDigest, verify_signatures};
+use mesa_auditor::{SignatureAssignment, SignedDigest, verify_signatures};
 
 use crate::support::instructions::*;
 use crate::support::*;
@@ -72,5 +72,29 @@ fn zip215_edge_cases_get_the_same_verdict_alone_and_in_batches() {
     for cases in lines.chunks(1).chain(lines.windows(2)) {
         assert_verdicts(cases);
         assert_verdicts(&[cases, &valid_lines[..9]].concat());
+    }
+}
+
+#[test]
+fn only_assigned_signatures_are_verified() {
+    let chain = Chain::new();
+    let draft = Draft { signers: vec![(1, 1), (2, 2), (3, 3)], ..chain.draft_transaction(1, encode_noop()) };
+    for forged_position in 0..3 {
+        let mut entry = chain.sign_draft(&draft);
+        entry[draft.encode_body().len() + 96 * forged_position + 70] ^= 1;
+        let (header, payload) = build_versioned_block(2, &chain.auditor.get_head(), chain.slot, &[entry]);
+        let mut rejection_count = 0;
+        for validator_index in 0..40 {
+            let assignment = SignatureAssignment::new(&[1; 40], validator_index);
+            let block = chain
+                .auditor
+                .get_checker()
+                .check_assigned_signatures(&header, &payload, 1, &assignment)
+                .unwrap();
+            let is_assigned = assignment.is_assigned(&derive_key(draft.signers[forged_position].1));
+            assert_eq!(block.has_only_valid_signatures(), !is_assigned);
+            rejection_count += usize::from(is_assigned);
+        }
+        assert_eq!(rejection_count, 27);
     }
 }
