@@ -9,7 +9,7 @@ use rand::Rng;
 use crate::block::{AuditedBlock, Position};
 
 /// The shortest time between two checks of one kind.
-const KIND_INTERVAL: Duration = Duration::from_secs(3);
+const KIND_INTERVAL: Duration = Duration::from_secs(5);
 const CLASSES_PER_PROPERTY: usize = 256;
 
 /// A kind is a property with one of its classes. A receipt has several kinds.

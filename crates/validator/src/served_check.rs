@@ -19,9 +19,9 @@ use crate::threads::Supervisor;
 use crate::{Config, RestartRequired};
 
 /// The default of `served_check_cpu_percent`.
-pub(crate) const DEFAULT_CPU_PERCENT: f64 = 1.0;
+pub(crate) const DEFAULT_CPU_PERCENT: f64 = 0.75;
 /// The time to detect a bug depends on the absolute budget, so a smaller machine gets that of this many cores.
-const MIN_BUDGET_CORE_COUNT: usize = 4;
+const MIN_BUDGET_CORE_COUNT: usize = 6;
 /// This file in the incident directory makes the next start rebuild the derived data, which then renames it.
 const PENDING_REBUILD_FILE: &str = "rebuild.pending";
 const LAST_REBUILD_FILE: &str = "rebuild.done";
