@@ -9,8 +9,10 @@ All figures here are from the dev profile (opt-level 2) on a shared 32-core mach
 
 ## Before the vote
 
-The receipts are compared with one `memcmp` and a pass over their lengths. The delta is merged with the auditor's sorted changes, which its result shares with its undo log, so neither executor's thread copies them.
-The comparison runs on the guard's own thread: **85 ns per transaction** (`mesa_guard_seconds_total{stage="compare"}` over 506,000 transactions of `mesa bench --local 1 --rate 50000 --wallets 100000`), 0.2% of the validator's CPU time.
+The receipts are compared with one `memcmp` and a pass over their lengths. The delta is merged with the auditor's sorted changes, which its result
+shares with its undo log, so neither executor's thread copies them.
+The comparison runs on the guard's own thread: **85 ns per transaction** (`mesa_guard_seconds_total{stage="compare"}` over 506,000 transactions of
+`mesa bench --local 1 --rate 50000 --wallets 100000`), 0.2% of the validator's CPU time.
 
 The auditor lists written records and the primary changed ones, so a record that was written and restored may be absent from the delta. A record that the auditor did not write may not be present.
 
@@ -20,9 +22,11 @@ The auditor runs ahead of the confirmed block, on forks, and answers name the co
 
 | Option | Why not |
 | --- | --- |
-| Query the auditor under its lock, through its undo log | A book of 250,000 orders holds the lock, and so the next vote, for milliseconds. The undo log ends at the finalized block, which an answer can precede |
+| Query the auditor under its lock, through its undo log | A book of 250,000 orders would delay the next vote by milliseconds. The undo log ends at the finalized block |
 | A fourth copy of the state | The simplest, but 880 MB at 3M wallets and 20M accounts |
-| **A window of the auditor's results, a copy of the small tables, and sampled wallets and accounts** | Chosen. A record is known at a height from the last block that wrote or sampled it. Forks need no handling, since only confirmed blocks enter the window |
+
+The check keeps **a window of the auditor's results, a copy of the small tables, and sampled wallets and accounts**.
+A record is known at a height from the last block that wrote or sampled it. Forks need no handling, since only confirmed blocks enter the window.
 
 Old blocks need no memory: the check fetches one from the server, verifies its hashes and confirmation, and then tests the indexes against it.
 
@@ -41,7 +45,8 @@ Two checks of clients' messages were dropped because a client could have silence
 
 ## Planted bugs
 
-`experiments/served-answers` plants 20 bugs, and runs each on 4 validators with `core_count=2` under `mesa check-promises`. The times are from the start of the workload, so they include the wait for the first
+`experiments/served-answers` plants 20 bugs, and runs each on 4 validators with `core_count=2` under `mesa check-promises`. The times are from the
+start of the workload, so they include the wait for the first
 affected transaction. A time of 0 means during its setup.
 
 | Bug | First and last validator, s | Bug | First and last validator, s |
@@ -57,8 +62,12 @@ affected transaction. A time of 0 means during its setup.
 | `lookup-unfinalized` | 0, 3.9 | `topic-unfinalized` | 0, 0.6 |
 | `json-amount` | 0, 1.6 | `block-time` | 0, 0.9 |
 
-The two slow ones showed a wrong guess: that a receipt's check suffices for its records. Under load the check came after the hold had closed, and the first checks of about 100 kinds delayed the random samples.
+The two slow ones showed a wrong guess: that a receipt's check suffices for its records. Under load the check came after the hold had closed, and the
+first checks of about 100 kinds delayed the random samples.
 With seats and holds sampled four times a second, ahead of everything else, they took 0.8 to 1.1 s and 0.7 to 6.1 s.
+
+On the final code, with the cheaper schedule described below, every validator reported each of the 20 bugs within 2.1 s, and none reported anything without a bug.
+These bugs are active from the start. One that begins later waits for its kind's next turn, which was not measured.
 
 A test also changes each field of each answer in turn, and requires a report. It found `rulesVersion` unchecked as soon as `getStatus` gained it.
 
@@ -71,7 +80,11 @@ A test also changes each field of each answer in turn, and requires a report. It
 
 With the budget at 1% of 8 cores and each kind due every 3 s, the thread used 8.4% of a core at 50,000 tx/s, which is its whole budget, for 280 answers a second.
 The profile is flat: allocation for JSON values 15%, wake-ups 10%, classification 13%. Typed expected values would save perhaps a third, at the price of a second set of API types.
-The server's share was not isolated. The budget became 0.75% and the interval 5 s, so that the thread, the classification and the server together stay below 2% of 8 cores.
+On 40 machines the thread and the server's share were a fifth of the process's CPU time at that load.
+
+These changes were then made together: a budget of 0.75%; 5 s between two checks of a kind, and 30 s for the kinds of size; one earlier receipt per round instead of two;
+and no decoding of a block's transactions beyond 32 of one shape. In two validators that ran side by side, the thread used **0.84 us per transaction instead of 1.22**, or 3.9% of a core.
+The machine was overloaded and neither reached 50,000 tx/s, so both figures are rough. The server's share was not isolated again.
 
 A budget of 1% of 2 cores allowed about 100 answers a second, too few to reach every kind of a varied workload within 10 s. Hence the minimum of 6 cores, and the credit for the first check of a kind.
 

@@ -233,7 +233,7 @@ impl Checker {
     /// Checks a receipt and its records while they are not finalized, and schedules the later checks.
     fn check_new_receipt(&mut self, (height, index): Position) -> CheckResult {
         let block = blocks::load_block(&mut self.session, height)?;
-        self.session.kinds.record_check(&block, index);
+        let is_first = self.session.kinds.record_check(&block, index);
         let targets = Targets::from_receipt(&block, index);
         self.delay_state_check(targets.clone(), View::FINALIZED);
         self.delay_check(
@@ -243,7 +243,7 @@ impl Checker {
         self.delay_check(height + RECHECK_DISTANCES[1], DelayedCheck::Receipt((height, index)));
         let view = View { is_finalized: false, min_slot: Some(block.head.slot) };
         state::check_targets(&mut self.session, view, &targets)?;
-        if rand::random_ratio(1, 3) {
+        if is_first || rand::random_ratio(1, 4) {
             // Neither the transaction nor its changes may appear as finalized yet.
             allow_inconclusive(transactions::check_lookups(
                 &mut self.session,
@@ -253,7 +253,7 @@ impl Checker {
             ))?;
             state::check_targets(&mut self.session, View::FINALIZED, &targets)?;
         }
-        self.check_receipt(view, &block, index, rand::random_ratio(1, 4))
+        self.check_receipt(view, &block, index, is_first)
     }
 
     /// Checks every answer that reports the receipt at `index`. `view` includes its block.
@@ -278,7 +278,7 @@ impl Checker {
         Ok(())
     }
 
-    /// Checks random records, the latest block, earlier receipts, and one of the costlier methods in turn.
+    /// Checks random records, the latest block, an earlier receipt, and one of the costlier methods in turn.
     fn run_round(&mut self) -> CheckResult {
         let tip = require_known(self.session.window.get_tip().cloned())?;
         blocks::check_slot(&mut self.session, View { min_slot: Some(tip.head.slot + 2), ..View::CONFIRMED })?;
@@ -318,8 +318,11 @@ impl Checker {
                 proofs::check_account_proof(session, view, rand::random_range(0..account_count))
             }
         })?;
-        allow_inconclusive(self.check_remembered_receipt())?;
-        self.check_random_receipt(finalized_height)
+        if view.is_finalized {
+            self.check_remembered_receipt()
+        } else {
+            self.check_random_receipt(finalized_height)
+        }
     }
 
     fn check_small_tables(&mut self) -> CheckResult {

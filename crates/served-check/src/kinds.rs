@@ -10,6 +10,11 @@ use crate::block::{AuditedBlock, Position};
 
 /// The shortest time between two checks of one kind.
 const KIND_INTERVAL: Duration = Duration::from_secs(5);
+/// The same for the kinds of `Property::Size`, which are many and which random receipts cover too.
+const SIZE_KIND_INTERVAL: Duration = Duration::from_secs(30);
+/// Of a block's receipts with equal code and lengths, only this many have their transaction decoded and classified.
+const MAX_DECODED_PER_SHAPE: u8 = 32;
+const SHAPE_COUNT: usize = 1021;
 const CLASSES_PER_PROPERTY: usize = 256;
 
 /// A kind is a property with one of its classes. A receipt has several kinds.
@@ -57,7 +62,14 @@ pub(crate) fn classify_event(event: &Event) -> (usize, usize, u64) {
     }
 }
 
-fn visit_kinds(block: &AuditedBlock, index: u32, receipt: &Receipt, mut visit: impl FnMut(usize)) {
+/// Without `decodes_entry`, it visits only the kinds of the code and the events.
+fn visit_kinds(
+    block: &AuditedBlock,
+    index: u32,
+    receipt: &Receipt,
+    decodes_entry: bool,
+    mut visit: impl FnMut(usize),
+) {
     let mut visit = |property: Property, class: usize| {
         visit(property as usize * CLASSES_PER_PROPERTY + class.min(CLASSES_PER_PROPERTY - 1));
     };
@@ -65,13 +77,12 @@ fn visit_kinds(block: &AuditedBlock, index: u32, receipt: &Receipt, mut visit: i
     if receipt.is_rejected() {
         return;
     }
-    let view = block.get_transaction(index);
+    let property = if index + 1 < block.count_receipts() { Property::Event } else { Property::BlockEvent };
     for event in receipt.iter_events() {
         let (tag, variant, value) = classify_event(&event);
-        let property = if view.is_some() { Property::Event } else { Property::BlockEvent };
         visit(property, tag * 16 + variant * 4 + classify_value(value));
     }
-    let Some(view) = view else { return };
+    let Some(view) = decodes_entry.then(|| block.get_transaction(index)).flatten() else { return };
     let (transaction, tag) = (&view.transaction, usize::from(view.instruction_tag));
     let is_special = match &transaction.instruction {
         Instruction::Transfer(leg) => leg.from == leg.to,
@@ -102,7 +113,8 @@ fn visit_kinds(block: &AuditedBlock, index: u32, receipt: &Receipt, mut visit: i
 struct Kind {
     /// The latest receipt of this kind that is not checked yet.
     candidate: Option<Position>,
-    check_time: Option<Instant>,
+    /// `None` until the first check.
+    due_time: Option<Instant>,
     /// The last checked receipt, and a random one of all `check_count`.
     checked: [Option<Position>; 2],
     check_count: u64,
@@ -118,8 +130,15 @@ impl Kinds {
     pub fn add_block(&mut self, block: &AuditedBlock) {
         // A kind keeps its last receipt up to this index, or else its first.
         let (height, last_index) = (block.head.height, rand::rng().random_range(0..=block.count_receipts()));
+        let mut shape_counts = [0u8; SHAPE_COUNT];
         for (index, receipt) in block.iter_receipts() {
-            visit_kinds(block, index, &receipt, |kind| {
+            let shape = block.get_entry(index).len()
+                + 257 * receipt.event_count as usize
+                + 65_537 * usize::from(receipt.code);
+            let count = &mut shape_counts[shape % SHAPE_COUNT];
+            *count = count.saturating_add(1);
+            let decodes_entry = *count <= MAX_DECODED_PER_SHAPE || index == last_index;
+            visit_kinds(block, index, &receipt, decodes_entry, |kind| {
                 let candidate = &mut self.0[kind].candidate;
                 if index <= last_index || candidate.is_none_or(|position| position.0 < height) {
                     *candidate = Some((height, index));
@@ -128,34 +147,38 @@ impl Kinds {
         }
     }
 
-    /// Takes the candidate of the kind that has waited longest, unless it was checked recently and `is_paced`.
+    /// Takes the candidate of the kind that is due first. If `is_paced`, it must be due now.
     pub fn take_candidate(&mut self, is_paced: bool) -> Option<Position> {
         let kinds = self.0.iter_mut().filter(|kind| kind.candidate.is_some());
-        let kind = kinds.min_by_key(|kind| kind.check_time)?;
-        let is_due = !is_paced || kind.check_time.is_none_or(|time| time.elapsed() >= KIND_INTERVAL);
+        let kind = kinds.min_by_key(|kind| kind.due_time)?;
+        let is_due = !is_paced || kind.due_time.is_none_or(|time| time <= Instant::now());
         kind.candidate.take_if(|_| is_due)
     }
 
     /// Whether a kind that was never checked has a candidate.
     pub fn has_new_kind(&self) -> bool {
-        self.0.iter().any(|kind| kind.candidate.is_some() && kind.check_time.is_none())
+        self.0.iter().any(|kind| kind.candidate.is_some() && kind.due_time.is_none())
     }
 
-    /// Counts a check of the receipt at `index` for each of its kinds.
-    pub fn record_check(&mut self, block: &AuditedBlock, index: u32) {
+    /// Counts a check of the receipt at `index` for each of its kinds. Returns whether one had none before.
+    pub fn record_check(&mut self, block: &AuditedBlock, index: u32) -> bool {
+        let mut is_first = false;
         let (position, now) = ((block.head.height, index), Instant::now());
-        let Some(receipt) = block.get_receipt(index) else { return };
-        visit_kinds(block, index, &receipt, |kind| {
+        let Some(receipt) = block.get_receipt(index) else { return false };
+        visit_kinds(block, index, &receipt, true, |kind| {
+            let is_size = kind / CLASSES_PER_PROPERTY == Property::Size as usize;
             let kind = &mut self.0[kind];
+            is_first |= kind.due_time.is_none();
             if kind.checked[0].replace(position) != Some(position) {
                 kind.check_count += 1;
                 if rand::rng().random_range(0..kind.check_count) == 0 {
                     kind.checked[1] = Some(position);
                 }
             }
-            kind.check_time = Some(now);
+            kind.due_time = Some(now + if is_size { SIZE_KIND_INTERVAL } else { KIND_INTERVAL });
             kind.candidate = None;
         });
+        is_first
     }
 
     /// Returns the distinct receipts that the kinds remember.

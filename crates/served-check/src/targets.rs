@@ -124,7 +124,7 @@ impl Targets {
         })
     }
 
-    /// Returns seats and a hold that recent blocks wrote, which may since have reached the store's base state or
+    /// Returns a seat and a hold that recent blocks wrote, which may since have reached the store's base state or
     /// ended, and a live hold.
     pub fn draw_seats_and_holds(window: &Window) -> Self {
         let (height, random) = (window.get_tip_height(), &mut rand::rng());
@@ -138,10 +138,9 @@ impl Targets {
             }
         }
         let mut targets = Self::default();
-        for &(market, bytes) in seat_changes.choose_multiple(random, 2) {
+        if let Some(&(market, bytes)) = seat_changes.choose(random) {
             targets.seats.extend(draw_record::<Seat>(bytes).map(|seat| (market, seat.wallet)));
         }
-        remove_duplicates(&mut targets.seats);
         let written = hold_changes.choose(random).and_then(|bytes| draw_record::<Hold>(bytes));
         let holds = window.read_table::<Hold>(Table::Holds, height).unwrap_or_default();
         let live = holds.into_iter().filter(|hold| hold.amount > 0).choose(random);
