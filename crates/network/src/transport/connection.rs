@@ -75,8 +75,9 @@ impl Connection {
     }
 
     /// Whether a read or a write can make progress without a new readiness event.
-    pub fn has_work(&self) -> bool {
-        self.is_readable || self.is_writable && (self.session.wants_write() || self.queue.count_frames() > 0)
+    pub fn has_work(&self, may_read: bool) -> bool {
+        may_read && self.is_readable
+            || self.is_writable && (self.session.wants_write() || self.queue.count_frames() > 0)
     }
 
     /// Reads the socket once into `buffer` and delivers the completed frames.

@@ -101,7 +101,7 @@ impl IoThread {
     pub fn run(mut self) {
         let mut events = Events::with_capacity(1_024);
         let (mut read_buffer, mut batch, mut commands) = (vec![0; READ_BUFFER_BYTES], Vec::new(), Vec::new());
-        let mut maintenance_time = Instant::now();
+        let (mut last_maintenance_time, mut maintenance_time) = (Instant::now(), Instant::now());
         loop {
             self.wait_for_events(&mut events, maintenance_time);
             // Timeouts are judged at this time, so a stall in the handler is not blamed on a peer.
@@ -129,8 +129,8 @@ impl IoThread {
                 }
             }
             if now >= maintenance_time {
-                self.maintain_peers(now);
-                maintenance_time = now + self.heartbeat_interval / 4;
+                self.maintain_peers(now, now - last_maintenance_time);
+                (last_maintenance_time, maintenance_time) = (now, now + self.heartbeat_interval / 4);
             }
             self.write_connections(&mut batch);
         }
@@ -166,9 +166,15 @@ impl IoThread {
     fn read_connections(&mut self, buffer: &mut [u8], now: Instant) {
         let counters = &self.shared.counters;
         for &id in &self.scheduled_peers {
-            let Some(peer) = self.peers.get_mut(&id) else { continue };
-            let mut last_frame_time = peer.last_frame_time;
+            let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.frame_budget.is_exhausted()) else {
+                continue;
+            };
+            let (mut last_frame_time, mut budget) =
+                (peer.last_frame_time, std::mem::take(&mut peer.frame_budget));
             let mut deliver = |channel: Channel, frame: Bytes| {
+                if !budget.try_take_frame() {
+                    return counters.frames_dropped.add(1);
+                }
                 last_frame_time = Some(now);
                 counters.frames_received[channel as usize].add(1);
                 counters.bytes_received[channel as usize].add(frame.len() as u64);
@@ -177,7 +183,7 @@ impl IoThread {
             serve_connections(&self.shared, id, peer, |connection| {
                 connection.read_frames(buffer, counters, &mut deliver)
             });
-            peer.last_frame_time = last_frame_time;
+            (peer.last_frame_time, peer.frame_budget) = (last_frame_time, budget);
         }
     }
 
@@ -187,7 +193,9 @@ impl IoThread {
             serve_connections(&self.shared, id, peer, |connection| {
                 connection.write_frames(batch, &self.shared.counters)
             });
-            peer.is_scheduled = peer.connections.iter().flatten().any(|connection| connection.has_work());
+            let may_read = !peer.frame_budget.is_exhausted();
+            peer.is_scheduled =
+                peer.connections.iter().flatten().any(|connection| connection.has_work(may_read));
             peer.is_scheduled
         });
     }
@@ -229,12 +237,14 @@ impl IoThread {
         schedule_peer(&mut self.scheduled_peers, id, peer);
     }
 
-    /// Closes silent connections, queues heartbeats, starts dials and forgets unused peers.
-    fn maintain_peers(&mut self, now: Instant) {
+    /// Refills budgets, closes silent connections, queues heartbeats, starts dials and forgets unused peers.
+    fn maintain_peers(&mut self, now: Instant, elapsed: Duration) {
         self.peers.retain(|&id, peer| {
             let (is_in_use, mut has_heartbeat) = (peer.is_in_use(now), false);
+            let was_exhausted = peer.frame_budget.is_exhausted();
+            peer.frame_budget.refill_budget(elapsed);
             serve_connections(&self.shared, id, peer, |connection| {
-                if now - connection.last_read_time > self.idle_timeout {
+                if !was_exhausted && now - connection.last_read_time > self.idle_timeout {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
                 // An end that does not use the connection itself answers the other end's traffic.
@@ -247,7 +257,7 @@ impl IoThread {
                 }
                 Ok(())
             });
-            if has_heartbeat {
+            if has_heartbeat || was_exhausted {
                 schedule_peer(&mut self.scheduled_peers, id, peer);
             }
             Self::dial_if_due(&self.dial_sender, id, peer, now, self.heartbeat_interval);

@@ -12,6 +12,34 @@ use super::framing::SendQueue;
 pub const MAX_CONNECTIONS: usize = 4;
 /// A validator that is not a neighbor gets no heartbeats once no frame has been exchanged with it for this long.
 const UNUSED_PEER_TIMEOUT: Duration = Duration::from_secs(30);
+/// The frames that one peer may send at once, and then per second. An honest one sends a few hundred a second.
+const MAX_RECEIVED_FRAMES: u64 = 10_000;
+
+/// Limits the rate of one peer's frames.
+#[derive(Default)]
+pub struct FrameBudget {
+    used_count: u64,
+}
+
+impl FrameBudget {
+    /// Whether no further frame is accepted until the next refill.
+    pub fn is_exhausted(&self) -> bool {
+        self.used_count >= MAX_RECEIVED_FRAMES
+    }
+
+    /// Counts one frame, and returns whether it is within the budget.
+    pub fn try_take_frame(&mut self) -> bool {
+        let has_room = !self.is_exhausted();
+        self.used_count += u64::from(has_room);
+        has_room
+    }
+
+    /// Returns the frames that `elapsed` allows to the budget.
+    pub fn refill_budget(&mut self, elapsed: Duration) {
+        self.used_count =
+            self.used_count.saturating_sub(MAX_RECEIVED_FRAMES * elapsed.as_micros() as u64 / 1_000_000);
+    }
+}
 
 /// The state of one remote validator.
 #[derive(Default)]
@@ -26,6 +54,8 @@ pub struct Peer {
     pub is_scheduled: bool,
     /// When a frame was last sent or received.
     pub last_frame_time: Option<Instant>,
+    /// While it is exhausted, the sockets are not read, so that the sender waits instead of this thread.
+    pub frame_budget: FrameBudget,
 }
 
 impl Peer {

@@ -255,3 +255,22 @@ fn invalid_configuration_names_the_values() {
     );
     assert!(get_error(|config| config.key_seed = [9; 32]).starts_with("the private key does not match"));
 }
+
+#[test]
+fn flood_of_small_frames_is_limited_and_the_connection_recovers() {
+    let nodes: Vec<_> = build_configs(2).into_iter().map(Node::start).collect();
+    nodes[0].send_text(1, "first");
+    nodes[1].expect_text(0, "first");
+    let start_time = Instant::now();
+    let get_count = |node: &Node| node.handle.get_statistics().frames_received[Channel::Shard as usize];
+    while nodes[1].handle.get_statistics().frames_dropped == 0 {
+        assert!(start_time.elapsed() < TEST_TIMEOUT, "the receiver dropped no frame");
+        (0..1_000).for_each(|_| nodes[0].handle.send_frame(ValidatorId(1), Channel::Shard, "flood".into()));
+    }
+    let delivered_count = get_count(&nodes[1]);
+    assert!(delivered_count as f64 <= 10_000.0 * (1.0 + start_time.elapsed().as_secs_f64()));
+    wait_until(|| {
+        nodes[0].send_text(1, "last");
+        nodes[1].frames.try_iter().any(|(_, channel, _)| channel == Channel::Consensus)
+    });
+}
