@@ -3,6 +3,7 @@
 //! Nothing here starts a thread: callers spread batches over their own threads. The auditor verifies signatures
 //! with a library that shares no curve arithmetic with this crate.
 
+mod assignment;
 mod bls;
 mod committee;
 mod ed25519;
@@ -10,6 +11,7 @@ mod hashing;
 mod key_file;
 mod keys;
 
+pub use assignment::SignatureAssignment;
 pub use committee::{Committee, CommitteeError, QuorumError};
 pub use ed25519::{
     SignatureCheck, VerdictScope, get_backend_name, is_weak_key, verify_signature, verify_signatures,

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use mesa_crypto::{SignatureCheck, VerdictScope, hash_keyed_inputs, verify_signatures_in_scope};
+use mesa_crypto::{
+    SignatureAssignment, SignatureCheck, VerdictScope, hash_keyed_inputs, verify_signatures_in_scope,
+};
 use mesa_ledger::{Entry, WriteSet, prefetch_following_bytes};
 use mesa_types::block::FIRST_RULES_VERSION;
+use mesa_types::transaction::Authorization;
 use mesa_types::{Block, ChainId, SigningDomain, Transaction, TransactionId};
 use parking_lot::Mutex;
 
@@ -15,9 +18,13 @@ use crate::schedule::{Schedule, Strategy, estimate_total_duration_ns};
 const MIN_BATCH_ENTRIES: usize = 384;
 const MAX_BATCH_ENTRIES: usize = 2048;
 
-trait VerifySignatures: Fn(&[SignatureCheck], VerdictScope) -> Vec<bool> + Sync {}
-
-impl<F: Fn(&[SignatureCheck], VerdictScope) -> Vec<bool> + Sync> VerifySignatures for F {}
+/// Selects the signatures to verify, and verifies them.
+#[derive(Clone, Copy)]
+struct Verifier<'a> {
+    /// `None` selects every signature. The others count as valid.
+    assignment: Option<&'a SignatureAssignment>,
+    verify: &'a (dyn Fn(&[SignatureCheck], VerdictScope) -> Vec<bool> + Sync),
+}
 
 /// A block that is ready to execute on any state.
 pub struct PreparedBlock {
@@ -27,6 +34,7 @@ pub struct PreparedBlock {
     pub(crate) write_set: WriteSet,
     /// `None` if the block runs serially.
     pub(crate) schedule: Option<Schedule>,
+    has_invalid_signature: bool,
 }
 
 /// Consecutive entries, with everything that one worker computes while they are in its cache.
@@ -35,6 +43,7 @@ struct Batch {
     entries: Vec<Entry>,
     write_set: WriteSet,
     serial_ns: u64,
+    has_invalid_signature: bool,
     /// Whether the last entry has an invalid signature that rejects all later entries.
     ends_block: bool,
 }
@@ -42,7 +51,12 @@ struct Batch {
 impl PreparedBlock {
     /// Decodes `block` and verifies its signatures, on the global rayon pool if there are many.
     pub fn new(chain_id: &ChainId, block: Block, strategy: Strategy) -> Self {
-        Self::prepare_block(chain_id, block, strategy, verify_signatures_in_scope)
+        Self::prepare_block(
+            chain_id,
+            block,
+            strategy,
+            Verifier { assignment: None, verify: &verify_signatures_in_scope },
+        )
     }
 
     /// Like [`Self::new`], but `verify` returns the verdict of each signature. It serves soak tests, fuzzing and
@@ -53,42 +67,40 @@ impl PreparedBlock {
         strategy: Strategy,
         verify: impl Fn(&[SignatureCheck]) -> Vec<bool> + Sync,
     ) -> Self {
-        Self::prepare_block(chain_id, block, strategy, |checks: &[SignatureCheck], _| verify(checks))
+        let verify = &|checks: &[SignatureCheck], _| verify(checks);
+        Self::prepare_block(chain_id, block, strategy, Verifier { assignment: None, verify })
     }
 
-    fn prepare_block(
-        chain_id: &ChainId,
-        block: Block,
-        strategy: Strategy,
-        verify: impl VerifySignatures,
-    ) -> Self {
+    fn prepare_block(chain_id: &ChainId, block: Block, strategy: Strategy, verifier: Verifier) -> Self {
         let (mut prepared, thread_count) = (None, rayon::current_num_threads());
         let store_result = |block| prepared = Some(block);
         rayon::in_place_scope(|scope| {
-            Self::spawn_with_verifier(scope, chain_id, &block, strategy, thread_count, &verify, store_result);
+            Self::spawn_with_verifier(
+                scope,
+                chain_id,
+                &block,
+                strategy,
+                thread_count,
+                verifier,
+                store_result,
+            );
         });
         prepared.expect("the scope waits for its last batch")
     }
 
     /// Like [`Self::new`], but it only queues batches for `thread_count` threads on `scope`. The worker that ends
-    /// last calls `finish`.
+    /// last calls `finish`. With `assignment`, a signature that is not assigned counts as valid.
     pub fn spawn_batches<'scope>(
         scope: &rayon::Scope<'scope>,
         chain_id: &'scope ChainId,
         block: &'scope Block,
         strategy: Strategy,
+        assignment: Option<&'scope SignatureAssignment>,
         thread_count: usize,
         finish: impl FnOnce(Self) + Send + 'scope,
     ) {
-        Self::spawn_with_verifier(
-            scope,
-            chain_id,
-            block,
-            strategy,
-            thread_count,
-            &verify_signatures_in_scope,
-            finish,
-        );
+        let verifier = Verifier { assignment, verify: &verify_signatures_in_scope };
+        Self::spawn_with_verifier(scope, chain_id, block, strategy, thread_count, verifier, finish);
     }
 
     fn spawn_with_verifier<'scope>(
@@ -97,12 +109,12 @@ impl PreparedBlock {
         block: &'scope Block,
         strategy: Strategy,
         thread_count: usize,
-        verify: &'scope impl VerifySignatures,
+        verifier: Verifier<'scope>,
         finish: impl FnOnce(Self) + Send + 'scope,
     ) {
         let entry_count = block.get_entry_count();
         if entry_count < MIN_BATCH_ENTRIES / 8 {
-            let batch = Batch::new(chain_id, block, 0, entry_count, verify);
+            let batch = Batch::new(chain_id, block, 0, entry_count, verifier);
             return finish(Self::from_batches(block, vec![batch], strategy));
         }
         let batch_count = (entry_count / MIN_BATCH_ENTRIES)
@@ -116,7 +128,7 @@ impl PreparedBlock {
             scope.spawn(move |_| {
                 let (last_index, results) = &*shared;
                 if index < last_index.load(Ordering::Relaxed) {
-                    let batch = Batch::new(chain_id, block, index * batch_size, batch_size, verify);
+                    let batch = Batch::new(chain_id, block, index * batch_size, batch_size, verifier);
                     if batch.ends_block {
                         last_index.fetch_min(index, Ordering::Relaxed);
                     }
@@ -134,10 +146,12 @@ impl PreparedBlock {
     fn from_batches(block: &Block, batches: Vec<Batch>, strategy: Strategy) -> Self {
         let serial_ns = batches.iter().map(|batch| batch.serial_ns).sum();
         let entry_count = batches.iter().map(|batch| batch.entries.len()).sum();
+        let has_invalid_signature = batches.iter().any(|batch| batch.has_invalid_signature);
         let (batches, write_sets): (_, Vec<_>) =
             batches.into_iter().map(|batch| (batch.entries, batch.write_set)).unzip();
         let write_set = WriteSet::merge_sets(write_sets);
-        let mut prepared = Self { block: block.clone(), batches, write_set, schedule: None };
+        let mut prepared =
+            Self { block: block.clone(), batches, write_set, schedule: None, has_invalid_signature };
         if strategy.requires_planning(&prepared.batches[0], entry_count, serial_ns) {
             prepared.build_schedule(strategy);
         }
@@ -154,6 +168,11 @@ impl PreparedBlock {
     /// Returns the block.
     pub fn as_block(&self) -> &Block {
         &self.block
+    }
+
+    /// Whether any signature was rejected.
+    pub fn has_invalid_signature(&self) -> bool {
+        self.has_invalid_signature
     }
 
     /// Iterates over the decoded entries, except those after an invalid signature that ends the block.
@@ -177,7 +196,7 @@ impl Batch {
         block: &Block,
         first_index: usize,
         max_entry_count: usize,
-        verify: &impl VerifySignatures,
+        Verifier { assignment, verify }: Verifier,
     ) -> Self {
         let rules_version = block.get_header().rules_version;
         let mut entries = Vec::with_capacity(max_entry_count);
@@ -197,16 +216,19 @@ impl Batch {
         }
         let signature_count = signed_entries.iter().map(|(_, authorizations)| authorizations.len()).sum();
         let mut checks = Vec::with_capacity(signature_count);
+        // The index of each check's entry.
+        let mut entry_indices = Vec::with_capacity(signature_count);
         for ((index, authorizations), id) in
             signed_entries.iter().zip(hash_keyed_inputs(&chain_id.0, &bodies))
         {
             entries[*index].id = TransactionId(id.0);
-            checks.extend(authorizations.iter().map(|authorization| SignatureCheck {
-                public_key: authorization.public_key,
-                signature: authorization.signature,
-                domain: SigningDomain::Transaction,
-                digest: id.0,
-            }));
+            for &Authorization { public_key, signature } in *authorizations {
+                if assignment.is_none_or(|assignment| assignment.is_assigned(&public_key)) {
+                    let domain = SigningDomain::Transaction;
+                    checks.push(SignatureCheck { public_key, signature, domain, digest: id.0 });
+                    entry_indices.push(*index);
+                }
+            }
         }
         // The signature checks evict the entries from the cache, so this comes first.
         let (mut write_set, mut serial_ns) = (WriteSet::new(&entries), estimate_total_duration_ns(&entries));
@@ -217,18 +239,20 @@ impl Batch {
         let has_invalid_signature = verdicts.contains(&false);
         let ends_block = has_invalid_signature && scope == VerdictScope::UntilInvalid;
         if has_invalid_signature {
-            let mut remaining = verdicts.as_slice();
-            for (index, authorizations) in signed_entries {
-                if remaining.split_off(..authorizations.len()).is_none_or(|own| own.contains(&false)) {
-                    entries[index].reject_signature();
-                    if ends_block {
-                        entries.truncate(index + 1);
-                        break;
-                    }
-                }
+            let mut invalid_indices = Vec::from_iter(
+                entry_indices
+                    .into_iter()
+                    .zip(verdicts)
+                    .filter_map(|(index, is_valid)| (!is_valid).then_some(index)),
+            );
+            invalid_indices.dedup();
+            if ends_block {
+                invalid_indices.truncate(1);
+                entries.truncate(invalid_indices[0] + 1);
             }
+            invalid_indices.into_iter().for_each(|index| entries[index].reject_signature());
             (write_set, serial_ns) = (WriteSet::new(&entries), estimate_total_duration_ns(&entries));
         }
-        Self { entries, write_set, serial_ns, ends_block }
+        Self { entries, write_set, serial_ns, has_invalid_signature, ends_block }
     }
 }

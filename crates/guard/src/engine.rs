@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
 
 use crossbeam_channel::Receiver;
 use mesa_executor::{PreparedBlock, Strategy};
@@ -125,6 +124,10 @@ impl Engine {
 
     #[cfg(feature = "fault-injection")]
     pub(crate) fn inject_fault(&mut self, fault: crate::fault::Fault) {
+        if fault.kind == crate::fault::FaultKind::ForgedSignature {
+            let first_slot = &mut *self.verifier.first_forged_slot.lock();
+            *first_slot = Some(first_slot.map_or(fault.from_slot, |slot| slot.min(fault.from_slot)));
+        }
         self.faults.add_fault(fault);
     }
 
@@ -224,7 +227,7 @@ impl Engine {
 
     /// Runs a retained child of the tip again, from its bytes and without the scheduler.
     fn rerun_block(&mut self, block: &Block) -> Result<(), HaltReason> {
-        let verification = self.verifier.verify_block(block.clone(), Strategy::Serial, Instant::now());
+        let verification = self.verifier.verify_block(block.clone(), Strategy::Serial);
         let options = self.build_options(block, true);
         let running = self.executors.start_block(
             verification,
@@ -288,6 +291,12 @@ impl Engine {
         };
         let reason = match &outcome.audit.result {
             Err(refusal) => format!("the auditor refused slot {slot}: {refusal}; {bundle}"),
+            // The auditor's result may rest on its assigned signatures alone.
+            Ok(_) if self.verifier.has_auditor_rejection(&block) != outcome.audit.has_invalid_signature => {
+                format!(
+                    "the auditor's verdict on the signatures of slot {slot} changed when it verified all; {bundle}"
+                )
+            }
             Ok(_) => {
                 let options = self.build_options(&block, true);
                 let prepared = measure_duration(|| PreparedBlock::new(&chain_id, block, Strategy::Serial));

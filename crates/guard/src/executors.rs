@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::comparison::{Audit, compare_outputs};
 use crate::interface::{AuditObserver, BaseState, StartError};
-use crate::verification::{Verification, measure_duration};
+use crate::verification::{Verification, has_invalid_signature, measure_duration};
 
 /// The number of blocks that are in verification or execution at once.
 pub(crate) const MAX_BLOCKS_IN_PIPELINE: usize = 8;
@@ -56,6 +56,8 @@ pub(crate) struct PrimaryOutcome {
 pub(crate) struct AuditOutcome {
     /// The error says why the auditor refused the block; it is then still at the parent.
     pub(crate) result: Result<Audit, String>,
+    /// Whether the auditor's library rejected a signature.
+    pub(crate) has_invalid_signature: bool,
     pub(crate) verify_duration: Duration,
     pub(crate) execute_duration: Duration,
 }
@@ -205,7 +207,10 @@ impl Executors {
                 }
                 Ok(Audit { result, markets: auditor.get_table_bytes(Table::Markets).to_vec() })
             });
-            audit_sender.send(AuditOutcome { result, verify_duration, execute_duration }).ok();
+            let has_invalid_signature = has_invalid_signature(&checked);
+            audit_sender
+                .send(AuditOutcome { result, has_invalid_signature, verify_duration, execute_duration })
+                .ok();
         };
         if is_inline {
             run_auditor();

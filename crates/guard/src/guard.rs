@@ -10,6 +10,7 @@ use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, Block, BlockId, ChainId};
 use parking_lot::Mutex;
 
+use crate::division::{Division, DivisionConfig};
 use crate::engine::Engine;
 use crate::executors::{Executors, MAX_BLOCKS_IN_PIPELINE};
 use crate::interface::{AuditObserver, BaseState, CommandError, GuardConfig, GuardEvent, StartError};
@@ -39,8 +40,8 @@ impl Guard {
         handle_event: impl FnMut(GuardEvent) + Send + 'static,
     ) -> Result<Self, StartError> {
         let executors = Executors::load(chain_id, &base)?;
-        let verifier = Verifier::new(chain_id, executors.get_checker());
         let (status, is_stopping) = (Arc::<Mutex<GuardStatus>>::default(), Arc::new(AtomicBool::new(false)));
+        let verifier = Verifier::new(chain_id, executors.get_checker(), status.clone());
         let engine = Engine::new(
             config.incident_directory,
             verifier.clone(),
@@ -100,6 +101,12 @@ impl Guard {
     /// Passes the auditor's result for each later block to `observe_audit`.
     pub fn set_audit_observer(&self, observe_audit: AuditObserver) -> Result<(), CommandError> {
         self.send_command(Command::Control(Control::SetAuditObserver(observe_audit)))
+    }
+
+    /// Makes each executor verify only its assigned signatures in later large blocks. Re-runs still verify all.
+    /// Panics if `config.validator_index` is not an index of `config.stakes`.
+    pub fn divide_signature_checks(&self, config: &DivisionConfig) -> Result<(), CommandError> {
+        self.send_command(Command::Control(Control::DivideSignatures(Division::new(config))))
     }
 
     /// Ends the serial mode that a tie-break began.

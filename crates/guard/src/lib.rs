@@ -8,6 +8,7 @@
 //! decisions, and `executors` owns both states. Each uses only those after it.
 
 mod comparison;
+mod division;
 mod engine;
 mod executors;
 #[cfg(feature = "fault-injection")]
@@ -19,6 +20,7 @@ mod pipeline;
 mod status;
 mod verification;
 
+pub use division::{DEFAULT_MIN_DIVIDED_SIGNATURES, DivisionConfig};
 #[cfg(feature = "fault-injection")]
 pub use fault::{Fault, FaultKind, OutputFault, UnknownFault};
 pub use guard::Guard;

@@ -4,6 +4,7 @@
 //! is built between two blocks. Any other command waits until no block is running, so the engine decides on executors that are at the same block.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
@@ -12,6 +13,7 @@ use mesa_executor::Strategy;
 use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, Block, BlockId};
 
+use crate::division::Division;
 use crate::engine::Engine;
 use crate::executors::{
     CONCURRENT_ENTRY_COUNT, MAX_BLOCKS_IN_PIPELINE, MAX_PROOFS_IN_PIPELINE, Outcome, RunningBlock,
@@ -31,6 +33,7 @@ pub(crate) struct ProofRequest {
 pub(crate) enum Control {
     Recheck(BlockId),
     EnableParallel,
+    DivideSignatures(Division),
     SetAuditObserver(AuditObserver),
     #[cfg(feature = "fault-injection")]
     InjectFault(crate::fault::Fault),
@@ -67,6 +70,7 @@ pub(crate) struct Pipeline {
     engine: Engine,
     verifier: Verifier,
     strategy: Strategy,
+    division: Option<Arc<Division>>,
     verification_requests: Sender<VerificationRequest>,
     waiting: VecDeque<Command<Verification>>,
     /// A chain of blocks that starts at a child of the last agreed block.
@@ -84,6 +88,7 @@ impl Pipeline {
             engine,
             verifier,
             strategy,
+            division: None,
             verification_requests,
             waiting: VecDeque::new(),
             running: VecDeque::new(),
@@ -139,12 +144,13 @@ impl Pipeline {
     }
 
     fn start_verification(&self, block: Block, submit_time: Instant) -> Verification {
-        let (verifier, strategy) = (&self.verifier, self.strategy);
-        if block.get_entry_count() < CONCURRENT_ENTRY_COUNT {
-            return verifier.verify_block(block, strategy, submit_time);
+        let (request, verification) =
+            self.verifier.create_request(block, self.strategy, self.division.clone(), submit_time);
+        if verification.block.get_entry_count() < CONCURRENT_ENTRY_COUNT {
+            self.verifier.run_request(request);
+        } else {
+            self.verification_requests.send(request).expect("the verification threads outlive their queue");
         }
-        let (request, verification) = verifier.create_request(block, strategy, submit_time);
-        self.verification_requests.send(request).expect("the verification threads outlive their queue");
         verification
     }
 
@@ -191,6 +197,7 @@ impl Pipeline {
                 engine.run_operation(|engine| engine.recheck_block(block_id))
             }
             Command::Control(Control::EnableParallel) => engine.enable_parallel(),
+            Command::Control(Control::DivideSignatures(division)) => self.division = Some(Arc::new(division)),
             Command::Control(Control::SetAuditObserver(observer)) => engine.set_audit_observer(observer),
             #[cfg(feature = "fault-injection")]
             Command::Control(Control::InjectFault(fault)) => engine.inject_fault(fault),

@@ -20,6 +20,8 @@ pub struct GuardStatus {
     pub parallel_block_count: u64,
     /// Their entries.
     pub transaction_count: u64,
+    /// Blocks of which each library verified only its assigned signatures.
+    pub divided_block_count: u64,
     /// Blocks on which the executors disagreed or an invariant failed.
     pub veto_count: u64,
     /// Blocks re-run because another validator dissented.

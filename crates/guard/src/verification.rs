@@ -11,44 +11,67 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 use mesa_auditor::{BlockChecker, BlockError, CheckedBlock};
 use mesa_executor::{PreparedBlock, Strategy};
 use mesa_types::{Block, ChainId};
+use parking_lot::Mutex;
+
+use crate::division::Division;
+use crate::status::GuardStatus;
 
 /// The number of blocks that are verified at once.
 pub(crate) const VERIFIER_THREAD_COUNT: usize = 3;
 
-/// A block with the results of its stateless stages, which may still be running. Each comes with its duration.
+/// The result of the primary's stateless stage, and its duration.
+type Prepared = (PreparedBlock, Duration);
+/// The result of the auditor's stateless stage, and its duration.
+type Checked = (Result<CheckedBlock, BlockError>, Duration);
+
+/// A block with the results of its stateless stages, which may still be running.
 pub(crate) struct Verification {
     pub(crate) block: Block,
     pub(crate) submit_time: Instant,
-    pub(crate) prepared: Receiver<(PreparedBlock, Duration)>,
-    pub(crate) checked: Receiver<(Result<CheckedBlock, BlockError>, Duration)>,
+    pub(crate) prepared: Receiver<Prepared>,
+    pub(crate) checked: Receiver<Checked>,
 }
 
 /// The work that completes a [`Verification`].
 pub(crate) struct VerificationRequest {
     block: Block,
     strategy: Strategy,
-    prepared: Sender<(PreparedBlock, Duration)>,
-    checked: Sender<(Result<CheckedBlock, BlockError>, Duration)>,
+    division: Option<Arc<Division>>,
+    prepared: Sender<Prepared>,
+    checked: Sender<Checked>,
 }
 
 #[derive(Clone)]
 pub(crate) struct Verifier {
     pub(crate) chain_id: ChainId,
     checker: BlockChecker,
+    status: Arc<Mutex<GuardStatus>>,
     /// The requests that are queued or running.
     request_count: Arc<AtomicUsize>,
+    /// The first slot in which the primary's verifier rejects nothing.
+    #[cfg(feature = "fault-injection")]
+    pub(crate) first_forged_slot: Arc<Mutex<Option<mesa_types::Slot>>>,
 }
 
 impl Verifier {
-    pub(crate) fn new(chain_id: ChainId, checker: BlockChecker) -> Self {
-        Self { chain_id, checker, request_count: Arc::default() }
+    pub(crate) fn new(chain_id: ChainId, checker: BlockChecker, status: Arc<Mutex<GuardStatus>>) -> Self {
+        Self {
+            chain_id,
+            checker,
+            status,
+            request_count: Arc::default(),
+            #[cfg(feature = "fault-injection")]
+            first_forged_slot: Arc::default(),
+        }
     }
 
-    /// The caller passes the request to [`Self::run_request`], on any thread.
+    /// The caller passes the request to [`Self::run_request`], on any thread. Without `division`, both executors
+    /// verify every signature.
     pub(crate) fn create_request(
         &self,
         block: Block,
         strategy: Strategy,
+        division: Option<Arc<Division>>,
         submit_time: Instant,
     ) -> (VerificationRequest, Verification) {
         let (prepared_sender, prepared) = bounded(1);
@@ -58,6 +81,7 @@ impl Verifier {
             VerificationRequest {
                 block: block.clone(),
                 strategy,
+                division,
                 prepared: prepared_sender,
                 checked: checked_sender,
             },
@@ -65,41 +89,100 @@ impl Verifier {
         )
     }
 
-    /// Verifies `block` for both executors, and returns when both have finished.
-    pub(crate) fn verify_block(
-        &self,
-        block: Block,
-        strategy: Strategy,
-        submit_time: Instant,
-    ) -> Verification {
-        let (request, verification) = self.create_request(block, strategy, submit_time);
+    /// Verifies every signature of `block` for both executors, and returns when both have finished.
+    pub(crate) fn verify_block(&self, block: Block, strategy: Strategy) -> Verification {
+        let (request, verification) = self.create_request(block, strategy, None, Instant::now());
         self.run_request(request);
         verification
     }
 
+    /// Whether the auditor's library rejects any signature of `block`, assigned or not.
+    pub(crate) fn has_auditor_rejection(&self, block: &Block) -> bool {
+        let (header, thread_count) = (block.get_header().encode(), rayon::current_num_threads());
+        has_invalid_signature(&self.checker.check_block_on_threads(
+            &header,
+            block.get_payload(),
+            thread_count,
+        ))
+    }
+
     /// Runs both stateless stages. Their results are dropped if the block will not be executed.
     pub(crate) fn run_request(&self, request: VerificationRequest) {
-        let VerificationRequest { block, strategy, prepared, checked } = request;
+        let VerificationRequest { block, strategy, division, prepared, checked } = request;
+        let start_time = Instant::now();
+        let send_prepared = |result| drop(prepared.send(result));
+        let send_checked = |result| drop(checked.send(result));
+        let division = division.filter(|division| division.applies_to(&block));
+        match division.and_then(|division| self.verify_assigned(&block, strategy, &division, start_time)) {
+            Some((prepared, checked)) => {
+                self.status.lock().divided_block_count += 1;
+                send_checked(checked);
+                send_prepared(prepared);
+            }
+            None => self.run_stages(&block, strategy, None, start_time, send_prepared, send_checked),
+        }
+        self.request_count.fetch_sub(1, Ordering::Relaxed);
+    }
+
+    /// Returns `None` if either library rejects a signature, which the other may have skipped. That is why neither
+    /// executor gets its result before both stages have ended.
+    fn verify_assigned(
+        &self,
+        block: &Block,
+        strategy: Strategy,
+        division: &Division,
+        start_time: Instant,
+    ) -> Option<(Prepared, Checked)> {
+        let (mut prepared, mut checked) = (None, None);
+        let (store_prepared, store_checked) =
+            (|result| prepared = Some(result), |result| checked = Some(result));
+        self.run_stages(block, strategy, Some(division), start_time, store_prepared, store_checked);
+        let (prepared, checked) = prepared.zip(checked).expect("`run_stages` passes on both results");
+        let has_primary_rejection = prepared.0.has_invalid_signature();
+        #[cfg(feature = "fault-injection")]
+        let has_primary_rejection = has_primary_rejection
+            && self.first_forged_slot.lock().is_none_or(|slot| block.get_header().slot < slot);
+        (!has_primary_rejection && !has_invalid_signature(&checked.0)).then_some((prepared, checked))
+    }
+
+    /// Passes on each stage's result as soon as it exists, and returns after both.
+    fn run_stages(
+        &self,
+        block: &Block,
+        strategy: Strategy,
+        division: Option<&Division>,
+        start_time: Instant,
+        handle_prepared: impl FnOnce(Prepared) + Send,
+        handle_checked: impl FnOnce(Checked),
+    ) {
         // The two executors share the pool. Under a backlog, later blocks keep it busy, and fewer batches cost
         // less per signature.
         let stage_count = if self.request_count.load(Ordering::Relaxed) > 1 { 4 } else { 2 };
         let thread_count = rayon::current_num_threads().div_ceil(stage_count);
-        let start_time = Instant::now();
         rayon::in_place_scope(|scope| {
             PreparedBlock::spawn_batches(
                 scope,
                 &self.chain_id,
-                &block,
+                block,
                 strategy,
+                division.map(|division| &division.primary),
                 thread_count,
-                move |block| drop(prepared.send((block, start_time.elapsed()))),
+                move |prepared| handle_prepared((prepared, start_time.elapsed())),
             );
             let (header, payload) = (block.get_header().encode(), block.get_payload());
-            let check = || self.checker.check_block_on_threads(&header, payload, thread_count);
-            checked.send(measure_duration(check)).ok();
+            let checked = match division {
+                Some(Division { auditor, .. }) => {
+                    self.checker.check_assigned_signatures(&header, payload, thread_count, auditor)
+                }
+                None => self.checker.check_block_on_threads(&header, payload, thread_count),
+            };
+            handle_checked((checked, start_time.elapsed()));
         });
-        self.request_count.fetch_sub(1, Ordering::Relaxed);
     }
+}
+
+pub(crate) fn has_invalid_signature(checked: &Result<CheckedBlock, BlockError>) -> bool {
+    checked.as_ref().is_ok_and(|checked| !checked.has_only_valid_signatures())
 }
 
 pub(crate) fn measure_duration<T>(function: impl FnOnce() -> T) -> (T, Duration) {

@@ -64,6 +64,8 @@ pub struct Tuning {
     pub served_check_cpu_percent: f64,
     /// How the primary executor schedules a block.
     pub execution_strategy: Strategy,
+    /// In a block with at least this many signatures, each executor verifies only those assigned to it (`docs/guard.md`).
+    pub min_divided_signatures: usize,
     /// Peer connections.
     pub transport: TransportOptions,
     /// The keys of earlier releases that the file names. They have no effect, and the validator warns about them.
@@ -88,6 +90,7 @@ impl Default for Tuning {
             history_retention_blocks: None,
             served_check_cpu_percent: crate::served_check::DEFAULT_CPU_PERCENT,
             execution_strategy: Strategy::Auto,
+            min_divided_signatures: mesa_guard::DEFAULT_MIN_DIVIDED_SIGNATURES,
             transport: TransportOptions::default(),
             ignored_keys: Vec::new(),
             rpc: RpcConfig::default(),

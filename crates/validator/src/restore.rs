@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
 use mesa_consensus::{Input, Protocol, Restore, SafetyState};
+use mesa_guard::DivisionConfig;
 use mesa_storage::{
     BlockLog, ChainStore, DataDirectory, DirectReader, LogReplay, RecoveredLog, Snapshot, SnapshotHeader,
     StorageEvent, StoreConfig, StoreHooks, StoredSafetyState, StoredSnapshot,
@@ -60,6 +61,12 @@ pub(crate) fn restore_state(
         tracing::warn!(reason, "the signer state is lost; recovering from peers before signing");
     }
     let safety_state = decode_safety_state(recovered.safety_state, &identity.chain_id)?;
+    execution.guard.divide_signature_checks(&DivisionConfig {
+        stakes: identity.committee.get_stakes().to_vec(),
+        validator_index: identity.validator.to_index(),
+        min_signature_count: config.tuning.min_divided_signatures,
+        vetoed_block_id: safety_state.as_ref().and_then(|state| state.get_halt()?.get_replayable_block()),
+    })?;
     let sidecar = stored.as_ref().map(|stored| &stored.sidecar);
     let mut restore = Restore {
         base_id: snapshot.header.block_id,

@@ -175,6 +175,7 @@ fn collect_guard(monitor: &Monitor, scrape: &mut Scrape) {
     for (name, help, value) in [
         ("executed_blocks", "Blocks on which both executors agreed", status.block_count),
         ("parallel_blocks", "Those of them that ran through the scheduler", status.parallel_block_count),
+        ("divided_blocks", "Blocks whose signature checks were divided", status.divided_block_count),
         ("executed_transactions", "The entries of the executed blocks", status.transaction_count),
         ("vetoes", "Blocks that this validator's auditor vetoed", status.veto_count),
         ("rechecks", "Blocks re-run because another validator dissented", status.recheck_count),
