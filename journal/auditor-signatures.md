@@ -63,6 +63,8 @@ Ratios of CPU time to the build before, from one process that alternates both on
 | The multiplication inlined | | 0.93 | 1.01 | No: about 2,300 instructions per addition would exceed older CPUs' caches of decoded instructions |
 | Two squaring chains in registers (IFMA), four through memory (others) | 0.99 | 0.98 | 1.00 | No |
 
+Prefetching each signature before it is copied into its batch lost on all three cores: `check_block` took 2.35, 3.22 and 4.01 us against 2.25, 3.03 and 2.56, at a load average of 250.
+
 The wrong guess was that spills limit the AVX2 code. Removing a quarter of the multiplication's instructions, all of them moves, gained nothing on this CPU. No CPU that really lacks AVX-512 was measured.
 
 The code is new and has had no external review. Its tests check each layer against big integers, at the limb bounds, and run the 613 edge cases on every backend with no library behind it.

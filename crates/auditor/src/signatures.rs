@@ -12,7 +12,6 @@ use mesa_auditor_ed25519::{MAX_BATCH_LENGTH, SignedMessage};
 
 use crate::Hash;
 use crate::cpu::KERNELS;
-use crate::prefetch::prefetch_item;
 use crate::radix_sort::sort_by_index;
 use crate::transaction::SIGNER_BYTES;
 
@@ -28,7 +27,6 @@ const MIN_BATCH_LENGTH: usize = 4;
 /// cores; see `journal/auditor.md`.
 const MIN_TASK_SIGNATURES: usize = 384;
 const MAX_BATCH_SIGNATURES: usize = 4096;
-const PREFETCH_DISTANCE: usize = 16;
 
 /// A signature together with what it claims to sign.
 #[derive(Clone, Copy)]
@@ -189,17 +187,12 @@ fn split_tasks<'a, 'b>(
 }
 
 fn list_items(signatures: &[KeyedSignature]) -> Vec<SignedMessage> {
-    let create_item = |(position, (_, signature)): (usize, &KeyedSignature)| {
-        // Sorting by key has scattered the accesses over the block.
-        if let Some((_, later)) = signatures.get(position + PREFETCH_DISTANCE) {
-            prefetch_item(std::slice::from_ref(later.signer), 0);
-            prefetch_item(std::slice::from_ref(later.transaction_id), 0);
-        }
+    let create_item = |(_, signature): &KeyedSignature| {
         let (key, bytes) = signature.signer.split_at(32);
         let (key, bytes) = (bytemuck::from_bytes(key), bytemuck::from_bytes(bytes));
         SignedDigest::new(key, bytes, TRANSACTION_DOMAIN, signature.transaction_id).0
     };
-    signatures.iter().enumerate().map(create_item).collect()
+    signatures.iter().map(create_item).collect()
 }
 
 /// Names the verifier of batches and the arithmetic that it uses on this CPU.
