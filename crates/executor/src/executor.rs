@@ -4,16 +4,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mesa_ledger::{Entry, ExecutionOutput, State, compute_receipts_hash, prefetch_following_bytes};
+use mesa_ledger::{ExecutionOutput, State, compute_receipts_hash, prefetch_following_bytes};
 use mesa_types::block::LATEST_RULES_VERSION;
-use mesa_types::{BlockHeader, BlockId, BlockResult, ExecutedBlock};
+use mesa_types::{BlockId, BlockResult, ExecutedBlock};
 
-use crate::pool::{CostLimitReached, run_segment};
 use crate::prepare::PreparedBlock;
-use crate::schedule::Segment;
+use crate::schedule::Schedule;
+use crate::tasks::{CostLimitReached, UnmergedReceipts, run_phases};
 
 /// Prefetches that are issued together overlap their page table walks.
-const PREFETCH_GROUP_LENGTH: usize = 16;
+pub(crate) const PREFETCH_GROUP_LENGTH: usize = 16;
 /// A smaller block is hashed on one thread, which still finishes before the auditor does.
 const PARALLEL_HASH_RECEIPT_COUNT: usize = 2048;
 
@@ -79,25 +79,30 @@ impl Executor {
             "rules_version is {rules_version}, expected at most {LATEST_RULES_VERSION}"
         );
         let start_time = Instant::now();
-        let mut segments =
-            prepared.schedule.as_ref().filter(|_| !is_serial).map_or(&[][..], |schedule| &schedule.0);
-        let mut output = loop {
-            match self.run_entries(prepared, segments) {
-                Ok(output) => break output,
-                Err(CostLimitReached) => {
-                    self.state.commit_block();
-                    self.state.roll_back_block();
-                    segments = &[];
-                }
-            }
+        let schedule = prepared.schedule.as_ref().filter(|_| !is_serial);
+        let (mut output, unmerged) = match schedule.and_then(|schedule| self.run_schedule(prepared, schedule))
+        {
+            Some((output, unmerged)) => (output, Some(unmerged)),
+            None => (self.run_serially(prepared), None),
         };
+        // Preparation dropped the entries after the first invalid signature.
+        let prepared_count = prepared.batches.iter().map(Vec::len).sum();
+        (prepared_count..block.get_entry_count()).for_each(|_| output.push_cost_exceeded());
         self.state.finish_block(block.get_header(), block.get_id(), &mut output);
-        let (receipts, run_duration) = (output.receipts, start_time.elapsed());
+        let (is_parallel, run_duration) = (unmerged.is_some(), start_time.elapsed());
 
-        let (delta, receipts_hash) = if receipts.len() >= PARALLEL_HASH_RECEIPT_COUNT {
-            rayon::join(|| self.state.commit_block(), || compute_receipts_hash(&receipts))
+        let commit_receipts = || {
+            let receipts = match unmerged {
+                Some(unmerged) => unmerged.merge_receipts(&output.receipts),
+                None => output.receipts,
+            };
+            (compute_receipts_hash(&receipts), receipts)
+        };
+        let (delta, (receipts_hash, receipts)) = if block.get_entry_count() >= PARALLEL_HASH_RECEIPT_COUNT {
+            rayon::join(|| self.state.commit_block(), commit_receipts)
         } else {
-            (self.state.commit_block(), compute_receipts_hash(&receipts))
+            let committed_receipts = commit_receipts();
+            (self.state.commit_block(), committed_receipts)
         };
         let result = BlockResult {
             parent_result_hash: parent.compute_hash(),
@@ -107,47 +112,46 @@ impl Executor {
         };
         self.results.push_back(result);
         let hash_duration = start_time.elapsed() - run_duration;
-        let report = ExecutionReport { is_parallel: !segments.is_empty(), run_duration, hash_duration };
+        let report = ExecutionReport { is_parallel, run_duration, hash_duration };
         (ExecutedBlock { block: block.clone(), result, receipts, delta: Arc::new(delta) }, report)
     }
 
-    /// Runs `segments` in parallel and all other entries serially. With no segments, it cannot fail.
-    fn run_entries(
+    /// Begins the block and runs its tasks. If that reaches the cost limit, it is undone and the result is `None`.
+    fn run_schedule(
         &mut self,
         prepared: &PreparedBlock,
-        segments: &[Segment],
-    ) -> Result<ExecutionOutput, CostLimitReached> {
-        let header = prepared.block.get_header();
-        self.state.begin_block(&prepared.write_set);
-        let mut output = ExecutionOutput::with_capacity(prepared.block.get_entry_count());
-        // A block that has segments has one batch.
-        for entries in &prepared.batches {
-            let mut index = 0;
-            for segment in segments {
-                self.run_serially(header, &entries[index..segment.range.start], &mut output);
-                run_segment(&self.state, header, entries, segment, &mut output)?;
-                index = segment.range.end;
+        schedule: &Schedule,
+    ) -> Option<(ExecutionOutput, UnmergedReceipts)> {
+        self.state.begin_block(&prepared.write_set, true);
+        let (entries, phases) = (Vec::from_iter(prepared.iter_entries()), schedule.split_phases(&self.state));
+        let mut output = ExecutionOutput::default();
+        match run_phases(&mut self.state, prepared.block.get_header(), &entries, &phases, &mut output) {
+            Ok(unmerged) => Some((output, unmerged)),
+            Err(CostLimitReached) => {
+                self.state.commit_block();
+                self.state.roll_back_block();
+                None
             }
-            self.run_serially(header, &entries[index..], &mut output);
         }
-        // Preparation dropped the entries after the first invalid signature.
-        (output.receipts.len()..prepared.block.get_entry_count()).for_each(|_| output.push_cost_exceeded());
-        Ok(output)
     }
 
-    fn run_serially(&mut self, header: &BlockHeader, entries: &[Entry], output: &mut ExecutionOutput) {
-        let cost_limit = self.state.get_global().block_cost_limit;
-        for group in entries.chunks(PREFETCH_GROUP_LENGTH) {
+    /// Begins the block and runs its entries in order.
+    fn run_serially(&mut self, prepared: &PreparedBlock) -> ExecutionOutput {
+        self.state.begin_block(&prepared.write_set, false);
+        let (header, cost_limit) = (prepared.block.get_header(), self.state.get_global().block_cost_limit);
+        let mut output = ExecutionOutput::with_capacity(prepared.block.get_entry_count());
+        for group in prepared.batches.iter().flat_map(|entries| entries.chunks(PREFETCH_GROUP_LENGTH)) {
             group.iter().for_each(|entry| self.state.prefetch_entry(entry));
             for entry in group {
                 prefetch_following_bytes(entry);
                 if output.cost < cost_limit {
-                    self.state.execute_exclusive(header, entry, output);
+                    self.state.execute_exclusive(header, entry, &mut output);
                 } else {
                     output.push_cost_exceeded();
                 }
             }
         }
+        output
     }
 
     /// Undoes every block after `block_id`.

@@ -1,17 +1,17 @@
 //! The primary executor.
 //!
 //! [`PreparedBlock::new`] does everything that needs no state: it decodes entries, verifies signatures and
-//! builds the lock queues. [`Executor::execute_block`] then runs the block, serially or on the current rayon pool,
-//! with the same result either way.
+//! partitions the block into tasks that share no resource. [`Executor::execute_block`] then runs the block, serially
+//! or on the current rayon pool, with the same result either way.
 
-mod dispatch;
+mod accesses;
 mod executor;
-mod locks;
-mod pool;
 mod prepare;
 mod schedule;
 #[cfg(test)]
 mod scheduler_tests;
+mod sort;
+mod tasks;
 
 pub use executor::{ExecutionReport, Executor};
 pub use prepare::PreparedBlock;

@@ -12,7 +12,8 @@ use mesa_types::transaction::Authorization;
 use mesa_types::{Block, ChainId, SigningDomain, Transaction, TransactionId};
 use parking_lot::Mutex;
 
-use crate::schedule::{Schedule, Strategy, estimate_total_duration_ns};
+use crate::accesses::AccessList;
+use crate::schedule::{Schedule, Strategy, plan_block};
 
 /// Each batch has a fixed cost of about 200 us. Past the maximum, the cost per signature falls by 3% at most.
 const MIN_BATCH_ENTRIES: usize = 384;
@@ -29,7 +30,7 @@ struct Verifier<'a> {
 /// A block that is ready to execute on any state.
 pub struct PreparedBlock {
     pub(crate) block: Block,
-    /// The entries in block order, up to the invalid signature that ends the block. If there is a schedule, they are in one batch.
+    /// The entries in block order, up to the invalid signature that ends the block.
     pub(crate) batches: Vec<Vec<Entry>>,
     pub(crate) write_set: WriteSet,
     /// `None` if the block runs serially.
@@ -41,8 +42,7 @@ pub struct PreparedBlock {
 #[derive(Default)]
 struct Batch {
     entries: Vec<Entry>,
-    write_set: WriteSet,
-    serial_ns: u64,
+    accesses: AccessList,
     has_invalid_signature: bool,
     /// Whether the last entry has an invalid signature that rejects all later entries.
     ends_block: bool,
@@ -144,25 +144,11 @@ impl PreparedBlock {
     }
 
     fn from_batches(block: &Block, batches: Vec<Batch>, strategy: Strategy) -> Self {
-        let serial_ns = batches.iter().map(|batch| batch.serial_ns).sum();
-        let entry_count = batches.iter().map(|batch| batch.entries.len()).sum();
         let has_invalid_signature = batches.iter().any(|batch| batch.has_invalid_signature);
-        let (batches, write_sets): (_, Vec<_>) =
-            batches.into_iter().map(|batch| (batch.entries, batch.write_set)).unzip();
-        let write_set = WriteSet::merge_sets(write_sets);
-        let mut prepared =
-            Self { block: block.clone(), batches, write_set, schedule: None, has_invalid_signature };
-        if strategy.requires_planning(&prepared.batches[0], entry_count, serial_ns) {
-            prepared.build_schedule(strategy);
-        }
-        prepared
-    }
-
-    fn build_schedule(&mut self, strategy: Strategy) {
-        let mut entries = Vec::with_capacity(self.block.get_entry_count());
-        self.batches.drain(..).for_each(|batch| entries.extend(batch));
-        self.schedule = Schedule::new(&entries, strategy);
-        self.batches.push(entries);
+        let (batches, access_lists): (_, Vec<_>) =
+            batches.into_iter().map(|batch| (batch.entries, batch.accesses)).unzip();
+        let (write_set, schedule) = plan_block(&access_lists, strategy);
+        Self { block: block.clone(), batches, write_set, schedule, has_invalid_signature }
     }
 
     /// Returns the block.
@@ -180,13 +166,10 @@ impl PreparedBlock {
         self.batches.iter().flatten()
     }
 
-    /// Replaces the schedule with one that grants a transaction its locks before a conflicting earlier one.
+    /// Replaces the schedule with one that runs a transaction before a conflicting earlier one.
     #[cfg(feature = "fault-injection")]
     pub fn inject_scheduler_race(&mut self) {
-        self.build_schedule(Strategy::Parallel);
-        if let Some(schedule) = &mut self.schedule {
-            schedule.inject_race(&self.batches[0]);
-        }
+        self.schedule = Schedule::with_race(&self.batches);
     }
 }
 
@@ -231,7 +214,7 @@ impl Batch {
             }
         }
         // The signature checks evict the entries from the cache, so this comes first.
-        let (mut write_set, mut serial_ns) = (WriteSet::new(&entries), estimate_total_duration_ns(&entries));
+        let mut accesses = AccessList::new(&entries);
         let scope =
             if rules_version == FIRST_RULES_VERSION { VerdictScope::All } else { VerdictScope::UntilInvalid };
         let verdicts = if checks.is_empty() { Vec::new() } else { verify(&checks, scope) };
@@ -251,8 +234,8 @@ impl Batch {
                 entries.truncate(invalid_indices[0] + 1);
             }
             invalid_indices.into_iter().for_each(|index| entries[index].reject_signature());
-            (write_set, serial_ns) = (WriteSet::new(&entries), estimate_total_duration_ns(&entries));
+            accesses = AccessList::new(&entries);
         }
-        Self { entries, write_set, serial_ns, has_invalid_signature, ends_block }
+        Self { entries, accesses, has_invalid_signature, ends_block }
     }
 }

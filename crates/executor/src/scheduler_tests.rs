@@ -1,172 +1,183 @@
-//! Checks the lock queues against their definition, and explores the dispatcher's interleavings with shuttle.
-//!
-//! Shuttle treats every atomic as sequentially consistent, so it checks the hand-off logic and not the choice
-//! of memory orderings.
+//! Checks schedules against their definition, and runs their tasks on a real state in seeded interleavings.
 
-use std::ops::ControlFlow;
-use std::sync::{Arc, Mutex};
+use std::collections::HashMap;
 
-use mesa_types::instruction::Access;
-use mesa_types::{AccountId, Resource};
+use mesa_differential::{CHAIN_ID, Chain, Generator, Profile, Signing, get_account, get_key};
+use mesa_ledger::{ExecutionOutput, State};
+use mesa_types::block::{FIRST_RULES_VERSION, LATEST_RULES_VERSION};
+use mesa_types::{AccountId, Block, Code, ExecutedBlock, Instruction, Leg, Reference};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use shuttle::sync::atomic::{AtomicU32, Ordering};
 
-use crate::dispatch::{Dispatcher, PendingCount};
-use crate::locks::{DependencyGraph, LockTable};
+use crate::schedule::Phases;
+use crate::{Executor, PreparedBlock, Strategy};
 
-type Task = Vec<(u32, Access)>;
+const PROFILE: Profile = Profile {
+    wallet_count: 300,
+    max_entry_count: 40,
+    error_rate: 4,
+    block_cost_limit: u64::MAX,
+    signing: Signing::Simulated,
+};
 
-impl PendingCount for AtomicU32 {
-    fn new(count: u32) -> Self {
-        Self::new(count)
-    }
-
-    fn decrement(&self, ordering: Ordering) -> u32 {
-        self.fetch_sub(1, ordering)
-    }
+fn prepare_block(block: &Block, strategy: Strategy) -> PreparedBlock {
+    PreparedBlock::with_verifier(&CHAIN_ID, block.clone(), strategy, |checks| vec![true; checks.len()])
 }
 
-fn generate_tasks(seed: u64, task_count: usize, account_count: u32) -> Vec<Task> {
-    let mut random = StdRng::seed_from_u64(seed);
-    let mut generate_task = || {
-        (0..random.random_range(0..4))
-            .map(|_| {
-                (
-                    random.random_range(0..account_count),
-                    if random.random() { Access::Read } else { Access::Write },
-                )
-            })
-            .collect()
-    };
-    (0..task_count).map(|_| generate_task()).collect()
+fn execute_block(chain: &Chain, block: &Block, strategy: Strategy) -> (ExecutedBlock, bool) {
+    let mut executor = Executor::new(State::new(&chain.tables).unwrap(), chain.result);
+    let (executed, report) = executor.execute_block(&prepare_block(block, strategy), false);
+    (executed, report.is_parallel)
 }
 
-fn build_graph(tasks: &[Task]) -> DependencyGraph {
-    let mut locks = LockTable::with_capacity(tasks.len());
-    for task in tasks {
-        locks.add_task();
-        task.iter().for_each(|(id, access)| locks.request_lock(Resource::Account(AccountId(*id)), *access));
+fn build_transfer(from: u32, to: AccountId) -> (u32, Instruction) {
+    let leg = Leg { from: get_account(from, 0), to, amount: 1 };
+    (from, Instruction::Transfer { leg, reference: Reference::default() })
+}
+
+fn build_block(chain: &Chain, instructions: impl IntoIterator<Item = (u32, Instruction)>) -> Block {
+    chain.build_block(&chain.sign_all(Signing::Simulated, instructions))
+}
+
+/// Returns whether `phases` gives `expected` when `random` picks the task of each step. The state is restored.
+fn matches_interleaving(
+    state: &mut State,
+    prepared: &PreparedBlock,
+    phases: &Phases<'_>,
+    expected: &ExecutedBlock,
+    random: &mut StdRng,
+) -> bool {
+    let (header, entries) = (prepared.block.get_header(), Vec::from_iter(prepared.iter_entries()));
+    let (mut tasks, mut output, mut order) =
+        (phases.shared_tasks.clone(), ExecutionOutput::default(), Vec::new());
+    state.begin_block(&prepared.write_set, true);
+    while !tasks.is_empty() {
+        let task_index = random.random_range(0..tasks.len());
+        let entry_index = *tasks[task_index].split_off_first().unwrap();
+        tasks.retain(|task| !task.is_empty());
+        state.execute_shared(header, entries[entry_index as usize], &mut output);
+        order.push(entry_index);
     }
-    locks.finish_graph()
-}
-
-fn have_conflict(first: &Task, second: &Task) -> bool {
-    first.iter().any(|(id, access)| {
-        second.iter().any(|(other_id, other_access)| {
-            id == other_id && [*access, *other_access].contains(&Access::Write)
-        })
-    })
+    for entry_index in &phases.exclusive_task {
+        state.execute_exclusive(header, entries[*entry_index as usize], &mut output);
+        order.push(*entry_index);
+    }
+    state.finish_block(header, prepared.block.get_id(), &mut output);
+    let is_equal = state.commit_block() == *expected.delta
+        && state.compute_hash() == expected.result.state_hash
+        && output.receipts.len() == expected.receipts.len()
+        && (order.iter().zip(output.receipts.iter()))
+            .all(|(entry_index, receipt)| expected.receipts.get(*entry_index as usize) == Some(receipt));
+    state.roll_back_block();
+    is_equal
 }
 
 #[test]
-fn the_graph_orders_every_conflict_and_has_no_other_edge() {
-    for seed in 0..500 {
-        let tasks = generate_tasks(seed, 40, 8);
-        let graph = build_graph(&tasks);
-        let mut descendants = [0u64; 40];
-        for task in (0..tasks.len()).rev() {
-            for successor in graph.get_successors(task as u32).iter().map(|successor| *successor as usize) {
-                assert!(successor > task && have_conflict(&tasks[task], &tasks[successor]), "seed {seed}");
-                descendants[task] |= 1 << successor | descendants[successor];
+fn sampled_interleavings_of_random_blocks_equal_the_serial_result() {
+    for rules_version in [FIRST_RULES_VERSION, LATEST_RULES_VERSION] {
+        let mut random = StdRng::seed_from_u64(rules_version.into());
+        let mut chain = Chain { rules_version, ..Chain::new(PROFILE.wallet_count, |_| {}) };
+        let (mut shared_count, mut exclusive_count) = (0, 0);
+        for _ in 0..300 {
+            let entries =
+                Generator::new(&mut random, PROFILE, &chain).generate_entries(PROFILE.max_entry_count);
+            let block = chain.build_block(&entries);
+            let (expected, _) = execute_block(&chain, &block, Strategy::Serial);
+            let (prepared, mut state) =
+                (prepare_block(&block, Strategy::Parallel), State::new(&chain.tables).unwrap());
+            let phases = prepared.schedule.as_ref().unwrap().split_phases(&state);
+            for _ in 0..8 {
+                assert!(matches_interleaving(&mut state, &prepared, &phases, &expected, &mut random));
             }
-            for later in (task + 1..tasks.len()).filter(|later| have_conflict(&tasks[task], &tasks[*later])) {
-                assert_ne!(descendants[task] & 1 << later, 0, "seed {seed}: task {later} may precede {task}");
+            shared_count += phases.shared_tasks.concat().len();
+            exclusive_count += phases.exclusive_task.len();
+            chain.advance_chain(&expected);
+        }
+        assert!(
+            shared_count.min(exclusive_count) > 1_000,
+            "{shared_count} shared, {exclusive_count} exclusive"
+        );
+    }
+}
+
+#[test]
+fn the_interleavings_expose_a_dropped_dependency() {
+    let (chain, mut random) = (Chain::new(4, |_| {}), StdRng::seed_from_u64(0));
+    let block = build_block(&chain, [1, 2].map(|from| build_transfer(from, get_account(3, 0))));
+    let (expected, _) = execute_block(&chain, &block, Strategy::Serial);
+    let (prepared, mut state) = (prepare_block(&block, Strategy::Serial), State::new(&chain.tables).unwrap());
+    let phases = Phases { shared_tasks: vec![&[0], &[1]], exclusive_task: Vec::new() };
+    let match_count = (0..32)
+        .filter(|_| matches_interleaving(&mut state, &prepared, &phases, &expected, &mut random))
+        .count();
+    assert!((1..32).contains(&match_count), "match_count is {match_count}");
+}
+
+#[test]
+fn each_entry_is_in_one_ordered_task_and_tasks_share_no_resource() {
+    let profile = Profile { wallet_count: 20_000, ..PROFILE };
+    let (chain, mut random) = (Chain::new(profile.wallet_count, |_| {}), StdRng::seed_from_u64(5));
+    let state = State::new(&chain.tables).unwrap();
+    // The larger blocks have several batches.
+    for entry_count in [2, 100, 1_000, 5_000] {
+        let block =
+            chain.build_block(&Generator::new(&mut random, profile, &chain).generate_entries(entry_count));
+        let prepared = prepare_block(&block, Strategy::Parallel);
+        let phases = prepared.schedule.as_ref().unwrap().split_phases(&state);
+        let tasks = [&phases.shared_tasks[..], &[&phases.exclusive_task]].concat();
+        let (entries, mut task_by_resource) = (Vec::from_iter(prepared.iter_entries()), HashMap::new());
+        for (task_index, task) in tasks.iter().enumerate() {
+            assert!(task.is_sorted());
+            for transaction in task.iter().filter_map(|index| entries[*index as usize].as_transaction()) {
+                transaction.visit_accesses(|resource, _| {
+                    assert_eq!(
+                        *task_by_resource.entry(resource).or_insert(task_index),
+                        task_index,
+                        "{resource:?}"
+                    );
+                });
             }
         }
+        let mut entry_indexes = tasks.concat();
+        entry_indexes.sort_unstable();
+        assert_eq!(entry_indexes, Vec::from_iter(0..entry_count as u32));
     }
 }
 
 #[test]
-fn a_task_that_writes_two_accounts_joins_their_components() {
-    let build_task = |ids: &[u32]| Vec::from_iter(ids.iter().map(|id| (*id, Access::Write)));
-    let mut tasks = Vec::from([0, 1, 2, 0, 1, 2].map(|id| build_task(&[id])));
-    assert_eq!(build_graph(&tasks).compute_largest_component(&[1, 2, 4, 1, 2, 4]), 8);
-    tasks.push(build_task(&[1, 2]));
-    assert_eq!(build_graph(&tasks).compute_largest_component(&[1, 2, 4, 1, 2, 4, 16]), 28);
+fn entries_that_use_an_appended_record_keep_their_order_around_the_registry_write() {
+    let chain = Chain::new(8, |_| {});
+    let new_account = AccountId(chain.tables.accounts.len() as u32);
+    let block = build_block(
+        &chain,
+        [
+            build_transfer(1, new_account),
+            (2, Instruction::OpenWallet { key: get_key(0) }),
+            build_transfer(3, get_account(4, 0)),
+            build_transfer(5, new_account),
+        ],
+    );
+    let prepared = prepare_block(&block, Strategy::Parallel);
+    let phases = prepared.schedule.as_ref().unwrap().split_phases(&State::new(&chain.tables).unwrap());
+    assert_eq!((phases.shared_tasks, phases.exclusive_task), (vec![&[2][..]], vec![0, 1, 3]));
+    let (executed, is_parallel) = execute_block(&chain, &block, Strategy::Parallel);
+    let codes = Vec::from_iter(executed.receipts.iter().take(4).map(|receipt| receipt.get_code()));
+    assert_eq!(codes, [Code::UnknownAccount, Code::Applied, Code::Applied, Code::Applied]);
+    assert!(is_parallel);
 }
 
 #[test]
-fn long_independent_chains_start_in_separate_chunks() {
-    let tasks = Vec::from_iter((0..30).map(|index| vec![(index % 3, Access::Write)]));
-    let (graph, mut chunks) = (build_graph(&tasks), Vec::new());
-    Dispatcher::<std::sync::atomic::AtomicU32>::new(&graph, &[1; 30], 10).start(|chunk| chunks.push(chunk));
-    assert_eq!(chunks, [[0], [1], [2]]);
-}
-
-/// The state of one explored execution. Its mutexes are not modeled, so they add no interleavings.
-struct Model {
-    tasks: &'static [Task],
-    dispatcher: Dispatcher<'static, AtomicU32>,
-    run_counts: Mutex<Vec<u32>>,
-    threads: Mutex<Vec<shuttle::thread::JoinHandle<()>>>,
-}
-
-fn spawn_chunk(model: &Arc<Model>, chunk: Vec<u32>) {
-    let shared = model.clone();
-    let thread = shuttle::thread::spawn(move || {
-        let execute = |queued: &[u32]| {
-            let task = queued[0] as usize;
-            for earlier in
-                (0..task).filter(|earlier| have_conflict(&shared.tasks[*earlier], &shared.tasks[task]))
-            {
-                assert_eq!(shared.run_counts.lock().unwrap()[earlier], 1, "task {task} ran before {earlier}");
-            }
-            // Other workers may run while this task holds its locks.
-            shuttle::thread::sleep(std::time::Duration::ZERO);
-            shared.run_counts.lock().unwrap()[task] += 1;
-            ControlFlow::Continue(())
-        };
-        shared.dispatcher.run_chunk(chunk, execute, |chunk| spawn_chunk(&shared, chunk));
-    });
-    model.threads.lock().unwrap().push(thread);
-}
-
-/// Returns an execution that asserts that each task runs once, after every earlier conflicting task.
-fn build_execution(tasks: Vec<Task>, graph: DependencyGraph, chunk_weight: u64) -> impl Fn() + Send + Sync {
-    let (weights, tasks, graph) =
-        (&*vec![1; tasks.len()].leak(), &*tasks.leak(), &*Box::leak(Box::new(graph)));
-    move || {
-        let model = Arc::new(Model {
-            tasks,
-            dispatcher: Dispatcher::new(graph, weights, chunk_weight),
-            run_counts: Mutex::new(vec![0; tasks.len()]),
-            threads: Mutex::default(),
-        });
-        model.dispatcher.start(|chunk| spawn_chunk(&model, chunk));
-        std::iter::from_fn(|| model.threads.lock().unwrap().pop()).for_each(|thread| thread.join().unwrap());
-        assert!(model.run_counts.lock().unwrap().iter().all(|count| *count == 1));
-    }
-}
-
-/// Two writers, then a task that waits for both.
-fn build_join_tasks() -> Vec<Task> {
-    vec![vec![(0, Access::Write)], vec![(1, Access::Write)], vec![(0, Access::Write), (1, Access::Read)]]
-}
-
-#[test]
-fn every_interleaving_of_a_join_respects_the_locks() {
-    shuttle::check_dfs(build_execution(build_join_tasks(), build_graph(&build_join_tasks()), 1), None);
-}
-
-#[test]
-#[should_panic(expected = "task 2 ran before 1")]
-fn the_exploration_finds_a_dropped_dependency() {
-    let mut incomplete_tasks = build_join_tasks();
-    incomplete_tasks[2].pop();
-    shuttle::check_dfs(build_execution(build_join_tasks(), build_graph(&incomplete_tasks), 1), None);
-}
-
-#[test]
-fn sampled_interleavings_of_random_blocks_respect_the_locks() {
-    for seed in 0..60 {
-        let tasks = generate_tasks(seed, 16, 6);
-        let graph = build_graph(&tasks);
-        let scheduler = shuttle::scheduler::RandomScheduler::new_from_seed(seed, 300);
-        shuttle::Runner::new(scheduler, shuttle::Config::new()).run(build_execution(
-            tasks,
-            graph,
-            1 + seed % 3,
-        ));
-    }
+fn auto_schedules_only_blocks_with_enough_work_outside_the_largest_component() {
+    let chain = Chain::new(16_000, |_| {});
+    let is_scheduled = |thread_count, transfer_count: u32, payee_count: u32| {
+        let transfers =
+            (0..transfer_count).map(|from| build_transfer(from, get_account(8_000 + from % payee_count, 0)));
+        let block = build_block(&chain, transfers);
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+        let (executed, is_parallel) = pool.install(|| execute_block(&chain, &block, Strategy::Auto));
+        assert_eq!(executed.result, execute_block(&chain, &block, Strategy::Serial).0.result);
+        is_parallel
+    };
+    assert!(is_scheduled(4, 8_000, 8_000) && is_scheduled(4, 8_000, 2));
+    assert!(!is_scheduled(4, 8_000, 1) && !is_scheduled(4, 100, 100) && !is_scheduled(1, 8_000, 8_000));
 }

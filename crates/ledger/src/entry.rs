@@ -4,8 +4,6 @@ use mesa_types::cost::SIGNATURE_COST;
 use mesa_types::instruction::Access;
 use mesa_types::{Code, PublicKey, Resource, Transaction, TransactionBody, TransactionId};
 
-use crate::sort::sort_distinct;
-
 /// A well-formed transaction whose signatures are valid for the keys beside them.
 #[derive(Clone, Debug)]
 pub struct VerifiedTransaction {
@@ -20,13 +18,8 @@ pub struct VerifiedTransaction {
 }
 
 impl VerifiedTransaction {
-    /// Whether the transaction may append to the tables, and so must run alone.
-    pub fn writes_registry(&self) -> bool {
-        self.body.writes.contains(&Resource::REGISTRY)
-    }
-
-    /// Calls `visit` for each wallet, account, asset, market and hold table that execution can access.
-    /// A declared resource that the instruction does not use is left out. Resources may repeat.
+    /// Calls `visit` for each wallet, account, asset, market, hold table and registry that execution can
+    /// access. A declared resource that the instruction does not use is left out. Resources may repeat.
     pub fn visit_accesses(&self, mut visit: impl FnMut(Resource, Access)) {
         visit(Resource::Wallet(self.body.envelope.wallet), Access::Write);
         visit(Resource::Account(self.body.envelope.fee_account), Access::Write);
@@ -80,50 +73,14 @@ impl Entry {
     }
 }
 
-/// The wallets, accounts and assets that a block's entries can write, each sorted and without repeats.
+/// The wallets, accounts and assets that a block's entries can write, each sorted and without repeats. It may
+/// contain further records, and indexes that do not exist.
 #[derive(Clone, Debug, Default)]
 pub struct WriteSet {
-    pub(crate) wallets: Vec<u32>,
-    pub(crate) accounts: Vec<u32>,
-    pub(crate) assets: Vec<u32>,
-}
-
-impl WriteSet {
-    /// Collects the write set of `entries`.
-    pub fn new(entries: &[Entry]) -> Self {
-        Self::collect(entries, |access| access == Access::Write)
-    }
-
-    /// Computes the union of `sets`.
-    pub fn merge_sets(sets: impl IntoIterator<Item = Self>) -> Self {
-        let mut union = Self::default();
-        for set in sets {
-            union.wallets.extend(set.wallets);
-            union.accounts.extend(set.accounts);
-            union.assets.extend(set.assets);
-        }
-        for indexes in [&mut union.wallets, &mut union.accounts, &mut union.assets] {
-            // The stable sort merges the sorted runs.
-            indexes.sort();
-            indexes.dedup();
-        }
-        union
-    }
-
-    pub(crate) fn collect(entries: &[Entry], is_included: impl Fn(Access) -> bool) -> Self {
-        let mut wallets = Vec::with_capacity(entries.len());
-        let mut accounts = Vec::with_capacity(3 * entries.len());
-        let mut assets = Vec::new();
-        for transaction in entries.iter().filter_map(Entry::as_transaction) {
-            transaction.visit_accesses(|resource, access| match resource {
-                _ if !is_included(access) => {}
-                Resource::Wallet(id) => wallets.push(id.0),
-                Resource::Account(id) if accounts.last() != Some(&id.0) => accounts.push(id.0),
-                Resource::Asset(id) => assets.push(id.0),
-                _ => {}
-            });
-        }
-        [&mut wallets, &mut accounts, &mut assets].into_iter().for_each(sort_distinct);
-        Self { wallets, accounts, assets }
-    }
+    /// Indexes of wallets.
+    pub wallets: Vec<u32>,
+    /// Indexes of accounts.
+    pub accounts: Vec<u32>,
+    /// Indexes of assets.
+    pub assets: Vec<u32>,
 }

@@ -3,25 +3,26 @@
 use mesa_types::state::{MarketDelta, TableDelta};
 use mesa_types::{Instruction, Resource, Slot, StateDelta};
 
-use crate::entry::{Entry, WriteSet};
+use crate::entry::Entry;
 use crate::state::State;
 
 impl State {
     /// Copies every record that executing `entries` in `slot` can read, and the last record of each table,
     /// which fixes its length. Applied to empty tables, the result yields the same receipts as this state.
     pub fn extract_inputs(&self, slot: Slot, entries: &[Entry]) -> StateDelta {
-        let WriteSet { mut wallets, mut accounts, .. } = WriteSet::collect(entries, |_| true);
+        let (mut wallets, mut accounts) = (Vec::new(), Vec::new());
         let mut is_market_used = vec![false; self.books.len()];
         for transaction in entries.iter().filter_map(Entry::as_transaction) {
             if let Instruction::OpenAccount { wallet, .. } = transaction.body.instruction {
                 accounts.extend(self.iter_wallet_accounts(wallet).map(|(id, _)| id.0));
             }
-            transaction.visit_accesses(|resource, _| {
-                if let Resource::Market(id) = resource
-                    && let Some(is_used) = is_market_used.get_mut(id.to_index())
-                {
-                    *is_used = true;
+            transaction.visit_accesses(|resource, _| match resource {
+                Resource::Wallet(id) => wallets.push(id.0),
+                Resource::Account(id) => accounts.push(id.0),
+                Resource::Market(id) if id.to_index() < is_market_used.len() => {
+                    is_market_used[id.to_index()] = true
                 }
+                _ => {}
             });
         }
         let holds = self.holds.lock();

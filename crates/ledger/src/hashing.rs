@@ -23,20 +23,21 @@ pub(crate) fn hash_batch<const N: usize>(inputs: &[[u8; N]], outputs: &mut [Hash
     for (reference, input) in references.iter_mut().zip(inputs) {
         *reference = input;
     }
+    // The library hashes a remainder in groups of 8, 4, 2 and 1, each of which takes as long as a full group.
+    let padded_count = inputs.len().next_power_of_two();
+    let mut hashes = [Hash::ZERO; BATCH_SIZE];
     Platform::detect().hash_many(
-        &references[..inputs.len()],
+        &references[..padded_count],
         &IV,
         0,
         IncrementCounter::No,
         0,
         CHUNK_START,
         CHUNK_END | ROOT,
-        bytemuck::cast_slice_mut(outputs),
+        bytemuck::cast_slice_mut(&mut hashes),
     );
-    for (input, output) in inputs.iter().zip(outputs) {
-        if input.as_chunks::<8>().0.iter().all(|word| *word == [0; 8]) {
-            *output = Hash::ZERO;
-        }
+    for ((input, output), hash) in inputs.iter().zip(outputs).zip(hashes) {
+        *output = if input.as_chunks::<8>().0.iter().all(|word| *word == [0; 8]) { Hash::ZERO } else { hash };
     }
 }
 

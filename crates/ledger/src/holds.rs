@@ -102,7 +102,7 @@ impl Holds {
     pub(crate) fn commit_changes(&mut self) -> (TableDelta<Hold>, Journal<Hold>) {
         let journal = std::mem::replace(&mut self.journal, Journal::new(self.table.len() as usize));
         let delta = journal.compute_delta(|index| self.table.read(index));
-        self.tree.update_tree(self.table.as_buffer(), self.table.len(), &list_indexes(&delta), |_| {});
+        self.tree.update_tree(self.table.as_buffer(), self.table.len(), &list_indexes(&delta));
         (delta, journal)
     }
 
@@ -114,7 +114,7 @@ impl Holds {
         (journal.length..self.table.len()).for_each(|index| self.vacancies.set_vacant(index, false));
         self.table.truncate(journal.length);
         self.journal.length = journal.length;
-        self.tree.update_tree(self.table.as_buffer(), journal.length, &journal.list_written(), |_| {});
+        self.tree.update_tree(self.table.as_buffer(), journal.length, &journal.list_written());
     }
 }
 

@@ -69,6 +69,14 @@ pub fn prefetch_following_bytes<T: ?Sized>(value: &T) {
     (0..size_of_val(value)).step_by(64).for_each(|offset| prefetch_line(start.wrapping_add(offset)));
 }
 
+/// Starts loading `value` into the cache.
+#[inline]
+pub fn prefetch_bytes<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    (0..size_of::<T>()).step_by(64).for_each(|offset| prefetch_line(start.wrapping_add(offset)));
+    prefetch_line(start.wrapping_add(size_of::<T>() - 1));
+}
+
 #[inline]
 fn prefetch_line(_address: *const i8) {
     #[cfg(target_arch = "x86_64")]

@@ -10,10 +10,12 @@ use crate::hashing::{BATCH_SIZE, NODE_BYTES, hash_batch, hash_records};
 use crate::memory::SharedBuffer;
 use crate::undo::list_indexes;
 
-/// The number of changed leaves per pool task: about 500 us of work, ten times the cost of a wake-up.
-const TASK_LEAF_COUNT: usize = 2048;
+/// The number of leaves whose lower levels are hashed together, while their pages are in the TLB.
+const PART_LEAF_COUNT: usize = 512;
+/// Fewer leaves are hashed on one thread.
+const PARALLEL_LEAF_COUNT: usize = 4096;
 /// Levels with at most this many nodes are hashed on one thread.
-const SERIAL_LEVEL_NODE_COUNT: usize = 1024;
+const SERIAL_LEVEL_NODE_COUNT: usize = 2048;
 
 type Siblings = [u8; NODE_BYTES];
 
@@ -29,7 +31,7 @@ impl MerkleTree {
     /// Builds the tree over `leaf_count` leaves.
     pub(crate) fn build_tree(leaves: &SharedBuffer, leaf_count: u32) -> Self {
         let mut tree = Self::default();
-        tree.update_tree(leaves, leaf_count, &(0..leaf_count).step_by(4).collect::<Vec<_>>(), |_| {});
+        tree.update_tree(leaves, leaf_count, &(0..leaf_count).step_by(4).collect::<Vec<_>>());
         tree
     }
 
@@ -37,17 +39,22 @@ impl MerkleTree {
         self.commitment
     }
 
-    /// Rehashes the ancestors of the sorted `changed` leaves. `refresh_leaves` is called first with disjoint
-    /// parts of `changed`, possibly from several threads.
-    pub(crate) fn update_tree(
+    /// Rehashes the ancestors of the sorted `changed` leaves.
+    pub(crate) fn update_tree(&mut self, leaves: &SharedBuffer, leaf_count: u32, changed: &[u32]) {
+        self.update_parts(leaves, leaf_count, changed, |part| (part.to_vec(), ()));
+    }
+
+    /// Calls `refresh_leaves` with consecutive parts of the sorted `candidates`, possibly from several threads, and
+    /// rehashes the ancestors of the leaves that it returns. Returns its other results in order.
+    pub(crate) fn update_parts<T: Send>(
         &mut self,
         leaves: &SharedBuffer,
         leaf_count: u32,
-        changed: &[u32],
-        refresh_leaves: impl Fn(&[u32]) + Sync,
-    ) {
+        candidates: &[u32],
+        refresh_leaves: impl Fn(&[u32]) -> (Vec<u32>, T) + Sync,
+    ) -> Vec<T> {
         self.commitment.length = leaf_count;
-        let Some(&last_index) = changed.last() else { return };
+        let Some(&last_index) = candidates.last() else { return Vec::new() };
         let count_nodes = |level: usize| (last_index as usize >> (2 * level)) + 1;
         for (level, nodes) in (1..).zip(&mut self.levels) {
             nodes.reserve_bytes(count_nodes(level) * size_of::<Hash>());
@@ -55,16 +62,19 @@ impl MerkleTree {
         let split_level =
             (1..DEPTH).find(|level| count_nodes(*level) <= SERIAL_LEVEL_NODE_COUNT).unwrap_or(1);
         let update_subtrees = |part: &[u32]| {
-            refresh_leaves(part);
-            self.update_levels(leaves, 0..split_level, part.to_vec())
+            let (changed, result) = refresh_leaves(part);
+            (self.update_levels(leaves, 0..split_level, changed), result)
         };
-        let subtree_roots = if changed.len() < 2 * TASK_LEAF_COUNT || rayon::current_num_threads() == 1 {
-            update_subtrees(changed)
-        } else {
-            split_by_subtree(changed, split_level).into_par_iter().flat_map_iter(update_subtrees).collect()
-        };
-        self.update_levels(leaves, split_level..DEPTH, subtree_roots);
+        let parts = split_by_subtree(candidates, split_level);
+        let (subtree_roots, results): (Vec<_>, _) =
+            if candidates.len() < PARALLEL_LEAF_COUNT || rayon::current_num_threads() == 1 {
+                parts.into_iter().map(update_subtrees).unzip()
+            } else {
+                parts.into_par_iter().map(update_subtrees).unzip()
+            };
+        self.update_levels(leaves, split_level..DEPTH, subtree_roots.concat());
         self.commitment.root = self.levels[DEPTH - 1].read(0);
+        results
     }
 
     /// For each of `levels`, rehashes the parents of the changed nodes. Returns the last parents.
@@ -114,10 +124,10 @@ impl MerkleTree {
     }
 }
 
-/// Splits `changed` into tasks that share no node at or below `level`.
+/// Splits `changed` into parts that share no node at or below `level`.
 fn split_by_subtree(mut changed: &[u32], level: usize) -> Vec<&[u32]> {
     let mut parts = Vec::new();
-    while let Some(last_index) = changed.get(TASK_LEAF_COUNT).or(changed.last()) {
+    while let Some(last_index) = changed.get(PART_LEAF_COUNT).or(changed.last()) {
         let end = changed.partition_point(|index| index >> (2 * level) <= last_index >> (2 * level));
         parts.extend(changed.split_off(..end));
     }
@@ -151,13 +161,22 @@ impl HashedTree {
         });
     }
 
-    /// Rehashes the records of `delta`. Reading them from their table would cost a TLB miss each.
-    pub(crate) fn apply_delta<R: Pod + Sync>(&mut self, length: u32, delta: &TableDelta<R>) {
-        let changed = list_indexes(delta);
-        self.update_leaves(length, &changed, |batch, leaves| {
-            let start = changed.partition_point(|index| *index < batch[0]);
-            hash_records(delta.0[start..][..batch.len()].iter().map(|(_, record)| *record), leaves);
-        });
+    /// Like [`MerkleTree::update_parts`]. `find_changes` returns the changed records of a part.
+    pub(crate) fn commit_records<R: Pod + Send>(
+        &mut self,
+        length: u32,
+        candidates: &[u32],
+        find_changes: impl Fn(&[u32]) -> TableDelta<R> + Sync,
+    ) -> Vec<TableDelta<R>> {
+        self.leaves.reserve_bytes(length as usize * size_of::<Hash>());
+        self.tree.update_parts(&self.leaves, length, candidates, |part| {
+            let delta = find_changes(part);
+            let (changed, mut records) = (list_indexes(&delta), delta.0.iter().map(|(_, record)| *record));
+            write_leaves(&self.leaves, &changed, |batch, leaves| {
+                hash_records(records.by_ref().take(batch.len()), leaves)
+            });
+            (changed, delta)
+        })
     }
 
     /// Replaces the leaves at the sorted `changed` indexes with those that `compute_leaves` writes.
@@ -168,15 +187,20 @@ impl HashedTree {
         compute_leaves: impl Fn(&[u32], &mut [Hash]) + Sync,
     ) {
         self.leaves.reserve_bytes(length as usize * size_of::<Hash>());
-        self.tree.update_tree(&self.leaves, length, changed, |part| {
-            let mut outputs = [Hash::ZERO; BATCH_SIZE];
-            for batch in part.chunks(BATCH_SIZE) {
-                batch.iter().for_each(|index| self.leaves.prefetch_element::<Siblings>(*index as usize / 4));
-                compute_leaves(batch, &mut outputs[..batch.len()]);
-                for (leaf, index) in outputs.iter().zip(batch) {
-                    self.leaves.write(*index as usize, leaf);
-                }
-            }
+        self.tree.update_parts(&self.leaves, length, changed, |part| {
+            write_leaves(&self.leaves, part, &compute_leaves);
+            (part.to_vec(), ())
         });
+    }
+}
+
+fn write_leaves(leaves: &SharedBuffer, indexes: &[u32], mut compute_leaves: impl FnMut(&[u32], &mut [Hash])) {
+    let mut outputs = [Hash::ZERO; BATCH_SIZE];
+    for batch in indexes.chunks(BATCH_SIZE) {
+        batch.iter().for_each(|index| leaves.prefetch_element::<Siblings>(*index as usize / 4));
+        compute_leaves(batch, &mut outputs[..batch.len()]);
+        for (leaf, index) in outputs.iter().zip(batch) {
+            leaves.write(*index as usize, leaf);
+        }
     }
 }

@@ -29,6 +29,16 @@ pub struct InvalidState {
     length: usize,
 }
 
+/// The number of records in each table that registry instructions append to.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "each field is the length of the table that it names")]
+pub struct TableLengths {
+    pub wallet_count: u32,
+    pub account_count: u32,
+    pub asset_count: u32,
+    pub market_count: u32,
+}
+
 /// The prior values of the records that a block's entries can write.
 pub(crate) struct BlockCheckpoint {
     wallets: Checkpoint<Wallet>,
@@ -104,6 +114,16 @@ impl State {
         &self.global
     }
 
+    /// Returns the current lengths of the tables.
+    pub fn get_table_lengths(&self) -> TableLengths {
+        TableLengths {
+            wallet_count: self.wallets.len(),
+            account_count: self.accounts.len(),
+            asset_count: self.assets.len(),
+            market_count: self.books.len() as u32,
+        }
+    }
+
     /// Computes `state_hash` as of the last commit.
     pub fn compute_hash(&self) -> Hash {
         self.get_commitment().compute_hash()
@@ -133,20 +153,29 @@ impl State {
         self.fault = FaultTrigger::new(fault);
     }
 
-    /// Starts a block by saving the records in `write_set`, which also loads them into the cache.
-    pub fn begin_block(&mut self, write_set: &WriteSet) {
+    /// Starts a block by saving the records in `write_set`, which also loads them into the cache. If `is_parallel`,
+    /// it uses the current rayon pool.
+    pub fn begin_block(&mut self, write_set: &WriteSet, is_parallel: bool) {
         assert!(self.checkpoint.is_none(), "begin_block was called before the previous commit_block");
-        self.checkpoint = Some(BlockCheckpoint {
-            wallets: Checkpoint::new(&self.wallets, &write_set.wallets),
-            accounts: Checkpoint::new(&self.accounts, &write_set.accounts),
-            assets: Checkpoint::new(&self.assets, &write_set.assets),
-            market_count: self.books.len(),
-        });
+        let mut account_indexes = write_set.accounts.clone();
+        // Adding the treasury in `finish_block` would move every saved record.
+        if let Err(position) = account_indexes.binary_search(&self.global.treasury.0) {
+            account_indexes.insert(position, self.global.treasury.0);
+        }
+        let save_wallets = || Checkpoint::new(&self.wallets, write_set.wallets.clone(), is_parallel);
+        let save_accounts = || Checkpoint::new(&self.accounts, account_indexes, is_parallel);
+        let (wallets, accounts) = if is_parallel {
+            rayon::join(save_wallets, save_accounts)
+        } else {
+            (save_wallets(), save_accounts())
+        };
+        let assets = Checkpoint::new(&self.assets, write_set.assets.clone(), false);
+        self.checkpoint = Some(BlockCheckpoint { wallets, accounts, assets, market_count: self.books.len() });
     }
 
     /// Hashes the block's changes, keeps their undo, and returns exactly the appended and the changed records.
     pub fn commit_block(&mut self) -> StateDelta {
-        let mut checkpoint = self.checkpoint.take().expect("commit_block follows begin_block");
+        let checkpoint = self.checkpoint.take().expect("commit_block follows begin_block");
         let mut changed_books: Vec<&mut Book> = (self.books.iter_mut().map(Mutex::get_mut))
             .filter(|book| book.count_writes() > 0 || book.id.to_index() >= checkpoint.market_count)
             .collect();
@@ -155,20 +184,33 @@ impl State {
             && checkpoint.accounts.count_records() + book_write_count >= PARALLEL_COMMIT_RECORD_COUNT;
 
         let commit_wallets = || {
-            let delta = checkpoint.wallets.compute_delta(&self.wallets);
-            self.wallet_tree.apply_delta(self.wallets.len(), &delta);
-            delta
+            let (table, saved) = (&self.wallets, &checkpoint.wallets);
+            let find_changes = |part: &[u32]| saved.find_changes(table, part);
+            concatenate_deltas(self.wallet_tree.commit_records(
+                table.len(),
+                &saved.list_candidates(table),
+                find_changes,
+            ))
         };
         let commit_accounts = || {
-            let delta = checkpoint.accounts.compute_delta(&self.accounts);
-            let mut changed = list_indexes(&delta);
-            if let Some(&last_index) =
-                changed.last().filter(|_| self.fault.try_fire(LedgerFault::WrongMerkleNode))
-            {
-                changed.retain(|index| index / 4 != last_index / 4);
-            }
-            self.account_tree.update_tree(self.accounts.as_buffer(), self.accounts.len(), &changed, |_| {});
-            delta
+            let (table, saved) = (&self.accounts, &checkpoint.accounts);
+            let candidates = saved.list_candidates(table);
+            concatenate_deltas(self.account_tree.update_parts(
+                table.as_buffer(),
+                table.len(),
+                &candidates,
+                |part| {
+                    let delta = saved.find_changes(table, part);
+                    let mut changed = list_indexes(&delta);
+                    if let Some(&last_index) = changed.last()
+                        && part.last() == candidates.last()
+                        && self.fault.try_fire(LedgerFault::WrongMerkleNode)
+                    {
+                        changed.retain(|index| index / 4 != last_index / 4);
+                    }
+                    (changed, delta)
+                },
+            ))
         };
         let commit_book = |book: &mut &mut Book| {
             let is_new = book.id.to_index() >= checkpoint.market_count;
@@ -185,13 +227,9 @@ impl State {
             false => ({ commit_accounts }(), ({ commit_wallets }(), commit_books())),
         };
 
-        let assets: TableDelta<Asset> = checkpoint.assets.compute_delta(&self.assets);
-        self.asset_tree.update_tree(
-            self.assets.as_buffer(),
-            self.assets.len(),
-            &list_indexes(&assets),
-            |_| {},
-        );
+        let assets =
+            checkpoint.assets.find_changes(&self.assets, &checkpoint.assets.list_candidates(&self.assets));
+        self.asset_tree.update_tree(self.assets.as_buffer(), self.assets.len(), &list_indexes(&assets));
         let (holds, hold_undo) = self.holds.get_mut().commit_changes();
         self.rehash_markets(&Vec::from_iter(markets.iter().map(|market| market.id.0)));
         let books = markets.iter().map(|market| market.id).zip(book_undos).collect();
@@ -209,9 +247,9 @@ impl State {
         let changed = wallets.restore_records(&mut self.wallets);
         self.wallet_tree.update_tree(self.wallets.len(), &changed, |index| self.wallets.read(index));
         let changed = accounts.restore_records(&mut self.accounts);
-        self.account_tree.update_tree(self.accounts.as_buffer(), self.accounts.len(), &changed, |_| {});
+        self.account_tree.update_tree(self.accounts.as_buffer(), self.accounts.len(), &changed);
         let changed = assets.restore_records(&mut self.assets);
-        self.asset_tree.update_tree(self.assets.as_buffer(), self.assets.len(), &changed, |_| {});
+        self.asset_tree.update_tree(self.assets.as_buffer(), self.assets.len(), &changed);
         self.holds.get_mut().roll_back(&undo.holds);
         for (id, book_undo) in &undo.books {
             self.books[id.to_index()].get_mut().roll_back(book_undo);
@@ -232,6 +270,10 @@ impl State {
             }
         });
     }
+}
+
+fn concatenate_deltas<R: Copy>(parts: Vec<TableDelta<R>>) -> TableDelta<R> {
+    TableDelta(Vec::from_iter(parts.into_iter().map(|part| part.0)).concat())
 }
 
 /// Checks the indexes that execution uses without an existence check.

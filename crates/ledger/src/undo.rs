@@ -2,12 +2,14 @@
 
 use bytemuck::Pod;
 use mesa_types::state::TableDelta;
+use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
-use crate::sort::sort_distinct;
 use crate::table::Table;
 
 const PREFETCH_DISTANCE: usize = 24;
+/// The least number of records that one pool task copies: about 30 us of cache misses.
+const MIN_TASK_RECORD_COUNT: usize = 512;
 
 /// Records copied before a block runs, sorted by index.
 ///
@@ -15,68 +17,92 @@ const PREFETCH_DISTANCE: usize = 24;
 /// transactions in the wrong order. The tie-break depends on that.
 pub(crate) struct Checkpoint<R> {
     length: u32,
-    priors: TableDelta<R>,
+    indexes: Vec<u32>,
+    /// The record at each of `indexes`.
+    priors: Vec<R>,
 }
 
-impl<R: Pod + PartialEq + Sync> Checkpoint<R> {
-    pub(crate) fn new(table: &Table<R>, indexes: &[u32]) -> Self {
-        let mut priors = Vec::with_capacity(indexes.len() + 1);
-        for (position, &index) in indexes.iter().enumerate() {
-            if let Some(upcoming) = indexes.get(position + PREFETCH_DISTANCE) {
-                table.prefetch_record(*upcoming);
-            }
-            priors.extend(table.get(index).map(|record| (index, record)));
-        }
-        Self { length: table.len(), priors: TableDelta(priors) }
+impl<R: Pod + PartialEq + Send + Sync> Checkpoint<R> {
+    /// Copies the existing records among the sorted `indexes`, on the current rayon pool if `is_parallel`.
+    pub(crate) fn new(table: &Table<R>, mut indexes: Vec<u32>, is_parallel: bool) -> Self {
+        indexes.truncate(indexes.partition_point(|index| *index < table.len()));
+        let read_record = |position| read_with_prefetch(table, &indexes, position);
+        let priors = match is_parallel {
+            true => (0..indexes.len())
+                .into_par_iter()
+                .with_min_len(MIN_TASK_RECORD_COUNT)
+                .map(read_record)
+                .collect(),
+            false => (0..indexes.len()).map(read_record).collect(),
+        };
+        Self { length: table.len(), indexes, priors }
     }
 
     /// Adds the records at `indexes` that the checkpoint does not cover yet.
     pub(crate) fn extend(&mut self, table: &Table<R>, mut indexes: Vec<u32>) {
-        indexes.retain(|index| *index < self.length && self.priors.get(*index).is_none());
+        indexes.retain(|index| *index < self.length && self.get_prior(*index).is_none());
         sort_distinct(&mut indexes);
-        if !indexes.is_empty() {
-            self.priors.0.extend(table.copy_records(indexes).0);
-            self.priors.0.sort_by_key(|(index, _)| *index);
+        // Merges from the end, so that each record moves once.
+        let mut end = self.indexes.len();
+        self.indexes.resize(end + indexes.len(), 0);
+        self.priors.resize(end + indexes.len(), R::zeroed());
+        for (earlier_count, &index) in indexes.iter().enumerate().rev() {
+            let start = self.indexes[..end].partition_point(|saved| *saved < index);
+            let position = start + earlier_count;
+            self.indexes.copy_within(start..end, position + 1);
+            self.priors.copy_within(start..end, position + 1);
+            (self.indexes[position], self.priors[position], end) = (index, table.read(index), start);
         }
     }
 
     pub(crate) fn count_records(&self) -> usize {
-        self.priors.0.len()
+        self.indexes.len()
     }
 
     pub(crate) fn get_prior(&self, index: u32) -> Option<&R> {
-        self.priors.get(index)
+        self.indexes.binary_search(&index).ok().map(|position| &self.priors[position])
     }
 
-    /// Returns the changed and appended records, and forgets the unchanged ones.
-    pub(crate) fn compute_delta(&mut self, table: &Table<R>) -> TableDelta<R> {
-        let mut changes = Vec::with_capacity(self.priors.0.len());
-        let mut kept_count = 0;
-        for position in 0..self.priors.0.len() {
-            if let Some((upcoming, _)) = self.priors.0.get(position + PREFETCH_DISTANCE) {
-                table.prefetch_record(*upcoming);
-            }
-            let (index, prior) = self.priors.0[position];
-            let record = table.read(index);
-            if record != prior {
-                changes.push((index, record));
-                self.priors.0[kept_count] = (index, prior);
-                kept_count += 1;
+    /// Returns the sorted indexes of the saved and the appended records.
+    pub(crate) fn list_candidates(&self, table: &Table<R>) -> Vec<u32> {
+        self.indexes.iter().copied().chain(self.length..table.len()).collect()
+    }
+
+    /// Returns the changed and the appended records among `part`, a slice of [`Self::list_candidates`].
+    pub(crate) fn find_changes(&self, table: &Table<R>, part: &[u32]) -> TableDelta<R> {
+        let priors = &self.priors[self.indexes.partition_point(|index| Some(index) < part.first())..];
+        let mut changes = Vec::with_capacity(part.len());
+        part.iter().take(PREFETCH_DISTANCE).for_each(|index| table.prefetch_record(*index));
+        for (position, index) in part.iter().enumerate() {
+            let record = read_with_prefetch(table, part, position);
+            if priors.get(position).is_none_or(|prior| *prior != record) {
+                changes.push((*index, record));
             }
         }
-        self.priors.0.truncate(kept_count);
-        changes.extend(table.copy_records(self.length..table.len()).0);
         TableDelta(changes)
     }
 
-    /// Restores `table` and returns the sorted indexes that changed.
+    /// Restores `table` and returns the sorted indexes that may have changed.
     pub(crate) fn restore_records(self, table: &mut Table<R>) -> Vec<u32> {
-        self.priors.0.iter().for_each(|(index, prior)| table.write(*index, prior));
-        let mut changed = list_indexes(&self.priors);
-        changed.extend(self.length..table.len());
+        self.indexes.iter().zip(&self.priors).for_each(|(index, prior)| table.write(*index, prior));
+        let candidates = self.list_candidates(table);
         table.truncate(self.length);
-        changed
+        candidates
     }
+}
+
+/// Reads the record at `indexes[position]`, and starts loading a later one.
+#[inline]
+fn read_with_prefetch<R: Pod + Sync>(table: &Table<R>, indexes: &[u32], position: usize) -> R {
+    if let Some(upcoming) = indexes.get(position + PREFETCH_DISTANCE) {
+        table.prefetch_record(*upcoming);
+    }
+    table.read(indexes[position])
+}
+
+fn sort_distinct(indexes: &mut Vec<u32>) {
+    indexes.sort_unstable();
+    indexes.dedup();
 }
 
 pub(crate) fn list_indexes<R>(delta: &TableDelta<R>) -> Vec<u32> {

@@ -1,0 +1,136 @@
+//! Lists which entries access which records. Sorted by record, one list yields both the records to save for the
+//! undo and the conflicts, without a hash table.
+
+use mesa_ledger::{Entry, WriteSet};
+use mesa_types::{Instruction, Resource};
+
+use crate::sort::sort_by_record;
+
+/// One entry's access to one record. A read counts as a write: reads of shared records are too rare to pay for
+/// a second kind of conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RecordAccess {
+    pub(crate) record_index: u32,
+    pub(crate) entry_index: u32,
+}
+
+/// A kind of resource. The holds and the registry count as tables of one record.
+#[derive(Clone, Copy)]
+pub(crate) enum TableKind {
+    Wallets,
+    Accounts,
+    Assets,
+    Markets,
+    Holds,
+    Registry,
+}
+
+const TABLE_COUNT: usize = TableKind::Registry as usize + 1;
+
+/// The accesses and the estimated durations of consecutive entries.
+#[derive(Default)]
+pub(crate) struct AccessList {
+    by_table: [Vec<RecordAccess>; TABLE_COUNT],
+    pub(crate) durations_ns: Vec<u32>,
+}
+
+impl AccessList {
+    pub(crate) fn new(entries: &[Entry]) -> Self {
+        let mut list = Self { durations_ns: Vec::with_capacity(entries.len()), ..Self::default() };
+        list.by_table[TableKind::Wallets as usize].reserve(2 * entries.len());
+        list.by_table[TableKind::Accounts as usize].reserve(3 * entries.len());
+        for (entry_index, entry) in (0..).zip(entries) {
+            list.durations_ns.push(estimate_duration_ns(entry));
+            let Some(transaction) = entry.as_transaction() else { continue };
+            transaction.visit_accesses(|resource, _| {
+                let (table, record_index) = match resource {
+                    Resource::Wallet(id) => (TableKind::Wallets, id.0),
+                    Resource::Account(id) => (TableKind::Accounts, id.0),
+                    Resource::Asset(id) => (TableKind::Assets, id.0),
+                    Resource::Market(id) => (TableKind::Markets, id.0),
+                    Resource::Holds(_) => (TableKind::Holds, 0),
+                    Resource::Registry(_) => (TableKind::Registry, 0),
+                };
+                let (accesses, access) =
+                    (&mut list.by_table[table as usize], RecordAccess { record_index, entry_index });
+                if accesses.last() != Some(&access) {
+                    accesses.push(access);
+                }
+            });
+        }
+        list
+    }
+
+    /// Concatenates the lists of consecutive batches, and sorts each table's accesses by record and then by entry.
+    pub(crate) fn merge_lists(lists: &[Self]) -> Self {
+        let by_table = std::array::from_fn(|table| {
+            let mut accesses = Vec::with_capacity(lists.iter().map(|list| list.by_table[table].len()).sum());
+            let mut first_index = 0;
+            for list in lists {
+                accesses.extend(
+                    (list.by_table[table].iter()).map(|access| RecordAccess {
+                        entry_index: first_index + access.entry_index,
+                        ..*access
+                    }),
+                );
+                first_index += list.durations_ns.len() as u32;
+            }
+            sort_by_record(&mut accesses);
+            accesses
+        });
+        Self {
+            by_table,
+            durations_ns: Vec::from_iter(lists.iter().map(|list| &list.durations_ns[..])).concat(),
+        }
+    }
+
+    pub(crate) fn get_accesses(&self, table: TableKind) -> &[RecordAccess] {
+        &self.by_table[table as usize]
+    }
+
+    /// Iterates over the pairs of entries of a merged list that access one record in succession, the earlier first.
+    pub(crate) fn iter_conflicts(&self) -> impl Iterator<Item = (u32, u32)> {
+        (self.by_table.iter().flat_map(|accesses| accesses.array_windows()))
+            .filter(|[first, second]| first.record_index == second.record_index && first != second)
+            .map(|[first, second]| (first.entry_index, second.entry_index))
+    }
+
+    /// Lists the records of a merged list.
+    pub(crate) fn build_write_set(&self) -> WriteSet {
+        let list_records = |table| {
+            let mut indexes =
+                Vec::from_iter(self.get_accesses(table).iter().map(|access| access.record_index));
+            indexes.dedup();
+            indexes
+        };
+        let [wallets, accounts, assets] =
+            [TableKind::Wallets, TableKind::Accounts, TableKind::Assets].map(list_records);
+        WriteSet { wallets, accounts, assets }
+    }
+}
+
+/// Estimates the serial execution time of `entry`. It is never 0. The figures come from the executor benchmark.
+fn estimate_duration_ns(entry: &Entry) -> u32 {
+    let Some(transaction) = entry.as_transaction() else { return 20 };
+    match &transaction.body.instruction {
+        Instruction::Settle { legs, .. } => 100 + 60 * legs.len() as u32,
+        Instruction::PlaceOrder { .. } | Instruction::CancelOrder { .. } => 600,
+        Instruction::ReplaceQuotes { quotes, .. } => 300 + 450 * quotes.len() as u32,
+        Instruction::Noop
+        | Instruction::Transfer { .. }
+        | Instruction::Mint { .. }
+        | Instruction::Burn { .. }
+        | Instruction::OpenWallet { .. }
+        | Instruction::OpenAccount { .. }
+        | Instruction::CreateAsset { .. }
+        | Instruction::CreateMarket { .. }
+        | Instruction::Deposit { .. }
+        | Instruction::Withdraw { .. }
+        | Instruction::ScheduleCancel { .. }
+        | Instruction::PlaceHold { .. }
+        | Instruction::CaptureHold { .. }
+        | Instruction::VoidHold { .. }
+        | Instruction::RotateKey { .. }
+        | Instruction::SetTradeKey { .. } => 150,
+    }
+}
