@@ -8,6 +8,7 @@ use mesa_guard::GuardEvent;
 
 use crate::commit::release_reads;
 use crate::execution::ExecutionResults;
+use crate::publication::PublicationCheck;
 use crate::{Commit, Effect, Event, LogBatch, LogEntry, Outbound, PublishedChain, ReceiptEvent, ResultError};
 
 /// The state of the consensus thread.
@@ -24,6 +25,7 @@ pub struct Replica {
     /// The height of the last [`Commit::Finalized`], or 0.
     finalized_height: u64,
     effects: VecDeque<Effect>,
+    publication: PublicationCheck,
 }
 
 impl Replica {
@@ -36,6 +38,7 @@ impl Replica {
             log_batch: LogBatch::default(),
             finalized_height: 0,
             effects: VecDeque::new(),
+            publication: PublicationCheck::default(),
         }
     }
 
@@ -97,6 +100,9 @@ impl Replica {
             && let Some(output) = self.core.poll_output()
         {
             self.interpret_output(output, published)?;
+        }
+        if let Some(effect) = self.effects.front() {
+            self.publication.check_effect(effect, published)?;
         }
         Ok(self.effects.pop_front().or_else(|| self.log_batch.take_if_urgent().map(Effect::AppendLog)))
     }

@@ -7,7 +7,7 @@ use mesa_guard::GuardEvent;
 use mesa_types::{Block, BlockId, ExecutedBlock, Hash, Slot};
 use rustc_hash::FxHashMap;
 
-/// The core confirmed a block with a result that the guard did not report. The validator must stop.
+/// The replica was about to publish what the guard or a quorum did not report. The validator must stop.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages describe the variants")]
 pub enum ResultError {
@@ -15,6 +15,12 @@ pub enum ResultError {
     Missing { slot: Slot, block_id: BlockId },
     #[error("slot {slot} has the local result_hash {actual}, expected the confirmed {expected}")]
     Mismatch { slot: Slot, expected: Hash, actual: Hash },
+    #[error(
+        "block {block_id} is about to be finalized, expected a confirmed block up to the signed root {root_id}"
+    )]
+    UnprovenFinality { block_id: BlockId, root_id: BlockId },
+    #[error("finalized reads are about to be answered at height {actual}, expected at least {expected}")]
+    StaleRead { expected: u64, actual: u64 },
 }
 
 #[derive(Default)]

@@ -18,6 +18,7 @@ mod event_queue;
 mod execution;
 mod log;
 mod overlay_quota;
+mod publication;
 mod receipts;
 mod routing;
 mod sync_policy;
