@@ -45,6 +45,11 @@ pub trait Connection: Send {
     fn count_contradictions(&self) -> u64 {
         0
     }
+
+    /// Returns how many quorum rounds for reads have succeeded, or `None` if that is unknown.
+    fn count_read_barriers(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// The read options of a request.
@@ -263,7 +268,13 @@ impl Session {
             params["minContextSlot"] = min_slot.into();
         }
         let min_height = self.get_min_height(view);
+        let needs_barrier = view.is_finalized && view.min_slot.is_none();
+        let barrier_count = needs_barrier.then(|| self.connection.count_read_barriers()).flatten();
         let Some(mut result) = self.call_method::<M>(params)? else { return Ok(None) };
+        ensure_correct!(
+            barrier_count.is_none() || barrier_count != self.connection.count_read_barriers(),
+            "the finalized read took no quorum round, expected one"
+        );
         let context = &result["context"];
         let (slot, height) = (read_number(context, "slot")?, read_number(context, "height")?);
         compare_json("context.commitment", &context["commitment"], &view.get_commitment().into())?;

@@ -28,6 +28,7 @@ struct Batch {
 struct Batches {
     open: Option<Batch>,
     last_request: u64,
+    passed_count: u64,
     sealed: VecDeque<(u64, Batch)>,
     /// Whether the consensus thread will call `seal_batch` without another wake-up.
     is_polled: bool,
@@ -79,11 +80,17 @@ impl ReadBarriers {
         }
     }
 
+    /// Returns the number of batches whose round has succeeded. It includes a batch before that batch's reads resume.
+    pub fn count_passed(&self) -> u64 {
+        self.batches.lock().passed_count
+    }
+
     /// Answers every barrier up to `request`.
     pub fn resolve_barriers(&self, request: u64, is_ready: bool) {
         let resolved: Vec<_> = {
-            let sealed = &mut self.batches.lock().sealed;
+            let Batches { sealed, passed_count, .. } = &mut *self.batches.lock();
             let batch_count = sealed.partition_point(|(waiting, _)| *waiting <= request);
+            *passed_count += if is_ready { batch_count as u64 } else { 0 };
             sealed.drain(..batch_count).collect()
         };
         for (_, batch) in resolved.into_iter().filter(|_| is_ready) {
@@ -118,6 +125,7 @@ mod tests {
         assert!(matches!(barriers.seal_batch(), Some(Input::ReadBarrier { request: 2 })));
         barriers.resolve_barriers(2, false);
         assert_eq!(poll_read(2), Some(Err(Unavailable::QuorumUnavailable)));
+        assert_eq!(barriers.count_passed(), 1);
     }
 
     #[test]

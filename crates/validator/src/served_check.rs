@@ -15,6 +15,7 @@ use mesa_types::{BlockId, ExecutedBlock};
 use tokio::runtime::Handle;
 
 use crate::identity::Identity;
+use crate::read_barrier::ReadBarriers;
 use crate::threads::Supervisor;
 use crate::{Config, RestartRequired};
 
@@ -87,6 +88,7 @@ impl ServedCheck {
         config: &Config,
         identity: &Identity,
         (server, runtime): (RpcServer, Handle),
+        read_barriers: Arc<ReadBarriers>,
         supervisor: &Supervisor,
     ) -> anyhow::Result<()> {
         let Some(feed) = self.feed.clone() else { return Ok(()) };
@@ -101,7 +103,7 @@ impl ServedCheck {
         // A validator that has a later snapshot runs without this file, and then refuses `getGenesisBalance`.
         let genesis_snapshot = std::fs::File::open(&config.genesis_snapshot_file).ok();
         Ok(supervisor.spawn_thread("served-check", move || {
-            let connection = ServerConnection { server: server.clone(), runtime, session: None };
+            let connection = ServerConnection { server: server.clone(), runtime, read_barriers, session: None };
             let mut checker = Checker::new(feed, &genesis_json, Box::new(connection))?;
             genesis_snapshot.into_iter().for_each(|file| checker.set_genesis_snapshot(file));
             let Err(mismatch) = checker.run_continuously(cpu_share, quorum_read_interval, || false) else { return Ok(()) };
@@ -166,6 +168,7 @@ fn record_mismatch(directory: &Path, mismatch: &Mismatch) -> io::Result<bool> {
 struct ServerConnection {
     server: RpcServer,
     runtime: Handle,
+    read_barriers: Arc<ReadBarriers>,
     session: Option<InternalSession>,
 }
 
@@ -187,6 +190,10 @@ impl Connection for ServerConnection {
 
     fn count_contradictions(&self) -> u64 {
         self.server.get_statistics().contradiction_count
+    }
+
+    fn count_read_barriers(&self) -> Option<u64> {
+        Some(self.read_barriers.count_passed())
     }
 
     fn receive_text(&mut self, timeout: Duration) -> io::Result<Option<Bytes>> {

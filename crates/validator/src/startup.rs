@@ -109,6 +109,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         config,
         &identity,
         (server.clone(), runtime.handle().clone()),
+        node.read_barriers.clone(),
         &supervisor,
     )?;
 

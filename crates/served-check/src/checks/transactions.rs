@@ -12,7 +12,7 @@ use rand::seq::IteratorRandom;
 use serde_json::{Value, json};
 
 use crate::block::AuditedBlock;
-use crate::session::{Session, View};
+use crate::session::{Answer, Session, View};
 use crate::verdict::{
     CheckResult, Failure, allow_inconclusive, compare_json, describe_difference, encode_base64,
     ensure_correct, read_list, read_number, require_known,
@@ -93,18 +93,28 @@ pub(crate) fn check_lookups(
     ];
     keys.push(encode_key(&other_id, nonce + 1, UNREACHED_NUMBER));
     keys.extend(expiry_slots.map(|slot| encode_key(&other_id, UNREACHED_NUMBER, slot)));
+    let compare_key_status = |session: &Session, answer: &Answer, key_index: usize, actual: &Value| {
+        let (is_included, superseded) = (block.head.height <= answer.height, json!({"status": "superseded"}));
+        let expected = match key_index {
+            0 => is_included.then(|| encode_executed(block, index)),
+            1 => is_included.then_some(superseded),
+            2 => {
+                let sender = require_known(session.window.find_wallet(wallet, answer.height).flatten())?;
+                (sender.nonce > nonce + 1).then_some(superseded)
+            }
+            _ => (expiry_slots[key_index - 3] <= answer.slot).then(|| json!({"status": "expired"})),
+        };
+        compare_status(actual, expected)
+    };
     let answer = session.read_value::<GetTransactionStatuses>(view, json!({"transactions": keys}))?;
-    let (statuses, is_included) = (&answer.value, block.head.height <= answer.height);
-    compare_status(&statuses[0], is_included.then(|| encode_executed(block, index)))?;
-    compare_status(&statuses[1], is_included.then(|| json!({"status": "superseded"})))?;
-    if let Some(Some(sender)) = session.window.find_wallet(wallet, answer.height) {
-        compare_status(&statuses[2], (sender.nonce > nonce + 1).then(|| json!({"status": "superseded"})))?;
+    for key_index in 0..keys.len() {
+        allow_inconclusive(compare_key_status(session, &answer, key_index, &answer.value[key_index]))?;
     }
-    for (offset, expiry_slot) in expiry_slots.into_iter().enumerate() {
-        compare_status(
-            &statuses[3 + offset],
-            (expiry_slot <= answer.slot).then(|| json!({"status": "expired"})),
-        )?;
+    // A lookup takes one key. The last one has not ended.
+    for key_index in [rand::random_range(0..keys.len() - 1), keys.len() - 1] {
+        let answer = session.read_value::<LookUpTransaction>(view, json!({"key": keys[key_index]}))?;
+        compare_json("id", &answer.value["id"], &keys[key_index]["id"])?;
+        allow_inconclusive(compare_key_status(session, &answer, key_index, &answer.value))?;
     }
     let answer = session.read_value::<GetTransaction>(view, json!({"id": other_id}))?;
     compare_json("value", &answer.value, &Value::Null)

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -48,6 +48,7 @@ struct TestNode {
     store: Arc<ChainStore>,
     executor: Mutex<Executor>,
     tables: StateTables,
+    barrier_count: Arc<AtomicU64>,
 }
 
 struct Producer {
@@ -63,6 +64,8 @@ struct Producer {
 
 pub struct TestChain {
     pub feed: Arc<Feed>,
+    /// The read barriers that new checkers observe.
+    pub barrier_count: Arc<AtomicU64>,
     server: RpcServer,
     genesis_json: Vec<u8>,
     genesis_snapshot: std::fs::File,
@@ -105,8 +108,14 @@ impl TestChain {
             ChainStore::open(&directory, log.get_reader(), snapshot, None, StoreConfig::default(), hooks)
                 .unwrap();
         let executor = Executor::new(mesa_ledger::State::new(&chain.tables).unwrap(), chain.result).into();
-        let node =
-            Arc::new(TestNode { chain_id, store: store.clone(), executor, tables: chain.tables.clone() });
+        let barrier_count = Arc::<AtomicU64>::default();
+        let node = Arc::new(TestNode {
+            chain_id,
+            store: store.clone(),
+            executor,
+            tables: chain.tables.clone(),
+            barrier_count: barrier_count.clone(),
+        });
         let config = RpcConfig { stall_timeout: Duration::from_secs(600), ..RpcConfig::default() };
         let server = RpcServer::new(config, genesis.clone(), store, node.clone());
         let (feed, is_stopping) = (Feed::new(Source::Local, 0), Arc::new(AtomicBool::new(false)));
@@ -133,6 +142,7 @@ impl TestChain {
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         Self {
             feed,
+            barrier_count,
             server,
             genesis_json,
             genesis_snapshot,
@@ -151,6 +161,7 @@ impl TestChain {
             runtime: self.runtime.handle().clone(),
             request: Default::default(),
             filter,
+            barrier_count: self.barrier_count.clone(),
         };
         let mut checker = Checker::new(self.feed.clone(), &self.genesis_json, Box::new(connection)).unwrap();
         checker.set_genesis_snapshot(self.genesis_snapshot.try_clone().unwrap());
@@ -260,6 +271,7 @@ impl Node for TestNode {
     }
 
     fn wait_for_read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
+        self.barrier_count.fetch_add(1, Ordering::Relaxed);
         Box::pin(async { Ok(()) })
     }
 
@@ -288,6 +300,7 @@ struct TestConnection {
     runtime: Handle,
     request: serde_json::Value,
     filter: MessageFilter,
+    barrier_count: Arc<AtomicU64>,
 }
 
 impl Connection for TestConnection {
@@ -299,6 +312,10 @@ impl Connection for TestConnection {
 
     fn count_contradictions(&self) -> u64 {
         self.server.get_statistics().contradiction_count
+    }
+
+    fn count_read_barriers(&self) -> Option<u64> {
+        Some(self.barrier_count.load(Ordering::Relaxed))
     }
 
     fn receive_text(&mut self, timeout: Duration) -> io::Result<Option<Bytes>> {

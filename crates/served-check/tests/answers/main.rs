@@ -111,6 +111,51 @@ fn a_wrong_record_in_an_answer_to_another_client_is_reported() {
     );
 }
 
+#[test]
+fn a_finalized_read_without_a_quorum_round_is_reported() {
+    let (mut chain, start_time) = (TestChain::start(|_| {}, |_| {}), Instant::now());
+    let run_checker = |chain: &TestChain| {
+        chain.create_checker(Box::new(|_, text| text)).run_continuously(
+            1.0,
+            Duration::from_millis(50),
+            || {
+                assert!(start_time.elapsed() < TIMEOUT);
+                chain.barrier_count.load(Ordering::Relaxed) >= 3
+            },
+        )
+    };
+    run_checker(&chain).unwrap();
+    // The server's barriers no longer reach this counter.
+    chain.barrier_count = Arc::default();
+    let mismatch = run_checker(&chain).unwrap_err();
+    assert_eq!(mismatch.difference, "the finalized read took no quorum round, expected one");
+}
+
+#[test]
+fn a_final_status_of_an_open_transaction_is_reported_in_each_method() {
+    for method in ["getTransactionStatuses", "lookUpTransaction"] {
+        let (chain, start_time) = (TestChain::start(|_| {}, |_| {}), Instant::now());
+        let mut checker = chain.create_checker(Box::new(move |request, text| {
+            // An executed transaction is also open at `finalized`, so only keys are changed.
+            if request["method"] != method || request["params"]["transaction"].is_string() {
+                return text;
+            }
+            let text = String::from_utf8_lossy(&text).replace(r#""unknown""#, r#""expired""#);
+            text.replace(r#""pending","missingNonce":null"#, r#""expired""#).into()
+        }));
+        let mismatch = loop {
+            assert!(start_time.elapsed() < TIMEOUT, "the status in {method} was not reported");
+            if let Err(mismatch) = run_sweep(&mut checker, start_time) {
+                break mismatch;
+            }
+        };
+        assert_eq!(
+            mismatch.to_string(),
+            format!("{method}: status is \"expired\", expected one that is not final")
+        );
+    }
+}
+
 /// Returns another value that clients still decode, or `None` for a null or a name.
 fn change_value(value: &Value) -> Option<Value> {
     Some(match value {
