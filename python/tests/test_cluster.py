@@ -70,6 +70,7 @@ async def test_each_ending_is_reported(cluster: Cluster, client: Client, alice: 
     stale_alice = await Wallet.open(client, cluster.read_key("alice"))
     failed = await alice.execute_instruction(pay_bob(INITIAL_BALANCE + 1))
     assert isinstance(failed, models.Executed) and failed.receipt.code == "insufficient_funds"
+    assert not is_applied(failed)
     assert await stale_alice.execute_instruction(pay_bob(7)) == models.Superseded()
 
     trade_key = SigningKey.generate()

@@ -5,6 +5,7 @@ mod interruptions;
 mod payouts;
 mod proxy;
 mod shell;
+mod text_output;
 mod wrong_answers;
 
 use crate::shell::Shell;
