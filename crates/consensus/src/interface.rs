@@ -89,9 +89,9 @@ pub enum Output {
     ReadReady { request: u64, timing: ReadTiming },
     /// Every unanswered read barrier up to `request` timed out.
     ReadFailed { request: u64 },
-    /// Peers pruned the blocks that we need, or are too far ahead. Load a snapshot from `peer` or another
-    /// validator, and replace the core. It repeats at most once a second, and block repair continues meanwhile.
-    NeedSnapshot { peer: ValidatorId },
+    /// Peers pruned the blocks that we need, or are too far ahead. Load a snapshot and replace the core.
+    /// It repeats at most once a second, and block repair continues meanwhile.
+    NeedSnapshot,
     /// The validator stopped signing and reporting finalization. Refuse writes.
     Halted(HaltReason),
     /// The halt ended.

@@ -19,6 +19,8 @@ const RETAINED_WINDOW_ENDS: usize = 32;
 /// A peer is late once its score reaches this value, so a single slow fsync does not count.
 const LATE_SCORE: usize = 2;
 const MAX_LATE_SCORE: usize = 4;
+/// S4 has demoted a leader with this many misses, so its further windows are probation.
+const PROBATION_MISS_COUNT: u32 = 2;
 const MAX_MISS_STEPS: u32 = 6;
 /// The limit while the leaders that have missed a deadline hold at most 1/3 of stake, and so may all be Byzantine.
 const MAX_MINORITY_MISS_STEPS: u32 = 2;
@@ -29,8 +31,8 @@ struct PeerPace {
     finished_window: Window,
     /// A late window adds 1, and a prompt one halves it.
     late_score: usize,
-    /// Whether the last window that it led missed a slot deadline.
-    has_missed_deadline: bool,
+    /// The number of slot deadlines that it has missed since it last completed a window.
+    miss_count: u32,
 }
 
 /// Timing measurements on the *running clock*, which stops while this validator's thread or disk is stalled. A stall
@@ -108,19 +110,24 @@ impl Pacing {
         sorted.sort_unstable();
         self.median_delay = sorted[sorted.len() / 2];
         self.miss_steps = self.miss_steps.saturating_sub(1);
-        self.peers[leader.to_index()].has_missed_deadline = false;
+        self.peers[leader.to_index()].miss_count = 0;
     }
 
     /// Records our TIMEOUT for the current window, of which `block_count` blocks have arrived.
     pub fn record_timeout(&mut self, stakes: &StakeTable, leader: ValidatorId, block_count: u64) {
         self.abandoned_at = Some(self.clock);
         // Peers that entered the window earlier reach their deadlines first, and W6 then precedes ours.
-        let is_miss =
-            self.get_time_to_deadline(block_count).is_some_and(|remaining| remaining < self.slot_duration);
+        if self
+            .get_time_to_deadline(leader, block_count)
+            .is_none_or(|remaining| remaining >= self.slot_duration)
+        {
+            return;
+        }
+        let miss_count = &mut self.peers[leader.to_index()].miss_count;
+        *miss_count = miss_count.saturating_add(1);
         // A leader that misses repeatedly says nothing about the network's delay.
-        if is_miss && !std::mem::replace(&mut self.peers[leader.to_index()].has_missed_deadline, true) {
-            let missers =
-                stakes.iter_validators().filter(|peer| self.peers[peer.to_index()].has_missed_deadline);
+        if *miss_count == 1 {
+            let missers = stakes.iter_validators().filter(|peer| self.peers[peer.to_index()].miss_count > 0);
             let is_minority = !stakes.exceeds_one_third(stakes.sum_stake(missers));
             self.miss_steps =
                 (self.miss_steps + 1).min(if is_minority { MAX_MINORITY_MISS_STEPS } else { MAX_MISS_STEPS });
@@ -129,11 +136,15 @@ impl Pacing {
 
     /// W5: returns the running time left for the next block, after `block_count` blocks of the current window. After
     /// all of them, it is the time left for the last one's certificate. `None` while the delay is not measured.
-    pub fn get_time_to_deadline(&self, block_count: u64) -> Option<Duration> {
+    pub fn get_time_to_deadline(&self, leader: ValidatorId, block_count: u64) -> Option<Duration> {
+        let is_on_probation = self.peers[leader.to_index()].miss_count >= PROBATION_MISS_COUNT
+            && self.miss_steps <= MAX_MINORITY_MISS_STEPS;
+        let (min_margin, miss_steps) =
+            if is_on_probation { (self.slot_duration, 0) } else { (self.slot_duration * 2, self.miss_steps) };
         let delay =
-            if self.miss_steps > 0 { self.median_delay.max(self.timeout_delay) } else { self.median_delay };
-        let allowance = self.slot_duration + (self.slot_duration * 2).max(delay * 3);
-        let allowance = (1..self.miss_steps).fold(allowance, |allowance, _| allowance * 3 / 2);
+            if miss_steps > 0 { self.median_delay.max(self.timeout_delay) } else { self.median_delay };
+        let allowance = (1..miss_steps)
+            .fold(self.slot_duration + min_margin.max(delay * 3), |allowance, _| allowance * 3 / 2);
         let deadline = self.entered_at + self.slot_duration * block_count as u32 + allowance;
         (self.delays.len() >= MIN_DELAY_SAMPLE_COUNT).then(|| deadline.saturating_sub(self.clock))
     }

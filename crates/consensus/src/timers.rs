@@ -41,16 +41,27 @@ impl Timer {
 
 /// The expiry of each running timer.
 #[derive(Clone, Default)]
-pub(crate) struct TimerTable([Option<Duration>; Timer::ALL.len()]);
+pub(crate) struct TimerTable {
+    expiries: [Option<Duration>; Timer::ALL.len()],
+    /// The driver reads it after every input, and most inputs change no timer.
+    next_expiry: Option<(Duration, Timer)>,
+}
 
 impl TimerTable {
     /// Starts `timer`, or stops it if `expiry` is `None`.
     pub fn set_expiry(&mut self, timer: Timer, expiry: Option<Duration>) {
-        self.0[timer as usize] = expiry;
+        if std::mem::replace(&mut self.expiries[timer as usize], expiry) != expiry {
+            self.next_expiry = self
+                .expiries
+                .into_iter()
+                .zip(Timer::ALL)
+                .filter_map(|(expiry, timer)| Some((expiry?, timer)))
+                .min();
+        }
     }
 
     /// Returns the earliest expiry with its timer.
     pub fn get_next_expiry(&self) -> Option<(Duration, Timer)> {
-        Timer::ALL.into_iter().filter_map(|timer| Some((self.0[timer as usize]?, timer))).min()
+        self.next_expiry
     }
 }

@@ -73,7 +73,7 @@ impl Core {
             return Some(self.now);
         }
         let heartbeat = self.pacing.get_heartbeat_interval();
-        let remaining = self.pacing.get_time_to_deadline(self.count_received_blocks(window));
+        let remaining = self.pacing.get_time_to_deadline(leader, self.count_received_blocks(window));
         let remaining = remaining.filter(|_| !self.is_disk_stalled()).unwrap_or(heartbeat);
         Some(self.now + remaining.min(heartbeat))
     }
