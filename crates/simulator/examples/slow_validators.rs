@@ -1,6 +1,6 @@
 //! Prints other clients' latency among 40 validators, from the start of each fault, in virtual time.
 //!
-//! Arguments: the seconds per run (default 60), the rules version (default 2), and a filter on the cases' names.
+//! Arguments: the seconds per run (default 60), the rules version (default 2), and comma-separated parts of case names.
 
 use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, from_millis};
 use rayon::prelude::*;
@@ -61,6 +61,12 @@ fn list_cases(reference: &Scenario) -> Vec<(String, Scenario)> {
             (format!("13 {name} NoProposals"), with_behaviors(&group, &[NoProposals])),
         ]);
     }
+    let scattered: Vec<_> = (1..40).step_by(3).collect();
+    for kind in [SlowLeader(175), WithheldBlocks, Censoring] {
+        cases.push((format!("13 {kind:?}"), with_behaviors(&scattered, &[kind])));
+    }
+    let byzantine = scattered.into_iter().cycle().zip(BehaviorKind::ALL).collect();
+    cases.push(("13 with every behavior".to_owned(), Scenario { byzantine, ..reference.clone() }));
     cases
 }
 
@@ -71,11 +77,13 @@ fn main() -> Result<(), std::num::ParseIntError> {
     let mut reference = Scenario::new_reference(1, Vec::new());
     reference.rules_versions = (0..40).map(|validator| (validator, rules_version)).collect();
     let mut cases = list_cases(&reference);
-    cases.retain(|(name, _)| name.contains(&get_argument(3, "")));
-    let measure_case = |(name, scenario)| {
+    cases.retain(|(name, _)| get_argument(3, "").split(',').any(|filter| name.contains(filter)));
+    let measure_case = |(name, scenario): (String, Scenario)| {
+        // A Byzantine behavior is active from genesis.
+        let fault_start = scenario.faults.first().map(|(time, _)| *time).unwrap_or_default();
         let mut simulation = Simulation::new(scenario);
         let latency = simulation
-            .run_for(from_millis(FAULT_START_MS))
+            .run_for(fault_start)
             .and_then(|()| simulation.measure_latency(from_millis(seconds * 1_000)));
         format!("{name}: {latency:.0?}, {} missed windows", simulation.list_missed_windows().len())
     };

@@ -168,8 +168,12 @@ fn network_resumes_after_losing_a_tenth_and_after_a_partition() {
 #[test]
 fn one_dissenter_makes_every_validator_recheck() {
     let dissenter = choose_faulty(100, 1)[0];
-    for fault in [Fault::CorruptResult(dissenter), Fault::AuditorBug(dissenter)] {
-        let mut network = Network::start_with_fault(100, fault);
+    // The Byzantine dissenter votes for a wrong result of every block, and never halts.
+    for mut network in [
+        Network::start_with_byzantine(100, vec![dissenter], BehaviorKind::WrongHashes),
+        Network::start_with_fault(100, Fault::CorruptResult(dissenter)),
+        Network::start_with_fault(100, Fault::AuditorBug(dissenter)),
+    ] {
         network
             .run_until(20, |network| network.iter_statuses().all(|status| status.counters.recheck_count > 0));
         network.run_until(80, |network| network.iter_statuses().all(|status| status.finalized_height > 0));

@@ -23,16 +23,15 @@ fn count_skipped_slots(simulation: &Simulation) -> u64 {
 fn steady_state_has_two_broadcasts_per_slot_and_no_gap() {
     let mut scenario = Scenario::new(1, 40);
     scenario.dissemination.next_leader_max_bytes = 0;
-    check_steady_state(scenario, 153);
+    check_steady_state(scenario);
 }
 
-/// The next leader subtracts the usual two hops from the arrival of its parent, so it starts one hop early.
 #[test]
-fn whole_copy_for_the_next_leader_shortens_a_window_by_at_most_one_hop() {
-    check_steady_state(Scenario::new(1, 40), 160);
+fn whole_copy_for_the_next_leader_does_not_shorten_a_window() {
+    check_steady_state(Scenario::new(1, 40));
 }
 
-fn check_steady_state(scenario: Scenario, max_block_count: u64) {
+fn check_steady_state(scenario: Scenario) {
     let mut simulation = start_network(scenario);
     let count_progress = |simulation: &Simulation| {
         let broadcast_count =
@@ -42,11 +41,7 @@ fn check_steady_state(scenario: Scenario, max_block_count: u64) {
     let (first_height, first_count) = count_progress(&simulation);
     simulation.run_for(SLOT * 150).unwrap();
     let (height, broadcast_count) = count_progress(&simulation);
-    assert!(
-        (147..=max_block_count).contains(&(height - first_height)),
-        "{} blocks in 150 slots",
-        height - first_height
-    );
+    assert!((147..=153).contains(&(height - first_height)), "{} blocks in 150 slots", height - first_height);
     assert!(broadcast_count - first_count <= 2 * 40 * (height - first_height + 1));
     assert_eq!(count_skipped_slots(&simulation), 0);
     assert!(height - simulation.get_finalized_height() <= 34);

@@ -242,11 +242,24 @@ impl Core {
     fn compute_build_time(&self, parent: &Node) -> Duration {
         let built_at = match &self.leader.last_draft {
             Some(draft) if draft.block_id == Some(parent.id) => draft.scheduled_at,
-            _ => parent
-                .received_at
-                .saturating_sub(self.leader.transit.get_duration().min(self.protocol.slot_duration)),
+            _ => self.estimate_build_time(parent),
         };
         built_at + self.protocol.slot_duration
+    }
+
+    /// Estimates when another leader built `block`. The transit estimate describes sharded blocks, and we may have
+    /// received this one whole and a hop sooner, so the earlier blocks of its window bound its sharded arrival too.
+    fn estimate_build_time(&self, block: &Node) -> Duration {
+        let slot_duration = self.protocol.slot_duration;
+        let earlier = self
+            .tree
+            .iter_ancestors(block)
+            .skip(1)
+            .take_while(|node| get_window(node.slot) == get_window(block.slot));
+        let projected =
+            earlier.map(|node| node.received_at + slot_duration * (block.slot.0 - node.slot.0) as u32).min();
+        let arrival = projected.map_or(block.received_at, |time| time.max(block.received_at));
+        arrival.saturating_sub(self.leader.transit.get_duration().min(slot_duration)).min(block.received_at)
     }
 
     fn build_template(&self, slot: Slot, parent: &Node) -> (BlockTemplate, Proofs) {
