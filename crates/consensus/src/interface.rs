@@ -91,7 +91,7 @@ pub enum Output {
     ReadFailed { request: u64 },
     /// Peers pruned the blocks that we need, or are too far ahead. Load a snapshot and replace the core.
     /// It repeats at most once a second, and block repair continues meanwhile.
-    NeedSnapshot,
+    NeedSnapshot { peer: ValidatorId },
     /// The validator stopped signing and reporting finalization. Refuse writes.
     Halted(HaltReason),
     /// The halt ended.
