@@ -95,3 +95,16 @@ Folding the steps that sign nothing into the next one that does gave 5,088 state
 
 A wrong guess: removing A1 and L2 was expected to finalize conflicting blocks. It did not, with one restart allowed, because H1's conflict
 check halts the validator that both quorums need. The lockout test removes that check too.
+
+## Rules version 2
+
+[slow-validators.md](slow-validators.md) replaces the silence rule above, and S2 for version 2 blocks.
+
+**Announcing support.** A new message type was the obvious choice. A first-release overlay penalizes the sender of a frame that it cannot decode, and would not relay it either.
+An announcement is therefore a `RangeReply` for height 0, which that release relays and ignores. Signaling in block headers would take a whole rotation, which is 20 minutes or more at 3,000 validators.
+
+**Restart exports.** An export named its last acked block and its fence without proof. One false export blocked the restart, persisted a fence of 2^40 on every disk, or could name a block on an old parent.
+A signed header alone does not prove that the block is available, and dropping an unavailable block after a timeout could lose a confirmed one whose holder starts late. Exports therefore carry the whole blocks.
+Whether their signer leads the window needs the chain, so the state holds a list of candidates and the core drops the invalid ones. Its count is one byte, which keeps the encoding of the former `Option`.
+
+**When the rules run.** Eleven files set a `needs_advance` flag. The core now compares a summary of its counters before and after each input.

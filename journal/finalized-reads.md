@@ -103,3 +103,5 @@ A shorter interval lowers only the reads' median and slows writes, so the defaul
 - **Riding on the shard relay too.** It leaves at about the same time as the previous block's vote, so it would shorten few waits.
 - **A hub** that collects nonces and returns signed roots: linear in messages, but four hops instead of two, a signature per round, a new wire format and a fallback for a faulty hub. We estimate a p50 of 16 at the client.
 - **Leases** would remove the round, but make freshness depend on clocks.
+
+The keys `shared_read_interval_us` and `finalizes_early` existed for these comparisons, until commit cac4a66. Their defaults are now constants.

@@ -57,7 +57,7 @@ At 50,000 tx/s. "Steady" is the typical per-second p99 after the first three sec
 | 15 ms | 36 | 58 | 700 | 42 us | not run |
 
 The default is 16 ms: it is the reference load that matters most, and 20 ms misses the 750 ms finality target. Long slots are steadier near saturation, because batches
-are larger and messages fewer, but at 30 ms p99 was above 150 ms there too and finality reached 1.5 s. We first concluded from this table that an adaptive slot would not help, and then built one to check: `slot_doubling_bytes`
+are larger and messages fewer, but at 30 ms p99 was above 150 ms there too and finality reached 1.5 s. We first concluded from this table that an adaptive slot would not help, and then built one to check: `slot_doubling_bytes` (now `experiments/slot-doubling.patch`)
 lengthens the slot after a block in proportion to its payload. Single runs of 12 to 14 s on the same machines, p50 / p99 and finality p99:
 
 | Load | Fixed 16 ms | Adaptive | Fixed 12 ms |
@@ -79,7 +79,7 @@ at a rate where the fixed slot missed. It is off by default. 12 ms slots only sh
 | Whole block to each peer | 92 / 1,400-2,500 | 24 / 199 | not run |
 
 Direct broadcast needs 2.4 Gbit/s from the leader at the reference load, which the tunnel cannot carry, although it saves 8 us of CPU per transaction. 1.5x gained nothing
-measurable and decodes with fewer losses, so 2x stays. Both remain as `[tuning.dissemination]` settings. Dissemination times include clock offsets of up to 20 ms.
+measurable and decodes with fewer losses, so 2x stays. Both were `[tuning.dissemination]` settings until commit cac4a66, and remain in `DisseminationOptions`. Dissemination times include clock offsets of up to 20 ms.
 
 ## From 150,000 tx/s to the current rate
 

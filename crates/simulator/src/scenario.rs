@@ -63,7 +63,7 @@ pub struct Scenario {
     pub packing_duration: Duration,
     /// Whether validators delete the blocks below their snapshot.
     pub prunes_history: bool,
-    /// Whether validators abandon the windows of silent leaders early.
+    /// Whether validators abandon the windows of late leaders early.
     pub uses_early_timeouts: bool,
     /// Whether most ACKs and votes go through collectors. `None` leaves it to the number of validators.
     pub uses_collectors: Option<bool>,
