@@ -68,7 +68,7 @@ tolerated a third of the validators by number, so no block decoded, and nobody r
 
 Seed 1810 passed with the same fix. In seed 1097 a validator with two faulty peers of three stayed 120 blocks behind for 60 s.
 
-**The chain runs 5% fast.** 150 slots hold 158 blocks. The next leader gets a whole copy of the last block in one hop, but subtracts the usual two.
+**The chain runs 5% fast.** 150 slots hold 158 blocks. The next leader gets a whole copy of the last block in one hop, but subtracts the usual two. [Fixed since](slow-validators.md#wrong-guesses-and-surprises).
 
 **The height check in `release_reads` is needed.** With it deleted from the source, 158 of 400 seeds serve a stale read. The test gets the same effect from a store that claims every height,
 so the shipped code has no switch.
@@ -106,7 +106,7 @@ blocks. Refusing early windows was considered; it moves the bytes in time withou
 
 | Test | Change |
 | --- | --- |
-| Blocks per 150 slots | Keeps 147 to 153 without the whole copy. A second test allows 160 with it |
+| Blocks per 150 slots | Keeps 147 to 153 without the whole copy. A second test allowed 160 with it, until the transit estimate was fixed |
 | Frames per second with reads | The same limits at 25% more slots a second, without relayed shards, which did not exist |
 | A stale disk is detected in 10 ms | Verification is free there, since replaying the log now takes time. A second test pays for it, and requires that the validator is never active before |
 | Overload is refused | It depended on four wallets choosing one validator. Wallets now hold 1,024 transactions instead of 600, so any two overfill an outbox |

@@ -22,7 +22,7 @@ They lack the client's hops and the forwarding interval. Real machines add about
 | One leader that holds its blocks for 45 or 175 ms | 28 / 38 / 90 | 4 | 180 at 175 |
 | One leader that acks and sends no block | 28 / 37 / 83 | 4 | 221 |
 | One leader of empty blocks | 28 / 76 / 102 | 0 | 68 |
-| One leader that splits its last block | 28 / 42 / 72 | 22 | 203 |
+| One leader that splits its last block | 28 / 42 / 72 | 22 | |
 | One equivocating leader | 28 / 37 / 65 | 4 | 502 |
 | One veto of an old block with a wrong result | 28 / 38 / 190 | 0 | |
 | 13 dead or delayed by 150 ms, scattered | 31 / 41 / 117 | 71 | |
