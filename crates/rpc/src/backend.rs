@@ -45,6 +45,8 @@ pub(crate) struct Backend {
     pub finalized_tip: watch::Sender<ChainPosition>,
     pub peers: Arc<PeerTable>,
     pub read_pool: ReadPool,
+    /// Polls connections that have a large message. Unlike reads, its jobs never wait for the disk.
+    pub message_pool: ReadPool,
     pub refused_origin_count: AtomicU64,
 }
 

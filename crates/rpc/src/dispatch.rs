@@ -11,6 +11,7 @@ use crate::backend::{Backend, RpcResult};
 use crate::finalized_reads::ReadResponder;
 use crate::freshness::ReadSemantics;
 use crate::history::read_history;
+use crate::large_messages::LargeMessage;
 use crate::peer::{Peer, Resource};
 use crate::request::{Call, MAX_MESSAGE_CHARACTERS, Message, parse_read_params};
 use crate::responder::{Reply, Responder};
@@ -25,11 +26,15 @@ const MAX_INLINE_RESULT_COUNT: usize = 128;
 /// Handles a message and returns its response, or `None` if it holds only notifications.
 pub(crate) async fn handle_message(backend: &Arc<Backend>, peer: &Arc<Peer>, text: &[u8]) -> Option<Reply> {
     let encode_error = |error| Responder::new(peer, None).encode_error(error);
+    let _large_text = LargeMessage::move_task(peer, text.len()).await;
     let message = match Message::parse(text) {
         Ok(message) => message,
         Err(error) => return Some(Reply::Single(encode_error(error))),
     };
-    let charge = peer.try_charge(Resource::RequestBytes, message.estimate_cost(text.len()) as usize);
+    let cost = message.estimate_cost(text.len()) as usize;
+    let charge = peer.try_charge(Resource::RequestBytes, cost);
+    // A batch of many short calls is large too.
+    let _large_batch = LargeMessage::move_task(peer, cost).await;
     let refusal = charge.as_ref().err();
     let calls = match message {
         Message::Single(call) => return handle_call(backend, peer, call, refusal).await.map(Reply::Single),

@@ -18,9 +18,10 @@ use crate::peer::Peer;
 pub(crate) enum QueueId {
     Admission,
     Reads,
+    LargeMessages,
 }
 
-pub(crate) const QUEUE_COUNT: usize = 2;
+pub(crate) const QUEUE_COUNT: usize = 3;
 
 /// How far a client may fall below the mean virtual time by using less than its share, or stay above it by using more.
 /// It is the cost, in microseconds, of a few typical jobs.

@@ -13,6 +13,7 @@ mod finalized_reads;
 mod freshness;
 mod history;
 mod internal_session;
+mod large_messages;
 mod listener;
 mod node;
 mod origin;

@@ -22,6 +22,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::RpcConfig;
 use crate::backend::{Backend, check_limit};
 use crate::dispatch::handle_message;
+use crate::large_messages::{LargeMessage, run_connection_task};
 use crate::origin::check_origin;
 use crate::peer_table::{PeerTable, Registration};
 use crate::responder::{Reply, Responder};
@@ -48,19 +49,23 @@ pub async fn serve_routes(listener: TcpListener, router: Router, max_connections
         listener,
         router,
         &PeerTable::new(&RpcConfig { max_connections, ..RpcConfig::default() }),
+        None,
     )
     .await
 }
 
-pub(crate) async fn accept_connections(listener: TcpListener, router: Router, peers: &Arc<PeerTable>) -> ! {
+/// `backend` is that of the API, if `router` serves it.
+pub(crate) async fn accept_connections(
+    listener: TcpListener,
+    router: Router,
+    peers: &Arc<PeerTable>,
+    backend: Option<&Arc<Backend>>,
+) -> ! {
     loop {
         match listener.accept().await {
             Ok((socket, address)) => {
-                tokio::spawn(serve_connection(
-                    socket,
-                    router.clone(),
-                    peers.register_peer(address.ip()).into(),
-                ));
+                let registration = peers.register_peer(address.ip()).into();
+                tokio::spawn(serve_connection(socket, router.clone(), registration, backend.cloned()));
                 // An evicted connection closes before the next one is accepted.
                 tokio::task::yield_now().await;
             }
@@ -80,7 +85,12 @@ fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(INACTIVITY_TIMEOUT))
 }
 
-async fn serve_connection(socket: TcpStream, router: Router, registration: Arc<Registration>) {
+async fn serve_connection(
+    socket: TcpStream,
+    router: Router,
+    registration: Arc<Registration>,
+    backend: Option<Arc<Backend>>,
+) {
     if let Err(error) = configure_socket(&socket) {
         return tracing::debug!(%error, "cannot configure an RPC connection");
     }
@@ -95,6 +105,12 @@ async fn serve_connection(socket: TcpStream, router: Router, registration: Arc<R
         .header_read_timeout(INACTIVITY_TIMEOUT)
         .serve_connection(TokioIo::new(socket), service)
         .with_upgrades();
+    let connection = async {
+        match &backend {
+            Some(backend) => run_connection_task(&backend.message_pool, &peer, connection).await,
+            None => connection.await,
+        }
+    };
     tokio::select! {
         result = connection => result.unwrap_or_else(|error| tracing::debug!(%error, "an RPC connection failed")),
         _ = peer.eviction.wait() => {}
@@ -127,6 +143,7 @@ async fn answer_post(
     let read_body = async {
         let length = headers.get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
         check_limit("the request length", length.unwrap_or(0), MAX_REQUEST_BYTES)?;
+        let _large_body = LargeMessage::move_task(peer, length.unwrap_or(MAX_REQUEST_BYTES)).await;
         let bytes =
             tokio::time::timeout(INACTIVITY_TIMEOUT, axum::body::to_bytes(body, MAX_REQUEST_BYTES)).await;
         bytes.ok().and_then(Result::ok).ok_or_else(|| {
@@ -142,6 +159,8 @@ async fn answer_post(
         ),
     };
     let Some(reply) = reply else { return StatusCode::NO_CONTENT.into_response() };
+    let response_bytes = reply.as_responses().iter().map(|response| response.len()).sum();
+    let large_reply = LargeMessage::move_task(peer, response_bytes).await;
     reply.as_responses().iter().for_each(|response| backend.observe_answer(peer, response));
     let parts = reply.into_parts();
     let length = parts.iter().map(|part| part.len()).sum::<usize>();
@@ -149,6 +168,10 @@ async fn answer_post(
         (header::CONTENT_TYPE, HeaderValue::from_static("application/json")),
         (header::CONTENT_LENGTH, length.into()),
     ];
-    (status, headers, Body::from_stream(futures_util::stream::iter(parts).map(Ok::<_, Infallible>)))
-        .into_response()
+    let parts = futures_util::stream::iter(parts).map(move |part| {
+        // The body owns it, because a large batch may consist of small responses.
+        let _ = &large_reply;
+        Ok::<_, Infallible>(part)
+    });
+    (status, headers, Body::from_stream(parts)).into_response()
 }

@@ -1,4 +1,4 @@
-//! Threads for everything that may read the disk or build a large answer. Connections share their time fairly.
+//! Threads for everything that may read the disk or handle a large message. Connections share their time fairly.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -23,12 +23,12 @@ impl Drop for ReadPool {
 }
 
 impl ReadPool {
-    pub fn start(thread_count: usize) -> Self {
-        let queue = Arc::new(FairQueue::new(QueueId::Reads, thread_count.div_ceil(2)));
+    pub fn start(id: QueueId, thread_name: &str, thread_count: usize) -> Self {
+        let queue = Arc::new(FairQueue::new(id, thread_count.div_ceil(2)));
         for index in 0..thread_count {
             let queue = queue.clone();
             std::thread::Builder::new()
-                .name(format!("rpc-read-{index}"))
+                .name(format!("{thread_name}-{index}"))
                 .spawn(move || run_jobs(&queue))
                 .expect("the process can start a thread");
         }

@@ -9,6 +9,7 @@ use serde_json::value::RawValue;
 
 use crate::backend::{Backend, RpcResult};
 use crate::freshness::ReadSemantics;
+use crate::large_messages::LargeMessage;
 use crate::peer::{Charge, Peer, Resource};
 
 /// A result up to this length is sent even if the connection has used its share of the response memory.
@@ -17,6 +18,7 @@ const SMALL_RESPONSE_BYTES: usize = 8 << 10;
 struct ChargedBuffer {
     buffer: Vec<u8>,
     _charge: Charge,
+    _large_message: Option<LargeMessage>,
 }
 
 impl AsRef<[u8]> for ChargedBuffer {
@@ -27,8 +29,14 @@ impl AsRef<[u8]> for ChargedBuffer {
 
 /// Charges `buffer` to `peer` until the result is dropped.
 pub(crate) fn charge_buffer(peer: &Arc<Peer>, buffer: Vec<u8>) -> Bytes {
+    let large_message = LargeMessage::register_message(peer, buffer.len());
+    wrap_buffer(peer, buffer, large_message)
+}
+
+fn wrap_buffer(peer: &Arc<Peer>, buffer: Vec<u8>, large_message: Option<LargeMessage>) -> Bytes {
     Bytes::from_owner(ChargedBuffer {
         _charge: peer.force_charge(Resource::ResponseBytes, buffer.capacity()),
+        _large_message: large_message,
         buffer,
     })
 }
@@ -48,7 +56,12 @@ pub(crate) fn encode_notification(peer: &Arc<Peer>, message: &ServerMessage) -> 
         #[serde(flatten)]
         message: &'a ServerMessage,
     }
-    charge_buffer(peer, encode_json(&Envelope { jsonrpc: "2.0", message }))
+    let buffer = encode_json(&Envelope { jsonrpc: "2.0", message });
+    match message {
+        // Streams keep the runtime's priority. These are far shorter than the transactions that they answer.
+        ServerMessage::Outcomes(_) | ServerMessage::Refusals(_) => wrap_buffer(peer, buffer, None),
+        _ => charge_buffer(peer, buffer),
+    }
 }
 
 /// Where a response goes.

@@ -15,6 +15,7 @@ use crate::admission::AdmissionQueue;
 use crate::backend::Backend;
 use crate::block_time::BlockClock;
 use crate::dispatch::handle_message;
+use crate::fair_queue::QueueId;
 use crate::freshness::Freshness;
 use crate::listener::{accept_connections, build_routes};
 use crate::peer::{Peer, Source};
@@ -38,7 +39,7 @@ pub struct RpcServer {
 }
 
 impl RpcServer {
-    /// Starts the submission and read threads. Everything else runs on the runtime that polls
+    /// Starts the submission, read and message threads. Everything else runs on the runtime that polls
     /// [`Self::serve_connections`].
     pub fn new(config: RpcConfig, genesis: Genesis, store: Arc<ChainStore>, node: Arc<dyn Node>) -> Self {
         let tip = store.read_summary(store.get_position(ReadLevel::Confirmed).height).ok().flatten();
@@ -47,7 +48,12 @@ impl RpcServer {
             chain_id: genesis.compute_chain_id(),
             tracker: Tracker::new(),
             admission_queue: AdmissionQueue::start(&node, config.submission_threads),
-            read_pool: ReadPool::start(config.read_threads),
+            read_pool: ReadPool::start(QueueId::Reads, "rpc-read", config.read_threads),
+            message_pool: ReadPool::start(
+                QueueId::LargeMessages,
+                "rpc-message",
+                config.read_threads.div_ceil(2),
+            ),
             peers: PeerTable::new(&config),
             block_cache: BlockCache::new(),
             block_clock: BlockClock::new(&genesis),
@@ -70,7 +76,7 @@ impl RpcServer {
     /// Serves the API on `/` until the future is dropped.
     pub async fn serve_connections(self, listener: TcpListener) {
         tokio::select! {
-            never = accept_connections(listener, build_routes(self.backend.clone()), &self.backend.peers) => never,
+            never = accept_connections(listener, build_routes(self.backend.clone()), &self.backend.peers, Some(&self.backend)) => never,
             never = self.backend.verify_progress() => never,
         }
     }

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use crate::backend::{Backend, RpcResult, build_suspension_error, check_limit};
 use crate::dispatch::{handle_message, prepare_finalized_read};
 use crate::finalized_reads::FinalizedReads;
+use crate::large_messages::{LargeMessage, has_large_message, leave_runtime, run_connection_task};
 use crate::outbox::Outbox;
 use crate::peer::{Peer, Resource};
 use crate::request::{Call, Message};
@@ -42,6 +43,8 @@ struct Session {
     tasks: JoinSet<()>,
     subscriptions: HashMap<u64, AbortHandle>,
     stream: Option<Arc<TransactionStream>>,
+    /// The last request, if it was large and not streamed. The length of the next one is known only after it is read.
+    large_request: Option<LargeMessage>,
 }
 
 pub(crate) trait FrameReader: Stream<Item = Result<Frame, axum::Error>> + Unpin {}
@@ -49,6 +52,16 @@ pub(crate) trait FrameReader: Stream<Item = Result<Frame, axum::Error>> + Unpin 
 impl<T: Stream<Item = Result<Frame, axum::Error>> + Unpin> FrameReader for T {}
 
 pub(crate) async fn run_session(
+    backend: Arc<Backend>,
+    peer: Arc<Peer>,
+    reader: impl FrameReader + Send + 'static,
+    writer: impl Sink<Frame> + Unpin + Send + 'static,
+) {
+    let session = serve_session(backend.clone(), peer.clone(), reader, writer);
+    run_connection_task(&backend.message_pool, &peer, session).await
+}
+
+async fn serve_session(
     backend: Arc<Backend>,
     peer: Arc<Peer>,
     reader: impl FrameReader,
@@ -68,6 +81,7 @@ pub(crate) async fn run_session(
         tasks: JoinSet::new(),
         subscriptions: HashMap::new(),
         stream: None,
+        large_request: None,
     };
     let idle_timeout = Duration::from_millis(backend.config.idle_timeout_ms);
     let error = tokio::select! {
@@ -111,6 +125,7 @@ async fn write_outbox(
     let write_timeout = backend.config.write_timeout;
     loop {
         let messages = outbox.take_messages().await;
+        leave_runtime(&outbox.peer).await;
         // The library copies each message, and `messages` keeps the copies charged until they are written.
         let write = async {
             for json in messages.iter().filter(|json| !json.is_empty()) {
@@ -124,6 +139,11 @@ async fn write_outbox(
             Err(_) => {
                 return Some(build_slow_consumer_error(&format!("a write took over {write_timeout:?}")));
             }
+        }
+        // The pool has no cooperative budget, so this bounds one poll.
+        if has_large_message(&outbox.peer) {
+            drop(messages);
+            tokio::task::yield_now().await;
         }
     }
 }
@@ -162,28 +182,44 @@ impl Session {
 
     async fn handle_text(&mut self, text: Bytes) {
         self.cost_since_yield += (text.len() as u32).max(YIELD_INTERVAL_BYTES / 64);
-        let message = match Message::parse(&text) {
+        if self.stream.is_none() {
+            self.large_request = LargeMessage::move_task(&self.peer, text.len()).await;
+        }
+        let is_streamed = self.start_request(&text).await;
+        self.large_request =
+            if is_streamed { None } else { LargeMessage::register_message(&self.peer, text.len()) };
+    }
+
+    /// Returns whether `text` was a valid call of `streamTransactions`.
+    async fn start_request(&mut self, text: &[u8]) -> bool {
+        let message = match Message::parse(text) {
             Ok(message) => message,
             Err(error) => {
-                return self.outbox.push_message(Responder::new(&self.peer, None).encode_error(error));
+                self.outbox.push_message(Responder::new(&self.peer, None).encode_error(error));
+                return false;
             }
         };
         let permit = self.request_bytes.clone().acquire_many_owned(message.estimate_cost(text.len())).await;
         let permit = permit.expect("the semaphore is never closed");
-        if let Message::Single(call) = &message {
-            let result = match &*call.method {
-                StreamTransactions::NAME => self.stream_transactions(call, permit),
-                Subscribe::NAME => self.start_subscription(call).await,
-                Unsubscribe::NAME => self.end_subscription(call).await,
-                _ => return self.start_call(call, &text, permit),
-            };
-            // An invalid notification gets an error too, or its sender would wait for outcomes forever.
-            if let Err(error) = result {
-                self.outbox.push_message(Responder::new(&self.peer, call.id).encode_error(error));
+        let Message::Single(call) = &message else {
+            self.spawn_call(text, permit);
+            return false;
+        };
+        let result = match &*call.method {
+            StreamTransactions::NAME => self.stream_transactions(call, permit),
+            Subscribe::NAME => self.start_subscription(call).await,
+            Unsubscribe::NAME => self.end_subscription(call).await,
+            _ => {
+                self.start_call(call, text, permit);
+                Ok(())
             }
-        } else {
-            self.spawn_call(&text, permit);
+        };
+        let is_streamed = result.is_ok() && call.method == StreamTransactions::NAME;
+        // An invalid notification gets an error too, or its sender would wait for outcomes forever.
+        if let Err(error) = result {
+            self.outbox.push_message(Responder::new(&self.peer, call.id).encode_error(error));
         }
+        is_streamed
     }
 
     fn start_call(&mut self, call: &Call<'_>, text: &[u8], permit: OwnedSemaphorePermit) {
@@ -200,12 +236,14 @@ impl Session {
     fn spawn_call(&mut self, text: &[u8], permit: OwnedSemaphorePermit) {
         // A copy, because `text` would keep the socket's whole read buffer allocated.
         let (backend, outbox, text) = (self.backend.clone(), self.outbox.clone(), text.to_vec());
-        self.tasks.spawn(async move {
+        let answer_call = async move {
             if let Some(reply) = handle_message(&backend, &outbox.peer, &text).await {
                 outbox.push_message(reply.into_message(&outbox.peer));
             }
             drop(permit);
-        });
+        };
+        let (backend, peer) = (self.backend.clone(), self.peer.clone());
+        self.tasks.spawn(async move { run_connection_task(&backend.message_pool, &peer, answer_call).await });
     }
 
     fn send_response<T: serde::Serialize>(

@@ -59,6 +59,8 @@ pub enum HeavyClient {
     MassCancels,
     /// Reads account proofs and full history pages in a loop.
     ProofsAndHistory,
+    /// Sends JSON-RPC batches of 100 `getBalances` of 1,000 accounts in a loop, over HTTP and WebSockets.
+    LargeBatches,
 }
 
 /// What a heavy client achieved during the timed phase.
@@ -137,6 +139,7 @@ impl HeavyClient {
             Self::MassCancels => writers::prepare_mass_cancels(session).await,
             Self::LargeReads => readers::prepare_large_reads(session).await,
             Self::ProofsAndHistory => readers::prepare_proofs_and_history(session).await,
+            Self::LargeBatches => readers::prepare_large_batches(session),
             Self::SlowReader => readers::prepare_slow_reader(session).await,
             Self::IdleConnections => Ok(readers::prepare_idle_connections(session)),
         }

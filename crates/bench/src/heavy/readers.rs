@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Context, ensure};
 use futures_util::future::{join_all, try_join_all};
-use futures_util::{FutureExt, TryFutureExt};
+use futures_util::{FutureExt, SinkExt, StreamExt, TryFutureExt};
 use mesa_client::Connection;
 use mesa_client::api::limits::{MAX_BATCH_CALLS, MAX_CONNECTION_SUBSCRIPTIONS, MAX_PAGE_ITEMS};
 use mesa_client::api::methods::{
-    GetAccountProof, GetBook, GetHistory, GetHolds, GetOrders, GetRawBlocks, Subscribe,
+    GetAccountProof, GetBalances, GetBook, GetHistory, GetHolds, GetOrders, GetRawBlocks, Subscribe,
 };
 use mesa_client::api::{Commitment, Method, ReadMethod, Topic};
+use mesa_types::WalletId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -21,6 +23,8 @@ use super::writers::{MARKET, build_hold, fill_seat, open_makers};
 /// The calls of each method that are in flight.
 const CONCURRENT_CALL_COUNT: usize = 8;
 const SLOW_READER_COUNT: usize = 8;
+/// The connections of each transport that have one large batch in flight.
+const BATCH_CONNECTION_COUNT: usize = 2;
 const IDLE_CONNECTION_COUNT: usize = 1_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -67,18 +71,70 @@ pub(super) async fn prepare_proofs_and_history(session: Arc<Session>) -> anyhow:
     Ok(try_join_all(loads).map_ok(drop).boxed_local())
 }
 
+fn get_host(session: &Session) -> String {
+    session.address.rsplit("://").next().unwrap_or_default().to_owned()
+}
+
+/// Returns a full JSON-RPC batch of calls of `method`.
+fn encode_batch<M: Method>(method: &M) -> serde_json::Result<String> {
+    let build_call =
+        |id| serde_json::json!({"jsonrpc": "2.0", "id": id, "method": M::NAME, "params": method});
+    serde_json::to_string(&(0..MAX_BATCH_CALLS).map(build_call).collect::<Vec<_>>())
+}
+
+fn encode_post(host: &str, connection_header: &str, body: &str) -> String {
+    format!(
+        "POST / HTTP/1.1\r\nHost: {host}\r\nConnection: {connection_header}\r\nContent-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    )
+}
+
+pub(super) fn prepare_large_batches(session: Arc<Session>) -> anyhow::Result<Load> {
+    let layout = session.context.layout;
+    let wallets = (0..layout.wallet_count).cycle().take(MAX_PAGE_ITEMS);
+    let accounts = wallets.map(|wallet| layout.get_fee_account(WalletId(wallet))).collect();
+    let (host, batch) = (get_host(&session), encode_batch(&GetBalances { accounts })?);
+    let request = encode_post(&host, "close", &batch);
+    // Responses are not parsed, which would cost this process more than it costs the validator.
+    let check_response = |response: &[u8]| {
+        ensure!(
+            !std::str::from_utf8(response)?.contains(r#""error":"#) && response.ends_with(b"]"),
+            "a call failed"
+        );
+        Ok(())
+    };
+    Ok(Box::pin(async move {
+        let post_batch = async || {
+            let (mut socket, mut response) = (TcpStream::connect(&host).await?, Vec::new());
+            socket.write_all(request.as_bytes()).await?;
+            socket.read_to_end(&mut response).await?;
+            check_response(&response)
+        };
+        let send_batches = async || -> anyhow::Result<()> {
+            let mut socket = tokio_tungstenite::connect_async(format!("ws://{host}")).await?.0;
+            loop {
+                socket.send(batch.as_str().into()).await?;
+                let response = socket.next().await.context("the WebSocket is closed")??;
+                session.record_request(check_response(&response.into_data())).await;
+            }
+        };
+        let run_connection = async |index| loop {
+            let result =
+                if index < BATCH_CONNECTION_COUNT { post_batch().await } else { send_batches().await };
+            session.record_request(result).await;
+        };
+        join_all((0..2 * BATCH_CONNECTION_COUNT).map(run_connection)).await;
+        Ok(())
+    }))
+}
+
 pub(super) async fn prepare_slow_reader(session: Arc<Session>) -> anyhow::Result<Load> {
     let first_height =
         session.read_value(&mesa_client::api::methods::GetBlock { height: None }).await?.height;
     write_history(&session).await?;
     let parameters = GetRawBlocks { first_height, limit: None, omit_receipts: false };
-    let build_call = |id| serde_json::json!({"jsonrpc": "2.0", "id": id, "method": GetRawBlocks::NAME, "params": parameters});
-    let body = serde_json::to_string(&(0..MAX_BATCH_CALLS).map(build_call).collect::<Vec<_>>())?;
-    let host = session.address.rsplit("://").next().unwrap_or_default().to_owned();
-    let request = format!(
-        "POST / HTTP/1.1\r\nHost: {host}\r\nContent-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
-        body.len()
-    );
+    let host = get_host(&session);
+    let request = encode_post(&host, "keep-alive", &encode_batch(&parameters)?);
     Ok(Box::pin(async move {
         let read_slowly = async || -> std::io::Result<()> {
             let mut socket = TcpStream::connect(&host).await?;

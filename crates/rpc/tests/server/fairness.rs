@@ -12,7 +12,7 @@ use mesa_rpc::{Resource, RpcConfig};
 use mesa_types::{AccountId, Envelope, Slot};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
@@ -268,4 +268,69 @@ async fn every_awaited_transaction_of_a_large_table_expires_or_is_released() {
     assert!(expired.into_iter().eq(0..10_000));
     drop((sender, receiver));
     fixture.run_with_blocks(wait_until(|| fixture.get_usage(Resource::AwaitedTransactions) == 0)).await;
+}
+
+/// Returns the length of each answer that the server writes, and whether a message thread wrote it.
+fn record_writes(fixture: &Fixture) -> Arc<Mutex<Vec<(usize, bool)>>> {
+    let writes = Arc::new(Mutex::new(Vec::new()));
+    let observer_writes = writes.clone();
+    fixture.get_server().set_answer_observer(Box::new(move |answer| {
+        let is_on_pool = std::thread::current().name().is_some_and(|name| name.starts_with("rpc-message"));
+        observer_writes.lock().push((answer.len(), is_on_pool));
+    }));
+    writes
+}
+
+#[tokio::test]
+async fn only_large_messages_leave_the_runtime() {
+    let fixture = Fixture::start().await;
+    let writes = record_writes(&fixture);
+    let build_call = |account_count: usize| {
+        let params = json!({ "accounts": vec![7; account_count], "commitment": "confirmed" });
+        json!({ "jsonrpc": "2.0", "id": 1, "method": "getBalances", "params": params })
+    };
+    let build_batch = |call_count, account_count| Value::from(vec![build_call(account_count); call_count]);
+    let cases = [
+        (build_call(1).to_string(), false),
+        (build_batch(3, 1).to_string(), false),
+        (build_call(1000).to_string(), true),
+        (build_batch(10, 200).to_string(), true),
+        (build_batch(100, 1000).to_string(), true),
+        (build_call(1).to_string() + &" ".repeat(500_000), true),
+    ];
+    for (index, (request, is_large)) in cases.into_iter().enumerate() {
+        let expected = fixture.get_server().handle_message(request.as_bytes()).await.unwrap();
+        let mut socket = open_socket(&fixture).await;
+        socket.send(request.as_str().into()).await.unwrap();
+        assert!(socket.next().await.unwrap().unwrap().into_data() == expected, "case {index}");
+        let (mut http, mut response) =
+            (tokio::net::TcpStream::connect(&fixture.server.address).await.unwrap(), Vec::new());
+        let headers = format!("Host: test\r\nConnection: close\r\nContent-Length: {}", request.len());
+        http.write_all(format!("POST / HTTP/1.1\r\n{headers}\r\n\r\n{request}").as_bytes()).await.unwrap();
+        http.read_to_end(&mut response).await.unwrap();
+        assert!(response.ends_with(&expected), "case {index}");
+        let case_writes = std::mem::take(&mut *writes.lock());
+        assert!(
+            case_writes.len() >= 2 && case_writes.iter().all(|write| write.1 == is_large),
+            "case {index}: {case_writes:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn stream_with_large_batches_and_outcomes_stays_on_the_runtime() {
+    let fixture = Fixture::start().await;
+    let writes = record_writes(&fixture);
+    let transactions: Vec<_> = (0..4000).map(|nonce| fixture.sign_transfer(1, nonce, 1)).collect();
+    let (mut sender, mut receiver) = open_stream(&fixture.server.address).await.unwrap();
+    sender.send_transactions(0, &transactions[..1]).await.unwrap();
+    sender.send_transactions(1, &transactions[1..]).await.unwrap();
+    wait_until(|| fixture.get_usage(Resource::AwaitedTransactions) == 4000).await;
+    fixture.chain.confirm_block(&transactions);
+    assert!(matches!(receiver.receive_event().await.unwrap(), StreamEvent::Outcomes(_)));
+    let writes = writes.lock();
+    assert!(
+        matches!(writes.last(), Some((50_000.., _))) && writes.iter().all(|write| !write.1),
+        "{writes:?}"
+    );
 }

@@ -1,0 +1,115 @@
+//! Moves a connection's tasks off the runtime while it has a large message (`journal/rpc-fairness.md`).
+//!
+//! Reading, parsing, copying and writing a message cost time in proportion to its length, and the runtime's threads
+//! serve tasks in FIFO order. So while a [`LargeMessage`] of a connection exists, each poll of its tasks is a job of a
+//! low-priority pool, whose time is divided fairly. Sockets and timers stay registered with the runtime.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, resume_unwind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Wake, Waker};
+
+use futures_util::FutureExt;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+
+use crate::peer::Peer;
+use crate::read_pool::ReadPool;
+
+/// A longer message is large. One of this length costs about as much as moving a poll to another thread.
+const MAX_SMALL_MESSAGE_BYTES: usize = 32 << 10;
+
+thread_local! {
+    /// Whether this is a runtime thread within a poll by [`run_connection_task`].
+    static IS_RUNTIME_POLL: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Keeps the tasks of a connection on the pool until it is dropped.
+pub(crate) struct LargeMessage(Arc<Peer>);
+
+impl LargeMessage {
+    /// Returns `None` if `byte_count` is small. It takes effect with the next poll of each task.
+    pub fn register_message(peer: &Arc<Peer>, byte_count: usize) -> Option<Self> {
+        (byte_count > MAX_SMALL_MESSAGE_BYTES).then(|| {
+            peer.large_message_count.fetch_add(1, Relaxed);
+            Self(peer.clone())
+        })
+    }
+
+    /// Like [`Self::register_message`], and continues the calling task of `peer` on the pool if the message is large.
+    pub async fn move_task(peer: &Arc<Peer>, byte_count: usize) -> Option<Self> {
+        let message = Self::register_message(peer, byte_count)?;
+        leave_runtime(peer).await;
+        Some(message)
+    }
+}
+
+impl Drop for LargeMessage {
+    fn drop(&mut self) {
+        self.0.large_message_count.fetch_sub(1, Relaxed);
+    }
+}
+
+pub(crate) fn has_large_message(peer: &Peer) -> bool {
+    peer.large_message_count.load(Relaxed) > 0
+}
+
+/// Ends the current poll if it runs on the runtime although `peer` has a large message.
+pub(crate) async fn leave_runtime(peer: &Peer) {
+    poll_fn(|context| {
+        if !(IS_RUNTIME_POLL.get() && has_large_message(peer)) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
+}
+
+/// The waker of a poll on the pool.
+#[derive(Default)]
+struct WakeSignal(Notify);
+
+impl Wake for WakeSignal {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
+
+/// Polls `task` on the current runtime, or on `pool` while `peer` has a large message. `task` must not block.
+pub(crate) async fn run_connection_task<T: Send + 'static>(
+    pool: &ReadPool,
+    peer: &Arc<Peer>,
+    task: impl Future<Output = T> + Send + 'static,
+) -> T {
+    // A panic must end the task, and not a thread of the pool.
+    let mut task = Box::pin(AssertUnwindSafe(task).catch_unwind());
+    let result = loop {
+        let poll_on_runtime = |context: &mut Context<'_>| {
+            if has_large_message(peer) {
+                return Poll::Ready(None);
+            }
+            IS_RUNTIME_POLL.set(true);
+            let poll = task.poll_unpin(context);
+            IS_RUNTIME_POLL.set(false);
+            poll.map(Some)
+        };
+        if let Some(result) = poll_fn(poll_on_runtime).await {
+            break result;
+        }
+        let signal = Arc::new(WakeSignal::default());
+        let (runtime, waker) = (Handle::current(), Waker::from(signal.clone()));
+        let poll_on_pool = move || {
+            let _runtime_context = runtime.enter();
+            (task.poll_unpin(&mut Context::from_waker(&waker)), task)
+        };
+        match pool.run_job(peer, poll_on_pool).await {
+            (Poll::Ready(result), _) => break result,
+            (Poll::Pending, pending_task) => task = pending_task,
+        }
+        signal.0.notified().await;
+    };
+    result.unwrap_or_else(|panic| resume_unwind(panic))
+}
