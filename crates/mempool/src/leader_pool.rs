@@ -44,6 +44,13 @@ pub struct PackingLimits {
     pub static_cost: u64,
 }
 
+impl PackingLimits {
+    /// Returns the length of a full block of transfers, whose cost bound is about twice their length.
+    pub fn estimate_full_block_bytes(&self) -> usize {
+        self.byte_count.min(self.static_cost as usize / 2)
+    }
+}
+
 #[derive(Default)]
 struct OriginQueue {
     /// Each batch's window and unread frames, sorted by window.
@@ -196,8 +203,7 @@ impl LeaderPool {
         if slot.0.is_multiple_of(Slot::PER_WINDOW) {
             self.waiting.clear();
         }
-        // A transfer's cost bound is about twice its length.
-        let full_block_bytes = limits.byte_count.min(limits.static_cost as usize / 2);
+        let full_block_bytes = limits.estimate_full_block_bytes();
         let unconfirmed_bytes: usize = unconfirmed_blocks.iter().map(|block| block.get_payload().len()).sum();
         let allowed_bytes =
             (MAX_UNCONFIRMED_FULL_BLOCKS * full_block_bytes).saturating_sub(unconfirmed_bytes);

@@ -49,7 +49,7 @@ pub struct Tuning {
     pub mempool_capacity: usize,
     /// The minimum interval between two batches forwarded to one leader.
     pub forward_interval_ms: u64,
-    /// The static cost up to which this validator fills its blocks. A transfer costs about 255.
+    /// The sum of cost bounds up to which this validator fills its blocks. A transfer has about 330.
     pub block_cost_target: u64,
     /// A snapshot is written after this many transactions.
     pub snapshot_interval_transactions: u64,
@@ -82,7 +82,7 @@ impl Default for Tuning {
             core_count: None,
             mempool_capacity: 131_072,
             forward_interval_ms: 3,
-            block_cost_target: 3_500_000,
+            block_cost_target: 4_000_000,
             snapshot_interval_transactions: 1_000_000,
             snapshot_interval_blocks: 30_000,
             snapshot_min_interval_s: 30,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use mesa_consensus::{BlockTemplate, Input, LeaderView};
-use mesa_mempool::{Mempool, Outbox, WalletTable};
+use mesa_mempool::{Mempool, Outbox, PackingLimits, WalletTable};
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::{Block, ChainId, ExecutedBlock, ValidatorId, WalletId};
 use parking_lot::Mutex;
@@ -47,9 +47,14 @@ pub(crate) struct MempoolHandle {
 
 impl MempoolHandle {
     pub fn new(identity: &Identity, tuning: &Tuning) -> (Self, Receiver<Event>) {
-        let block_bytes = tuning.block_cost_target.min(identity.genesis.max_block_bytes.into()) as usize;
+        let limits = PackingLimits {
+            byte_count: identity.genesis.max_block_bytes as usize,
+            static_cost: tuning.block_cost_target,
+        };
+        let block_bytes = limits.byte_count.min(limits.static_cost as usize);
         let base_quota_bytes = BASE_QUOTA_BLOCKS * block_bytes / identity.genesis.validators.len();
-        let outbox = Outbox::new(tuning.mempool_capacity, base_quota_bytes.max(MIN_BASE_QUOTA_BYTES));
+        let outbox = Outbox::new(tuning.mempool_capacity, base_quota_bytes.max(MIN_BASE_QUOTA_BYTES))
+            .with_full_block_bytes(limits.estimate_full_block_bytes());
         let (event_sender, events) = crossbeam_channel::bounded(EVENT_CAPACITY);
         let handle = Self {
             outbox: Arc::new(Mutex::new(outbox)),

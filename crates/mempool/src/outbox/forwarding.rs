@@ -63,6 +63,21 @@ impl Cursor {
     }
 }
 
+/// The bytes that each served lane may send: the bulk lane per slot, and the others per window.
+pub(super) struct Quotas([usize; 3]);
+
+impl Quotas {
+    /// `window_bytes` is what the chain recently confirmed of this origin's transactions per window. Forwarding to
+    /// a leader spans one and a half windows, and a rising load needs headroom.
+    pub fn new(base_bytes: usize, window_bytes: usize, is_congested: bool) -> Self {
+        let priority_bytes =
+            if is_congested { base_bytes / 8 + 2 * window_bytes } else { base_bytes + 3 * window_bytes };
+        let bulk_bytes = priority_bytes / if is_congested { 6 } else { 2 };
+        let bulk_limit_bytes = MIN_BULK_SLOT_LIMIT_BYTES.max(base_bytes / 4);
+        Self([priority_bytes, bulk_bytes.min(bulk_limit_bytes), (priority_bytes / 8).min(MAX_BATCH_BYTES)])
+    }
+}
+
 /// The forwarding state of one leader window.
 pub(super) struct Target {
     pub window: u64,
@@ -70,17 +85,14 @@ pub(super) struct Target {
     index: usize,
     slot_count: u64,
     lanes: [VecDeque<WalletId>; 4],
-    /// What each served lane may still send: the bulk lane in this slot, and the others in this window.
+    /// What remains of each lane's quota.
     quota_bytes: [usize; 3],
     bulk_slot_bytes: usize,
 }
 
 impl Target {
-    /// `quota_bytes` is the priority lane's quota. `base_quota_bytes` is the part of it that needs no recent load.
-    pub fn new(window: u64, index: usize, quota_bytes: usize, base_quota_bytes: usize) -> Self {
-        let bulk_slot_bytes = (quota_bytes / 2).min(MIN_BULK_SLOT_LIMIT_BYTES.max(base_quota_bytes / 4));
-        let blocked_bytes = (quota_bytes / 8).min(MAX_BATCH_BYTES);
-        let quota_bytes = [quota_bytes, bulk_slot_bytes, blocked_bytes];
+    pub fn new(window: u64, index: usize, Quotas(quota_bytes): Quotas) -> Self {
+        let bulk_slot_bytes = quota_bytes[Lane::Bulk as usize];
         Self { window, index, slot_count: 0, lanes: Default::default(), quota_bytes, bulk_slot_bytes }
     }
 

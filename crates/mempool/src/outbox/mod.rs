@@ -12,7 +12,7 @@ use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::state::Wallet;
 use mesa_types::{Block, Code, Envelope, ExecutedBlock, Slot, Transaction, TransactionId, WalletId};
 
-use self::forwarding::{Cursor, Target};
+use self::forwarding::{Cursor, Quotas, Target};
 use self::wallet_queue::{Totals, WalletQueue};
 use crate::NoncePrediction;
 
@@ -20,8 +20,6 @@ use crate::NoncePrediction;
 const UNIT_BYTES: usize = 256;
 /// Transactions behind a nonce gap are dropped after this many slots without progress.
 const MAX_GAP_SLOTS: u64 = 30_000;
-/// Forwarding to a leader spans up to two windows, and a rising load needs headroom.
-const QUOTA_GROWTH_FACTOR: usize = 3;
 /// An eighth of the capacity is reserved for wallets that hold at most this fraction of it.
 const SMALL_SENDER_DIVISOR: usize = 2_048;
 /// A wallet that fails to pay a fee keeps this many pending transactions, so that a short queue gets its receipts.
@@ -110,6 +108,10 @@ pub struct Outbox {
     unpaid_fee_slots: HashMap<WalletId, Slot>,
     capacity: usize,
     base_quota_bytes: usize,
+    /// The mean payload length from which the chain counts as congested.
+    congested_block_bytes: usize,
+    /// A moving average of the confirmed payloads' lengths.
+    mean_block_bytes: usize,
     confirmed_slot: Slot,
     rules_version: u8,
     /// The bytes of our transactions in each of the latest confirmed blocks, newest first.
@@ -127,10 +129,18 @@ impl Outbox {
             unpaid_fee_slots: HashMap::default(),
             capacity,
             base_quota_bytes,
+            congested_block_bytes: usize::MAX,
+            mean_block_bytes: 0,
             confirmed_slot: Slot::GENESIS,
             rules_version: LATEST_RULES_VERSION,
             confirmed_byte_counts: Default::default(),
         }
+    }
+
+    /// Lowers the quotas while blocks average over 3/5 of `full_block_bytes`. Every origin then has a backlog, and
+    /// the usual quotas would send each leader many times what it can pack.
+    pub fn with_full_block_bytes(self, full_block_bytes: usize) -> Self {
+        Self { congested_block_bytes: full_block_bytes * 3 / 5, ..self }
     }
 
     /// Returns the occupancy in transfer-sized transactions.
@@ -194,6 +204,7 @@ impl Outbox {
     pub fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
         self.confirmed_slot = executed.block.get_header().slot;
         self.rules_version = executed.block.get_header().rules_version;
+        self.mean_block_bytes = (7 * self.mean_block_bytes + executed.block.get_payload().len()) / 8;
         self.confirmed_byte_counts.rotate_right(1);
         self.confirmed_byte_counts[0] = 0;
         if !self.wallets.is_empty() {
@@ -307,8 +318,12 @@ impl Outbox {
         let mut prediction = NoncePrediction::default();
         prediction.record_blocks(blocks, |wallet| self.wallets.contains_key(&wallet));
         let bytes_per_window = self.confirmed_byte_counts.iter().sum::<usize>() / 2;
-        let quota_bytes = self.base_quota_bytes + QUOTA_GROWTH_FACTOR * bytes_per_window;
-        let mut target = Target::new(window, target_index, quota_bytes, self.base_quota_bytes);
+        let quotas = Quotas::new(
+            self.base_quota_bytes,
+            bytes_per_window,
+            self.mean_block_bytes >= self.congested_block_bytes,
+        );
+        let mut target = Target::new(window, target_index, quotas);
         let mut waiting_queues = Vec::new();
         for (wallet, queue) in &mut self.wallets {
             let chain_nonce = prediction.predict_nonce(*wallet, queue.confirmed_nonce);

@@ -154,3 +154,20 @@ fn forgery_in_any_block_makes_the_leader_verify_and_ban() {
         vec![true]
     });
 }
+
+#[test]
+fn full_blocks_lower_the_quota() {
+    let count_forwards = |block_length: u64| {
+        let mut outbox = Outbox::new(100_000, BASE_QUOTA_BYTES).with_full_block_bytes(10_000);
+        let payload = build_payload(&(0..block_length).map(|nonce| (0, nonce)).collect::<Vec<_>>());
+        for slot in 4..20 {
+            outbox.handle_confirmed(&build_executed(build_block(slot, payload.clone()), Code::Applied, &[]));
+        }
+        (1..10_000).for_each(|wallet| _ = insert_nonces(&mut outbox, wallet, 0..1));
+        outbox.set_targets(&[5], &[]);
+        drain_forwards(&mut outbox).len()
+    };
+    let entry_bytes = build_payload(&[(0, 0)]).len();
+    assert_eq!(count_forwards(10), BASE_QUOTA_BYTES.div_ceil(entry_bytes));
+    assert_eq!(count_forwards(75), (BASE_QUOTA_BYTES / 8).div_ceil(entry_bytes));
+}
