@@ -3,12 +3,13 @@
 //! `cargo run --release -p mesa-crypto --example benchmark_signatures -- --threads 8`
 
 #[path = "../tests/support/mod.rs"]
+#[allow(dead_code, reason = "`Backend` covers ed25519-zebra")]
 mod support;
 
 use std::time::Instant;
 
 use clap::Parser;
-use mesa_crypto::{SignatureCheck, SigningKey, get_backend_name, verify_signatures};
+use mesa_crypto::{Backend, SignatureCheck, SigningKey, VerdictScope};
 use mesa_types::{Hash, SigningDomain};
 use rand::RngExt;
 
@@ -34,10 +35,10 @@ struct Arguments {
     /// Draw keys from a Zipf distribution (exponent 1) over 3 million wallets. By default all keys differ.
     #[arg(long)]
     zipf: bool,
-    /// Time only Mesa's verifier.
+    /// Time only Mesa's own backends.
     #[arg(long)]
     mesa_only: bool,
-    /// Invalidate every Nth signature, and time only Mesa's verifier, which reports each verdict.
+    /// Invalidate every Nth signature, and omit commonware, which does not report each verdict.
     #[arg(long, value_name = "N")]
     invalid_every: Option<usize>,
 }
@@ -84,16 +85,20 @@ fn main() {
     if let Some(interval) = arguments.invalid_every {
         checks.iter_mut().step_by(interval).for_each(|check| check.domain = SigningDomain::Vote);
     }
-    let verify_with_mesa = |batch: &[SignatureCheck]| {
-        batch.iter().map(|check| check.domain == SigningDomain::Transaction).eq(verify_signatures(batch))
+    let verify_with_backend = |backend: Backend| {
+        let verify = move |batch: &[SignatureCheck]| {
+            let expected = batch.iter().map(|check| check.domain == SigningDomain::Transaction);
+            expected.eq(backend.verify_signatures(batch, VerdictScope::All))
+        };
+        (backend.get_name(), verify)
     };
-    let verifiers: [(&str, Verifier); 3] = [
-        (get_backend_name(), &verify_with_mesa),
-        ("commonware", &support::verify_with_commonware),
-        ("ed25519-zebra", &support::verify_with_zebra),
-    ];
-    let verifiers =
-        &verifiers[..if arguments.mesa_only || arguments.invalid_every.is_some() { 1 } else { 3 }];
+    let backends = Vec::from_iter(Backend::list_supported().into_iter().map(verify_with_backend));
+    let mut verifiers = Vec::from_iter(backends.iter().map(|(name, verify)| (*name, verify as Verifier)));
+    if arguments.mesa_only {
+        verifiers.retain(|(name, _)| *name != "ed25519-zebra");
+    } else if arguments.invalid_every.is_none() {
+        verifiers.push(("commonware", &support::verify_with_commonware));
+    }
 
     println!("us per signature and thread: median (minimum - maximum)");
     println!("batch{}", verifiers.iter().map(|(name, _)| format!("{name:>26}")).collect::<String>());

@@ -6,6 +6,8 @@
 mod assignment;
 mod bls;
 mod committee;
+#[cfg(target_arch = "x86_64")]
+mod cpu;
 mod ed25519;
 mod hashing;
 mod key_file;
@@ -14,8 +16,8 @@ mod keys;
 pub use assignment::SignatureAssignment;
 pub use committee::{Committee, CommitteeError, QuorumError};
 pub use ed25519::{
-    SignatureCheck, VerdictScope, get_backend_name, is_weak_key, verify_signature, verify_signatures,
-    verify_signatures_in_scope,
+    Backend, SignatureCheck, VerdictScope, get_backend_name, is_weak_key, verify_signature,
+    verify_signatures, verify_signatures_in_scope,
 };
 pub use hashing::{hash_inputs, hash_keyed_inputs};
 pub use key_file::{KeyFile, KeyFileError};

@@ -1,12 +1,11 @@
-//! Differential tests of Ed25519 verification. On a CPU without AVX-512 IFMA they test the fallback.
+//! Differential tests of Ed25519 verification, on every backend that the CPU supports.
 
 mod support;
 
 use std::collections::BTreeSet;
 
 use mesa_crypto::{
-    SignatureCheck, SigningKey, VerdictScope, is_weak_key, verify_signature, verify_signatures,
-    verify_signatures_in_scope,
+    Backend, SignatureCheck, SigningKey, VerdictScope, is_weak_key, verify_signature, verify_signatures,
 };
 use mesa_types::{SigningDomain, build_signed_message};
 use rand::rngs::StdRng;
@@ -59,13 +58,26 @@ fn build_valid_checks(count: usize, key_count: usize, generator: &mut StdRng) ->
     (0..count).map(build_check).collect()
 }
 
+/// Asserts that all backends give the same verdicts in both scopes.
 fn find_invalid_indices(checks: &[SignatureCheck]) -> Vec<usize> {
     let verdicts = verify_signatures(checks);
     assert_eq!(verdicts.len(), checks.len());
     let invalid_indices = Vec::from_iter((0..checks.len()).filter(|&index| !verdicts[index]));
-    let partial_verdicts = verify_signatures_in_scope(checks, VerdictScope::UntilInvalid);
-    assert_eq!(partial_verdicts.iter().position(|verdict| !verdict), invalid_indices.first().copied());
-    assert!(invalid_indices.iter().all(|index| !partial_verdicts[*index]));
+    let mut backends = Backend::list_supported();
+    // After a failed batch, ed25519-zebra verifies each signature alone, which would make these tests slow.
+    if checks.len() > 27 && backends.len() > 1 {
+        backends.retain(|backend| backend.get_name() != "ed25519-zebra");
+    }
+    for backend in backends {
+        assert_eq!(backend.verify_signatures(checks, VerdictScope::All), verdicts, "{backend:?}");
+        let partial_verdicts = backend.verify_signatures(checks, VerdictScope::UntilInvalid);
+        assert_eq!(
+            partial_verdicts.iter().position(|verdict| !verdict),
+            invalid_indices.first().copied(),
+            "{backend:?}"
+        );
+        assert!(invalid_indices.iter().all(|index| !partial_verdicts[*index]), "{backend:?}");
+    }
     invalid_indices
 }
 
@@ -83,7 +95,7 @@ fn each_edge_case_keeps_its_verdict_among_valid_signatures() {
     let mut generator = StdRng::seed_from_u64(1);
     let valid_checks = build_valid_checks(400, 300, &mut generator);
     for EdgeCase { category, is_valid, check } in load_edge_cases() {
-        for batch_size in [2, 8, 9, 27, 64, 400] {
+        for batch_size in [1, 2, 8, 9, 27, 64, 400] {
             let mut batch = valid_checks[..batch_size].to_vec();
             let index = generator.random_range(0..batch_size);
             batch[index] = check;
@@ -109,8 +121,11 @@ fn batches_of_edge_cases_get_the_expected_verdicts() {
             selected_cases.map(|case| (case.check, case.is_valid)).unzip();
         for batch_size in BATCH_SIZES {
             let count = cases.len().max(batch_size);
-            let verdicts: Vec<_> = checks[..count].chunks(batch_size).flat_map(verify_signatures).collect();
-            assert_eq!(verdicts, expected[..count], "batch size {batch_size}");
+            for backend in Backend::list_supported() {
+                let verify = |batch| backend.verify_signatures(batch, VerdictScope::All);
+                let verdicts: Vec<_> = checks[..count].chunks(batch_size).flat_map(verify).collect();
+                assert_eq!(verdicts, expected[..count], "batch size {batch_size}, {backend:?}");
+            }
         }
     }
 }

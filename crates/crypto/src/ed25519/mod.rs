@@ -1,13 +1,15 @@
 //! Ed25519 verification under ZIP-215, which gives a signature the same verdict alone and in a batch.
 
-#[cfg(target_arch = "x86_64")]
-mod avx512;
+mod backend;
 mod portable;
+#[cfg(target_arch = "x86_64")]
+mod simd;
 mod weak_keys;
 
 use mesa_types::signing::SIGNED_MESSAGE_LENGTH;
 use mesa_types::{PublicKey, Signature, SigningDomain, build_signed_message};
 
+pub use backend::Backend;
 pub use weak_keys::is_weak_key;
 
 /// The claim that `public_key` signed `digest` in `domain`.
@@ -55,7 +57,7 @@ impl VerdictScope {
 
 /// Verifies one signature. With AVX-512, [`verify_signatures`] checks eight in under twice the time.
 pub fn verify_signature(check: &SignatureCheck) -> bool {
-    portable::verify_signature(check)
+    verify_signatures(std::slice::from_ref(check))[0]
 }
 
 /// Returns one verdict for each of `checks`, computed on the calling thread.
@@ -67,20 +69,10 @@ pub fn verify_signatures(checks: &[SignatureCheck]) -> Vec<bool> {
 
 /// Like [`verify_signatures`], but it stops once the signatures in `scope` have their verdicts.
 pub fn verify_signatures_in_scope(checks: &[SignatureCheck], scope: VerdictScope) -> Vec<bool> {
-    #[cfg(target_arch = "x86_64")]
-    if checks.len() > 1
-        && let Some(backend) = avx512::Avx512::detect()
-    {
-        return backend.verify_signatures(checks, scope);
-    }
-    portable::verify_signatures(checks, scope)
+    Backend::get_fastest().verify_signatures(checks, scope)
 }
 
-/// Returns the name of the implementation that [`verify_signatures`] uses on this CPU for two or more signatures.
+/// Returns the name of the implementation that [`verify_signatures`] uses on this CPU.
 pub fn get_backend_name() -> &'static str {
-    #[cfg(target_arch = "x86_64")]
-    if avx512::Avx512::detect().is_some() {
-        return "avx512-ifma";
-    }
-    "ed25519-zebra"
+    Backend::get_fastest().get_name()
 }

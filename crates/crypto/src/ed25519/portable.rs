@@ -7,7 +7,7 @@ use super::{SignatureCheck, VerdictScope};
 /// Larger batches gain little, and one invalid signature would waste more work.
 const BATCH_SIZE: usize = 256;
 
-pub(super) fn verify_signature(check: &SignatureCheck) -> bool {
+fn verify_signature(check: &SignatureCheck) -> bool {
     VerificationKey::try_from(check.public_key.0)
         .and_then(|key| key.verify(&Signature::from_bytes(&check.signature.0), &check.build_message()))
         .is_ok()

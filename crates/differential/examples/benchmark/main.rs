@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use mesa_differential::{CHAIN_ID, Chain};
 use mesa_executor::{Executor, PreparedBlock, Strategy};
-use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent};
+use mesa_guard::{BaseState, DEFAULT_MIN_DIVIDED_SIGNATURES, DivisionConfig, Guard, GuardConfig, GuardEvent};
 use mesa_ledger::State;
 use mesa_types::{Block, Code};
 use rustix::time::{ClockId, clock_gettime};
@@ -47,6 +47,9 @@ enum Mode {
         /// Milliseconds between blocks. 0 submits them all at once.
         #[arg(long, value_delimiter = ',', default_value = "20,0")]
         interval_ms: Vec<u64>,
+        /// The guard divides the signature checks as the first of this many equal validators. With 1 it verifies all.
+        #[arg(long, value_delimiter = ',', default_value = "1")]
+        validators: Vec<usize>,
     },
     Forged,
     Growth {
@@ -107,7 +110,13 @@ fn measure_executor(genesis: &Chain, blocks: &[Block], thread_counts: &[usize], 
     }
 }
 
-fn measure_guard(genesis: &Chain, snapshot_path: &std::path::Path, blocks: &[Block], interval: Duration) {
+fn measure_guard(
+    genesis: &Chain,
+    snapshot_path: &std::path::Path,
+    blocks: &[Block],
+    interval: Duration,
+    validator_count: usize,
+) {
     let config = GuardConfig { strategy: Strategy::Auto, incident_directory: std::env::temp_dir() };
     let base = BaseState { tables: &genesis.tables, result: genesis.result, snapshot_path };
     let (sender, receiver) = std::sync::mpsc::channel();
@@ -118,6 +127,12 @@ fn measure_guard(genesis: &Chain, snapshot_path: &std::path::Path, blocks: &[Blo
         sender.send((Instant::now(), applied_count - 1)).unwrap();
     };
     let guard = Guard::start(config, CHAIN_ID, base, handle_event).unwrap();
+    if validator_count > 1 {
+        let (stakes, min_signature_count) = (vec![1; validator_count], DEFAULT_MIN_DIVIDED_SIGNATURES);
+        let config =
+            DivisionConfig { stakes, validator_index: 0, min_signature_count, vetoed_block_id: None };
+        guard.divide_signature_checks(&config).unwrap();
+    }
     let (start_time, start_cpu_time) = (Instant::now(), get_cpu_time());
     let get_submit_time = |index: usize| start_time + interval * index as u32;
     for (index, block) in blocks.iter().enumerate() {
@@ -142,7 +157,7 @@ fn measure_guard(genesis: &Chain, snapshot_path: &std::path::Path, blocks: &[Blo
     ]
     .map(|total_us| total_us as f64 / 1e3 / blocks.len() as f64);
     println!(
-        "interval {interval:?}: {:.0} tx/s, {:.1}% applied, {:.2} us CPU/tx, p50 {:.1?}, p99 {:.1?}; mean ms of \
+        "1 of {validator_count}, interval {interval:?}: {:.0} tx/s, {:.1}% applied, {:.2} us CPU/tx, p50 {:.1?}, p99 {:.1?}; mean ms of \
          primary verify, auditor verify, primary run, primary hash, auditor execute: {stage_ms:.2?}",
         count / elapsed.as_secs_f64(),
         100.0 * results.iter().map(|(_, applied_count)| *applied_count as f64).sum::<f64>() / count,
@@ -173,10 +188,13 @@ fn main() {
             Mode::Forged => forged::measure_forged_blocks(&genesis, &blocks[0], repeats),
             Mode::Growth { .. } => unreachable!("this mode has returned"),
             Mode::Executor { threads } => measure_executor(&genesis, &blocks, threads, repeats),
-            Mode::Guard { interval_ms } => {
-                std::iter::repeat_n(interval_ms, repeats).flatten().for_each(|interval_ms| {
-                    measure_guard(&genesis, snapshot.path(), &blocks, Duration::from_millis(*interval_ms));
-                })
+            Mode::Guard { interval_ms, validators } => {
+                for interval_ms in std::iter::repeat_n(interval_ms, repeats).flatten() {
+                    let interval = Duration::from_millis(*interval_ms);
+                    for &validator_count in validators {
+                        measure_guard(&genesis, snapshot.path(), &blocks, interval, validator_count);
+                    }
+                }
             }
         }
     }

@@ -3,8 +3,22 @@
 //! The formulas are those of Hisil, Wong, Carter and Dawson for extended coordinates. They are complete on this
 //! curve, so equal points, the identity and points of small order need no special case.
 
+use macro_rules_attribute::apply;
+
 use super::field::{Reduced, TWICE_CURVE_D, Unreduced};
-use super::lanes::{LANE_COUNT, LaneMask, Lanes, unroll};
+use super::lanes::Lanes;
+use super::{LANE_COUNT, LaneMask};
+
+/// One lane of each group of four.
+const LANE_0: LaneMask = 0x11;
+const LANE_1: LaneMask = 0x22;
+const LANE_2: LaneMask = 0x44;
+const LANE_3: LaneMask = 0x88;
+
+/// Encodes the permutation of four lanes that sets lane `i` to lane `sources[i]`.
+const fn encode_order(sources: [i32; 4]) -> i32 {
+    sources[0] | sources[1] << 2 | sources[2] << 4 | sources[3] << 6
+}
 
 /// x = X / Z, y = Y / Z and x y = T / Z. Each coordinate is within the limb bound of a product.
 #[derive(Clone, Copy)]
@@ -58,12 +72,12 @@ impl Points {
     }
 
     /// Like [`Self::add_affine`], with 8 multiplications.
-    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    #[apply(enable_features)]
     pub(super) fn add_projective(&self, addends: &ProjectiveAddends, negate: LaneMask) -> Self {
         self.add_numerators(&addends.numerators, self.z.carry() * addends.z, negate)
     }
 
-    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    #[apply(enable_features)]
     pub(super) fn add(&self, other: &Self) -> Self {
         self.add_projective(&other.to_addends(), 0)
     }
@@ -82,7 +96,7 @@ impl Points {
     }
 
     /// Multiplies by 2^`doubling_count`, which is at least 1. Only the last doubling computes T.
-    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    #[apply(enable_features)]
     pub(super) fn double_repeatedly(&self, doubling_count: u32) -> Self {
         let (mut x, mut y, mut z) = (self.x, self.y, self.z);
         let mut remaining_count = doubling_count;
@@ -101,8 +115,33 @@ impl Points {
         }
     }
 
+    /// Like [`Self::double_repeatedly`] for a point that is the same in every lane. It puts the four coordinates into
+    /// four lanes, so a doubling takes one squaring and one multiplication instead of four and three.
+    #[apply(enable_features)]
+    pub(super) fn double_broadcast_point(&self, doubling_count: u32) -> Self {
+        let zero = Reduced::from_integer(0).widen();
+        let mut point = self.x.blend(LANE_1, self.y).blend(LANE_2, self.z);
+        for _ in 0..doubling_count {
+            let y = point.permute_groups::<{ encode_order([1; 4]) }>();
+            let bases = point.permute_groups::<{ encode_order([0, 1, 2, 0]) }>() + zero.blend(LANE_3, y);
+            // (A, B, C, D) = (X^2, Y^2, Z^2, (X + Y)^2)
+            let squares = bases.carry().square();
+            let a = squares.permute_groups::<{ encode_order([0; 4]) }>();
+            let b = squares.permute_groups::<{ encode_order([1; 4]) }>();
+            // (e, g, f, h) = (D, B, 2 C + A, B + A) - (A + B, A, B, 0)
+            let minuends = squares.permute_groups::<{ encode_order([3, 1, 2, 1]) }>()
+                + (zero.blend(LANE_2, squares) + zero.blend(LANE_2 | LANE_3, a));
+            let subtrahends = zero.blend(LANE_0 | LANE_1, a) + zero.blend(LANE_0 | LANE_2, b);
+            let factors = (minuends - subtrahends).carry();
+            // (X, Y, Z, T) = (e f, g h, f g, e h)
+            point = factors.permute_groups::<{ encode_order([0, 1, 2, 0]) }>()
+                * factors.permute_groups::<{ encode_order([2, 3, 1, 3]) }>();
+        }
+        Self { x: point.broadcast(0), y: point.broadcast(1), z: point.broadcast(2), t: point.broadcast(3) }
+    }
+
     /// Finds the lanes whose multiple by the cofactor 8 is the identity.
-    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    #[apply(enable_features)]
     pub(super) fn find_small_order(&self) -> LaneMask {
         let multiple = self.double_repeatedly(3);
         // Z is never zero on the curve. Checking it makes an arithmetic fault reject instead of accept.
@@ -115,9 +154,9 @@ impl Points {
     }
 
     #[inline(always)]
-    pub(super) fn permute(&self, indices: Lanes) -> Self {
+    pub(super) fn broadcast(&self, lane: usize) -> Self {
         let Self { x, y, z, t } = self;
-        Self { x: x.permute(indices), y: y.permute(indices), z: z.permute(indices), t: t.permute(indices) }
+        Self { x: x.broadcast(lane), y: y.broadcast(lane), z: z.broadcast(lane), t: t.broadcast(lane) }
     }
 
     /// Reads lane `i` from `table[indices[i]]`.
@@ -210,6 +249,23 @@ impl AffineAddends {
 }
 
 impl ProjectiveAddends {
+    /// Reads lane `i` from `table[indices[i]]`, which [`Self::scatter`] wrote.
+    #[inline(always)]
+    pub(super) fn gather(table: &[StoredPoint], indices: &[u64; LANE_COUNT]) -> Self {
+        let Points { x, y, z, t } = Points::gather(table, indices);
+        let numerators =
+            AffineAddends { y_plus_x: Reduced(x.0), y_minus_x: Reduced(y.0), twice_d_t: Reduced(t.0) };
+        Self { numerators, z: Reduced(z.0) }
+    }
+
+    /// Writes lane `i` to `table[indices[i]]`.
+    #[inline(always)]
+    pub(super) fn scatter(&self, table: &mut [StoredPoint], indices: &[u64; LANE_COUNT]) {
+        let AffineAddends { y_plus_x, y_minus_x, twice_d_t } = self.numerators;
+        Points { x: y_plus_x.widen(), y: y_minus_x.widen(), z: self.z.widen(), t: twice_d_t.widen() }
+            .scatter(table, indices);
+    }
+
     /// Takes the lanes in `mask` from `other`.
     #[inline(always)]
     pub(super) fn blend(&self, mask: LaneMask, other: &Self) -> Self {

@@ -1,11 +1,14 @@
 //! Eight independent verification equations, one per lane, with signed 4-bit windows.
 
-use super::lanes::{LANE_COUNT, LaneMask, Lanes, unroll};
+use macro_rules_attribute::apply;
+
+use super::lanes::Lanes;
 use super::point::{AffineAddends, Points, ProjectiveAddends};
 use super::scalar::Scalar;
+use super::{LANE_COUNT, LaneMask};
 
 /// Finds the lanes in which 8 (R + h A - s B) is the identity.
-#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+#[apply(enable_features)]
 pub(super) fn verify_equations(
     commitments: &AffineAddends,
     (challenges, keys): ([Scalar; LANE_COUNT], &AffineAddends),
@@ -31,7 +34,7 @@ struct WindowedTerms {
 }
 
 impl WindowedTerms {
-    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    #[apply(enable_features)]
     fn new(scalars: [Scalar; LANE_COUNT], points: &AffineAddends) -> Self {
         let rows = scalars
             .map(|scalar| Lanes::from_array(bytemuck::must_cast([scalar.recode([0x8888; 16]), [0; 16]])));

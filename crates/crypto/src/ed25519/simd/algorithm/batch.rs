@@ -1,11 +1,12 @@
 //! Decodes a batch once, and chooses between the combined equation and the individual equations.
 
 use foldhash::{HashMap, HashMapExt};
+use macro_rules_attribute::apply;
 use rand::RngExt;
 
+use super::LANE_COUNT;
 use super::decompress::DecodedPoints;
 use super::individual::verify_equations;
-use super::lanes::LANE_COUNT;
 use super::multiscalar::{Term, has_small_order_sum};
 use super::point::{AffineAddends, StoredAddend};
 use super::root_cache::ROOT_CACHE;
@@ -44,7 +45,7 @@ pub(super) struct Batch {
 }
 
 /// Sets the element of `verdicts` of each valid signature in `checks` that `scope` covers.
-#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+#[apply(enable_features)]
 pub(super) fn verify_batch(checks: &[SignatureCheck], verdicts: &mut [bool], scope: VerdictScope) {
     let (batch, equations) = Batch::decode(checks);
     batch.verify_with_retries(&equations, verdicts, scope);
@@ -52,7 +53,7 @@ pub(super) fn verify_batch(checks: &[SignatureCheck], verdicts: &mut [bool], sco
 
 impl Batch {
     /// A signature with an invalid encoding of R, A or s yields no equation.
-    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    #[apply(enable_features)]
     pub(super) fn decode(checks: &[SignatureCheck]) -> (Self, Vec<Equation>) {
         let split_signature =
             |check: &SignatureCheck| bytemuck::must_cast::<_, [[u8; 32]; 2]>(check.signature.0);
@@ -102,14 +103,14 @@ impl Batch {
     }
 
     /// Returns whether all `equations` hold.
-    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    #[apply(enable_features)]
     fn verify_with_retries(
         &self,
         equations: &[Equation],
         verdicts: &mut [bool],
         scope: VerdictScope,
     ) -> bool {
-        if equations.len() > LANE_COUNT && self.verify_combination(equations) {
+        if self.verify_combination(equations) {
             equations.iter().for_each(|equation| verdicts[equation.index] = true);
             true
         } else if equations.len() > 2 * RETRY_BATCH_SIZE {
@@ -126,7 +127,7 @@ impl Batch {
 
     /// Checks the sum of `equations`, each multiplied by a secret random 126-bit weight. It holds if they all
     /// hold, and otherwise with probability at most 2^-126. Equations with the same key share its term.
-    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    #[apply(enable_features)]
     pub(super) fn verify_combination(&self, equations: &[Equation]) -> bool {
         let mut generator = rand::rng();
         let mut base_coefficient = WideScalar::default();
@@ -150,7 +151,7 @@ impl Batch {
     }
 
     /// `group` has 1 to 8 equations.
-    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    #[apply(enable_features)]
     fn verify_individually(&self, group: &[Equation], verdicts: &mut [bool]) {
         let lanes: [&Equation; LANE_COUNT] = std::array::from_fn(|lane| group.get(lane).unwrap_or(&group[0]));
         let commitments = AffineAddends::load(lanes.map(|equation| &self.points[equation.index]));

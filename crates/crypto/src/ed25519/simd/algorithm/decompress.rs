@@ -1,9 +1,12 @@
 //! Point decoding under ZIP-215: a y of p or above, and a set sign bit with x = 0, are accepted.
 
+use macro_rules_attribute::apply;
+
 use super::field::{CURVE_D, Reduced, SQUARE_ROOT_OF_MINUS_ONE, raise_to_root_exponent};
-use super::lanes::{LANE_COUNT, LaneMask, Lanes};
+use super::lanes::Lanes;
 use super::point::{AffineAddends, StoredAddend};
 use super::root_cache::{Limbs, RootCache};
+use super::{LANE_COUNT, LaneMask};
 
 /// The number of vectors whose square roots are computed together.
 const CHAIN_COUNT: usize = 3;
@@ -21,7 +24,7 @@ impl DecodedPoints {
     }
 
     /// Decodes and appends `encodings`.
-    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    #[apply(enable_features)]
     pub(super) fn append_points(&mut self, encodings: &[[u8; 32]]) {
         visit_powers(encodings, |count, equations, power| {
             self.append_group(count, equations.solve_for_x(power))
@@ -29,7 +32,7 @@ impl DecodedPoints {
     }
 
     /// Like [`Self::append_points`], with the same result whatever `cache` holds.
-    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    #[apply(enable_features)]
     pub(super) fn append_keys(&mut self, keys: &[[u8; 32]], cache: &RootCache) {
         let powers = collect_powers(keys, cache);
         for (group, powers) in keys.chunks(LANE_COUNT).zip(powers.chunks(LANE_COUNT)) {
@@ -54,7 +57,7 @@ impl DecodedPoints {
 }
 
 /// Returns the power of each key from `cache`, or computes it.
-#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+#[apply(enable_features)]
 fn collect_powers(keys: &[[u8; 32]], cache: &RootCache) -> Vec<Limbs> {
     let (mut powers, mut missing_indices) = (Vec::with_capacity(keys.len()), Vec::with_capacity(keys.len()));
     for (index, key) in keys.iter().enumerate() {
@@ -79,7 +82,7 @@ fn collect_powers(keys: &[[u8; 32]], cache: &RootCache) -> Vec<Limbs> {
 }
 
 /// For each group of up to eight `encodings`, calls `visit` with its length, its equations and (u v)^((p - 5) / 8).
-#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+#[apply(enable_features)]
 fn visit_powers(encodings: &[[u8; 32]], mut visit: impl FnMut(usize, &CurveEquations, &Reduced)) {
     for chunk in encodings.chunks(CHAIN_COUNT * LANE_COUNT) {
         match chunk.len().div_ceil(LANE_COUNT) {
@@ -90,7 +93,7 @@ fn visit_powers(encodings: &[[u8; 32]], mut visit: impl FnMut(usize, &CurveEquat
     }
 }
 
-#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+#[apply(enable_features)]
 fn visit_chunk<const N: usize>(
     encodings: &[[u8; 32]],
     mut visit: impl FnMut(usize, &CurveEquations, &Reduced),
@@ -118,7 +121,7 @@ struct CurveEquations {
 }
 
 impl CurveEquations {
-    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    #[apply(enable_features)]
     fn new(encodings: &[[u8; 32]]) -> Self {
         let mut rows = [Lanes::splat(0); LANE_COUNT];
         for (row, encoding) in rows.iter_mut().zip(encodings) {
@@ -133,7 +136,7 @@ impl CurveEquations {
 
     /// `power` is (u v)^((p - 5) / 8). For x = u * power, v x^2 / u = (u v)^((p - 1) / 4), which is 1 or -1 if
     /// and only if u / v is a nonzero square.
-    #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+    #[apply(enable_features)]
     fn solve_for_x(&self, power: &Reduced) -> ([StoredAddend; LANE_COUNT], LaneMask) {
         let x = (self.u * *power).carry();
         let left_side = x.square().carry() * self.v;

@@ -93,3 +93,33 @@ fn subtract_words(mut left: [u64; 4], right: [u64; 4]) -> ([u64; 4], bool) {
     }
     (left, borrow)
 }
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::Scalar as ReferenceScalar;
+    use num_bigint::BigUint;
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn scalar_reduction_matches_the_remainder() {
+        let mut generator = StdRng::seed_from_u64(0);
+        let order = BigUint::from_bytes_le((-ReferenceScalar::ONE).as_bytes()) + 1u8;
+        for _ in 0..5000 {
+            let words: [u64; 8] =
+                std::array::from_fn(|_| *[0, u64::MAX, generator.random()].choose(&mut generator).unwrap());
+            let value = BigUint::from_bytes_le(bytemuck::bytes_of(&words));
+            let multiple = &value - &value % &order;
+            for value in [value, multiple.clone().max(order.clone()) - 1u8, multiple] {
+                let mut words = [0; 8];
+                words.iter_mut().zip(value.iter_u64_digits()).for_each(|(word, digit)| *word = digit);
+                let to_integer = |scalar: Scalar| BigUint::from_bytes_le(bytemuck::bytes_of(&scalar.0));
+                assert_eq!(to_integer(Scalar::reduce(&words)), &value % &order);
+                assert_eq!(to_integer(Scalar::reduce(&words).negate()), (&order - value % &order) % &order);
+            }
+        }
+    }
+}

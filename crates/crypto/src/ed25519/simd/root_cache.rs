@@ -16,7 +16,7 @@ const MAX_HIT_COUNT: u64 = 3;
 /// The process's cache. It is allocated by the first large batch.
 pub(super) static ROOT_CACHE: LazyLock<RootCache> = LazyLock::new(|| RootCache::new(ENTRY_COUNT));
 
-/// The limbs of a field element, each within the bound of [`Reduced`](super::field::Reduced).
+/// The limbs of a field element, each within the bound of `field::Reduced`.
 pub(super) type Limbs = [u64; 5];
 
 #[derive(Default)]

@@ -1,37 +1,15 @@
-//! Eight `u64` lanes in one AVX-512 register. Every intrinsic of the verifier is called from this file.
+//! Eight `u64` lanes in one AVX-512 register. Every intrinsic of the backend is called from this file.
 //!
 //! `#[inline(always)]` and operator traits cannot be combined with `#[target_feature]`, so these functions
 //! carry no feature attribute and are inlined into callers that do. They are private to the `avx512` module,
-//! whose only entry point is a method of [`super::Avx512`].
+//! whose only entry point checks the CPU's features.
 
 #![allow(unsafe_code, reason = "SIMD intrinsics")]
 
 use std::arch::x86_64::*;
 use std::ops::{Add, BitAnd, BitOr, BitXor, Sub};
 
-pub(super) const LANE_COUNT: usize = 8;
-
-/// One bit per lane.
-pub(super) type LaneMask = u8;
-
-/// Repeats `$body` with `$index` bound to each listed value, so that array elements stay in registers.
-macro_rules! unroll {
-    ($index:ident in [$($value:literal),*] $body:block) => {
-        $({
-            let $index: usize = $value;
-            $body
-        })*
-    };
-}
-pub(super) use unroll;
-
-macro_rules! call_intrinsic {
-    ($call:expr) => {
-        // SAFETY: this module runs only after `Avx512::detect` has found the required CPU features, and no
-        // intrinsic that it calls dereferences a pointer.
-        unsafe { $call }
-    };
-}
+use crate::ed25519::simd::{LANE_COUNT, LaneMask};
 
 #[derive(Clone, Copy)]
 pub(super) struct Lanes(__m512i);
@@ -103,6 +81,12 @@ impl Lanes {
         Self(call_intrinsic!(_mm512_mullo_epi64(self.0, Self::splat(factor).0)))
     }
 
+    /// Adds the product of `left` and `right`, which are below 2^26.
+    #[inline(always)]
+    pub(super) fn add_small_product(self, left: Self, right: Self) -> Self {
+        self.add_low_product(left, right)
+    }
+
     /// Adds bits 0 to 51 of the product of the low 52 bits of `left` and `right`.
     #[inline(always)]
     pub(super) fn add_low_product(self, left: Self, right: Self) -> Self {
@@ -131,10 +115,16 @@ impl Lanes {
         Self(call_intrinsic!(_mm512_mask_blend_epi64(mask, self.0, other.0)))
     }
 
-    /// Sets lane `i` to lane `indices[i] % 8`.
+    /// Copies `lane` to every lane.
     #[inline(always)]
-    pub(super) fn permute(self, indices: Self) -> Self {
-        Self(call_intrinsic!(_mm512_permutexvar_epi64(indices.0, self.0)))
+    pub(super) fn broadcast(self, lane: usize) -> Self {
+        Self(call_intrinsic!(_mm512_permutexvar_epi64(Self::splat(lane as u64).0, self.0)))
+    }
+
+    /// Permutes each group of four lanes: lane `i` takes the lane that bits `2 i` and `2 i + 1` of `ORDER` name.
+    #[inline(always)]
+    pub(super) fn permute_groups<const ORDER: i32>(self) -> Self {
+        Self(call_intrinsic!(_mm512_permutex_epi64::<ORDER>(self.0)))
     }
 
     /// Transposes an 8x8 matrix by swapping blocks of size 1, 2 and 4.

@@ -1,13 +1,15 @@
 //! Arithmetic modulo p = 2^255 - 19 on eight values at once, in five limbs of radix 2^51.
 //!
-//! IFMA ignores operand bits above the 52nd, so the limb bound is part of the type: only a [`Reduced`] can be
+//! The multipliers need limbs of little more than 51 bits, so the limb bound is part of the type: only a [`Reduced`] can be
 //! multiplied, every operation yields an [`Unreduced`], and [`Unreduced::carry`] converts back.
 
 use std::ops::{Add, Mul, Sub};
 
-use super::lanes::{LaneMask, Lanes, unroll};
+use macro_rules_attribute::apply;
 
-pub(super) const LIMB_MASK: u64 = (1 << 51) - 1;
+use super::lanes::Lanes;
+use super::products::{multiply_limbs, square_limbs};
+use super::{LIMB_MASK, LaneMask};
 
 /// The curve constant d = -121665 / 121666.
 pub(super) const CURVE_D: [u64; 5] =
@@ -30,15 +32,6 @@ pub(super) struct Reduced(pub(super) [Lanes; 5]);
 /// minuend and a valid subtrahend. A difference is not a valid subtrahend.
 #[derive(Clone, Copy)]
 pub(super) struct Unreduced(pub(super) [Lanes; 5]);
-
-/// Builds five limbs from an expression of the limb index.
-macro_rules! build_limbs {
-    ($index:ident => $limb:expr) => {{
-        let mut limbs = [Lanes::splat(0); 5];
-        unroll!($index in [0, 1, 2, 3, 4] { limbs[$index] = $limb });
-        limbs
-    }};
-}
 
 impl Reduced {
     #[inline(always)]
@@ -75,33 +68,20 @@ impl Reduced {
         Self(build_limbs!(i => self.0[i].blend(mask, other.0[i])))
     }
 
+    #[inline(always)]
+    pub(super) fn permute_groups<const ORDER: i32>(self) -> Self {
+        Self(self.widen().permute_groups::<ORDER>().0)
+    }
+
     /// Exchanges the lanes in `mask` between `self` and `other`.
     #[inline(always)]
     pub(super) fn swap(self, mask: LaneMask, other: Self) -> (Self, Self) {
         (self.blend(mask, other), other.blend(mask, self))
     }
 
-    /// Each column is accumulated from its terms of weight 4, then 2, then 1, with a doubling in between.
     #[inline(always)]
     pub(super) fn square(self) -> Unreduced {
-        let limbs = self.0;
-        let mut columns = [Lanes::splat(0); 10];
-        unroll!(i in [0, 1, 2, 3] { unroll!(j in [1, 2, 3, 4] {
-            if i < j {
-                columns[i + j + 1] = columns[i + j + 1].add_high_product(limbs[i], limbs[j]);
-            }
-        }); });
-        unroll!(i in [2, 3, 4, 5, 6, 7, 8] { columns[i] = columns[i] + columns[i] });
-        unroll!(i in [0, 1, 2, 3, 4] { unroll!(j in [0, 1, 2, 3, 4] {
-            if i == j {
-                columns[2 * i + 1] = columns[2 * i + 1].add_high_product(limbs[i], limbs[i]);
-            } else if i < j {
-                columns[i + j] = columns[i + j].add_low_product(limbs[i], limbs[j]);
-            }
-        }); });
-        unroll!(i in [1, 2, 3, 4, 5, 6, 7, 8, 9] { columns[i] = columns[i] + columns[i] });
-        unroll!(i in [0, 1, 2, 3, 4] { columns[2 * i] = columns[2 * i].add_low_product(limbs[i], limbs[i]) });
-        fold_columns(columns)
+        Unreduced(square_limbs(&self.0))
     }
 
     /// Computes the representative below p. It requires a value below 2p, which the limb bound ensures.
@@ -111,7 +91,7 @@ impl Reduced {
         // The value is at least p if and only if adding 19 carries into bit 255.
         let mut quotient = Lanes::splat(19);
         unroll!(i in [0, 1, 2, 3, 4] { quotient = (limbs[i] + quotient).shift_right::<51>() });
-        limbs[0] = limbs[0].add_low_product(quotient, Lanes::splat(19));
+        limbs[0] = limbs[0].add_small_product(quotient, Lanes::splat(19));
         unroll!(i in [0, 1, 2, 3] { limbs[i + 1] = limbs[i + 1] + limbs[i].shift_right::<51>() });
         build_limbs!(i => limbs[i] & Lanes::splat(LIMB_MASK))
     }
@@ -120,25 +100,10 @@ impl Reduced {
 impl Mul for Reduced {
     type Output = Unreduced;
 
-    /// The high half of a limb product has weight 2^52, twice the radix, so those sums are doubled.
     #[inline(always)]
     fn mul(self, other: Self) -> Unreduced {
-        let mut columns = [Lanes::splat(0); 10];
-        unroll!(i in [0, 1, 2, 3, 4] { unroll!(j in [0, 1, 2, 3, 4] {
-            columns[i + j + 1] = columns[i + j + 1].add_high_product(self.0[i], other.0[j]);
-        }); });
-        unroll!(i in [1, 2, 3, 4, 5, 6, 7, 8, 9] { columns[i] = columns[i] + columns[i] });
-        unroll!(i in [0, 1, 2, 3, 4] { unroll!(j in [0, 1, 2, 3, 4] {
-            columns[i + j] = columns[i + j].add_low_product(self.0[i], other.0[j]);
-        }); });
-        fold_columns(columns)
+        Unreduced(multiply_limbs(&self.0, &other.0))
     }
-}
-
-/// Applies 2^255 = 19. The largest result is limb 0: 1 + 19 * 14 = 267 terms below 2^52.
-#[inline(always)]
-fn fold_columns(columns: [Lanes; 10]) -> Unreduced {
-    Unreduced(build_limbs!(i => columns[i] + columns[i + 5].multiply_by(19)))
 }
 
 impl Unreduced {
@@ -146,7 +111,7 @@ impl Unreduced {
     #[inline(always)]
     pub(super) fn carry(self) -> Reduced {
         let mut limbs = build_limbs!(i => self.0[i] & Lanes::splat(LIMB_MASK));
-        limbs[0] = limbs[0].add_low_product(self.0[4].shift_right::<51>(), Lanes::splat(19));
+        limbs[0] = limbs[0].add_small_product(self.0[4].shift_right::<51>(), Lanes::splat(19));
         unroll!(i in [0, 1, 2, 3] { limbs[i + 1] = limbs[i + 1] + self.0[i].shift_right::<51>() });
         Reduced(limbs)
     }
@@ -158,8 +123,19 @@ impl Unreduced {
     }
 
     #[inline(always)]
-    pub(super) fn permute(self, indices: Lanes) -> Self {
-        Self(build_limbs!(i => self.0[i].permute(indices)))
+    pub(super) fn broadcast(self, lane: usize) -> Self {
+        Self(build_limbs!(i => self.0[i].broadcast(lane)))
+    }
+
+    /// Takes the lanes in `mask` from `other`.
+    #[inline(always)]
+    pub(super) fn blend(self, mask: LaneMask, other: Self) -> Self {
+        Self(build_limbs!(i => self.0[i].blend(mask, other.0[i])))
+    }
+
+    #[inline(always)]
+    pub(super) fn permute_groups<const ORDER: i32>(self) -> Self {
+        Self(build_limbs!(i => self.0[i].permute_groups::<ORDER>()))
     }
 }
 
@@ -186,7 +162,7 @@ impl Sub for Unreduced {
 }
 
 /// Raises `bases` to the power (p - 5) / 8 = 2^252 - 3. The `N` dependency chains overlap in the pipeline.
-#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+#[apply(enable_features)]
 pub(super) fn raise_to_root_exponent<const N: usize>(bases: &[Reduced; N]) -> [Reduced; N] {
     // `ones_k` is the power 2^k - 1.
     let ones_2 = square_and_multiply(bases, 1, bases);
@@ -203,7 +179,7 @@ pub(super) fn raise_to_root_exponent<const N: usize>(bases: &[Reduced; N]) -> [R
 }
 
 /// Computes `bases ^ (2 ^ square_count) * factors`.
-#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+#[apply(enable_features)]
 #[inline(never)]
 fn square_and_multiply<const N: usize>(
     bases: &[Reduced; N],

@@ -5,6 +5,7 @@
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar as ReferenceScalar};
+use macro_rules_attribute::apply;
 use mesa_types::SigningDomain;
 use num_bigint::BigUint;
 use rand::rngs::StdRng;
@@ -12,11 +13,12 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::decompress::DecodedPoints;
-use super::field::{self, LIMB_MASK, Reduced, Unreduced};
-use super::lanes::{LANE_COUNT, Lanes};
+use super::field::{self, Reduced, Unreduced};
+use super::lanes::Lanes;
+use super::products::MAX_FACTOR_LIMB;
 use super::root_cache::RootCache;
 use super::scalar::Scalar;
-use super::{Avx512, batch, multiscalar, sha512};
+use super::{LANE_COUNT, LIMB_MASK, batch, is_supported, multiscalar, sha512};
 use crate::{SignatureCheck, SigningKey};
 
 const REDUCED_LIMB_BOUND: u64 = (1 << 51) + (1 << 18);
@@ -27,14 +29,14 @@ macro_rules! define_test {
     (fn $name:ident($generator:ident) $body:block) => {
         #[test]
         fn $name() {
-            #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+            #[apply(enable_features)]
             fn run_test($generator: &mut StdRng) $body
 
-            if Avx512::detect().is_some() {
-                // SAFETY: `detect` found the features that `run_test` enables.
+            if is_supported() {
+                // SAFETY: `is_supported` found the features that `run_test` enables.
                 unsafe { run_test(&mut StdRng::seed_from_u64(0)) };
             } else {
-                eprintln!("{} was skipped: the CPU has no AVX-512 IFMA", stringify!($name));
+                eprintln!("{}::{} was skipped: the CPU lacks the features", module_path!(), stringify!($name));
             }
         }
     };
@@ -95,13 +97,27 @@ fn generate_checks(count: usize, generator: &mut StdRng) -> Vec<SignatureCheck> 
 define_test! {
     fn products_are_right_and_bounded_at_the_limb_bounds(generator) {
         for _ in 0..2000 {
-            let left = Reduced(generate_limbs((1 << 52) - 1, generator));
-            let right = Reduced(generate_limbs((1 << 52) - 1, generator));
+            let left = Reduced(generate_limbs(MAX_FACTOR_LIMB, generator));
+            let right = Reduced(generate_limbs(MAX_FACTOR_LIMB, generator));
             for (product, factor) in [(left * right, right), (left.square(), left)] {
                 let (left, factor) = (to_integers(left.0), to_integers(factor.0));
                 assert_eq!(to_residues(product.0), std::array::from_fn(|i| &left[i] * &factor[i] % get_modulus()));
                 assert!(find_largest_limb(product.0) < PRODUCT_LIMB_BOUND);
             }
+        }
+    }
+}
+
+define_test! {
+    fn products_are_right_where_a_rounded_limb_product_is_a_tie(generator) {
+        const HALF: u64 = 1 << 50;
+        for _ in 0..2000 {
+            let mut draw_limbs = |limbs: &[u64]| {
+                Reduced(std::array::from_fn(|_| Lanes::from_array(std::array::from_fn(|_| *limbs.choose(generator).unwrap()))))
+            };
+            let (left, right) = (draw_limbs(&[HALF, HALF, HALF + 1]), draw_limbs(&[0, 1, 3, HALF - 1, LIMB_MASK]));
+            let (factors, others) = (to_integers(left.0), to_integers(right.0));
+            assert_eq!(to_residues((left * right).0), std::array::from_fn(|i| &factors[i] * &others[i] % get_modulus()));
         }
     }
 }
@@ -155,7 +171,7 @@ define_test! {
     }
 }
 
-#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+#[apply(enable_features)]
 fn decompress_points(encodings: &[[u8; 32]]) -> DecodedPoints {
     let mut points = DecodedPoints::with_capacity(0);
     points.append_points(encodings);
@@ -163,7 +179,7 @@ fn decompress_points(encodings: &[[u8; 32]]) -> DecodedPoints {
 }
 
 /// Asserts that `cache` changes neither which of `keys` decode nor the points that they decode to.
-#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+#[apply(enable_features)]
 fn assert_cache_is_transparent(keys: &[[u8; 32]], cache: &RootCache) {
     let mut actual = DecodedPoints::with_capacity(0);
     actual.append_keys(keys, cache);
@@ -226,7 +242,7 @@ define_test! {
 
 define_test! {
     fn multiscalar_sums_match_the_reference_for_every_window_plan(generator) {
-        for (full_count, short_count) in [(0, 0), (1, 1), (5, 9), (20, 20), (2, 100), (100, 100), (40, 600), (600, 600)] {
+        for (full_count, short_count) in [(0, 0), (1, 1), (5, 9), (20, 20), (21, 22), (22, 22), (2, 100), (100, 100), (40, 600), (600, 600)] {
             let mut encodings = Vec::new();
             let mut coefficients = Vec::new();
             let mut sum = ReferenceScalar::ZERO;
@@ -257,30 +273,11 @@ define_test! {
 
 define_test! {
     fn combined_equation_accepts_valid_batches(generator) {
-        for count in [9, 27, 200, 1000] {
+        for count in [1, 2, 8, 9, 27, 200, 1000] {
             let (batch, equations) = batch::Batch::decode(&generate_checks(count, generator));
             assert_eq!(equations.len(), count);
             assert!(batch.verify_combination(&equations));
             assert!(batch.verify_combination(&equations[count / 2..]));
-        }
-    }
-}
-
-#[test]
-fn scalar_reduction_matches_the_remainder() {
-    let mut generator = StdRng::seed_from_u64(0);
-    let order = BigUint::from_bytes_le((-ReferenceScalar::ONE).as_bytes()) + 1u8;
-    for _ in 0..5000 {
-        let words: [u64; 8] =
-            std::array::from_fn(|_| *[0, u64::MAX, generator.random()].choose(&mut generator).unwrap());
-        let value = BigUint::from_bytes_le(bytemuck::bytes_of(&words));
-        let multiple = &value - &value % &order;
-        for value in [value, multiple.clone().max(order.clone()) - 1u8, multiple] {
-            let mut words = [0; 8];
-            words.iter_mut().zip(value.iter_u64_digits()).for_each(|(word, digit)| *word = digit);
-            let to_integer = |scalar: Scalar| BigUint::from_bytes_le(bytemuck::bytes_of(&scalar.0));
-            assert_eq!(to_integer(Scalar::reduce(&words)), &value % &order);
-            assert_eq!(to_integer(Scalar::reduce(&words).negate()), (&order - value % &order) % &order);
         }
     }
 }

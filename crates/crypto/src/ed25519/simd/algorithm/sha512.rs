@@ -1,8 +1,10 @@
 //! SHA-512 (FIPS 180-4) of eight 102-byte inputs `R || A || message`, each of which fits one block.
 
+use macro_rules_attribute::apply;
 use mesa_types::signing::SIGNED_MESSAGE_LENGTH;
 
-use super::lanes::{LANE_COUNT, Lanes, unroll};
+use super::LANE_COUNT;
+use super::lanes::Lanes;
 use crate::SignatureCheck;
 
 const INPUT_LENGTH: usize = 64 + SIGNED_MESSAGE_LENGTH;
@@ -43,7 +45,7 @@ const ROUND_CONSTANTS: [u64; 80] = [
 ];
 
 /// Hashes up to eight `checks`. Each digest is returned as a little-endian integer in 64-bit words.
-#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+#[apply(enable_features)]
 pub(super) fn compute_challenges(checks: &[SignatureCheck]) -> [[u64; 8]; LANE_COUNT] {
     let mut schedule = [Lanes::splat(0); 80];
     let mut rows = [[Lanes::splat(0); LANE_COUNT]; 2];
