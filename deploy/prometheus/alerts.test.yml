@@ -37,6 +37,7 @@ tests:
       - { series: 'mesa_history_damaged_blocks{job="mesa"}', values: 0x60 }
       - { series: 'mesa_history_backfill_blocks{job="mesa"}', values: 9000-100x60 }
       - { series: 'mesa_history_damaged_indexes{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_archive_lag_blocks{job="mesa"}', values: 100x60 }
       - { series: 'mesa_disk_volatile{job="mesa"}', values: 0x60 }
       - { series: 'mesa_disk_direct_io{job="mesa"}', values: 1x60 }
       - { series: 'mesa_max_rules_version{job="mesa"}', values: 2x60 }
@@ -83,6 +84,7 @@ tests:
       - { series: 'mesa_history_damaged_blocks{job="mesa"}', values: 3x60 }
       - { series: 'mesa_history_backfill_blocks{job="mesa"}', values: 0x60 }
       - { series: 'mesa_history_damaged_indexes{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_archive_lag_blocks{job="mesa"}', values: 0+1500x60 }
       - { series: 'mesa_disk_volatile{job="mesa"}', values: 1x60 }
       - { series: 'mesa_disk_direct_io{job="mesa"}', values: 1x60 }
       - { series: 'mesa_max_rules_version{job="mesa"}', values: 1x60 }
@@ -117,6 +119,7 @@ tests:
           - { labels: '{alertname="MesaRefusingEveryone"}', value: 1 }
           - { labels: '{alertname="MesaStorageDamage"}', value: 1 }
           - { labels: '{alertname="MesaHistoryNotRepaired"}', value: 1 }
+          - { labels: '{alertname="MesaArchiveLag"}', value: 1 }
           - { labels: '{alertname="MesaUnsafeFileSystem"}', value: 1 }
           - { labels: '{alertname="MesaRulesUpgradeNeeded"}', value: 1 }
           - { labels: '{alertname="MesaRpcRefusals"}', value: 1 }

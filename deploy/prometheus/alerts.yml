@@ -144,6 +144,13 @@ groups:
         annotations:
           summary: "The repair of the history of {{ $labels.instance }} makes no progress."
 
+      - alert: MesaArchiveLag
+        expr: mesa_archive_lag_blocks > 10000
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "An archive that {{ $labels.instance }} lists is behind, damaged or unreachable, so history is not pruned."
+
       - alert: MesaUnsafeFileSystem
         expr: mesa_disk_volatile == 1 or mesa_disk_direct_io == 0
         for: 5m

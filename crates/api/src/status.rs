@@ -10,6 +10,9 @@ define_objects! {
     pub struct NodeStatus {
         /// The validator's index in the genesis.
         pub validator: ValidatorId,
+        /// Whether this node is an archive. The fields about consensus and peers are then zero or empty.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub is_archive: bool,
         /// The software version.
         pub version: String,
         /// Whether the validator accepts transactions, or why not.

@@ -50,6 +50,8 @@ enum Command {
     Incident(commands::incident::Arguments),
     /// Runs one validator.
     Validator(commands::validator::Arguments),
+    /// Runs a node that verifies, stores and serves the whole chain without voting.
+    Archive(commands::archive::Arguments),
     /// Sends an operator request to a validator on this machine.
     Admin(commands::admin::Arguments),
     /// Restarts the ledger after a loss of disks, or ends a halt.
@@ -105,6 +107,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Audit(arguments) => commands::audit::run(arguments, output),
         Command::Incident(arguments) => commands::incident::run(arguments, output),
         Command::Validator(arguments) => commands::validator::run(arguments, output),
+        Command::Archive(arguments) => commands::archive::run(arguments, output),
         Command::Recover(arguments) => commands::recover::run(arguments, output),
         Command::Admin(arguments) => commands::admin::run(arguments, output),
         // Wallets

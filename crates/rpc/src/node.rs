@@ -101,6 +101,8 @@ pub enum Refusal {
         pending_id: TransactionId,
     },
     Unavailable(Unavailable),
+    /// The node is an archive. The code is `method_not_found`, which clients do not retry.
+    ReadOnly,
 }
 
 impl From<Unavailable> for RpcError {
@@ -163,6 +165,10 @@ impl From<Refusal> for RpcError {
                 Self::new(Name::NonceConflict, format!("pending transaction {pending_id} has nonce {nonce}"))
             }
             Refusal::Unavailable(cause) => cause.into(),
+            Refusal::ReadOnly => Self::new(
+                Name::MethodNotFound,
+                "this node is an archive and accepts no transactions; submit them to a validator",
+            ),
         }
     }
 }

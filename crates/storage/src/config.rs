@@ -23,6 +23,8 @@ pub struct StoreConfig {
     pub ancestor_slot_span: u64,
     /// Prunes history and log segments that are at least this many blocks old. `None` keeps everything.
     pub history_retention_blocks: Option<u64>,
+    /// Whether pruning also waits for [`crate::ChainStore::set_archived_height`].
+    pub prunes_only_archived: bool,
     /// The number of index entries that are kept in memory before they are written as a sorted run.
     pub index_memory_entries: usize,
     /// The limit on the read rate of the scrub. 0 disables the scrub.
@@ -41,6 +43,7 @@ impl Default for StoreConfig {
             snapshot_bytes_per_second: 128 << 20,
             ancestor_slot_span: 0,
             history_retention_blocks: None,
+            prunes_only_archived: false,
             index_memory_entries: 1 << 21,
             scrub_bytes_per_second: 32 << 20,
             scrub_interval: Duration::from_secs(600),

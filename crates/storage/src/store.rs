@@ -243,6 +243,11 @@ impl ChainStore {
         self.shared.history.list_gaps(self.shared.get_history_height())
     }
 
+    /// Limits pruning to the blocks up to `height`. The limit may fall, and is not kept across a restart.
+    pub fn set_archived_height(&self, height: u64) {
+        self.shared.history.set_archived_height(height);
+    }
+
     /// Returns what is known to be missing or damaged. It does not read the disk.
     pub fn get_health(&self) -> StorageHealth {
         self.shared.history.get_health(self.shared.get_history_height())

@@ -39,6 +39,7 @@ pub use json_lines::JsonLinesReader;
 pub use layout::{StateLayout, TRACE_VERSION};
 pub use parameters::{ChainParameters, parse_tuning};
 pub use ports::PortReservation;
+pub use process::spawn_child;
 pub use state::{DEMO_WALLET_NAMES, InitialState, derive_wallet_key};
 pub use temporary::remove_clusters_on_interrupt;
 pub use test_network::TestNetwork;

@@ -18,7 +18,7 @@ static SPAWNER: LazyLock<mpsc::SyncSender<SpawnRequest>> = LazyLock::new(|| {
 });
 
 /// Spawns `command`. On Linux, the child is killed when this process ends, however it ends.
-pub(crate) fn spawn_child(mut command: Command) -> io::Result<Child> {
+pub fn spawn_child(mut command: Command) -> io::Result<Child> {
     request_parent_death_signal(&mut command);
     let (sender, reply) = mpsc::sync_channel(1);
     SPAWNER.send((command, sender)).expect("the spawner thread never ends");

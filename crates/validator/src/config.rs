@@ -59,6 +59,9 @@ pub struct Tuning {
     pub snapshot_min_interval_s: u64,
     /// History older than this many blocks is deleted. All history is kept if this is absent.
     pub history_retention_blocks: Option<u64>,
+    /// The RPC addresses of archives. History is deleted only once every one of them has stored it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub archive_addresses: Vec<String>,
     /// The share of `core_count`, in percent, that the served-answer check may use on its own thread. Answering it costs
     /// the server about as much again. 0 turns it off, and wrong answers then go undetected (`docs/guard.md`).
     pub served_check_cpu_percent: f64,
@@ -88,6 +91,7 @@ impl Default for Tuning {
             snapshot_min_interval_s: 30,
 
             history_retention_blocks: None,
+            archive_addresses: Vec::new(),
             served_check_cpu_percent: crate::served_check::DEFAULT_CPU_PERCENT,
             execution_strategy: Strategy::Auto,
             min_divided_signatures: mesa_guard::DEFAULT_MIN_DIVIDED_SIGNATURES,

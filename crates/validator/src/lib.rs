@@ -13,6 +13,7 @@
 
 pub mod admin;
 mod admission;
+mod archive_watch;
 mod block_server;
 mod block_timer;
 mod committer;
@@ -30,6 +31,7 @@ mod mempool_service;
 mod metrics;
 mod monitoring;
 mod node;
+pub mod node_parts;
 pub mod operator_recovery;
 mod read_barrier;
 mod receipt_exchange;

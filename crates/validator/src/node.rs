@@ -6,31 +6,48 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use mesa_api::NodeStatus;
+use mesa_guard::Guard;
 use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, RpcConfig, Unavailable};
 use mesa_storage::{ChainStore, ReadLevel, Snapshot};
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, ChainId, Genesis, Slot, TransactionId, ValidatorId};
+use mesa_types::{AccountId, ChainId, Slot, TransactionId, ValidatorId};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::admission::{OVERLOADED, admit_transactions};
 use crate::execution::Execution;
 use crate::health::Health;
 use crate::mempool_service::MempoolHandle;
+use crate::node_parts::NodeSettings;
 use crate::read_barrier::ReadBarriers;
 use crate::routing::Router;
 
 /// Proofs share the guard's queue with blocks, so only this many may wait in it.
-pub(crate) const MAX_QUEUED_PROOFS: usize = 256;
+pub const MAX_QUEUED_PROOFS: usize = 256;
 /// A validator is stale after this many window timeouts without a confirmed block.
 const STALL_WINDOW_TIMEOUTS: u32 = 10;
 
-pub(crate) fn build_rpc_config(config: &crate::Config, genesis: &Genesis) -> RpcConfig {
+/// Returns `[tuning.rpc]` with the values that derive from the genesis and the core count.
+pub fn build_rpc_config(settings: &NodeSettings<'_>) -> RpcConfig {
+    let NodeSettings { tuning, genesis, .. } = settings;
     RpcConfig {
-        submission_threads: config.tuning.get_core_count().div_ceil(4),
+        submission_threads: tuning.get_core_count().div_ceil(4),
         read_timeout: mesa_api::limits::compute_read_timeout(genesis.slot_duration_ms),
         stall_timeout: Duration::from_millis(genesis.window_timeout_ms) * STALL_WINDOW_TIMEOUTS,
-        ..config.tuning.rpc.clone()
+        ..tuning.rpc.clone()
     }
+}
+
+/// Asks `guard` for a proof of `account`, unless `permits` are exhausted.
+pub async fn request_proof(
+    guard: &Guard,
+    permits: &Arc<Semaphore>,
+    account: AccountId,
+) -> Result<Option<AccountProof>, Unavailable> {
+    let permit = permits.clone().try_acquire_owned().map_err(|_| OVERLOADED)?;
+    let (sender, receiver) = oneshot::channel();
+    let reply = move |proof| drop((sender.send(proof), permit));
+    guard.prove_account(account, reply).map_err(|_| OVERLOADED)?;
+    receiver.await.map_err(|_| OVERLOADED)
 }
 
 pub(crate) struct ValidatorNode {
@@ -46,6 +63,7 @@ pub(crate) struct ValidatorNode {
     pub inbox: crate::inbox::Inbox,
     pub router: Router,
     pub read_barriers: Arc<ReadBarriers>,
+    pub archive_watch: Arc<crate::archive_watch::ArchiveWatch>,
     pub proof_permits: Arc<Semaphore>,
 }
 
@@ -80,11 +98,7 @@ impl Node for ValidatorNode {
     fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
         Box::pin(async move {
             self.health.check_writable(self.get_confirmed_slot())?;
-            let permit = self.proof_permits.clone().try_acquire_owned().map_err(|_| OVERLOADED)?;
-            let (sender, receiver) = oneshot::channel();
-            let reply = move |proof| drop((sender.send(proof), permit));
-            self.execution.guard.prove_account(account, reply).map_err(|_| OVERLOADED)?;
-            receiver.await.map_err(|_| OVERLOADED)
+            request_proof(&self.execution.guard, &self.proof_permits, account).await
         })
     }
 

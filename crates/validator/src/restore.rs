@@ -17,6 +17,7 @@ use crate::Config;
 use crate::execution::Execution;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
+use crate::node_parts::NodeSettings;
 use crate::threads::Supervisor;
 
 /// The leader schedule reads the current epoch and the two before it (rule S2).
@@ -55,7 +56,9 @@ pub(crate) fn restore_state(
     supervisor: &Supervisor,
 ) -> anyhow::Result<RestoredState> {
     let (LoadedSnapshot { snapshot, execution, log }, stored) =
-        load_newest_snapshot(config, identity, directory, inbox)?;
+        load_newest_snapshot(&identity.get_settings(config), directory, |snapshot, path| {
+            load_snapshot(config, directory, inbox, snapshot, path)
+        })?;
     let (log, recovered) = log?;
     if let StoredSafetyState::Lost { reason } = &recovered.safety_state {
         tracing::warn!(reason, "the signer state is lost; recovering from peers before signing");
@@ -83,29 +86,31 @@ pub(crate) fn restore_state(
         record_count = recovered.records.len(),
         "loaded the snapshot and the log"
     );
-    let hooks = build_store_hooks(inbox.clone(), supervisor.clone());
+    let halt_inbox = inbox.clone();
+    let hooks = build_store_hooks(supervisor.clone(), move |description| {
+        halt_inbox.post_local(Input::Halt { description })
+    });
     let store = ChainStore::open(
         directory,
         log.get_reader(),
         snapshot,
         sidecar,
-        build_store_config(config, identity),
+        build_store_config(&identity.get_settings(config)),
         hooks,
     )?;
     restore.first_stored_height = store.get_first_proposal_height();
     Ok(RestoredState { log, store, execution, restore, records: recovered.records })
 }
 
-/// Starts the executors from the newest undamaged snapshot, or from genesis.
-fn load_newest_snapshot(
-    config: &Config,
-    identity: &Identity,
+/// Calls `load` with the newest undamaged snapshot, or with the genesis, and with the path of its file.
+pub fn load_newest_snapshot<T>(
+    settings: &NodeSettings<'_>,
     directory: &DataDirectory,
-    inbox: &Inbox,
-) -> anyhow::Result<(LoadedSnapshot, Option<StoredSnapshot>)> {
+    load: impl Fn(Snapshot, &Path) -> anyhow::Result<T>,
+) -> anyhow::Result<(T, Option<StoredSnapshot>)> {
     for stored in directory.list_snapshots()? {
         let snapshot = Snapshot::read(&stored.path).map_err(anyhow::Error::from);
-        match snapshot.and_then(|snapshot| load_snapshot(config, directory, inbox, snapshot, &stored.path)) {
+        match snapshot.and_then(|snapshot| load(snapshot, &stored.path)) {
             Ok(loaded) => return Ok((loaded, Some(stored))),
             // The file is valid, so an older one would not help.
             Err(error) if verify_snapshot_file(&stored.path).is_ok() => return Err(error),
@@ -115,15 +120,15 @@ fn load_newest_snapshot(
             }
         }
     }
-    let path = &config.genesis_snapshot_file;
+    let path = settings.genesis_snapshot_file;
     let snapshot = Snapshot::read(path)?;
     ensure!(
-        snapshot.header == SnapshotHeader::from_genesis(&identity.genesis),
+        snapshot.header == SnapshotHeader::from_genesis(settings.genesis),
         "{} does not belong to {}",
         path.display(),
-        config.genesis_file.display()
+        settings.genesis_file.display()
     );
-    Ok((load_snapshot(config, directory, inbox, snapshot, path)?, None))
+    Ok((load(snapshot, path)?, None))
 }
 
 /// Starts the executors. Meanwhile it scans the log and prefaults the heap, which take about as long.
@@ -169,17 +174,19 @@ pub(crate) fn decode_safety_state(
     })
 }
 
-fn build_store_config(config: &Config, identity: &Identity) -> StoreConfig {
-    let (tuning, genesis) = (&config.tuning, &identity.genesis);
+/// Derives the snapshot schedule and the retention.
+pub fn build_store_config(settings: &NodeSettings<'_>) -> StoreConfig {
+    let NodeSettings { tuning, genesis, stagger_index, .. } = *settings;
     let period_slots = tuning.snapshot_min_interval_s.saturating_mul(1000) / genesis.slot_duration_ms;
     let group_count = (genesis.validators.len() as u64 / SNAPSHOT_GROUP_SIZE).max(MIN_SNAPSHOT_GROUP_COUNT);
     StoreConfig {
         snapshot_interval_transactions: tuning.snapshot_interval_transactions,
         snapshot_interval_blocks: tuning.snapshot_interval_blocks,
         snapshot_period_slots: period_slots,
-        snapshot_phase_slots: period_slots / group_count * (u64::from(identity.validator.0) % group_count),
+        snapshot_phase_slots: period_slots / group_count * (u64::from(stagger_index) % group_count),
         ancestor_slot_span: SCHEDULE_EPOCH_COUNT * genesis.epoch_length_windows * Slot::PER_WINDOW,
         history_retention_blocks: tuning.history_retention_blocks,
+        prunes_only_archived: !tuning.archive_addresses.is_empty(),
         ..StoreConfig::default()
     }
 }
@@ -190,15 +197,17 @@ pub(crate) fn verify_snapshot_file(path: &Path) -> Result<(), String> {
     mesa_auditor::verify_snapshot(file).map(drop).map_err(|error| error.to_string())
 }
 
-fn build_store_hooks(inbox: Inbox, supervisor: Supervisor) -> StoreHooks {
+/// `halt` gets the reason for which the auditor rejected a snapshot.
+pub fn build_store_hooks(
+    supervisor: Supervisor,
+    halt: impl Fn(String) + Send + Sync + 'static,
+) -> StoreHooks {
     let handle_event = move |event| match event {
         StorageEvent::SnapshotPublished { height, duration } => {
             tracing::info!(height, ?duration, "snapshot published")
         }
         StorageEvent::SnapshotRejected { height, reason } => {
-            inbox.post_local(Input::Halt {
-                description: format!("the full scan at height {height} failed: {reason}"),
-            });
+            halt(format!("the full scan at height {height} failed: {reason}"))
         }
         StorageEvent::Failed(error) => {
             supervisor.report_fatal_error(anyhow!(error).context("storage failed"))

@@ -1,7 +1,7 @@
 //! Runs the served-answer check against this validator's own server, and reacts to a mismatch (`docs/guard.md`).
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -14,10 +14,9 @@ use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
 use mesa_types::{BlockId, ExecutedBlock};
 use tokio::runtime::Handle;
 
-use crate::identity::Identity;
-use crate::read_barrier::ReadBarriers;
+use crate::RestartRequired;
+use crate::node_parts::NodeSettings;
 use crate::threads::Supervisor;
-use crate::{Config, RestartRequired};
 
 /// The default of `served_check_cpu_percent`.
 pub(crate) const DEFAULT_CPU_PERCENT: f64 = 0.75;
@@ -35,18 +34,21 @@ const RESTART_GROUP_INTERVAL: Duration = Duration::from_secs(30);
 const QUORUM_READ_INTERVAL: Duration = Duration::from_millis(500);
 const INCIDENT_VERSION: u32 = 1;
 
+/// Returns the number of read barriers that have passed.
+type BarrierCounter = Box<dyn Fn() -> u64 + Send>;
+
 /// The input side of the check.
 #[derive(Clone)]
-pub(crate) struct ServedCheck {
+pub struct ServedCheck {
     /// `None` if the check is off.
     feed: Option<Arc<Feed>>,
     #[cfg(feature = "fault-injection")]
-    pub store_fault: Arc<std::sync::OnceLock<mesa_guard::OutputFault>>,
+    pub(crate) store_fault: Arc<std::sync::OnceLock<mesa_guard::OutputFault>>,
 }
 
 /// Discards the derived data if a mismatch asked for that. Call it before the store is opened.
-pub(crate) fn run_pending_rebuild(config: &Config, directory: &DataDirectory) -> anyhow::Result<()> {
-    let pending_path = get_incident_directory(config).join(PENDING_REBUILD_FILE);
+pub fn run_pending_rebuild(settings: &NodeSettings<'_>, directory: &DataDirectory) -> anyhow::Result<()> {
+    let pending_path = settings.get_incident_directory().join(PENDING_REBUILD_FILE);
     if pending_path.exists() {
         tracing::warn!("rebuilding the chain store and the history indexes after a wrong answer");
         directory.discard_derived_data()?;
@@ -56,14 +58,10 @@ pub(crate) fn run_pending_rebuild(config: &Config, directory: &DataDirectory) ->
     Ok(())
 }
 
-fn get_incident_directory(config: &Config) -> PathBuf {
-    config.data_directory.join("incidents")
-}
-
 impl ServedCheck {
     /// Subscribes to the auditor's results. Call it before `guard` gets its first block.
-    pub fn new(config: &Config, store: &ChainStore, guard: &Guard) -> anyhow::Result<Self> {
-        let feed = (config.tuning.served_check_cpu_percent > 0.0)
+    pub fn new(settings: &NodeSettings<'_>, store: &ChainStore, guard: &Guard) -> anyhow::Result<Self> {
+        let feed = (settings.tuning.served_check_cpu_percent > 0.0)
             .then(|| Feed::new(Source::Local, store.get_position(ReadLevel::Finalized).height));
         if let Some(feed) = feed.clone() {
             guard.set_audit_observer(Arc::new(move |auditor, block, result| {
@@ -85,25 +83,25 @@ impl ServedCheck {
     /// Starts the thread that checks the answers of `server`, which runs on `runtime`.
     pub fn start_checker(
         &self,
-        config: &Config,
-        identity: &Identity,
+        settings: &NodeSettings<'_>,
         (server, runtime): (RpcServer, Handle),
-        read_barriers: Arc<ReadBarriers>,
+        count_barriers: BarrierCounter,
         supervisor: &Supervisor,
     ) -> anyhow::Result<()> {
         let Some(feed) = self.feed.clone() else { return Ok(()) };
         let answer_feed = feed.clone();
         server.set_answer_observer(Box::new(move |text| answer_feed.observe_answer(text)));
-        let genesis_json = serde_json::to_vec(&identity.genesis)?;
-        let cpu_share = config.tuning.served_check_cpu_percent / 100.0
-            * config.tuning.get_core_count().max(MIN_BUDGET_CORE_COUNT) as f64;
-        let quorum_read_interval = QUORUM_READ_INTERVAL * identity.genesis.validators.len() as u32;
-        let restart_delay = RESTART_GROUP_INTERVAL * (u32::from(identity.validator.0) % RESTART_GROUP_COUNT);
-        let incident_directory = get_incident_directory(config);
+        let genesis_json = serde_json::to_vec(settings.genesis)?;
+        let cpu_share = settings.tuning.served_check_cpu_percent / 100.0
+            * settings.tuning.get_core_count().max(MIN_BUDGET_CORE_COUNT) as f64;
+        let quorum_read_interval = QUORUM_READ_INTERVAL * settings.genesis.validators.len() as u32;
+        let restart_delay =
+            RESTART_GROUP_INTERVAL * (u32::from(settings.stagger_index) % RESTART_GROUP_COUNT);
+        let incident_directory = settings.get_incident_directory();
         // A validator that has a later snapshot runs without this file, and then refuses `getGenesisBalance`.
-        let genesis_snapshot = std::fs::File::open(&config.genesis_snapshot_file).ok();
+        let genesis_snapshot = std::fs::File::open(settings.genesis_snapshot_file).ok();
         Ok(supervisor.spawn_thread("served-check", move || {
-            let connection = ServerConnection { server: server.clone(), runtime, read_barriers, session: None };
+            let connection = ServerConnection { server: server.clone(), runtime, count_barriers, session: None };
             let mut checker = Checker::new(feed, &genesis_json, Box::new(connection))?;
             genesis_snapshot.into_iter().for_each(|file| checker.set_genesis_snapshot(file));
             let Err(mismatch) = checker.run_continuously(cpu_share, quorum_read_interval, || false) else { return Ok(()) };
@@ -136,13 +134,13 @@ impl ServedCheck {
         self.feed.iter().for_each(|feed| feed.finalize_block(&block_id.0));
     }
 
-    pub fn get_counters(&self) -> Option<&Counters> {
+    pub(crate) fn get_counters(&self) -> Option<&Counters> {
         self.feed.as_deref().map(Feed::get_counters)
     }
 
     /// Returns `executed` as the store receives it under the injected fault.
     #[cfg(feature = "fault-injection")]
-    pub fn apply_store_fault(&self, mut executed: Arc<ExecutedBlock>) -> Arc<ExecutedBlock> {
+    pub(crate) fn apply_store_fault(&self, mut executed: Arc<ExecutedBlock>) -> Arc<ExecutedBlock> {
         self.store_fault.get().inspect(|fault| fault.corrupt_output(Arc::make_mut(&mut executed)));
         executed
     }
@@ -168,7 +166,7 @@ fn record_mismatch(directory: &Path, mismatch: &Mismatch) -> io::Result<bool> {
 struct ServerConnection {
     server: RpcServer,
     runtime: Handle,
-    read_barriers: Arc<ReadBarriers>,
+    count_barriers: BarrierCounter,
     session: Option<InternalSession>,
 }
 
@@ -193,7 +191,7 @@ impl Connection for ServerConnection {
     }
 
     fn count_read_barriers(&self) -> Option<u64> {
-        Some(self.read_barriers.count_passed())
+        Some((self.count_barriers)())
     }
 
     fn receive_text(&mut self, timeout: Duration) -> io::Result<Option<Bytes>> {

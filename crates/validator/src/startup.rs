@@ -15,6 +15,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
 use crate::admin::{AdminRequest, serve_admin_requests};
+use crate::archive_watch::ArchiveWatch;
 use crate::block_timer::BlockTimer;
 use crate::committer::Committer;
 use crate::driver::Driver;
@@ -53,7 +54,8 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let (chain_id, validator) = (identity.chain_id, identity.validator);
     tracing::info!(%chain_id, %validator, core_count, signature_backend = mesa_crypto::get_backend_name(), "starting");
     let directory = DataDirectory::open(&config.data_directory, chain_id)?;
-    run_pending_rebuild(config, &directory)?;
+    let settings = identity.get_settings(config);
+    run_pending_rebuild(&settings, &directory)?;
     let protocol = Arc::new(Protocol::new(&identity.genesis));
     let (supervisor, fatal_errors) = Supervisor::new();
     let (inbox, metrics) = (Inbox::default(), Arc::new(Metrics::new()));
@@ -85,16 +87,17 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         store: store.clone(),
         mempool: mempool.clone(),
         execution: execution.clone(),
-        served_check: ServedCheck::new(config, &store, &execution.guard)?,
+        served_check: ServedCheck::new(&settings, &store, &execution.guard)?,
         health: Arc::new(Health::new(core.get_status())),
         #[cfg(feature = "fault-injection")]
         inbox: inbox.clone(),
         router: router.clone(),
         read_barriers: Arc::new(ReadBarriers::new(inbox.clone(), metrics.clone())),
         genesis_snapshot_path: config.genesis_snapshot_file.clone(),
+        archive_watch: ArchiveWatch::new(&config.tuning),
         proof_permits: Arc::new(Semaphore::new(MAX_QUEUED_PROOFS)),
     });
-    let rpc_config = build_rpc_config(config, &identity.genesis);
+    let rpc_config = build_rpc_config(&settings);
     let server = RpcServer::new(rpc_config, identity.genesis.clone(), store.clone(), node.clone());
     let monitor = Monitor::new(
         node.clone(),
@@ -105,11 +108,13 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         config.tuning.mempool_capacity,
     );
     let runtime = start_client_services(config, &server, monitor)?;
+    node.archive_watch.start_polling(&store, runtime.handle());
+    let read_barriers = node.read_barriers.clone();
+    let count_barriers = Box::new(move || read_barriers.count_passed());
     node.served_check.start_checker(
-        config,
-        &identity,
+        &settings,
         (server.clone(), runtime.handle().clone()),
-        node.read_barriers.clone(),
+        count_barriers,
         &supervisor,
     )?;
 

@@ -1,16 +1,29 @@
 //! Assembles the status that RPC and monitoring report.
 
 use mesa_api::{AuditorState, Lockout, NetworkCounters, NodeStatus, Readiness};
+use mesa_guard::GuardStatus;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::node::ValidatorNode;
+
+/// Returns a status with only the fields that describe the process and its guard.
+pub fn collect_process_status(guard: &GuardStatus) -> NodeStatus {
+    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
+    NodeStatus {
+        version: env!("CARGO_PKG_VERSION").into(),
+        executed_slot: guard.executed_slot,
+        executed_transaction_count: guard.transaction_count,
+        cpu_time_us: cpu_time.tv_sec as u64 * 1_000_000 + cpu_time.tv_nsec as u64 / 1_000,
+        resident_memory_bytes: memory_stats::memory_stats().map_or(0, |usage| usage.physical_mem as u64),
+        ..NodeStatus::default()
+    }
+}
 
 pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
     let consensus = node.health.get_status();
     let guard = node.execution.guard.get_status();
     let network = node.router.network.get_statistics();
     let readiness = node.health.get_readiness(node.get_confirmed_slot());
-    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     let counts = (1..=consensus.tower_slots.len() as u32).rev();
     let tower = consensus
         .tower_slots
@@ -19,12 +32,10 @@ pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
         .map(|(slot, confirmation_count)| Lockout { slot: *slot, confirmation_count });
     NodeStatus {
         validator: node.validator,
-        version: env!("CARGO_PKG_VERSION").into(),
         readiness,
         halt_reason: consensus.halt.as_ref().map(ToString::to_string),
         current_slot: consensus.certified_slot.max(mesa_consensus::window::get_first_slot(consensus.window)),
         leader: consensus.leader,
-        executed_slot: guard.executed_slot,
         tower: tower.collect(),
         auditor: match (readiness, guard.is_serial) {
             (Readiness::Halted, _) => AuditorState::Mismatch,
@@ -33,9 +44,6 @@ pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
         },
         vetoes: node.health.list_vetoes(),
         pending_transaction_count: node.mempool.outbox.lock().get_occupancy() as u64,
-        executed_transaction_count: guard.transaction_count,
-        cpu_time_us: cpu_time.tv_sec as u64 * 1_000_000 + cpu_time.tv_nsec as u64 / 1_000,
-        resident_memory_bytes: memory_stats::memory_stats().map_or(0, |usage| usage.physical_mem as u64),
         network: NetworkCounters {
             connected_peer_count: network.connected_peer_count as u64,
             sent_messages: network.frames_sent.iter().sum(),
@@ -43,5 +51,6 @@ pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
             received_messages: network.frames_received.iter().sum(),
             received_bytes: network.bytes_received.iter().sum(),
         },
+        ..collect_process_status(&guard)
     }
 }

@@ -6,7 +6,7 @@ use crossbeam_channel::{Receiver, Sender};
 const WORKER_NICE_VALUE: i32 = 10;
 
 /// Starts the global pool on which both executors check signatures and hash.
-pub(crate) fn start_worker_pool(core_count: usize) -> Result<(), rayon::ThreadPoolBuildError> {
+pub fn start_worker_pool(core_count: usize) -> Result<(), rayon::ThreadPoolBuildError> {
     let lower_priority = |_| {
         if let Err(error) = rustix::process::nice(WORKER_NICE_VALUE) {
             tracing::warn!(%error, "cannot lower a worker's priority");
@@ -18,7 +18,7 @@ pub(crate) fn start_worker_pool(core_count: usize) -> Result<(), rayon::ThreadPo
 
 /// Makes a panic in any thread or task abort the process. A release build does so anyway; others would unwind only that
 /// thread, and leave a validator running without it.
-pub(crate) fn install_panic_hook() {
+pub fn install_panic_hook() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
@@ -29,11 +29,12 @@ pub(crate) fn install_panic_hook() {
 /// Reports errors that end the process. The validator is crash-only: its disk is valid at every instant,
 /// so it has no shutdown sequence.
 #[derive(Clone)]
-pub(crate) struct Supervisor {
+pub struct Supervisor {
     errors: Sender<anyhow::Error>,
 }
 
 impl Supervisor {
+    /// Returns a supervisor and the receiver of its first error.
     pub fn new() -> (Self, Receiver<anyhow::Error>) {
         let (errors, receiver) = crossbeam_channel::bounded(1);
         (Self { errors }, receiver)

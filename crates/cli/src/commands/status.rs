@@ -57,6 +57,10 @@ fn format_status(status: &Status) -> String {
             ),
         ),
     ];
+    if node.is_archive {
+        rows.retain(|(name, _)| !["Validator", "Current slot", "Tower", "Peers"].contains(name));
+        rows.insert(1, ("Archive", format!("version {}, {}", node.version, format_name(&node.readiness))));
+    }
     rows.extend(node.halt_reason.clone().map(|reason| ("Halted", reason)));
     rows.iter()
         .map(|(name, value)| format!("{name:14}{}", escape_for_terminal(value)))

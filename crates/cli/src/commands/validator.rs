@@ -21,7 +21,6 @@ pub struct Arguments {
     initialize: bool,
 }
 
-/// With `--output json`, log records on stderr are JSON lines. `RUST_LOG` sets the level.
 pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let config = Config::load(&arguments.config)?;
     if arguments.initialize {
@@ -29,6 +28,12 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         let result = serde_json::json!({ "data_directory": config.data_directory });
         return output.print_result(&result, || format!("initialized {}", config.data_directory.display()));
     }
+    run_node(output, || mesa_validator::run_validator(&config))
+}
+
+/// Calls `run`, and restarts the process if it asks for that. With `--output json`, log records on stderr are JSON
+/// lines. `RUST_LOG` sets the level.
+pub fn run_node(output: OutputFormat, run: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
     crate::allocator::retain_freed_memory();
     restore_process_name();
     let logger = tracing_subscriber::fmt()
@@ -39,7 +44,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         OutputFormat::Text => logger.init(),
         OutputFormat::Json => logger.json().init(),
     }
-    match mesa_validator::run_validator(&config) {
+    match run() {
         Err(error) if error.is::<RestartRequired>() => {
             tracing::info!("{}", error.root_cause());
             // The process id stays the same, so a service manager notices nothing.

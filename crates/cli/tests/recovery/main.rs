@@ -1,5 +1,6 @@
 //! Crashes and disk faults on clusters of real validator processes (rules R1 to R4).
 
+mod archive;
 #[cfg(feature = "fault-injection")]
 mod guard;
 mod history;

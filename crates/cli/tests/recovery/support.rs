@@ -15,9 +15,9 @@ pub const PROGRAM: &str = env!("CARGO_BIN_EXE_mesa");
 pub const VALIDATOR_COUNT: usize = 4;
 pub const PAYMENTS_PER_BATCH: usize = 20;
 const ALICE_USD: AccountId = AccountId(3);
-const BOB_USD: AccountId = AccountId(6);
+pub const BOB_USD: AccountId = AccountId(6);
 /// 1,000,000 USD in cents.
-const INITIAL_BALANCE: u64 = 100_000_000;
+pub const INITIAL_BALANCE: u64 = 100_000_000;
 
 /// Settings that write a snapshot every second.
 pub fn build_tuning() -> Tuning {
@@ -79,11 +79,20 @@ impl PaymentCluster {
 
     /// Checks that validator `index` has every confirmed payment, once and at its original position.
     pub fn assert_has_payments(&mut self, index: usize) {
-        let height = self.payments.last().unwrap().1.height;
+        let height = self.get_last_payment_height();
         self.cluster.wait_until_ready().unwrap();
         self.cluster.wait_until_status(index, |status| status.finalized_height >= height).unwrap();
+        self.assert_serves_payments(&self.cluster.get_rpc_address(index));
+    }
+
+    pub fn get_last_payment_height(&self) -> u64 {
+        self.payments.last().unwrap().1.height
+    }
+
+    /// Checks the payments on the node at `address`, which has finalized them.
+    pub fn assert_serves_payments(&self, address: &str) {
         self.runtime.block_on(async {
-            let connection = Connection::connect(&self.cluster.get_rpc_address(index)).await.unwrap();
+            let connection = Connection::connect(address).await.unwrap();
             let account = connection
                 .read(&GetBalance { account: BOB_USD }, ReadOptions::CONFIRMED)
                 .await

@@ -22,6 +22,7 @@ mod volume;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use crossbeam_channel::Sender;
 use parking_lot::{Mutex, RwLock};
@@ -70,6 +71,8 @@ pub(crate) struct History {
     config: StoreConfig,
     /// Ordered by height.
     volumes: RwLock<Vec<Arc<Volume>>>,
+    /// No block above this height is pruned.
+    archived_height: AtomicU64,
     /// The record that is on the disk.
     scrub_record: Mutex<ScrubRecord>,
     /// Wakes the thread that calls [`Self::maintain_volumes`].
@@ -120,7 +123,15 @@ impl History {
             }
         }
         let (config, volumes) = (config.clone(), RwLock::new(volumes));
-        let history = Self { context, config, volumes, scrub_record: Mutex::default(), maintenance_sender };
+        let archived_height = AtomicU64::new(if config.prunes_only_archived { 0 } else { u64::MAX });
+        let history = Self {
+            context,
+            config,
+            volumes,
+            archived_height,
+            scrub_record: Mutex::default(),
+            maintenance_sender,
+        };
         history.check_structure()?;
         Ok(history)
     }
@@ -284,10 +295,19 @@ impl History {
             + 1
     }
 
+    pub fn set_archived_height(&self, height: u64) {
+        if self.archived_height.swap(height, Ordering::Relaxed) < height {
+            self.request_maintenance();
+        }
+    }
+
     /// Prunes, and then rebuilds or merges at most one run per volume. Returns whether more work may remain.
     pub fn maintain_volumes(&self, finalized_height: u64, stop: &StopSignal) -> Result<bool> {
         if self.config.history_retention_blocks.is_some() {
-            self.prune_volumes(self.get_first_retained_height(finalized_height))?;
+            let first_unarchived_height = self.archived_height.load(Ordering::Relaxed).saturating_add(1);
+            self.prune_volumes(
+                self.get_first_retained_height(finalized_height).min(first_unarchived_height),
+            )?;
         }
         let volumes = self.list_volumes();
         let mut has_worked = false;

@@ -255,6 +255,14 @@ fn collect_storage(monitor: &Monitor, scrape: &mut Scrape) {
         "Finalized blocks that are pruned or not backfilled",
         missing_count,
     );
+    let lag_count = monitor.node.archive_watch.get_archived_height().map_or(0, |height| {
+        monitor.node.store.get_position(ReadLevel::Finalized).height.saturating_sub(height)
+    });
+    scrape.add_gauge(
+        "archive_lag_blocks",
+        "Finalized blocks that a listed archive is not known to store",
+        lag_count,
+    );
     let (health, file_system) = (monitor.node.store.get_health(), monitor.directory.get_file_system());
     for (name, help, value) in [
         ("history_damaged_blocks", "Stored blocks that await repair", health.damaged_block_count),

@@ -22,9 +22,11 @@ use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
 use mesa_types::ValidatorId;
 
 use self::backfill::Backfill;
+pub use self::backfill::verification::verify_batch;
 use self::fetcher::Fetcher;
 use self::link::SendFrame;
 pub(crate) use self::link::{SyncHandle, SyncQueues};
+pub use self::protocol::BatchBlock;
 use self::server::SyncServer;
 use self::snapshot_download::{SnapshotDownload, collect_offers};
 use crate::health::Health;

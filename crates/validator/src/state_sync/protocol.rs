@@ -77,8 +77,10 @@ pub(super) struct SnapshotOffer {
     pub length: u64,
 }
 
+/// A block as another node sent it, before verification.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct BatchBlock {
+#[allow(missing_docs, reason = "the fields are those of `StoredBlock`")]
+pub struct BatchBlock {
     pub summary: BlockSummary,
     pub payload: Vec<u8>,
     pub receipts: Vec<u8>,

@@ -10,7 +10,7 @@ use mesa_types::{Block, BlockResult, Confirmation, ReceiptList};
 use crate::state_sync::protocol::BatchBlock;
 
 /// Checks that `blocks` are a prefix of `heights` on the chain that `confirmation` confirms.
-pub(in crate::state_sync) fn verify_batch(
+pub fn verify_batch(
     committee: &Committee,
     heights: &Range<u64>,
     blocks: Vec<BatchBlock>,

@@ -1,0 +1,95 @@
+//! The archive's records in the block log. Only blocks that a verified confirmation covers are written.
+
+use anyhow::{bail, ensure};
+use bytes::Bytes;
+use mesa_storage::{BlockLog, DataDirectory, LogRecord, LogReplay, StoredBlock, StoredSafetyState};
+use mesa_types::{Block, BlockHeader, BlockResult, ChainId, Confirmation};
+
+/// Stands where a validator has its signer state, so that neither kind of node opens the other's directory. The last
+/// byte is the version of the records: a proposal holds `header || result || payload`.
+const FORMAT_MARKER: &[u8] = b"MESAARCH\x01";
+
+/// A block with the result that a quorum has confirmed.
+pub(crate) struct ConfirmedBlock {
+    pub block: Block,
+    pub result: BlockResult,
+    /// `None` if only a descendant has a confirmation.
+    pub confirmation: Option<Confirmation>,
+}
+
+impl From<StoredBlock> for ConfirmedBlock {
+    fn from(StoredBlock { block, result, confirmation, .. }: StoredBlock) -> Self {
+        Self { block, result, confirmation }
+    }
+}
+
+/// Opens the log and returns its readable records above `height`.
+pub(crate) fn open_log(directory: &DataDirectory, height: u64) -> anyhow::Result<(BlockLog, LogReplay)> {
+    let (mut log, recovered) = BlockLog::open(directory, height)?;
+    match recovered.safety_state {
+        StoredSafetyState::Intact(bytes) if bytes == FORMAT_MARKER => {}
+        // The log is new or damaged. Blocks that it lacks are fetched again.
+        StoredSafetyState::Lost { .. } => {
+            log.append_records(&[LogRecord::SafetyState(FORMAT_MARKER.into())])?
+        }
+        _ => bail!(
+            "{} belongs to a validator, or to an archive of a later release",
+            directory.get_path().display()
+        ),
+    }
+    Ok((log, recovered.records))
+}
+
+/// Makes `blocks` durable. A confirmation precedes its block, so a crash never leaves a block without it.
+pub(crate) fn append_blocks(log: &mut BlockLog, blocks: &[ConfirmedBlock]) -> anyhow::Result<()> {
+    let mut records = Vec::with_capacity(2 * blocks.len());
+    for ConfirmedBlock { block, result, confirmation } in blocks {
+        let height = block.get_header().height;
+        records.extend(
+            confirmation.clone().map(|confirmation| LogRecord::Confirmation { height, confirmation }),
+        );
+        let mut bytes = borsh::to_vec(&(block.get_header(), result))?;
+        bytes.extend_from_slice(block.get_payload());
+        records.push(LogRecord::Proposal { block_id: block.get_id(), height, bytes: bytes.into() });
+    }
+    Ok(log.append_records(&records)?)
+}
+
+/// Returns the consecutive blocks from `next_height`. After damage, the log has the refetched blocks behind the gap.
+pub(crate) fn read_blocks(
+    chain_id: ChainId,
+    records: LogReplay,
+    mut next_height: u64,
+) -> impl Iterator<Item = anyhow::Result<ConfirmedBlock>> {
+    let mut last_confirmation: Option<Confirmation> = None;
+    records.filter_map(move |record| match record {
+        Ok(LogRecord::Confirmation { confirmation, .. }) => {
+            last_confirmation = Some(confirmation);
+            None
+        }
+        Ok(LogRecord::Proposal { block_id, height, bytes }) if height == next_height => {
+            next_height += 1;
+            let confirmation =
+                last_confirmation.take().filter(|confirmation| confirmation.vote.block_id == block_id);
+            Some(decode_block(&chain_id, &bytes, confirmation))
+        }
+        Ok(_) => None,
+        Err(error) => Some(Err(error.into())),
+    })
+}
+
+fn decode_block(
+    chain_id: &ChainId,
+    bytes: &Bytes,
+    confirmation: Option<Confirmation>,
+) -> anyhow::Result<ConfirmedBlock> {
+    let mut payload = &bytes[..];
+    let (header, result): (BlockHeader, BlockResult) = borsh::BorshDeserialize::deserialize(&mut payload)?;
+    let block = Block::new(chain_id, header, bytes.slice_ref(payload))?;
+    ensure!(
+        block.get_id() == result.block_id,
+        "the logged result at height {} is of another block",
+        header.height
+    );
+    Ok(ConfirmedBlock { block, result, confirmation })
+}

@@ -1,0 +1,85 @@
+//! The loops that extend the log with new blocks and that repair the history.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use crossbeam_channel::Sender;
+use mesa_storage::{BlockLog, ChainPosition, ChainStore};
+use tokio::runtime::Handle;
+
+use crate::block_log::{ConfirmedBlock, append_blocks};
+use crate::freshness::Freshness;
+use crate::sources::Sources;
+
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Follower {
+    pub log: BlockLog,
+    pub sources: Sources,
+    pub freshness: Arc<Freshness>,
+    pub runtime: Handle,
+    /// The last block that was sent to the publisher.
+    pub tip: ChainPosition,
+    pub blocks: Sender<ConfirmedBlock>,
+}
+
+impl Follower {
+    /// Sends `logged_blocks` to the publisher, and then each new block once it is durable. Returns after a halt.
+    pub fn run(
+        mut self,
+        logged_blocks: impl Iterator<Item = anyhow::Result<ConfirmedBlock>>,
+    ) -> anyhow::Result<()> {
+        for block in logged_blocks {
+            if !self.send_block(block.context("cannot replay the block log")?) {
+                return Ok(());
+            }
+        }
+        tracing::info!(height = self.tip.height, "replayed the block log");
+        while self.freshness.get_halt_reason().is_none() {
+            let height = self.tip.height + 1;
+            let Some(blocks) = self.runtime.block_on(self.sources.fetch_blocks(height)) else { continue };
+            let (actual, expected) = (blocks[0].block.get_header().parent_id, self.tip.block_id);
+            if actual != expected {
+                self.freshness.record_halt(format!(
+                    "a quorum confirmed a block at height {height} with parent {actual}, expected {expected}"
+                ));
+                break;
+            }
+            let blocks: Vec<_> = blocks.into_iter().map(ConfirmedBlock::from).collect();
+            append_blocks(&mut self.log, &blocks).context("cannot write the block log")?;
+            if !blocks.into_iter().all(|block| self.send_block(block)) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false if the publisher has stopped.
+    fn send_block(&mut self, confirmed: ConfirmedBlock) -> bool {
+        (self.tip.height, self.tip.block_id) =
+            (confirmed.block.get_header().height, confirmed.block.get_id());
+        self.blocks.send(confirmed).is_ok()
+    }
+}
+
+/// Replaces damaged and missing blocks of the history. A range that no source has does not delay the later ones.
+pub(crate) fn repair_history(
+    store: &ChainStore,
+    mut sources: Sources,
+    runtime: &Handle,
+) -> anyhow::Result<()> {
+    loop {
+        for mut heights in store.list_backfill_heights() {
+            while !heights.is_empty()
+                && let Some(mut blocks) = runtime.block_on(sources.fetch_blocks(heights.start))
+            {
+                blocks.truncate((heights.end - heights.start) as usize);
+                store.backfill_blocks(&blocks)?;
+                tracing::info!(first_height = heights.start, block_count = blocks.len(), "history repaired");
+                heights.start += blocks.len() as u64;
+            }
+        }
+        std::thread::sleep(REPAIR_POLL_INTERVAL);
+    }
+}

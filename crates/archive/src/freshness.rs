@@ -1,0 +1,233 @@
+//! Decides whether the archive's chain is current, by comparing it with the heights that validators report.
+//!
+//! Reports are not signed, and one validator can report any height. The chain counts as current as of a time once it
+//! has reached the heights that over 1/3 of the stake reported after that time, because one of those reports is honest.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use mesa_api::Commitment;
+use mesa_api::methods::GetSlot;
+use mesa_rpc::Unavailable;
+use mesa_storage::{ChainStore, ReadLevel};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::sources::Endpoint;
+
+/// The interval between requests for each validator's confirmed height, and before a failed request is repeated.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// By validator, when the archive sent the latest request whose reported height it has reached.
+type ReportTimes = Vec<Option<Instant>>;
+
+pub(crate) struct Freshness {
+    stakes: Vec<u64>,
+    stall_timeout: Duration,
+    halt_reason: OnceLock<String>,
+    /// When the latest block was published, or the start.
+    progress_time: Mutex<Instant>,
+    /// Changes when the store advances.
+    publications: watch::Sender<()>,
+    confirmed_reports: watch::Sender<ReportTimes>,
+    finalized_reports: watch::Sender<ReportTimes>,
+    /// When the latest read barrier began. Validators are asked for their finalized height only on demand.
+    barrier_time: watch::Sender<Instant>,
+    passed_barrier_count: AtomicU64,
+}
+
+/// Whether the `stakes` whose `flags` are set hold over 1/3 of the total.
+fn includes_honest_stake(stakes: &[u64], flags: impl Iterator<Item = bool>) -> bool {
+    let selected: u128 =
+        stakes.iter().zip(flags).filter(|(_, flag)| *flag).map(|(stake, _)| u128::from(*stake)).sum();
+    3 * selected > stakes.iter().copied().map(u128::from).sum()
+}
+
+/// Checks that `addresses`, in the order of `stakes`, can show that the archive is current.
+pub(crate) fn check_validator_addresses(addresses: &[String], stakes: &[u64]) -> anyhow::Result<()> {
+    let (actual, expected) = (addresses.len(), stakes.len());
+    ensure!(
+        actual == expected,
+        "validator_addresses has {actual} entries, expected {expected} in genesis order"
+    );
+    for (index, address) in addresses.iter().enumerate().filter(|(_, address)| !address.is_empty()) {
+        ensure!(!addresses[..index].contains(address), "validator_addresses has {address} twice");
+    }
+    ensure!(
+        includes_honest_stake(stakes, addresses.iter().map(|address| !address.is_empty())),
+        "validator_addresses covers at most 1/3 of the stake, expected more"
+    );
+    Ok(())
+}
+
+impl Freshness {
+    pub fn new(stakes: &[u64], stall_timeout: Duration) -> Self {
+        Self {
+            stakes: stakes.to_vec(),
+            stall_timeout,
+            halt_reason: OnceLock::new(),
+            progress_time: Mutex::new(Instant::now()),
+            publications: watch::Sender::new(()),
+            confirmed_reports: watch::Sender::new(vec![None; stakes.len()]),
+            finalized_reports: watch::Sender::new(vec![None; stakes.len()]),
+            barrier_time: watch::Sender::new(Instant::now()),
+            passed_barrier_count: AtomicU64::new(0),
+        }
+    }
+
+    /// Stops following the chain until the next start. Only the first `reason` is kept.
+    pub fn record_halt(&self, reason: String) {
+        tracing::error!(reason, "halted");
+        self.halt_reason.set(reason).ok();
+    }
+
+    pub fn get_halt_reason(&self) -> Option<&String> {
+        self.halt_reason.get()
+    }
+
+    /// Call it before the server starts, and before the store gets a block.
+    pub fn record_progress(&self) {
+        *self.progress_time.lock() = Instant::now();
+    }
+
+    /// Call it after the store has advanced.
+    pub fn notify_published(&self) {
+        self.publications.send_replace(());
+    }
+
+    fn has_reports(&self, reports: &ReportTimes, is_recent: impl Fn(Instant) -> bool) -> bool {
+        includes_honest_stake(&self.stakes, reports.iter().map(|time| time.is_some_and(&is_recent)))
+    }
+
+    /// Whether the confirmed chain was current within the stall timeout.
+    pub fn is_current(&self) -> bool {
+        let now = Instant::now();
+        self.has_reports(&self.confirmed_reports.borrow(), |time| {
+            now.saturating_duration_since(time) <= self.stall_timeout
+        })
+    }
+
+    /// Fails while the archive is halted or catching up. Without progress it passes, because the server then counts as
+    /// stalled by its own timeout: it marks its answers as stale, and still serves blocks while every validator is down.
+    pub fn check_readable(&self) -> Result<(), Unavailable> {
+        match self.get_halt_reason() {
+            Some(reason) => Err(Unavailable::Halted { reason: reason.clone() }),
+            None if self.is_current() || self.progress_time.lock().elapsed() > 2 * self.stall_timeout => {
+                Ok(())
+            }
+            None => Err(Unavailable::CatchingUp),
+        }
+    }
+
+    /// Waits until the store has every block that was finalized anywhere before this call.
+    pub async fn wait_for_barrier(&self) {
+        let (start_time, mut reports) = (Instant::now(), self.finalized_reports.subscribe());
+        self.barrier_time.send_modify(|time| *time = start_time.max(*time));
+        let has_passed = |reports: &ReportTimes| self.has_reports(reports, |time| time > start_time);
+        reports.wait_for(has_passed).await.expect("self owns the sender");
+        self.passed_barrier_count.fetch_add(1, Ordering::SeqCst);
+    }
+
+    pub fn count_passed_barriers(&self) -> u64 {
+        self.passed_barrier_count.load(Ordering::SeqCst)
+    }
+
+    /// Starts two tasks per validator on `runtime`, so that a silent or lying validator delays no other report.
+    pub fn start_polling(self: &Arc<Self>, addresses: &[String], store: &Arc<ChainStore>, runtime: &Handle) {
+        for (index, address) in addresses.iter().enumerate().filter(|(_, address)| !address.is_empty()) {
+            for level in [ReadLevel::Confirmed, ReadLevel::Finalized] {
+                runtime.spawn(self.clone().poll_validator(
+                    index,
+                    Endpoint::new(address),
+                    store.clone(),
+                    level,
+                ));
+            }
+        }
+    }
+
+    async fn poll_validator(
+        self: Arc<Self>,
+        index: usize,
+        mut endpoint: Endpoint,
+        store: Arc<ChainStore>,
+        level: ReadLevel,
+    ) {
+        let (commitment, reports) = match level {
+            ReadLevel::Confirmed => (Commitment::Confirmed, &self.confirmed_reports),
+            ReadLevel::Finalized => (Commitment::Finalized, &self.finalized_reports),
+        };
+        let (mut barriers, mut publications) = (self.barrier_time.subscribe(), self.publications.subscribe());
+        loop {
+            if level == ReadLevel::Finalized {
+                barriers.changed().await.expect("self owns the sender");
+            }
+            let request_time = Instant::now();
+            // Without a minimum slot, a validator that is stale answers only after a quorum round.
+            let Ok(response) = endpoint.read(&GetSlot {}, commitment.into()).await else {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                if barriers.borrow().elapsed() < self.stall_timeout {
+                    barriers.mark_changed();
+                }
+                continue;
+            };
+            let wait =
+                publications.wait_for(|()| store.get_position(level).height >= response.context.height);
+            if tokio::time::timeout(self.stall_timeout, wait).await.is_ok() {
+                reports.send_modify(|reports| reports[index] = Some(request_time));
+            }
+            if level == ReadLevel::Confirmed {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    const STAKES: [u64; 4] = [2, 2, 1, 1];
+
+    #[test]
+    fn a_barrier_needs_later_reports_from_over_a_third_of_the_stake() {
+        let freshness = Freshness::new(&STAKES, Duration::from_secs(3600));
+        freshness.finalized_reports.send_replace(vec![Some(Instant::now()); 4]);
+        let mut barrier = Box::pin(freshness.wait_for_barrier());
+        assert_eq!((&mut barrier).now_or_never(), None);
+        let later_time = Some(Instant::now() + Duration::from_millis(1));
+        freshness.finalized_reports.send_modify(|reports| reports[0] = later_time);
+        assert_eq!((&mut barrier).now_or_never(), None);
+        freshness.finalized_reports.send_modify(|reports| reports[3] = later_time);
+        assert_eq!(barrier.now_or_never(), Some(()));
+    }
+
+    #[test]
+    fn an_advancing_archive_is_catching_up_until_over_a_third_of_the_stake_agrees() {
+        let freshness = Freshness::new(&STAKES, Duration::from_secs(3600));
+        let now = Some(Instant::now());
+        freshness.confirmed_reports.send_replace(vec![None, None, now, now]);
+        assert_eq!(freshness.check_readable(), Err(Unavailable::CatchingUp));
+        freshness.confirmed_reports.send_replace(vec![None, now, now, None]);
+        assert_eq!(freshness.check_readable(), Ok(()));
+        freshness.record_halt("cause".into());
+        assert_eq!(freshness.check_readable(), Err(Unavailable::Halted { reason: "cause".into() }));
+    }
+
+    #[test]
+    fn addresses_must_be_distinct_and_cover_over_a_third_of_the_stake() {
+        let check_addresses = |addresses: &[&str]| {
+            let addresses = Vec::from_iter(addresses.iter().map(|address| address.to_string()));
+            check_validator_addresses(&addresses, &STAKES).map_err(|error| error.to_string())
+        };
+        assert_eq!(check_addresses(&["a:1", "", "", "b:1"]), Ok(()));
+        assert!(check_addresses(&["a:1"]).unwrap_err().contains("expected 4"));
+        assert!(check_addresses(&["a:1", "a:1", "", ""]).unwrap_err().contains("twice"));
+        assert!(check_addresses(&["a:1", "", "", ""]).unwrap_err().contains("1/3"));
+    }
+}

@@ -1,0 +1,23 @@
+//! An archive: a node without a key that follows the chain through other nodes' public API (`docs/archive.md`).
+//!
+//! A block passes through the modules in this order:
+//!
+//! 1. `sources` fetches it, and verifies it against a confirmation.
+//! 2. `follower` syncs it to the `block_log`.
+//! 3. `publisher` runs both executors on it, and passes it to the chain store and to clients.
+//!
+//! `freshness` decides whether the published chain is current, `node` reports that to the RPC server, and `startup`
+//! connects them.
+#![forbid(unsafe_code)]
+
+mod block_log;
+mod config;
+mod follower;
+mod freshness;
+mod node;
+mod publisher;
+mod sources;
+mod startup;
+
+pub use config::ArchiveConfig;
+pub use startup::run_archive;

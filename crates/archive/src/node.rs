@@ -1,0 +1,80 @@
+//! The archive as the RPC server sees it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use mesa_api::{AuditorState, NodeStatus, Readiness};
+use mesa_guard::Guard;
+use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, Unavailable};
+use mesa_storage::{ChainStore, ReadLevel, Snapshot};
+use mesa_types::state::AccountProof;
+use mesa_types::{AccountId, ChainId, TransactionId};
+use mesa_validator::node_parts::{collect_process_status, request_proof};
+use tokio::sync::Semaphore;
+
+use crate::freshness::Freshness;
+
+pub(crate) struct ArchiveNode {
+    pub chain_id: ChainId,
+    pub genesis_snapshot_path: PathBuf,
+    pub guard: Guard,
+    pub store: Arc<ChainStore>,
+    pub freshness: Arc<Freshness>,
+    pub proof_permits: Arc<Semaphore>,
+}
+
+impl Node for ArchiveNode {
+    fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
+        vec![Err(Refusal::ReadOnly); transactions.len()]
+    }
+
+    fn find_pending(&self, _id: &TransactionId) -> Option<PendingTransaction> {
+        None
+    }
+
+    fn wait_for_read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
+        Box::pin(async {
+            self.freshness.check_readable()?;
+            self.freshness.wait_for_barrier().await;
+            Ok(())
+        })
+    }
+
+    fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
+        Box::pin(async move {
+            self.freshness.check_readable()?;
+            request_proof(&self.guard, &self.proof_permits, account).await
+        })
+    }
+
+    fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>> {
+        let record = Snapshot::read_account(&self.genesis_snapshot_path, self.chain_id, account)?;
+        Ok(record.map(|record| record.balance))
+    }
+
+    fn check_readable(&self) -> Result<(), Unavailable> {
+        self.freshness.check_readable()
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        let (guard, halt_reason) = (self.guard.get_status(), self.freshness.get_halt_reason().cloned());
+        NodeStatus {
+            is_archive: true,
+            readiness: match halt_reason {
+                Some(_) => Readiness::Halted,
+                None if self.freshness.is_current() => Readiness::Ready,
+                None => Readiness::CatchingUp,
+            },
+            halt_reason,
+            current_slot: self.store.get_position(ReadLevel::Confirmed).slot,
+            auditor: match guard.halt_reason {
+                Some(_) => AuditorState::Mismatch,
+                None if guard.is_serial => AuditorState::Serial,
+                None => AuditorState::Agreeing,
+            },
+            ..collect_process_status(&guard)
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Fetches blocks from untrusted nodes, one node at a time, and verifies them against confirmations.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use mesa_api::methods::GetRawBlocks;
+use mesa_api::{RawBlock, ReadMethod, ReadOptions, Response};
+use mesa_client::Connection;
+use mesa_crypto::Committee;
+use mesa_storage::{BlockSummary, StoredBlock};
+use mesa_types::Slot;
+use mesa_validator::node_parts::{BatchBlock, verify_batch};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A source that has no new block for this long is replaced.
+const MAX_IDLE_DURATION: Duration = Duration::from_millis(500);
+/// Sources take turns of this length. That spreads the load, and bounds the delay that a slow one causes.
+const MAX_TURN_DURATION: Duration = Duration::from_secs(5);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// The limits on consecutive blocks without a confirmation.
+const MAX_UNCONFIRMED_BYTES: usize = 512 << 20;
+const MAX_UNCONFIRMED_BLOCKS: usize = 100_000;
+
+/// A connection that is opened when it is needed, and closed after a transport failure.
+pub(crate) struct Endpoint {
+    address: String,
+    connection: Option<Connection>,
+}
+
+impl Endpoint {
+    pub fn new(address: &str) -> Self {
+        Self { address: address.to_owned(), connection: None }
+    }
+
+    pub async fn read<M: ReadMethod>(
+        &mut self,
+        method: &M,
+        options: ReadOptions,
+    ) -> anyhow::Result<Response<M::Output>> {
+        let read = async {
+            let connection = match self.connection.take().filter(Connection::is_open) {
+                Some(connection) => connection,
+                None => Connection::connect(&self.address).await?,
+            };
+            let result = connection.read(method, options).await;
+            self.connection = Some(connection);
+            result
+        };
+        Ok(tokio::time::timeout(REQUEST_TIMEOUT, read).await??)
+    }
+}
+
+pub(crate) struct Sources {
+    committee: Arc<Committee>,
+    endpoints: Vec<Endpoint>,
+    index: usize,
+    turn_start_time: Instant,
+    /// Whether the current source had no further blocks when it last answered.
+    is_at_tip: bool,
+    last_warning_time: Option<Instant>,
+}
+
+impl Sources {
+    /// `addresses` must not be empty.
+    pub fn new(committee: Arc<Committee>, addresses: &[&String]) -> Self {
+        Self {
+            committee,
+            endpoints: addresses.iter().map(|address| Endpoint::new(address)).collect(),
+            index: rand::random_range(0..addresses.len()),
+            turn_start_time: Instant::now(),
+            is_at_tip: false,
+            last_warning_time: None,
+        }
+    }
+
+    /// Returns verified blocks from `first_height`, or `None` after every source has failed once.
+    pub async fn fetch_blocks(&mut self, first_height: u64) -> Option<Vec<StoredBlock>> {
+        if self.turn_start_time.elapsed() > MAX_TURN_DURATION {
+            self.select_next_source();
+        }
+        let mut failures = Vec::new();
+        for _ in 0..self.endpoints.len() {
+            match self.fetch_from_current_source(first_height).await {
+                Ok(blocks) => return Some(blocks),
+                Err(error) => failures.push(format!("{}: {error:#}", self.endpoints[self.index].address)),
+            }
+            tracing::debug!(first_height, failure = failures.last(), "a source failed");
+            self.select_next_source();
+        }
+        if self.last_warning_time.is_none_or(|time| time.elapsed() > WARNING_INTERVAL) {
+            tracing::warn!(first_height, ?failures, "no source supplies these blocks");
+            self.last_warning_time = Some(Instant::now());
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+        None
+    }
+
+    fn select_next_source(&mut self) {
+        self.endpoints[self.index].connection = None;
+        (self.index, self.turn_start_time) = ((self.index + 1) % self.endpoints.len(), Instant::now());
+    }
+
+    /// Fetches pages until one has a confirmation, and returns the blocks up to the last confirmation.
+    async fn fetch_from_current_source(&mut self, first_height: u64) -> anyhow::Result<Vec<StoredBlock>> {
+        let (mut blocks, mut byte_count, start_time) = (Vec::<RawBlock>::new(), 0, Instant::now());
+        loop {
+            if self.is_at_tip {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            let next_height = first_height + blocks.len() as u64;
+            let method = GetRawBlocks { first_height: next_height, limit: None, omit_receipts: false };
+            // A minimum slot makes a stale node answer too. Its blocks are as good as any.
+            let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
+            let Response { context, value: page } = self.endpoints[self.index].read(&method, options).await?;
+            self.is_at_tip = page.is_empty() || next_height + page.len() as u64 > context.height;
+            let timeout = if page.is_empty() { MAX_IDLE_DURATION } else { MAX_TURN_DURATION };
+            byte_count +=
+                page.iter().map(|block| block.payload.0.len() + block.receipts.0.len()).sum::<usize>();
+            blocks.extend(page);
+            if let Some(last_index) = blocks.iter().rposition(|block| block.confirmation.is_some()) {
+                blocks.truncate(last_index + 1);
+                return verify_blocks(&self.committee, first_height, blocks);
+            }
+            ensure!(
+                start_time.elapsed() < timeout
+                    && byte_count <= MAX_UNCONFIRMED_BYTES
+                    && blocks.len() <= MAX_UNCONFIRMED_BLOCKS,
+                "it served {} blocks and no confirmation",
+                blocks.len()
+            );
+        }
+    }
+}
+
+/// The last of `blocks` has a confirmation.
+fn verify_blocks(
+    committee: &Committee,
+    first_height: u64,
+    blocks: Vec<RawBlock>,
+) -> anyhow::Result<Vec<StoredBlock>> {
+    let convert_block = |RawBlock { header, payload, receipts, result, confirmation }| BatchBlock {
+        summary: BlockSummary { header, result },
+        payload: payload.0.into(),
+        receipts: receipts.0.into(),
+        confirmation: confirmation.map(|encoded| encoded.0),
+    };
+    let blocks: Vec<_> = blocks.into_iter().map(convert_block).collect();
+    let confirmation =
+        blocks.last().and_then(|block| block.confirmation.clone()).expect("the last block is confirmed");
+    verify_batch(committee, &(first_height..first_height + blocks.len() as u64), blocks, &[], &confirmation)
+}

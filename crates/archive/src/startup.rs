@@ -1,0 +1,119 @@
+//! Builds every component of an archive and starts its threads.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use crossbeam_channel::bounded;
+use mesa_crypto::Committee;
+use mesa_guard::{BaseState, Guard, GuardConfig};
+use mesa_rpc::RpcServer;
+use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
+use mesa_validator::node_parts::*;
+use tokio::sync::Semaphore;
+
+use crate::ArchiveConfig;
+use crate::block_log::{open_log, read_blocks};
+use crate::follower::{Follower, repair_history};
+use crate::freshness::{Freshness, check_validator_addresses};
+use crate::node::ArchiveNode;
+use crate::publisher::{EVENT_CAPACITY, MAX_RUNNING_BLOCKS, Publisher};
+use crate::sources::Sources;
+
+/// Runs an archive in this process. It returns only with a fatal error or [`mesa_validator::RestartRequired`].
+pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
+    install_panic_hook();
+    let core_count = config.tuning.get_core_count();
+    start_worker_pool(core_count)?;
+    let genesis = read_genesis(&config.genesis_file)?;
+    let committee = Arc::new(Committee::new(&genesis)?);
+    let chain_id = committee.get_chain_id();
+    check_validator_addresses(&config.validator_addresses, committee.get_stakes())?;
+    tracing::info!(%chain_id, core_count, "starting an archive");
+    let settings = NodeSettings {
+        genesis: &genesis,
+        genesis_file: &config.genesis_file,
+        genesis_snapshot_file: &config.genesis_snapshot_file,
+        data_directory: &config.data_directory,
+        tuning: &config.tuning,
+        stagger_index: 0,
+    };
+    let directory = DataDirectory::open(&config.data_directory, chain_id)?;
+    run_pending_rebuild(&settings, &directory)?;
+    let (supervisor, fatal_errors) = Supervisor::new();
+    let rpc_config = build_rpc_config(&settings);
+    let freshness = Arc::new(Freshness::new(committee.get_stakes(), rpc_config.stall_timeout));
+
+    let (event_sender, events) = bounded(EVENT_CAPACITY);
+    let ((snapshot, guard), stored) =
+        load_newest_snapshot(&settings, &directory, |snapshot, snapshot_path| {
+            let guard_config = GuardConfig {
+                strategy: config.tuning.execution_strategy,
+                incident_directory: settings.get_incident_directory(),
+            };
+            let base =
+                BaseState { tables: &snapshot.tables, result: snapshot.header.get_result(), snapshot_path };
+            let event_sender = event_sender.clone();
+            let guard =
+                Guard::start(guard_config, chain_id, base, move |event| drop(event_sender.send(event)))?;
+            Ok((snapshot, guard))
+        })?;
+    let (log, records) = open_log(&directory, snapshot.header.height)?;
+    tracing::info!(
+        height = snapshot.header.height,
+        record_count = records.len(),
+        "loaded the snapshot and the log"
+    );
+    let hook_freshness = freshness.clone();
+    let store = ChainStore::open(
+        &directory,
+        log.get_reader(),
+        snapshot,
+        stored.as_ref().map(|stored| &stored.sidecar),
+        build_store_config(&settings),
+        build_store_hooks(supervisor.clone(), move |reason| hook_freshness.record_halt(reason)),
+    )?;
+    let served_check = ServedCheck::new(&settings, &store, &guard)?;
+    let node = Arc::new(ArchiveNode {
+        chain_id,
+        genesis_snapshot_path: config.genesis_snapshot_file.clone(),
+        guard,
+        store: store.clone(),
+        freshness: freshness.clone(),
+        proof_permits: Arc::new(Semaphore::new(MAX_QUEUED_PROOFS)),
+    });
+    let server = RpcServer::new(rpc_config, genesis.clone(), store.clone(), node.clone());
+    freshness.record_progress();
+
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(core_count.div_ceil(2))
+        .thread_name("rpc")
+        .enable_all()
+        .build()?;
+    let listener = runtime
+        .block_on(tokio::net::TcpListener::bind(config.rpc_listen))
+        .with_context(|| format!("cannot bind rpc_listen {}", config.rpc_listen))?;
+    let handle = runtime.handle().clone();
+    let counted_freshness = freshness.clone();
+    let count_barriers = Box::new(move || counted_freshness.count_passed_barriers());
+    served_check.start_checker(&settings, (server.clone(), handle.clone()), count_barriers, &supervisor)?;
+    runtime.spawn(server.clone().serve_connections(listener));
+    freshness.start_polling(&config.validator_addresses, &store, &handle);
+
+    let addresses = config.validator_addresses.iter().chain(&config.source_addresses);
+    let addresses = Vec::from_iter(addresses.filter(|address| !address.is_empty()));
+    let [sources, repair_sources] = [(); 2].map(|()| Sources::new(committee.clone(), &addresses));
+    let (block_sender, blocks) = bounded(MAX_RUNNING_BLOCKS);
+    let tip = store.get_position(ReadLevel::Confirmed);
+    let follower = Follower { log, sources, freshness, runtime: handle.clone(), tip, blocks: block_sender };
+    let publisher = Publisher { node, server, served_check, blocks, events };
+    supervisor
+        .spawn_thread("follower", move || follower.run(read_blocks(chain_id, records, tip.height + 1)))?;
+    supervisor.spawn_thread("publisher", || publisher.run())?;
+    supervisor.spawn_thread("repair", move || repair_history(&store, repair_sources, &handle))?;
+    tracing::info!(rpc = %config.rpc_listen, "started");
+
+    let error = fatal_errors.recv()?;
+    // The caller exits the process; joining threads that may wait for the failed one would block that.
+    std::mem::forget((runtime, directory));
+    Err(error)
+}

@@ -1,0 +1,236 @@
+//! Archive processes that follow clusters of real validators.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::{Child, Command, Output};
+use std::time::{Duration, Instant};
+
+use mesa_client::api::methods::{GetBalance, GetRawBlocks, GetStatus};
+use mesa_client::api::{ErrorCode, ReadMethod, ReadOptions, Readiness, Status};
+use mesa_client::{ClientError, Connection};
+use mesa_testnet::{LocalCluster, PortReservation, TestNetwork, spawn_child};
+use mesa_types::Slot;
+use mesa_validator::Tuning;
+
+use crate::support::*;
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+const FIRST_VOLUME: &str = "history/0000000000000001";
+
+struct Archive {
+    directory: tempfile::TempDir,
+    port: PortReservation,
+    child: Option<Child>,
+}
+
+impl Archive {
+    fn new() -> Self {
+        let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        Self { directory, port: PortReservation::reserve_ports(1).unwrap(), child: None }
+    }
+
+    fn get_address(&self) -> String {
+        format!("127.0.0.1:{}", self.port.base_port)
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// Starts the archive for the genesis of `cluster`, on its existing data.
+    fn start_process(&mut self, cluster: &LocalCluster, source_addresses: &[String]) {
+        let config = format!(
+            "genesis_file = {:?}\ngenesis_snapshot_file = {:?}\ndata_directory = 'data'\nrpc_listen = {:?}\n\
+             validator_addresses = {:?}\nsource_addresses = {source_addresses:?}\n\
+             [tuning]\ncore_count = 1\nsnapshot_interval_blocks = 1\nsnapshot_min_interval_s = 1\n",
+            cluster.get_directory().get_genesis_path(),
+            cluster.get_directory().get_snapshot_path(),
+            self.get_address(),
+            cluster.list_rpc_addresses(),
+        );
+        std::fs::write(self.get_path("config.toml"), config).unwrap();
+        let log = File::options().create(true).append(true).open(self.get_path("log")).unwrap();
+        let mut command = Command::new(PROGRAM);
+        command.args(["archive", "--config"]).arg(self.get_path("config.toml")).stderr(log);
+        self.child = Some(spawn_child(command).unwrap());
+    }
+
+    fn kill_process(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            child.kill().unwrap();
+            child.wait().unwrap();
+        }
+    }
+
+    fn read_log(&self) -> String {
+        std::fs::read_to_string(self.get_path("log")).unwrap_or_default()
+    }
+
+    fn wait_until_status(&mut self, network: &PaymentCluster, condition: impl Fn(&Status) -> bool) -> Status {
+        let (start_time, address) = (Instant::now(), self.get_address());
+        loop {
+            assert_eq!(self.child.as_mut().unwrap().try_wait().unwrap(), None);
+            let fetch_status = async { Connection::connect(&address).await?.call(&GetStatus {}).await };
+            match network.runtime.block_on(fetch_status) {
+                Ok(response) if condition(&response.value) => return response.value,
+                result => assert!(start_time.elapsed() < WAIT_TIMEOUT, "{result:?}"),
+            }
+            std::thread::sleep(Duration::from_millis(25));
+        }
+    }
+
+    /// Waits until the archive is ready and has finalized every payment, and then checks them.
+    fn assert_has_payments(&mut self, network: &PaymentCluster) {
+        let height = network.get_last_payment_height();
+        self.wait_until_status(network, |status| {
+            status.node.readiness == Readiness::Ready
+                && status.finalized_height >= height
+                && !status.is_repairing
+        });
+        network.assert_serves_payments(&self.get_address());
+    }
+
+    fn read_value<M: ReadMethod>(
+        &self,
+        network: &PaymentCluster,
+        method: &M,
+        options: ReadOptions,
+    ) -> Result<M::Output, ClientError> {
+        let read = async { Connection::connect(&self.get_address()).await?.read(method, options).await };
+        Ok(network.runtime.block_on(read)?.value)
+    }
+
+    /// Runs `mesa` against the archive, in the cluster's directory.
+    fn run_command(&self, network: &PaymentCluster, arguments: &str) -> Output {
+        let mut command = Command::new(PROGRAM);
+        command.args(arguments.split(' ')).args(["--rpc", &self.get_address()]);
+        command.current_dir(network.cluster.get_directory().get_path()).output().unwrap()
+    }
+
+    fn expect_success(&self, network: &PaymentCluster, arguments: &str) -> String {
+        let output = self.run_command(network, arguments);
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+}
+
+impl Drop for Archive {
+    fn drop(&mut self) {
+        self.kill_process();
+        if std::thread::panicking() {
+            eprintln!("--- archive\n{}", self.read_log());
+        }
+    }
+}
+
+fn get_wallet_path(network: &PaymentCluster, name: &str) -> String {
+    let directory = network.cluster.get_directory();
+    directory.get_wallet_path(name).strip_prefix(directory.get_path()).unwrap().display().to_string()
+}
+
+#[test]
+fn an_archive_serves_reads_and_refuses_submissions() {
+    let (mut network, mut archive) = (PaymentCluster::start(build_tuning()), Archive::new());
+    network.confirm_payments(0);
+    archive.start_process(&network.cluster, &[]);
+    archive.assert_has_payments(&network);
+    let key_path = get_wallet_path(&network, "alice");
+    let statement = archive.expect_success(&network, &format!("statement --key {key_path}"));
+    assert!(statement.lines().count() > PAYMENTS_PER_BATCH, "{statement}");
+    archive.expect_success(&network, "audit --genesis genesis.json");
+    let output = archive.run_command(&network, &format!("transfer --key {key_path} --to 2 --amount 1"));
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && message.contains("is an archive"), "{message}");
+
+    // A finalized read reflects what a validator has finalized, although the archive learns it later.
+    network.confirm_payments(1);
+    let height = network.get_last_payment_height();
+    network.cluster.wait_until_status(1, |status| status.finalized_height >= height).unwrap();
+    let account =
+        archive.read_value(&network, &GetBalance { account: BOB_USD }, ReadOptions::FINALIZED).unwrap();
+    assert_eq!(account.balance, INITIAL_BALANCE + 2 * PAYMENTS_PER_BATCH as u64);
+}
+
+#[test]
+fn an_archive_survives_kills_and_damage_and_outlives_the_validators() {
+    let (mut network, mut archive) = (PaymentCluster::start(build_tuning()), Archive::new());
+    for index in 0..2 {
+        archive.start_process(&network.cluster, &[]);
+        network.confirm_payments(index);
+        archive.assert_has_payments(&network);
+        archive.kill_process();
+    }
+    archive.start_process(&network.cluster, &[]);
+    let snapshot_path = archive.get_path("data/snapshots");
+    archive.wait_until_status(&network, |_| !list_files(&snapshot_path, "snapshot").is_empty());
+    archive.kill_process();
+    std::fs::remove_dir_all(archive.get_path("data/history")).unwrap();
+    network.cluster.kill_validator(0).unwrap();
+    archive.start_process(&network.cluster, &[]);
+    network.confirm_payments(1);
+    archive.assert_has_payments(&network);
+    assert!(archive.read_log().contains("history repaired"));
+
+    network.cluster.kill_all().unwrap();
+    let stored = archive.wait_until_status(&network, |status| status.node.readiness == Readiness::CatchingUp);
+    archive.kill_process();
+    archive.start_process(&network.cluster, &[]);
+    let status =
+        archive.wait_until_status(&network, |status| status.finalized_height >= stored.finalized_height);
+    assert_eq!(status.node.readiness, Readiness::CatchingUp);
+    let method = GetBalance { account: BOB_USD };
+    for options in [ReadOptions::CONFIRMED, ReadOptions::FINALIZED] {
+        let code = archive.read_value(&network, &method, options).unwrap_err().get_code();
+        assert!(matches!(code, Some(ErrorCode::CatchingUp | ErrorCode::QuorumUnavailable)), "{code:?}");
+    }
+    let account =
+        archive.read_value(&network, &method, ReadOptions::FINALIZED.with_min_slot(Slot::GENESIS)).unwrap();
+    assert_eq!(account.balance, INITIAL_BALANCE + 3 * PAYMENTS_PER_BATCH as u64);
+}
+
+#[test]
+fn an_archive_stores_no_block_that_its_own_validators_did_not_confirm() {
+    let network = PaymentCluster::start(build_tuning());
+    let (other_cluster, mut archive) =
+        (LocalCluster::create(PROGRAM, TestNetwork::new_local(4)).unwrap(), Archive::new());
+    archive.start_process(&other_cluster, &network.cluster.list_rpc_addresses());
+    let log_path = archive.get_path("log");
+    let status = archive.wait_until_status(&network, |_| {
+        std::fs::read_to_string(&log_path).unwrap().contains("no source supplies")
+    });
+    assert_eq!((status.confirmed_height, status.node.readiness), (0, Readiness::CatchingUp));
+    assert!(archive.read_log().contains("signature"), "{}", archive.read_log());
+}
+
+#[test]
+fn validators_prune_only_what_the_archive_has_stored() {
+    let mut archive = Archive::new();
+    let archive_addresses = vec![archive.get_address()];
+    let tuning = Tuning { history_retention_blocks: Some(100), archive_addresses, ..build_tuning() };
+    let mut network = PaymentCluster::start(tuning);
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 300);
+    network.wait_for_log_line(0, "an archive suspends pruning");
+    let first_volumes =
+        Vec::from_iter((0..VALIDATOR_COUNT).map(|index| network.get_data_path(index).join(FIRST_VOLUME)));
+    assert!(first_volumes.iter().all(|path| path.exists()));
+
+    archive.start_process(&network.cluster, &[]);
+    network.cluster.wait_until_status(0, |_| !first_volumes.iter().any(|path| path.exists())).unwrap();
+    archive.assert_has_payments(&network);
+
+    // The validators keep what the archive misses, and a second archive gets the pruned blocks from the first.
+    archive.kill_process();
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 300);
+    archive.start_process(&network.cluster, &[]);
+    archive.assert_has_payments(&network);
+    let mut second_archive = Archive::new();
+    second_archive.start_process(&network.cluster, &[archive.get_address()]);
+    second_archive.assert_has_payments(&network);
+    let method = GetRawBlocks { first_height: 1, limit: Some(1), omit_receipts: false };
+    assert_eq!(
+        second_archive.read_value(&network, &method, ReadOptions::CONFIRMED).unwrap()[0].header.height,
+        1
+    );
+}
