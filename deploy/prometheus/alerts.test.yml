@@ -46,6 +46,10 @@ tests:
       - { series: 'mesa_rpc_evictions_total{job="mesa"}', values: 0x60 }
       - { series: 'mesa_served_check_answers_total{job="mesa"}', values: 0+100x60 }
       - { series: 'mesa_served_check_cpu_seconds_total{job="mesa"}', values: 1+1x60 }
+      - { series: 'mesa_disk_growth_bytes_per_second{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_validator_condition{job="mesa",validator="0",condition="equivocating"}', values: 0x60 }
+      - { series: 'mesa_validator_condition{job="mesa",validator="0",condition="dissenting"}', values: 0x60 }
+      - { series: 'mesa_validator_condition{job="mesa",validator="1",condition="down"}', values: _x50 1x3 stale }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 30m, exp_samples: [] }
 
@@ -125,3 +129,44 @@ tests:
           - { labels: '{alertname="MesaRpcRefusals"}', value: 1 }
           - { labels: '{alertname="MesaRpcEvictions"}', value: 1 }
           - { labels: '{alertname="MesaServedCheckStopped"}', value: 1 }
+
+  - name: alerts name the faulty validator once, however many validators report it
+    interval: 30s
+    input_series:
+      - { series: 'mesa_validator_condition{instance="a",validator="3",condition="equivocating"}', values: 1x20 }
+      - { series: 'mesa_validator_condition{instance="b",validator="3",condition="equivocating"}', values: 1x20 }
+      - { series: 'mesa_validator_condition{instance="a",validator="5",condition="dissenting"}', values: 1x20 }
+      - { series: 'mesa_validator_condition{instance="a",validator="7",condition="down"}', values: 1x20 }
+      - { series: 'mesa_validator_condition{instance="b",validator="7",condition="down"}', values: 1x20 }
+    alert_rule_test:
+      - alertname: MesaEquivocation
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, validator: "3" }
+            exp_annotations: { summary: "Validator 3 signed conflicting statements. /evidence has the proof." }
+      - alertname: MesaProvenDissent
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, validator: "5" }
+            exp_annotations: { summary: "Validator 5 signed another result than the confirmed one. /evidence has the proof." }
+      - alertname: MesaValidatorImpaired
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning, validator: "7", condition: down }
+            exp_annotations: { summary: "Validator 7 is down. Validators that report it: 2." }
+
+  - name: a disk that is a fifth free alerts 6.5 days before it is full, and not 8 days before
+    interval: 30s
+    input_series:
+      - { series: 'mesa_disk_size_bytes{instance="a"}', values: 1000000000000x60 }
+      - { series: 'mesa_disk_available_bytes{instance="a"}', values: 200000000000x60 }
+      - { series: 'mesa_disk_growth_bytes_per_second{instance="a"}', values: 357000x60 }
+      - { series: 'mesa_disk_available_bytes{instance="b"}', values: 250000000000x60 }
+      - { series: 'mesa_disk_growth_bytes_per_second{instance="b"}', values: 357000x60 }
+    alert_rule_test:
+      - alertname: MesaDiskFullWithinAWeek
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "The disk of a will be full in 6.5 days." }
+      - { alertname: MesaDiskFillingUp, eval_time: 20m, exp_alerts: [] }

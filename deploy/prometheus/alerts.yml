@@ -62,6 +62,25 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} received an invalid signature or block from a validator."
 
+      - alert: MesaEquivocation
+        expr: count by (validator) (mesa_validator_condition{condition="equivocating"} == 1)
+        labels: { severity: critical }
+        annotations:
+          summary: "Validator {{ $labels.validator }} signed conflicting statements. /evidence has the proof."
+
+      - alert: MesaProvenDissent
+        expr: count by (validator) (mesa_validator_condition{condition="dissenting"} == 1)
+        labels: { severity: critical }
+        annotations:
+          summary: "Validator {{ $labels.validator }} signed another result than the confirmed one. /evidence has the proof."
+
+      - alert: MesaValidatorImpaired
+        expr: count by (validator, condition) (mesa_validator_condition{condition=~"vetoing|lagging|demoted|down"} == 1)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Validator {{ $labels.validator }} is {{ $labels.condition }}. Validators that report it: {{ $value }}."
+
       - alert: MesaFewPeers
         expr: mesa_connected_peers + 1 < 0.8 * mesa_validators and mesa_validators <= 64
         for: 5m
@@ -89,6 +108,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The mempool of {{ $labels.instance }} is over 90% full."
+
+      - alert: MesaDiskFullWithinAWeek
+        expr: mesa_disk_available_bytes / (86400 * mesa_disk_growth_bytes_per_second) < 7
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: 'The disk of {{ $labels.instance }} will be full in {{ $value | printf "%.1f" }} days.'
 
       - alert: MesaDiskFillingUp
         expr: mesa_disk_available_bytes < 0.1 * mesa_disk_size_bytes or predict_linear(mesa_disk_available_bytes[30m], 4 * 3600) < 0

@@ -41,6 +41,49 @@ define_objects! {
         pub resident_memory_bytes: u64,
         /// The traffic with other validators since the process started.
         pub network: NetworkCounters,
+        /// The validators that misbehave or fail, as this validator sees them.
+        #[serde(default)]
+        pub findings: Vec<ValidatorFinding>,
+        /// The file system of the data directory.
+        #[serde(default)]
+        pub disk: Option<DiskStatus>,
+    }
+
+    /// One condition of one validator.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub struct ValidatorFinding {
+        /// The validator's index in the genesis.
+        pub validator: ValidatorId,
+        /// What is wrong with it.
+        pub condition: ValidatorCondition,
+    }
+
+    /// A misbehavior or a failure of a validator.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub enum ValidatorCondition {
+        /// A stored proof shows that it signed two conflicting statements.
+        Equivocating,
+        /// A stored proof shows that it voted or vetoed with another result than the confirmed one.
+        Dissenting,
+        /// It has recently sent a veto, which a validator repeats while its executors disagree.
+        Vetoing,
+        /// It is connected, but finishes windows so late that its own are skipped.
+        Lagging,
+        /// It missed its windows, and leads none for the rest of the epoch.
+        Demoted,
+        /// It is a direct peer without a connection.
+        Down,
+    }
+
+    /// The space on a validator's disk.
+    #[derive(Copy)]
+    pub struct DiskStatus {
+        /// The size of the file system.
+        pub size_bytes: u64,
+        /// Its free space.
+        pub available_bytes: u64,
+        /// The loss of free space over the last 6 hours. It is null for 10 minutes after a start.
+        pub growth_bytes_per_second: Option<u64>,
     }
 
     /// Whether a validator accepts transactions.
@@ -130,6 +173,47 @@ define_objects! {
         /// The lowest fee, in minor units of asset 0.
         #[serde(with = "Decimal")]
         pub min_fee: u64,
+    }
+}
+
+impl ValidatorCondition {
+    /// Every condition.
+    pub const ALL: [Self; 6] =
+        [Self::Equivocating, Self::Dissenting, Self::Vetoing, Self::Lagging, Self::Demoted, Self::Down];
+
+    /// Returns the name in JSON, metrics and logs.
+    pub fn get_name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
+impl DiskStatus {
+    const MIN_DAYS_UNTIL_FULL: f64 = 7.0;
+    const SECONDS_PER_DAY: f64 = 86_400.0;
+
+    /// Whether the disk is over 90% full, or will be full within 7 days.
+    pub fn is_low(&self) -> bool {
+        self.available_bytes < self.size_bytes / 10
+            || self.compute_days_until_full().is_some_and(|days| days < Self::MIN_DAYS_UNTIL_FULL)
+    }
+
+    fn compute_daily_growth_bytes(&self) -> Option<f64> {
+        self.growth_bytes_per_second.filter(|rate| *rate > 0).map(|rate| rate as f64 * Self::SECONDS_PER_DAY)
+    }
+
+    fn compute_days_until_full(&self) -> Option<f64> {
+        Some(self.available_bytes as f64 / self.compute_daily_growth_bytes()?)
+    }
+}
+
+impl std::fmt::Display for DiskStatus {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (available_gb, size_gb) = (self.available_bytes as f64 / 1e9, self.size_bytes as f64 / 1e9);
+        write!(formatter, "{available_gb:.1} of {size_gb:.1} GB free")?;
+        if let Some((bytes, days)) = self.compute_daily_growth_bytes().zip(self.compute_days_until_full()) {
+            write!(formatter, ", growing by {:.1} GB a day, full in {days:.1} days", bytes / 1e9)?;
+        }
+        Ok(())
     }
 }
 

@@ -48,6 +48,8 @@ enum Command {
     Audit(commands::audit::Arguments),
     /// Replays an incident bundle and names the first differing transaction.
     Incident(commands::incident::Arguments),
+    /// Verifies a proof that a validator signed conflicting statements.
+    Evidence(commands::evidence::Arguments),
     /// Runs one validator.
     Validator(commands::validator::Arguments),
     /// Runs a node that verifies, stores and serves the whole chain without voting.
@@ -106,6 +108,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Genesis(arguments) => commands::genesis::run(arguments, output),
         Command::Audit(arguments) => commands::audit::run(arguments, output),
         Command::Incident(arguments) => commands::incident::run(arguments, output),
+        Command::Evidence(arguments) => commands::evidence::run(arguments, output),
         Command::Validator(arguments) => commands::validator::run(arguments, output),
         Command::Archive(arguments) => commands::archive::run(arguments, output),
         Command::Recover(arguments) => commands::recover::run(arguments, output),

@@ -7,6 +7,7 @@ use mesa_consensus::{Core, Input, Output, SettledBlock};
 use mesa_guard::GuardEvent;
 
 use crate::commit::release_reads;
+use crate::evidence::EvidenceCollector;
 use crate::execution::ExecutionResults;
 use crate::publication::PublicationCheck;
 use crate::{Commit, Effect, Event, LogBatch, LogEntry, Outbound, PublishedChain, ReceiptEvent, ResultError};
@@ -21,6 +22,7 @@ pub struct Replica {
     /// Whether the log has entries that the core has not read.
     is_replaying: bool,
     results: ExecutionResults,
+    evidence: EvidenceCollector,
     log_batch: LogBatch,
     /// The height of the last [`Commit::Finalized`], or 0.
     finalized_height: u64,
@@ -32,6 +34,7 @@ impl Replica {
     /// Wraps a `core` that has received no input.
     pub fn new(core: Core) -> Self {
         Self {
+            evidence: EvidenceCollector::new(core.get_validator_count()),
             core,
             is_replaying: true,
             results: ExecutionResults::default(),
@@ -65,6 +68,7 @@ impl Replica {
             }
         };
         if let Some(input) = input {
+            self.evidence.observe_input(now, &input);
             self.core.handle_input(now, input);
         }
     }
@@ -104,7 +108,10 @@ impl Replica {
         if let Some(effect) = self.effects.front() {
             self.publication.check_effect(effect, published)?;
         }
-        Ok(self.effects.pop_front().or_else(|| self.log_batch.take_if_urgent().map(Effect::AppendLog)))
+        let effect = self.effects.pop_front();
+        let effect =
+            effect.or_else(|| self.evidence.take_conflict().map(Box::new).map(Effect::VerifyConflict));
+        Ok(effect.or_else(|| self.log_batch.take_if_urgent().map(Effect::AppendLog)))
     }
 
     fn interpret_output(
@@ -143,7 +150,10 @@ impl Replica {
                 self.effects.push_back(Effect::DropUndo(block.get_id()));
                 Effect::Commit(Commit::Finalized(block.get_id(), Box::new(confirmation)))
             }
-            Output::ViewChanged(view) => Effect::ViewChanged(view),
+            Output::ViewChanged(view) => {
+                self.evidence.set_current_slot(view.next_slot);
+                Effect::ViewChanged(view)
+            }
             Output::ReadReady { request, timing } => {
                 self.effects.push_back(Effect::RecordReadTiming(timing));
                 release_reads(request, self.finalized_height, published)
@@ -170,6 +180,7 @@ impl Replica {
         let executed = self.results.take_confirmed_result(&block, result_hash)?;
         let confirmation = (confirmation.vote.block_id == block.get_id()).then_some(confirmation);
         if let Some(confirmation) = confirmation.clone().filter(|_| !self.is_replaying) {
+            self.evidence.observe_confirmation(&confirmation);
             let height = block.get_header().height;
             self.log_batch.entries.push(LogEntry::Confirmation { height, confirmation });
         }

@@ -6,7 +6,7 @@ use mesa_consensus::{BlockTemplate, HaltReason, Input, LeaderView, ReadTiming};
 use mesa_guard::GuardEvent;
 use mesa_types::{Block, BlockId, ValidatorId};
 
-use crate::{Commit, LogBatch, Outbound, ReceiptEvent};
+use crate::{Commit, Evidence, LogBatch, Outbound, ReceiptEvent};
 
 /// An argument of [`Replica::handle_event`](crate::Replica::handle_event).
 #[derive(Clone, Debug)]
@@ -50,6 +50,8 @@ pub enum Effect {
     RecordReadTiming(ReadTiming),
     /// Start a [`ReplaySample`](crate::ReplaySample), unless a state sync is in progress.
     CompareSnapshots,
+    /// Verify it off the consensus thread, and store it if it is a proof. It may be dropped.
+    VerifyConflict(Box<Evidence>),
     /// The validator halted for this reason, or resumed.
     HaltChanged(Option<HaltReason>),
 }

@@ -8,6 +8,7 @@
 //! | [`OverlayQuota`] | How much one peer may queue for the overlay | `net-io-*` and `overlay` |
 //! | [`Router`] | The encoding, the channel and the receiver of all traffic | All senders, and `net-io-*` |
 //! | [`ReceiptExchange`] | When to fetch and to serve receipts for early outcomes | `receipts` |
+//! | [`Evidence`] | Whether two signed statements prove misbehavior | `evidence` |
 //! | [`ReplaySample`] | Whether a snapshot is faster than replaying blocks | `sync-client` |
 
 mod commit;
@@ -15,6 +16,7 @@ mod config;
 mod driver;
 mod effect;
 mod event_queue;
+mod evidence;
 mod execution;
 mod log;
 mod overlay_quota;
@@ -30,6 +32,7 @@ pub use config::{ConsensusTuning, Topology, build_core_config};
 pub use driver::Replica;
 pub use effect::{Effect, Event};
 pub use event_queue::EventQueue;
+pub use evidence::{Accusation, Claim, ClaimVerifier, Evidence, EvidenceError, Offense};
 pub use execution::ResultError;
 pub use log::{LogBatch, LogEntry};
 pub use overlay_quota::OverlayQuota;

@@ -90,6 +90,7 @@ impl Simulation {
             }
             Effect::ReleaseReads { request } => self.answer_reads(index, request)?,
             Effect::CompareSnapshots => self.start_replay_sample(index),
+            Effect::VerifyConflict(evidence) => self.check_conflict(index, &evidence)?,
             Effect::RecordReadTiming(_) | Effect::HaltChanged(_) => {}
         }
         Ok(())

@@ -1,11 +1,13 @@
 //! What tests and tools can observe of a simulation.
 
+use std::collections::BTreeSet;
 use std::hash::Hasher;
 use std::time::Duration;
 
 use bytes::Bytes;
 use mesa_consensus::{MemoryUsage, Status};
 use mesa_overlay::Overlay;
+use mesa_replica::Offense;
 use mesa_types::{BlockHeader, ValidatorId};
 
 use crate::simulation::Simulation;
@@ -45,6 +47,10 @@ pub struct Report {
     pub early_outcome_count: u64,
     /// The number of slots of which honest validators stored different blocks.
     pub equivocated_slot_count: usize,
+    /// Each offense that any process has proven, with its offender.
+    pub proven_offenses: BTreeSet<(ValidatorId, Offense)>,
+    /// The number of apparent conflicts that had an invalid signature.
+    pub forged_conflict_count: u64,
     /// The number of erased disks.
     pub wipe_count: u64,
     /// The largest sampled buffers of an honest core.

@@ -179,6 +179,12 @@ def test_halted_validator_is_marked_and_denies_no_payment(cluster: Cluster, page
     expect(page.locator("#lookup-warning")).to_contain_text("This validator is halted. It shows slot")
 
 
+def test_page_names_a_dissenting_validator(cluster: Cluster, page: Page) -> None:
+    cluster.inject_fault(3, "wrong-hash")
+    expect(page.locator("#peers .dissenting")).to_have_text("3dissenting")
+    expect(page.locator("#findings")).to_contain_text("Validator 3 is dissenting.")
+
+
 def test_page_shows_a_halt_and_still_answers_lookups(cluster: Cluster, page: Page) -> None:
     for index in range(VALIDATOR_COUNT):
         cluster.inject_fault(index, "auditor-bug")

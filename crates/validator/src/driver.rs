@@ -9,7 +9,7 @@ use anyhow::anyhow;
 use crossbeam_channel::Sender;
 use mesa_consensus::{Input, ReadTiming};
 use mesa_guard::GuardEvent;
-use mesa_replica::{Commit, Effect, Event, LogBatch, Outbound, PublishedChain, Replica};
+use mesa_replica::{Commit, Effect, Event, Evidence, LogBatch, Outbound, PublishedChain, Replica};
 use mesa_storage::{ChainStore, LogReplay, ReadLevel};
 use mesa_types::{ChainId, ValidatorId};
 
@@ -58,6 +58,7 @@ pub(crate) struct Driver {
     pub log_batches: Sender<LogBatch>,
     pub commits: Sender<Commit>,
     pub block_requests: Sender<(ValidatorId, Range<u64>)>,
+    pub conflicts: Sender<Evidence>,
 }
 
 impl Driver {
@@ -73,6 +74,7 @@ impl Driver {
             let core = self.replica.get_core();
             if Instant::now() >= next_status {
                 self.health.update_status(core.get_status());
+                self.health.update_slow_leaders(core.list_late_validators(), core.list_demoted_validators());
                 next_status = Instant::now() + STATUS_INTERVAL;
             }
             let deadline = core
@@ -155,6 +157,7 @@ impl Driver {
                 self.metrics.observe_stage(Stage::ReadRoot, root);
             }
             Effect::CompareSnapshots => self.sync.report_lag(),
+            Effect::VerifyConflict(evidence) => drop(self.conflicts.try_send(*evidence)),
             Effect::HaltChanged(_) => self.health.update_status(self.replica.get_core().get_status()),
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use mesa_api::{Readiness, VetoInfo};
+use mesa_api::{DiskStatus, Readiness, ValidatorFinding, VetoInfo};
 use mesa_consensus::window::Window;
 use mesa_consensus::{Message, RecoveryPhase, Status};
 use mesa_rpc::Unavailable;
@@ -25,6 +25,10 @@ struct Snapshot {
     vetoes: VecDeque<VetoInfo>,
     /// When each validator last sent a veto. It repeats its veto while it is halted.
     veto_times: BTreeMap<ValidatorId, Instant>,
+    /// The late validators (W4), and the demoted ones (S2, S4).
+    slow_leaders: (Vec<ValidatorId>, Vec<ValidatorId>),
+    findings: Vec<ValidatorFinding>,
+    disk: Option<DiskStatus>,
 }
 
 pub(crate) struct Health(RwLock<Snapshot>);
@@ -38,6 +42,9 @@ impl Health {
             start_slot: None,
             vetoes: VecDeque::new(),
             veto_times: BTreeMap::new(),
+            slow_leaders: Default::default(),
+            findings: Vec::new(),
+            disk: None,
         }))
     }
 
@@ -60,6 +67,29 @@ impl Health {
 
     pub fn list_leaders(&self) -> Vec<(Window, ValidatorId)> {
         self.0.read().leaders.clone()
+    }
+
+    pub fn update_slow_leaders(&self, late: Vec<ValidatorId>, demoted: Vec<ValidatorId>) {
+        self.0.write().slow_leaders = (late, demoted);
+    }
+
+    /// Lists the late validators, and the demoted ones.
+    pub fn list_slow_leaders(&self) -> (Vec<ValidatorId>, Vec<ValidatorId>) {
+        self.0.read().slow_leaders.clone()
+    }
+
+    /// Publishes what monitoring has observed.
+    pub fn update_observations(&self, findings: Vec<ValidatorFinding>, disk: Option<DiskStatus>) {
+        let mut snapshot = self.0.write();
+        (snapshot.findings, snapshot.disk) = (findings, disk);
+    }
+
+    pub fn list_findings(&self) -> Vec<ValidatorFinding> {
+        self.0.read().findings.clone()
+    }
+
+    pub fn get_disk_status(&self) -> Option<DiskStatus> {
+        self.0.read().disk
     }
 
     /// Lists `message` in the status if it is the own veto of `validator`. A relayed one is unverified here.

@@ -8,7 +8,7 @@
 //! 4. `driver` runs the replica, with `log_writer` for fsync and `execution` for both executors.
 //! 5. `committer` publishes the confirmed and the finalized block to storage and to clients.
 //!
-//! `served_check` compares what clients are then served with the auditor.
+//! `served_check` compares what clients are then served with the auditor, and `evidence` keeps proofs of misbehavior.
 //! `startup` connects them, after `identity` and `restore` have read the disk.
 
 pub mod admin;
@@ -19,6 +19,7 @@ mod block_timer;
 mod committer;
 mod config;
 mod driver;
+pub mod evidence;
 mod execution;
 #[cfg(feature = "fault-injection")]
 mod faults;

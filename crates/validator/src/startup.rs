@@ -19,6 +19,7 @@ use crate::archive_watch::ArchiveWatch;
 use crate::block_timer::BlockTimer;
 use crate::committer::Committer;
 use crate::driver::Driver;
+use crate::evidence::EvidenceStore;
 use crate::health::Health;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
@@ -33,7 +34,7 @@ use crate::routing::{Receivers, Router};
 use crate::served_check::{ServedCheck, run_pending_rebuild};
 use crate::state_sync::{StateSync, SyncHandle};
 use crate::threads::{Supervisor, install_panic_hook, start_worker_pool};
-use crate::{Config, block_server, committer, log_writer};
+use crate::{Config, block_server, committer, evidence, log_writer};
 
 /// Runs a validator in this process. It returns only with a fatal error or [`crate::RestartRequired`].
 pub fn run_validator(config: &Config) -> anyhow::Result<()> {
@@ -121,6 +122,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let (log_batches, log_queue) = crossbeam_channel::bounded(log_writer::QUEUE_CAPACITY);
     let (commits, commit_queue) = crossbeam_channel::bounded(committer::QUEUE_CAPACITY);
     let (block_requests, request_queue) = crossbeam_channel::bounded(block_server::QUEUE_CAPACITY);
+    let (conflicts, conflict_queue) = crossbeam_channel::bounded(evidence::QUEUE_CAPACITY);
     let receipt_service = ReceiptService {
         network: router.network.clone(),
         store: store.clone(),
@@ -166,6 +168,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         log_batches,
         commits,
         block_requests,
+        conflicts,
     };
     let state_sync = StateSync {
         directory: directory.clone(),
@@ -183,6 +186,11 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     supervisor.spawn_thread("committer", || committer.run(commit_queue))?;
     supervisor
         .spawn_thread("receipts", move || receipt_service.run_exchange(slot_duration, receipt_events))?;
+    let (evidence_store, committee) = (EvidenceStore::new(directory.get_path()), identity.committee.clone());
+    supervisor.spawn_thread("evidence", move || {
+        evidence_store.record_conflicts(&committee, conflict_queue);
+        Ok(())
+    })?;
     supervisor.spawn_thread("mempool", || mempool_service.run())?;
     supervisor.spawn_thread("consensus", || driver.run())?;
     serve_admin_requests(&config.get_admin_socket_path(), move |request| {

@@ -44,6 +44,8 @@ pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
         },
         vetoes: node.health.list_vetoes(),
         pending_transaction_count: node.mempool.outbox.lock().get_occupancy() as u64,
+        findings: node.health.list_findings(),
+        disk: node.health.get_disk_status(),
         network: NetworkCounters {
             connected_peer_count: network.connected_peer_count as u64,
             sent_messages: network.frames_sent.iter().sum(),

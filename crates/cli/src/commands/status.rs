@@ -1,7 +1,7 @@
-//! `mesa status`: shows one validator's slots, readiness and auditor state.
+//! `mesa status`: shows one validator's slots, readiness, auditor state and disk, and the validators that it finds faulty.
 
 use mesa_api::methods::GetStatus;
-use mesa_api::{Readiness, Status};
+use mesa_api::{Readiness, Status, ValidatorCondition};
 
 use crate::output::OutputFormat;
 use crate::user::format::{escape_for_terminal, format_name};
@@ -60,6 +60,16 @@ fn format_status(status: &Status) -> String {
     if node.is_archive {
         rows.retain(|(name, _)| !["Validator", "Current slot", "Tower", "Peers"].contains(name));
         rows.insert(1, ("Archive", format!("version {}, {}", node.version, format_name(&node.readiness))));
+    }
+    rows.extend(
+        node.disk.map(|disk| ("Disk", format!("{}{disk}", if disk.is_low() { "LOW: " } else { "" }))),
+    );
+    for condition in ValidatorCondition::ALL {
+        let findings = node.findings.iter().filter(|finding| finding.condition == condition);
+        let validators: Vec<_> = findings.map(|finding| format!("validator {}", finding.validator)).collect();
+        if !validators.is_empty() {
+            rows.push(("Warning", format!("{}: {}", condition.get_name(), validators.join(", "))));
+        }
     }
     rows.extend(node.halt_reason.clone().map(|reason| ("Halted", reason)));
     rows.iter()

@@ -26,6 +26,13 @@ pub(crate) struct Demotions {
     demoted_from: FxHashMap<ValidatorId, Window>,
 }
 
+impl Demotions {
+    /// Lists the leaders that are demoted in `epoch`.
+    pub fn list_demoted(&self, epoch: u64) -> Vec<ValidatorId> {
+        self.demoted_from.keys().copied().filter(|_| epoch == self.epoch).collect()
+    }
+}
+
 /// The SplitMix64 output function.
 fn mix_bits(value: u64) -> u64 {
     let value = value.wrapping_add(0x9E37_79B9_7F4A_7C15);

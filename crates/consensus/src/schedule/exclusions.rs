@@ -12,7 +12,7 @@ use crate::window::Window;
 /// The leaders that one epoch of one chain excludes (S2).
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Exclusions {
-    excluded: FxHashSet<ValidatorId>,
+    pub excluded: FxHashSet<ValidatorId>,
     /// The rotation without them.
     substitutes: Vec<ValidatorId>,
 }

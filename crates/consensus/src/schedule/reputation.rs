@@ -81,6 +81,14 @@ impl Reputation {
         }
     }
 
+    /// Lists the leaders that lose their windows in the epoch of `slot`, which is that of the chain's tip.
+    pub fn list_demoted(&self, protocol: &Protocol, slot: Slot) -> Vec<ValidatorId> {
+        match self {
+            Self::Exclusions { tables, .. } => tables[0].excluded.iter().copied().collect(),
+            Self::Demotions(demotions) => demotions.list_demoted(protocol.schedule.get_epoch(slot)),
+        }
+    }
+
     fn compute_demotions(
         protocol: &Protocol,
         first_window: Window,

@@ -92,6 +92,22 @@ fn keep_latest<S: Statement>(latest: &mut Option<Signed<S>>, peer: ValidatorId, 
 }
 
 impl Core {
+    /// Returns the number of validators in the genesis.
+    pub fn get_validator_count(&self) -> usize {
+        self.protocol.stakes.get_validator_count()
+    }
+
+    /// Lists the peers whose windows this validator abandons because they are late (W4).
+    pub fn list_late_validators(&self) -> Vec<ValidatorId> {
+        self.protocol.stakes.iter_validators().filter(|validator| self.is_late(*validator)).collect()
+    }
+
+    /// Lists the leaders that the confirmed chain excludes or demotes (S2, S4), in no particular order.
+    pub fn list_demoted_validators(&self) -> Vec<ValidatorId> {
+        let tip = self.tree.get_confirmed_tip();
+        tip.reputation.list_demoted(&self.protocol, tip.slot)
+    }
+
     /// Applies a peer's message, if its verification budget pays for it.
     pub(super) fn handle_peer_message(&mut self, from: ValidatorId, message: Message) {
         let is_verified_alone = match &message {

@@ -1,5 +1,6 @@
 //! The properties that every run must keep. They see only the effects of honest validators.
 
+mod accusations;
 mod agreement;
 mod liveness;
 mod reads;
@@ -8,8 +9,8 @@ mod signing;
 use std::time::Duration;
 
 use mesa_consensus::{HaltReason, MemoryUsage, RestoreError};
-use mesa_replica::{Commit, Effect, Outbound, ReceiptEvent, ResultError};
-use mesa_types::{Block, BlockId, Slot};
+use mesa_replica::{Commit, Effect, Offense, Outbound, ReceiptEvent, ResultError};
+use mesa_types::{Block, BlockId, Slot, ValidatorId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::disk::Disk;
@@ -35,6 +36,8 @@ pub enum Violation {
     UncoveredFinality { process: usize, height: u64 },
     #[error("no false halt: process {process} halted: {reason}")]
     FalseHalt { process: usize, reason: HaltReason },
+    #[error("no false accusation: process {process} proved that honest validator {validator} {offense}")]
+    FalseAccusation { process: usize, validator: ValidatorId, offense: Offense },
     #[error("executor contract: {description}")]
     ExecutorContract { description: String },
     #[error("executor contract: process {process}: {error}")]

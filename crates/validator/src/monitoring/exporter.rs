@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
+use mesa_api::{ValidatorCondition, ValidatorFinding};
 use mesa_consensus::HaltReason;
 use mesa_network::Channel;
 use mesa_storage::ReadLevel;
@@ -74,9 +75,15 @@ fn build_time_counter(microseconds: u64) -> ConstCounter<f64> {
 
 pub(super) fn encode_metrics(monitor: &Monitor) -> String {
     let mut scrape = Scrape(Registry::with_prefix("mesa"));
-    for collect in
-        [collect_process, collect_consensus, collect_guard, collect_network, collect_storage, collect_rpc]
-    {
+    for collect in [
+        collect_process,
+        collect_consensus,
+        collect_guard,
+        collect_network,
+        collect_findings,
+        collect_storage,
+        collect_rpc,
+    ] {
         collect(monitor, &mut scrape);
     }
     monitor.metrics.register_histograms(&mut scrape.0);
@@ -246,6 +253,24 @@ fn collect_network(monitor: &Monitor, scrape: &mut Scrape) {
     }
 }
 
+/// Another validator has a sample only while its condition holds, so that a large network has few series.
+fn collect_findings(monitor: &Monitor, scrape: &mut Scrape) {
+    let findings = monitor.node.health.list_findings();
+    let own = ValidatorCondition::ALL
+        .map(|condition| ValidatorFinding { validator: monitor.node.validator, condition });
+    let absent = own.iter().filter(|finding| !findings.contains(finding)).map(|finding| (finding, false));
+    for (finding, is_present) in findings.iter().map(|finding| (finding, true)).chain(absent) {
+        let labels =
+            [("validator", finding.validator.to_string()), ("condition", finding.condition.get_name())];
+        let labels = labels.into_iter().map(|(name, value)| (name.into(), value.into()));
+        scrape.0.sub_registry_with_labels(labels).register(
+            "validator_condition",
+            "1 while a validator misbehaves or fails",
+            build_flag(is_present),
+        );
+    }
+}
+
 /// A value that cannot be read is left out, which Prometheus shows as a gap.
 fn collect_storage(monitor: &Monitor, scrape: &mut Scrape) {
     let gaps = monitor.node.store.list_history_gaps();
@@ -292,13 +317,11 @@ fn collect_storage(monitor: &Monitor, scrape: &mut Scrape) {
             heights.first().copied().unwrap_or(0),
         );
     }
-    if let Ok(disk) = rustix::fs::statvfs(monitor.directory.get_path()) {
-        scrape.add_gauge(
-            "disk_size_bytes",
-            "The data directory's file system",
-            disk.f_blocks * disk.f_frsize,
-        );
-        scrape.add_gauge("disk_available_bytes", "Its free space", disk.f_bavail * disk.f_frsize);
+    if let Some(disk) = monitor.node.health.get_disk_status() {
+        scrape.add_gauge("disk_size_bytes", "The data directory's file system", disk.size_bytes);
+        scrape.add_gauge("disk_available_bytes", "Its free space", disk.available_bytes);
+        let growth = disk.growth_bytes_per_second.unwrap_or(0);
+        scrape.add_gauge("disk_growth_bytes_per_second", "The loss of free space over 6 hours", growth);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State as Shared;
+use axum::extract::{Path, State as Shared};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -22,6 +22,8 @@ pub(super) fn build_routes(monitor: Arc<Monitor>) -> Router {
         .route("/health/live", get(check_liveness))
         .route("/health/ready", get(check_readiness))
         .route("/health/serving", get(check_serving))
+        .route("/evidence", get(list_evidence))
+        .route("/evidence/{name}", get(read_evidence))
         .merge(status_page::build_routes())
         .with_state(monitor)
 }
@@ -30,6 +32,21 @@ async fn export_metrics(Shared(monitor): Shared<Arc<Monitor>>) -> Response {
     // Some values come from the file system, and the runtime's threads also serve clients.
     match tokio::task::spawn_blocking(move || exporter::encode_metrics(&monitor)).await {
         Ok(text) => ([(header::CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], text).into_response(),
+        Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
+    }
+}
+
+async fn list_evidence(Shared(monitor): Shared<Arc<Monitor>>) -> Response {
+    match tokio::task::spawn_blocking(move || monitor.evidence.list_proofs()).await {
+        Ok(proofs) => Json(proofs.into_iter().map(|(.., name)| name).collect::<Vec<_>>()).into_response(),
+        Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
+    }
+}
+
+async fn read_evidence(Shared(monitor): Shared<Arc<Monitor>>, Path(name): Path<String>) -> Response {
+    match tokio::task::spawn_blocking(move || monitor.evidence.read_proof(&name)).await {
+        Ok(Some(json)) => ([(header::CONTENT_TYPE, "application/json")], json).into_response(),
+        Ok(None) => (StatusCode::NOT_FOUND, "expected a file name that /evidence lists").into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }
 }

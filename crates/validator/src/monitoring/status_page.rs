@@ -30,8 +30,6 @@ const LOOKUP_METHODS: [&str; 7] = [
     GetWallet::NAME,
     FindTransactions::NAME,
 ];
-/// A peer counts as halted for this many window timeouts after its last veto.
-const VETO_LIFETIME_WINDOW_TIMEOUTS: u32 = 15;
 /// Payment references are users' text, so the page may run no inline script and load nothing from elsewhere.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     connect-src 'self'; img-src data:; frame-ancestors 'none'; require-trusted-types-for 'script'";
@@ -74,7 +72,8 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
         "chainId": node.chain_id,
         "incidentFile": matches!(condition.state, Halted | Suspended).then(|| find_latest_incident(&monitor)),
         "condition": condition,
-        "haltedPeers": node.health.list_vetoing_validators(monitor.window_timeout * VETO_LIFETIME_WINDOW_TIMEOUTS),
+        "haltedPeers": monitor.list_vetoing_validators(),
+        "diskWarning": node.health.get_disk_status().filter(|disk| disk.is_low()).map(|disk| disk.to_string()),
         "certifiedSlot": consensus.certified_slot,
         "confirmedSlot": node.get_confirmed_slot(),
         "finalizedSlot": node.store.get_position(ReadLevel::Finalized).slot,

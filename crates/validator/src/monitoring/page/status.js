@@ -15,6 +15,7 @@ const MAX_MESH_VALIDATORS = 64;
 const MAX_LISTED_VETOES = 5;
 const STATE_CLASSES = { ready: "good", halted: "bad", suspended: "bad", unreachable: "bad" };
 const AUDITOR_CLASSES = { agreeing: "good", serial: "warning", mismatch: "bad" };
+const PROVEN_CONDITIONS = ["equivocating", "dissenting"];
 const STAGE_LABELS = {
   until_ack: "Acked",
   until_executed: "Executed twice",
@@ -117,12 +118,15 @@ function showValidators({ leaders, connections, haltedPeers, node }) {
     if (index === node.validator) return createElement("li", { className: "own", title: "own" }, `${index}`);
     // In a larger network, most validators are not neighbors.
     const isExpected = connections.length <= MAX_MESH_VALIDATORS;
-    const state = haltedPeers.includes(index) ? "halted" : isConnected ? "connected" : isExpected ? "unreachable" : "remote";
-    const label = ["halted", "unreachable"].includes(state) ? [createElement("small", {}, state)] : [];
+    const proven = node.findings.find(({ validator, condition }) => validator === index && PROVEN_CONDITIONS.includes(condition));
+    const connection = isConnected ? "connected" : isExpected ? "unreachable" : "remote";
+    const state = haltedPeers.includes(index) ? "halted" : (proven?.condition ?? connection);
+    const label = ["connected", "remote"].includes(state) ? [] : [createElement("small", {}, state)];
     return createElement("li", { className: state, title: state }, `${index}`, ...label);
   });
   getElement("peers").replaceChildren(...peers);
   setText("peer-count", `Connected to ${node.network.connectedPeerCount} of ${connections.length - 1} peers`);
+  setText("findings", node.findings.map(({ validator, condition }) => `Validator ${validator} is ${condition}.`).join(" "));
   const vetoes = node.vetoes.slice(-MAX_LISTED_VETOES).map((veto) => `validator ${veto.validator} at slot ${veto.slot}`);
   setText("vetoes", vetoes.length ? `Latest vetoes: ${vetoes.join(", ")}` : "No vetoes");
 }
@@ -139,6 +143,7 @@ async function pollStatus() {
     showLatency(earlier, latest);
     showTower(latest.node.tower);
     showValidators(latest);
+    Object.assign(getElement("disk-warning"), { hidden: !latest.diskWarning, textContent: `Disk space is low: ${latest.diskWarning}` });
   } catch (error) {
     samples = [];
     showCondition({ condition: { state: "unreachable", reason: error.message } });

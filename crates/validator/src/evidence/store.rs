@@ -1,0 +1,98 @@
+//! The directory `evidence/`, which keeps the first proof of each offense of each validator.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use crossbeam_channel::Receiver;
+use mesa_crypto::Committee;
+use mesa_replica::{Evidence, Offense};
+use mesa_types::ValidatorId;
+
+use super::EvidenceFile;
+
+/// The unverified conflicts that may wait for the `evidence` thread. Further ones are dropped.
+pub(crate) const QUEUE_CAPACITY: usize = 1_024;
+
+/// The files are the only state, so an operator acknowledges a proof by moving it elsewhere.
+#[derive(Clone)]
+pub(crate) struct EvidenceStore {
+    path: PathBuf,
+}
+
+fn format_file_name(validator: ValidatorId, offense: Offense) -> String {
+    format!("validator-{validator}-{}.json", offense.get_name())
+}
+
+fn parse_file_name(name: &str) -> Option<(ValidatorId, Offense)> {
+    let (index, offense_name) = name.strip_prefix("validator-")?.strip_suffix(".json")?.split_once('-')?;
+    let offense = Offense::ALL.into_iter().find(|offense| offense.get_name() == offense_name)?;
+    Some((ValidatorId(index.parse().ok()?), offense))
+}
+
+impl EvidenceStore {
+    pub fn new(data_directory: &Path) -> Self {
+        Self { path: data_directory.join("evidence") }
+    }
+
+    /// Lists each stored proof's offender, offense and file name, in ascending order.
+    pub fn list_proofs(&self) -> Vec<(ValidatorId, Offense, String)> {
+        let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
+        let parse_entry = |entry: fs::DirEntry| {
+            let name = entry.file_name().into_string().ok()?;
+            parse_file_name(&name).map(|(validator, offense)| (validator, offense, name))
+        };
+        let mut proofs: Vec<_> = entries.filter_map(parse_entry).collect();
+        proofs.sort_unstable();
+        proofs
+    }
+
+    /// Reads the proof with the file name `name`. Any other name gives `None`.
+    pub fn read_proof(&self, name: &str) -> Option<Vec<u8>> {
+        let (validator, offense) = parse_file_name(name)?;
+        fs::read(self.path.join(format_file_name(validator, offense))).ok()
+    }
+
+    /// Verifies and stores conflicts until the consensus thread ends. A failed write does not stop the validator.
+    pub fn record_conflicts(&self, committee: &Committee, conflicts: Receiver<Evidence>) {
+        for evidence in conflicts {
+            if let Err(error) = self.record_conflict(committee, &evidence) {
+                tracing::error!(%error, path = %self.path.display(), "cannot store a proof of misbehavior");
+            }
+        }
+    }
+
+    fn record_conflict(&self, committee: &Committee, evidence: &Evidence) -> io::Result<()> {
+        let Some(accusation) = evidence.derive_accusation() else { return Ok(()) };
+        let get_path = |validator| self.path.join(format_file_name(validator, accusation.offense));
+        let validators = accusation.validators.iter().copied();
+        let new_offenders: Vec<_> = validators.filter(|validator| !get_path(*validator).exists()).collect();
+        if new_offenders.is_empty() {
+            return Ok(());
+        }
+        if let Err(error) = evidence.verify(committee) {
+            tracing::debug!(%error, "discarded a forged conflict");
+            return Ok(());
+        }
+        let json =
+            serde_json::to_vec_pretty(&EvidenceFile::new(committee.get_chain_id(), evidence, &accusation))?;
+        let (offense, slot) = (accusation.offense, accusation.slot);
+        for validator in new_offenders {
+            let path = get_path(validator);
+            tracing::error!(%validator, %slot, proof = %path.display(), "validator {validator} {offense}");
+            self.write_durably(&path, &json)?;
+        }
+        Ok(())
+    }
+
+    fn write_durably(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        fs::create_dir_all(&self.path)?;
+        let temporary_path = self.path.join("proof.tmp");
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        fs::rename(temporary_path, path)?;
+        // The directory itself may be new.
+        [self.path.clone(), self.path.join("..")].iter().try_for_each(|path| File::open(path)?.sync_all())
+    }
+}
