@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use mesa_crypto::{
     SignatureAssignment, SignatureCheck, VerdictScope, hash_keyed_inputs, verify_signatures_in_scope,
 };
-use mesa_ledger::{Entry, WriteSet, prefetch_following_bytes};
+use mesa_ledger::{Entry, WriteSet, prefetch_following_bytes, prefetch_for_write};
 use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::transaction::Authorization;
 use mesa_types::{Block, ChainId, SigningDomain, Transaction, TransactionId};
@@ -18,6 +18,8 @@ use crate::schedule::{Schedule, Strategy, plan_block};
 /// Each batch has a fixed cost of about 200 us. Past the maximum, the cost per signature falls by 3% at most.
 const MIN_BATCH_ENTRIES: usize = 384;
 const MAX_BATCH_ENTRIES: usize = 2048;
+/// How many entries ahead the decoder acquires the memory that it will write.
+const PREFETCH_DISTANCE: usize = 8;
 
 /// Selects the signatures to verify, and verifies them.
 #[derive(Clone, Copy)]
@@ -182,12 +184,16 @@ impl Batch {
         Verifier { assignment, verify }: Verifier,
     ) -> Self {
         let rules_version = block.get_header().rules_version;
-        let mut entries = Vec::with_capacity(max_entry_count);
+        let mut entries = Vec::<Entry>::with_capacity(max_entry_count);
         let mut bodies = Vec::with_capacity(max_entry_count);
         // The index and the authorizations of each well-formed entry.
         let mut signed_entries = Vec::with_capacity(max_entry_count);
         for encoded in block.iter_entries_from(first_index).take(max_entry_count) {
             prefetch_following_bytes(encoded);
+            prefetch_for_write(
+                entries.as_ptr_range().end.wrapping_add(PREFETCH_DISTANCE),
+                size_of::<Entry>(),
+            );
             entries.push(match Transaction::decode(encoded) {
                 Ok(transaction) => {
                     bodies.push(transaction.body_bytes);

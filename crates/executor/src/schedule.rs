@@ -13,7 +13,9 @@ const TASK_DURATION_NS: u64 = 60_000;
 /// A small block is split into about this many tasks.
 const MIN_TASK_COUNT: u64 = 16;
 /// The estimated work that must leave the calling thread to pay for waking the workers and joining them.
-const MIN_OFFLOADED_NS: u64 = 200_000;
+const MIN_OFFLOADED_NS: u64 = 800_000;
+/// With a larger component, the tasks cost more CPU time than they save wall time (`journal/scheduler.md`).
+const MAX_SERIAL_PERCENT: u64 = 66;
 
 /// Returns the number of threads on which blocks should execute. More than four add wake-ups and little speed
 /// (`journal/scheduler.md`).
@@ -68,7 +70,11 @@ impl Schedule {
     fn new(accesses: AccessList, strategy: Strategy) -> Option<Self> {
         let total_ns: u64 = accesses.durations_ns.iter().copied().map(u64::from).sum();
         let is_selected = |serial_ns: u64| match strategy {
-            Strategy::Auto => count_execution_threads() > 1 && total_ns - serial_ns >= MIN_OFFLOADED_NS,
+            Strategy::Auto => {
+                count_execution_threads() > 1
+                    && total_ns - serial_ns >= MIN_OFFLOADED_NS
+                    && 100 * serial_ns <= MAX_SERIAL_PERCENT * total_ns
+            }
             Strategy::Serial => false,
             Strategy::Parallel => accesses.durations_ns.len() > 1,
         };

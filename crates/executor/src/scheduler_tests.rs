@@ -178,6 +178,6 @@ fn auto_schedules_only_blocks_with_enough_work_outside_the_largest_component() {
         assert_eq!(executed.result, execute_block(&chain, &block, Strategy::Serial).0.result);
         is_parallel
     };
-    assert!(is_scheduled(4, 8_000, 8_000) && is_scheduled(4, 8_000, 2));
+    assert!(is_scheduled(4, 8_000, 8_000) && is_scheduled(4, 8_000, 4));
     assert!(!is_scheduled(4, 8_000, 1) && !is_scheduled(4, 100, 100) && !is_scheduled(1, 8_000, 8_000));
 }

@@ -75,13 +75,14 @@ fn compute_root(leaf_count: usize, get_leaves: impl Fn(Range<usize>) -> Vec<Hash
 
 /// Computes the ancestor `level_count` levels above `nodes`.
 fn reduce_levels(mut nodes: Vec<Hash>, level_count: usize) -> Hash {
-    let mut parents = Vec::new();
+    let (mut parents, mut outputs) = (Vec::new(), [Hash::ZERO; BATCH_SIZE]);
     for _ in 0..level_count {
         nodes.resize(nodes.len().next_multiple_of(ARITY), Hash::ZERO);
         let inputs: &[[u8; NODE_BYTES]] = bytemuck::cast_slice(&nodes);
-        parents.resize(inputs.len(), Hash::ZERO);
-        for (batch, outputs) in inputs.chunks(BATCH_SIZE).zip(parents.chunks_mut(BATCH_SIZE)) {
-            hash_batch(batch, outputs);
+        parents.clear();
+        for batch in inputs.chunks(BATCH_SIZE) {
+            hash_batch(batch, &mut outputs);
+            parents.extend_from_slice(&outputs[..batch.len()]);
         }
         std::mem::swap(&mut nodes, &mut parents);
     }

@@ -5,8 +5,8 @@ use blake3::platform::Platform;
 use bytemuck::Pod;
 use mesa_types::Hash;
 
-/// The maximum number of inputs per call: a multiple of every SIMD width that fits the L1 cache.
-pub(crate) const BATCH_SIZE: usize = 32;
+/// The maximum number of inputs per call: the widest SIMD width.
+pub(crate) const BATCH_SIZE: usize = 16;
 /// The length of four Merkle siblings.
 pub(crate) const NODE_BYTES: usize = 128;
 
@@ -16,28 +16,25 @@ const CHUNK_START: u8 = 1;
 const CHUNK_END: u8 = 2;
 const ROOT: u8 = 8;
 
-/// Sets `outputs[i]` to `H(inputs[i])`, or to `ZERO` if that input is all zero.
-pub(crate) fn hash_batch<const N: usize>(inputs: &[[u8; N]], outputs: &mut [Hash]) {
-    let Some(first) = inputs.first() else { return };
-    let mut references = [first; BATCH_SIZE];
-    for (reference, input) in references.iter_mut().zip(inputs) {
-        *reference = input;
-    }
+/// Sets `outputs[i]` to `H(inputs[i])`, or to `ZERO` if that input is all zero. Later outputs are overwritten.
+pub(crate) fn hash_batch<const N: usize>(inputs: &[[u8; N]], outputs: &mut [Hash; BATCH_SIZE]) {
+    let mut references = [&[0; N]; BATCH_SIZE];
+    references.iter_mut().zip(inputs).for_each(|(reference, input)| *reference = input);
     // The library hashes a remainder in groups of 8, 4, 2 and 1, each of which takes as long as a full group.
-    let padded_count = inputs.len().next_power_of_two();
-    let mut hashes = [Hash::ZERO; BATCH_SIZE];
     Platform::detect().hash_many(
-        &references[..padded_count],
+        &references[..inputs.len().next_power_of_two()],
         &IV,
         0,
         IncrementCounter::No,
         0,
         CHUNK_START,
         CHUNK_END | ROOT,
-        bytemuck::cast_slice_mut(&mut hashes),
+        bytemuck::cast_slice_mut(outputs),
     );
-    for ((input, output), hash) in inputs.iter().zip(outputs).zip(hashes) {
-        *output = if input.as_chunks::<8>().0.iter().all(|word| *word == [0; 8]) { Hash::ZERO } else { hash };
+    for (input, output) in inputs.iter().zip(outputs) {
+        if input.as_chunks::<8>().0.iter().all(|word| *word == [0; 8]) {
+            *output = Hash::ZERO;
+        }
     }
 }
 
@@ -54,5 +51,7 @@ fn hash_padded<R: Pod, const N: usize>(records: impl Iterator<Item = R>, leaves:
     for (input, record) in inputs.iter_mut().zip(records) {
         input[..size_of::<R>()].copy_from_slice(bytemuck::bytes_of(&record));
     }
-    hash_batch(&inputs[..leaves.len()], leaves);
+    let mut outputs = [Hash::ZERO; BATCH_SIZE];
+    hash_batch(&inputs[..leaves.len()], &mut outputs);
+    leaves.copy_from_slice(&outputs[..leaves.len()]);
 }

@@ -25,14 +25,14 @@ pub(crate) struct Holds {
 
 impl Holds {
     pub(crate) fn new(records: &[Hold]) -> Self {
-        let table = Table::from_records(records);
+        let mut table = Table::from_records(records);
         let iter_live = || (0..).zip(records).filter(|(_, hold)| hold.amount != 0);
         let mut vacancies = VacancySet::default();
         (0..).zip(records).for_each(|(index, hold)| vacancies.set_vacant(index, hold.amount == 0));
         let mut count_by_source = BTreeMap::new();
         iter_live().for_each(|(_, hold)| *count_by_source.entry(hold.from).or_default() += 1);
         Self {
-            tree: MerkleTree::build_tree(table.as_buffer(), table.len()),
+            tree: MerkleTree::build_tree(&mut table),
             table,
             by_key: iter_live().map(|(index, hold)| (get_key(hold), index)).collect(),
             by_expiry: iter_live().map(|(index, hold)| (hold.expiry_slot, index)).collect(),
@@ -102,7 +102,7 @@ impl Holds {
     pub(crate) fn commit_changes(&mut self) -> (TableDelta<Hold>, Journal<Hold>) {
         let journal = std::mem::replace(&mut self.journal, Journal::new(self.table.len() as usize));
         let delta = journal.compute_delta(|index| self.table.read(index));
-        self.tree.update_tree(self.table.as_buffer(), self.table.len(), &list_indexes(&delta));
+        self.tree.update_table(&mut self.table, &list_indexes(&delta));
         (delta, journal)
     }
 
@@ -114,7 +114,7 @@ impl Holds {
         (journal.length..self.table.len()).for_each(|index| self.vacancies.set_vacant(index, false));
         self.table.truncate(journal.length);
         self.journal.length = journal.length;
-        self.tree.update_tree(self.table.as_buffer(), journal.length, &journal.list_written());
+        self.tree.update_table(&mut self.table, &journal.list_written());
     }
 }
 

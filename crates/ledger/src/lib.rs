@@ -23,6 +23,6 @@ pub use commitment::{compute_receipts_hash, compute_state_hash};
 pub use entry::{Entry, VerifiedTransaction, WriteSet};
 #[cfg(feature = "fault-injection")]
 pub use fault::LedgerFault;
-pub use memory::{prefetch_bytes, prefetch_following_bytes};
+pub use memory::{prefetch_bytes, prefetch_following_bytes, prefetch_for_write};
 pub use programs::ExecutionOutput;
 pub use state::{InvalidState, State, TableLengths};

@@ -1,5 +1,5 @@
 //! Memory that threads share, and prefetching. This module holds all of the crate's `unsafe` code.
-#![allow(unsafe_code, reason = "prefetch has no safe interface")]
+#![allow(unsafe_code, reason = "prefetch and a plain view of atomics have no safe interface")]
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -50,10 +50,29 @@ impl SharedBuffer {
         }
     }
 
+    /// Returns the whole buffer as plain memory.
+    pub(crate) fn as_mut_slice<R: Pod>(&mut self) -> &mut [R] {
+        let (start, word_count) = (self.words.as_mut_ptr().cast::<u64>(), self.words.len());
+        // SAFETY: `AtomicU64` has the representation of `u64`, and `&mut self` excludes every other access.
+        bytemuck::cast_slice_mut(unsafe { std::slice::from_raw_parts_mut(start, word_count) })
+    }
+
+    /// Replaces the word at `byte_offset` of element `index`.
+    #[inline]
+    pub(crate) fn write_word<R>(&self, index: usize, byte_offset: usize, word: u64) {
+        self.get_words::<R>(index)[byte_offset / 8].store(word, Relaxed);
+    }
+
+    /// Returns the address of element `index`, which may be out of range.
+    #[inline]
+    pub(crate) fn get_address<R>(&self, index: usize) -> *const R {
+        self.words.as_ptr().cast::<R>().wrapping_add(index)
+    }
+
     /// Starts loading element `index` into the cache. `index` may be out of range.
     #[inline]
     pub(crate) fn prefetch_element<R>(&self, index: usize) {
-        let address = self.words.as_ptr().cast::<R>().wrapping_add(index).cast::<i8>();
+        let address = self.get_address::<R>(index).cast::<i8>();
         prefetch_line(address);
         if size_of::<R>() > 64 {
             prefetch_line(address.wrapping_add(size_of::<R>() - 1));
@@ -73,8 +92,32 @@ pub fn prefetch_following_bytes<T: ?Sized>(value: &T) {
 #[inline]
 pub fn prefetch_bytes<T>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<i8>();
-    (0..size_of::<T>()).step_by(64).for_each(|offset| prefetch_line(start.wrapping_add(offset)));
+    prefetch_aligned(value);
     prefetch_line(start.wrapping_add(size_of::<T>() - 1));
+}
+
+/// Starts loading a value that starts at a cache line. `address` may be out of range.
+#[inline]
+pub(crate) fn prefetch_aligned<T>(address: *const T) {
+    (0..size_of::<T>())
+        .step_by(64)
+        .for_each(|offset| prefetch_line(address.cast::<i8>().wrapping_add(offset)));
+}
+
+/// Starts acquiring `byte_count` bytes from `start` for writing. `start` may be out of range.
+///
+/// A store that misses the cache delays every later load that the CPU cannot forward from the store queue, and
+/// copying a record makes several such loads.
+#[inline]
+pub fn prefetch_for_write<T>(_start: *const T, _byte_count: usize) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0.._byte_count).step_by(64) {
+        let address = _start.addr().wrapping_add(offset);
+        // SAFETY: as in `prefetch_line`. The intrinsic emits this instruction only with an unstable target feature.
+        unsafe {
+            std::arch::asm!("prefetchw [{}]", in(reg) address, options(nomem, nostack, preserves_flags))
+        };
+    }
 }
 
 #[inline]

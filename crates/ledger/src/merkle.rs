@@ -1,37 +1,82 @@
 //! Incrementally updated 4-ary Merkle trees (specification, section 2).
 
+use std::ops::Range;
+
 use bytemuck::Pod;
+use mesa_memory::MappedVec;
 use mesa_types::Hash;
-use mesa_types::merkle::{DEPTH, MerklePath};
+use mesa_types::merkle::{ARITY, DEPTH, MerklePath};
 use mesa_types::state::{TableCommitment, TableDelta};
 use rayon::prelude::*;
 
 use crate::hashing::{BATCH_SIZE, NODE_BYTES, hash_batch, hash_records};
-use crate::memory::SharedBuffer;
+use crate::memory::prefetch_aligned;
+use crate::table::Table;
 use crate::undo::list_indexes;
 
-/// The number of leaves whose lower levels are hashed together, while their pages are in the TLB.
+/// The number of leaves whose lower levels are hashed together, while their nodes are in the cache and the TLB.
 const PART_LEAF_COUNT: usize = 512;
+/// Parts shrink to half of [`PART_LEAF_COUNT`] until there are this many, which balances the threads.
+const MIN_PART_COUNT: usize = 8;
 /// Fewer leaves are hashed on one thread.
-const PARALLEL_LEAF_COUNT: usize = 4096;
+const PARALLEL_LEAF_COUNT: usize = 768;
 /// Levels with at most this many nodes are hashed on one thread.
 const SERIAL_LEVEL_NODE_COUNT: usize = 2048;
 
-type Siblings = [u8; NODE_BYTES];
+/// Consecutive nodes of one level, which one thread owns.
+pub(crate) struct Window<'a> {
+    first_index: usize,
+    nodes: &'a mut [Hash],
+}
 
-/// The interior nodes over leaves that the caller stores.
+impl<'a> Window<'a> {
+    fn new(nodes: &'a mut [Hash]) -> Self {
+        Self { first_index: 0, nodes }
+    }
+
+    /// Removes and returns the nodes below `end_index`.
+    fn split_front(&mut self, end_index: usize) -> Self {
+        let (first_index, length) = (self.first_index, self.nodes.len().min(end_index - self.first_index));
+        self.first_index += length;
+        Self { first_index, nodes: self.nodes.split_off_mut(..length).expect("length is within the window") }
+    }
+
+    #[inline]
+    pub(crate) fn get_node(&self, index: u32) -> &Hash {
+        &self.nodes[index as usize - self.first_index]
+    }
+
+    #[inline]
+    fn set_node(&mut self, index: u32, node: Hash) {
+        self.nodes[index as usize - self.first_index] = node;
+    }
+
+    #[inline]
+    fn get_children(&self, parent_index: u32) -> &[u8; NODE_BYTES] {
+        &bytemuck::cast_slice(self.nodes).as_chunks().0[parent_index as usize - self.first_index / ARITY]
+    }
+
+    /// Starts loading the node at `index` and its siblings.
+    #[inline]
+    pub(crate) fn prefetch_siblings(&self, index: u32) {
+        let first_sibling = (index as usize / ARITY * ARITY).wrapping_sub(self.first_index);
+        prefetch_aligned(self.nodes.as_ptr().wrapping_add(first_sibling).cast::<[Hash; ARITY]>());
+    }
+}
+
+/// The interior nodes over leaves that the caller stores, padded with `ZERO` to a multiple of [`ARITY`].
 #[derive(Default)]
 pub(crate) struct MerkleTree {
     /// `levels[0]` holds the leaves' parents and `levels[DEPTH - 1]` the root.
-    levels: [SharedBuffer; DEPTH],
+    levels: [MappedVec<Hash>; DEPTH],
     commitment: TableCommitment,
 }
 
 impl MerkleTree {
-    /// Builds the tree over `leaf_count` leaves.
-    pub(crate) fn build_tree(leaves: &SharedBuffer, leaf_count: u32) -> Self {
-        let mut tree = Self::default();
-        tree.update_tree(leaves, leaf_count, &(0..leaf_count).step_by(4).collect::<Vec<_>>());
+    /// Builds the tree whose leaves are the records of `table`.
+    pub(crate) fn build_tree<R: Pod + Sync>(table: &mut Table<R>) -> Self {
+        let (mut tree, indexes) = (Self::default(), Vec::from_iter((0..table.len()).step_by(ARITY)));
+        tree.update_table(table, &indexes);
         tree
     }
 
@@ -39,105 +84,119 @@ impl MerkleTree {
         self.commitment
     }
 
-    /// Rehashes the ancestors of the sorted `changed` leaves.
-    pub(crate) fn update_tree(&mut self, leaves: &SharedBuffer, leaf_count: u32, changed: &[u32]) {
-        self.update_parts(leaves, leaf_count, changed, |part| (part.to_vec(), ()));
+    /// Rehashes the ancestors of the sorted `changed` records of `table`.
+    pub(crate) fn update_table<R: Pod + Sync>(&mut self, table: &mut Table<R>, changed: &[u32]) {
+        let length = table.len();
+        self.update_parts(table.as_leaves(), length, changed, |part, _| (part.to_vec(), ()));
     }
 
-    /// Calls `refresh_leaves` with consecutive parts of the sorted `candidates`, possibly from several threads, and
-    /// rehashes the ancestors of the leaves that it returns. Returns its other results in order.
+    /// Calls `refresh_leaves` with consecutive parts of the sorted `candidates` and their leaves, possibly from
+    /// several threads, and rehashes the ancestors of the indexes that it returns. Returns its other results in order.
     pub(crate) fn update_parts<T: Send>(
         &mut self,
-        leaves: &SharedBuffer,
+        leaves: &mut [Hash],
         leaf_count: u32,
         candidates: &[u32],
-        refresh_leaves: impl Fn(&[u32]) -> (Vec<u32>, T) + Sync,
+        refresh_leaves: impl Fn(&[u32], &mut Window<'_>) -> (Vec<u32>, T) + Sync,
     ) -> Vec<T> {
         self.commitment.length = leaf_count;
         let Some(&last_index) = candidates.last() else { return Vec::new() };
         let count_nodes = |level: usize| (last_index as usize >> (2 * level)) + 1;
         for (level, nodes) in (1..).zip(&mut self.levels) {
-            nodes.reserve_bytes(count_nodes(level) * size_of::<Hash>());
+            nodes.grow_zeroed(count_nodes(level).next_multiple_of(ARITY));
         }
         let split_level =
             (1..DEPTH).find(|level| count_nodes(*level) <= SERIAL_LEVEL_NODE_COUNT).unwrap_or(1);
-        let update_subtrees = |part: &[u32]| {
-            let (changed, result) = refresh_leaves(part);
-            (self.update_levels(leaves, 0..split_level, changed), result)
+        let update_subtrees = |(part, mut windows): (&[u32], Vec<Window<'_>>)| {
+            let (changed, result) = refresh_leaves(part, &mut windows[0]);
+            (update_levels(&mut windows, changed), result)
         };
-        let parts = split_by_subtree(candidates, split_level);
+        let mut windows = self.open_windows(leaves, 0..split_level + 1);
+        let parts = split_by_subtree(candidates, split_level).map(|part| {
+            let end_index = (part[part.len() - 1] as usize >> (2 * split_level)) + 1;
+            let split_window = |(level, window): (usize, &mut _)| {
+                Window::split_front(window, end_index << (2 * (split_level - level)))
+            };
+            (part, Vec::from_iter(windows.iter_mut().enumerate().map(split_window)))
+        });
         let (subtree_roots, results): (Vec<_>, _) =
             if candidates.len() < PARALLEL_LEAF_COUNT || rayon::current_num_threads() == 1 {
-                parts.into_iter().map(update_subtrees).unzip()
+                parts.map(update_subtrees).unzip()
             } else {
-                parts.into_par_iter().map(update_subtrees).unzip()
+                Vec::from_iter(parts).into_par_iter().map(update_subtrees).unzip()
             };
-        self.update_levels(leaves, split_level..DEPTH, subtree_roots.concat());
-        self.commitment.root = self.levels[DEPTH - 1].read(0);
+        update_levels(&mut self.open_windows(leaves, split_level..DEPTH + 1), subtree_roots.concat());
+        self.commitment.root = self.levels[DEPTH - 1][0];
         results
     }
 
-    /// For each of `levels`, rehashes the parents of the changed nodes. Returns the last parents.
-    fn update_levels(
-        &self,
-        leaves: &SharedBuffer,
-        levels: std::ops::Range<usize>,
-        mut indexes: Vec<u32>,
-    ) -> Vec<u32> {
-        let mut inputs = [[0; NODE_BYTES]; BATCH_SIZE];
-        let mut outputs = [Hash::ZERO; BATCH_SIZE];
-        for level in levels {
-            let (children, parents) = (self.get_level(leaves, level), &self.levels[level]);
-            indexes.iter_mut().for_each(|index| *index /= 4);
-            indexes.dedup();
-            let mut upcoming = indexes.iter().map(|index| *index as usize);
-            let mut prefetch_batch = || {
-                for index in upcoming.by_ref().take(BATCH_SIZE) {
-                    children.prefetch_element::<Siblings>(index);
-                    parents.prefetch_element::<Siblings>(index / 4);
-                }
-            };
-            prefetch_batch();
-            for batch in indexes.chunks(BATCH_SIZE) {
-                for (input, index) in inputs.iter_mut().zip(batch) {
-                    *input = children.read(*index as usize);
-                }
-                prefetch_batch();
-                hash_batch(&inputs[..batch.len()], &mut outputs);
-                for (output, index) in outputs.iter().zip(batch) {
-                    parents.write(*index as usize, output);
-                }
-            }
-        }
-        indexes
-    }
-
-    fn get_level<'a>(&'a self, leaves: &'a SharedBuffer, level: usize) -> &'a SharedBuffer {
-        level.checked_sub(1).map_or(leaves, |index| &self.levels[index])
+    /// Returns all nodes of `levels`, where level 0 holds the leaves.
+    fn open_windows<'a>(&'a mut self, leaves: &'a mut [Hash], levels: Range<usize>) -> Vec<Window<'a>> {
+        let all_levels = std::iter::once(leaves).chain(self.levels.iter_mut().map(|nodes| &mut nodes[..]));
+        all_levels.take(levels.end).skip(levels.start).map(Window::new).collect()
     }
 
     /// Returns the path of the existing leaf at `index`.
-    pub(crate) fn get_path(&self, leaves: &SharedBuffer, index: u32) -> MerklePath {
-        MerklePath::collect_siblings(index, |level, node_index| {
-            self.get_level(leaves, level).read(node_index)
+    pub(crate) fn get_path(&self, index: u32, get_leaf: impl Fn(u32) -> Hash) -> MerklePath {
+        MerklePath::collect_siblings(index, |level, node_index| match level {
+            0 => get_leaf(node_index as u32),
+            _ => self.levels[level - 1][node_index],
         })
     }
 }
 
-/// Splits `changed` into parts that share no node at or below `level`.
-fn split_by_subtree(mut changed: &[u32], level: usize) -> Vec<&[u32]> {
-    let mut parts = Vec::new();
-    while let Some(last_index) = changed.get(PART_LEAF_COUNT).or(changed.last()) {
-        let end = changed.partition_point(|index| index >> (2 * level) <= last_index >> (2 * level));
-        parts.extend(changed.split_off(..end));
+/// Rehashes the ancestors in `windows` of the sorted `indexes` of its first level. Returns those in its last level.
+fn update_levels(windows: &mut [Window<'_>], mut indexes: Vec<u32>) -> Vec<u32> {
+    let (mut inputs, mut outputs) = ([[0; NODE_BYTES]; BATCH_SIZE], [Hash::ZERO; BATCH_SIZE]);
+    for level in 1..windows.len() {
+        let [.., children, parents] = &mut windows[..=level] else { unreachable!("level is at least 1") };
+        replace_with_parents(&mut indexes);
+        let mut upcoming = indexes.iter();
+        let mut prefetch_batch = |parents: &Window<'_>| {
+            for index in upcoming.by_ref().take(BATCH_SIZE) {
+                children.prefetch_siblings(index * ARITY as u32);
+                parents.prefetch_siblings(*index);
+            }
+        };
+        prefetch_batch(parents);
+        for batch in indexes.chunks(BATCH_SIZE) {
+            // Hashing in place is slower, because the library prefetches the 128 bytes after each input.
+            inputs.iter_mut().zip(batch).for_each(|(input, index)| *input = *children.get_children(*index));
+            prefetch_batch(parents);
+            hash_batch(&inputs[..batch.len()], &mut outputs);
+            batch.iter().zip(&outputs).for_each(|(index, output)| parents.set_node(*index, *output));
+        }
     }
-    parts
+    indexes
+}
+
+/// Replaces the sorted `indexes` with their distinct parents. `Vec::dedup` would mispredict a branch on many of them.
+fn replace_with_parents(indexes: &mut Vec<u32>) {
+    let (mut length, mut previous_parent) = (0, u32::MAX);
+    let slice = &mut indexes[..];
+    for position in 0..slice.len() {
+        let parent = slice[position] / ARITY as u32;
+        slice[length] = parent;
+        length += usize::from(parent != previous_parent);
+        previous_parent = parent;
+    }
+    indexes.truncate(length);
+}
+
+/// Splits the sorted `indexes` into parts that share no node at or below `level`.
+fn split_by_subtree(mut indexes: &[u32], level: usize) -> impl Iterator<Item = &[u32]> {
+    let part_length = (indexes.len() / MIN_PART_COUNT).clamp(PART_LEAF_COUNT / 2, PART_LEAF_COUNT);
+    std::iter::from_fn(move || {
+        let last_index = indexes.get(part_length).or(indexes.last())?;
+        let end = indexes.partition_point(|index| index >> (2 * level) <= last_index >> (2 * level));
+        indexes.split_off(..end)
+    })
 }
 
 /// A tree that also stores its leaves, for tables whose leaves are hashes of their records.
 #[derive(Default)]
 pub(crate) struct HashedTree {
-    leaves: SharedBuffer,
+    leaves: MappedVec<Hash>,
     tree: MerkleTree,
 }
 
@@ -161,18 +220,18 @@ impl HashedTree {
         });
     }
 
-    /// Like [`MerkleTree::update_parts`]. `find_changes` returns the changed records of a part.
+    /// Rehashes the records that `find_changes` returns for each part of the sorted `candidates`, and returns them.
     pub(crate) fn commit_records<R: Pod + Send>(
         &mut self,
         length: u32,
         candidates: &[u32],
         find_changes: impl Fn(&[u32]) -> TableDelta<R> + Sync,
     ) -> Vec<TableDelta<R>> {
-        self.leaves.reserve_bytes(length as usize * size_of::<Hash>());
-        self.tree.update_parts(&self.leaves, length, candidates, |part| {
+        self.leaves.grow_zeroed((length as usize).next_multiple_of(ARITY));
+        self.tree.update_parts(&mut self.leaves, length, candidates, |part, window| {
             let delta = find_changes(part);
             let (changed, mut records) = (list_indexes(&delta), delta.0.iter().map(|(_, record)| *record));
-            write_leaves(&self.leaves, &changed, |batch, leaves| {
+            write_leaves(window, &changed, |batch, leaves| {
                 hash_records(records.by_ref().take(batch.len()), leaves)
             });
             (changed, delta)
@@ -186,21 +245,23 @@ impl HashedTree {
         changed: &[u32],
         compute_leaves: impl Fn(&[u32], &mut [Hash]) + Sync,
     ) {
-        self.leaves.reserve_bytes(length as usize * size_of::<Hash>());
-        self.tree.update_parts(&self.leaves, length, changed, |part| {
-            write_leaves(&self.leaves, part, &compute_leaves);
+        self.leaves.grow_zeroed((length as usize).next_multiple_of(ARITY));
+        self.tree.update_parts(&mut self.leaves, length, changed, |part, window| {
+            write_leaves(window, part, &compute_leaves);
             (part.to_vec(), ())
         });
     }
 }
 
-fn write_leaves(leaves: &SharedBuffer, indexes: &[u32], mut compute_leaves: impl FnMut(&[u32], &mut [Hash])) {
+fn write_leaves(
+    window: &mut Window<'_>,
+    indexes: &[u32],
+    mut compute_leaves: impl FnMut(&[u32], &mut [Hash]),
+) {
     let mut outputs = [Hash::ZERO; BATCH_SIZE];
     for batch in indexes.chunks(BATCH_SIZE) {
-        batch.iter().for_each(|index| leaves.prefetch_element::<Siblings>(*index as usize / 4));
+        batch.iter().for_each(|index| window.prefetch_siblings(*index));
         compute_leaves(batch, &mut outputs[..batch.len()]);
-        for (leaf, index) in outputs.iter().zip(batch) {
-            leaves.write(*index as usize, leaf);
-        }
+        batch.iter().zip(&outputs).for_each(|(index, leaf)| window.set_node(*index, *leaf));
     }
 }

@@ -17,8 +17,8 @@ use crate::merkle::{HashedTree, MerkleTree};
 use crate::table::Table;
 use crate::undo::{Checkpoint, Journal, list_indexes};
 
-/// A commit of fewer records runs on the calling thread, which saves wake-ups and takes about 2 ms at most.
-const PARALLEL_COMMIT_RECORD_COUNT: usize = 4096;
+/// A commit of fewer records runs on the calling thread, which saves wake-ups and takes about 0.7 ms at most.
+const PARALLEL_COMMIT_RECORD_COUNT: usize = 1024;
 
 /// A record refers to one that does not exist.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -76,12 +76,12 @@ impl State {
     /// Copies, indexes and hashes `tables` on the global rayon pool.
     pub fn new(tables: &StateTables) -> Result<Self, InvalidState> {
         validate_references(tables)?;
-        let (wallets, accounts) =
+        let (wallets, mut accounts) =
             rayon::join(|| Table::from_records(&tables.wallets), || Table::from_records(&tables.accounts));
-        let assets = Table::from_records(&tables.assets);
+        let mut assets = Table::from_records(&tables.assets);
         let mut wallet_tree = HashedTree::default();
         let (account_tree, ()) = rayon::join(
-            || MerkleTree::build_tree(accounts.as_buffer(), accounts.len()),
+            || MerkleTree::build_tree(&mut accounts),
             || {
                 wallet_tree.update_tree(wallets.len(), &Vec::from_iter(0..wallets.len()), |index| {
                     wallets.read(index)
@@ -92,7 +92,7 @@ impl State {
             .map(|(index, market)| Mutex::new(Book::new(MarketId(index as u32), market)));
         let mut state = Self {
             global: tables.global,
-            asset_tree: MerkleTree::build_tree(assets.as_buffer(), assets.len()),
+            asset_tree: MerkleTree::build_tree(&mut assets),
             wallets,
             accounts,
             assets,
@@ -143,7 +143,8 @@ impl State {
     /// Proves an account against `result`, the latest block's. Returns `None` if it does not exist.
     pub fn prove_account(&self, account_id: AccountId, result: BlockResult) -> Option<AccountProof> {
         let account = self.accounts.get(account_id.0)?;
-        let path = self.account_tree.get_path(self.accounts.as_buffer(), account_id.0);
+        let path =
+            self.account_tree.get_path(account_id.0, |index| bytemuck::cast(self.accounts.read(index)));
         Some(AccountProof { account_id, account, path, commitment: self.get_commitment(), result })
     }
 
@@ -185,7 +186,9 @@ impl State {
 
         let commit_wallets = || {
             let (table, saved) = (&self.wallets, &checkpoint.wallets);
-            let find_changes = |part: &[u32]| saved.find_changes(table, part);
+            let find_changes = |part: &[u32]| {
+                saved.find_changes(part, |index| table.prefetch_record(index), |index| table.read(index))
+            };
             concatenate_deltas(self.wallet_tree.commit_records(
                 table.len(),
                 &saved.list_candidates(table),
@@ -193,14 +196,16 @@ impl State {
             ))
         };
         let commit_accounts = || {
-            let (table, saved) = (&self.accounts, &checkpoint.accounts);
-            let candidates = saved.list_candidates(table);
+            let (length, saved) = (self.accounts.len(), &checkpoint.accounts);
+            let candidates = saved.list_candidates(&self.accounts);
             concatenate_deltas(self.account_tree.update_parts(
-                table.as_buffer(),
-                table.len(),
+                self.accounts.as_leaves(),
+                length,
                 &candidates,
-                |part| {
-                    let delta = saved.find_changes(table, part);
+                |part, leaves| {
+                    let read_account = |index| bytemuck::cast(*leaves.get_node(index));
+                    let delta =
+                        saved.find_changes(part, |index| leaves.prefetch_siblings(index), read_account);
                     let mut changed = list_indexes(&delta);
                     if let Some(&last_index) = changed.last()
                         && part.last() == candidates.last()
@@ -227,9 +232,9 @@ impl State {
             false => ({ commit_accounts }(), ({ commit_wallets }(), commit_books())),
         };
 
-        let assets =
-            checkpoint.assets.find_changes(&self.assets, &checkpoint.assets.list_candidates(&self.assets));
-        self.asset_tree.update_tree(self.assets.as_buffer(), self.assets.len(), &list_indexes(&assets));
+        let candidates = checkpoint.assets.list_candidates(&self.assets);
+        let assets = checkpoint.assets.find_changes(&candidates, |_| {}, |index| self.assets.read(index));
+        self.asset_tree.update_table(&mut self.assets, &list_indexes(&assets));
         let (holds, hold_undo) = self.holds.get_mut().commit_changes();
         self.rehash_markets(&Vec::from_iter(markets.iter().map(|market| market.id.0)));
         let books = markets.iter().map(|market| market.id).zip(book_undos).collect();
@@ -247,9 +252,9 @@ impl State {
         let changed = wallets.restore_records(&mut self.wallets);
         self.wallet_tree.update_tree(self.wallets.len(), &changed, |index| self.wallets.read(index));
         let changed = accounts.restore_records(&mut self.accounts);
-        self.account_tree.update_tree(self.accounts.as_buffer(), self.accounts.len(), &changed);
+        self.account_tree.update_table(&mut self.accounts, &changed);
         let changed = assets.restore_records(&mut self.assets);
-        self.asset_tree.update_tree(self.assets.as_buffer(), self.assets.len(), &changed);
+        self.asset_tree.update_table(&mut self.assets, &changed);
         self.holds.get_mut().roll_back(&undo.holds);
         for (id, book_undo) in &undo.books {
             self.books[id.to_index()].get_mut().roll_back(book_undo);

@@ -3,10 +3,11 @@
 use std::marker::PhantomData;
 
 use bytemuck::Pod;
+use mesa_types::Hash;
 use mesa_types::state::TableDelta;
 use rayon::prelude::*;
 
-use crate::memory::SharedBuffer;
+use crate::memory::{SharedBuffer, prefetch_for_write};
 
 const LOAD_CHUNK_RECORDS: usize = 1 << 16;
 
@@ -34,8 +35,10 @@ impl<R: Pod + Sync> Table<R> {
         self.length
     }
 
-    pub(crate) fn as_buffer(&self) -> &SharedBuffer {
-        &self.buffer
+    /// Returns records of 32 bytes as Merkle leaves, with the padding and the truncated records.
+    pub(crate) fn as_leaves(&mut self) -> &mut [Hash] {
+        const { assert!(size_of::<R>() == size_of::<Hash>()) };
+        self.buffer.as_mut_slice()
     }
 
     /// Returns the record at `index` if it exists.
@@ -58,6 +61,17 @@ impl<R: Pod + Sync> Table<R> {
     #[inline]
     pub(crate) fn prefetch_record(&self, index: u32) {
         self.buffer.prefetch_element::<R>(index as usize);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_write(&self, index: u32) {
+        prefetch_for_write(self.buffer.get_address::<R>(index as usize), size_of::<R>());
+    }
+
+    /// Replaces the `u64` field at `byte_offset` of a record.
+    #[inline]
+    pub(crate) fn write_field(&self, index: u32, byte_offset: usize, value: u64) {
+        self.buffer.write_word::<R>(index as usize, byte_offset, value);
     }
 
     /// Appends `record` and returns its index.

@@ -26,7 +26,10 @@ impl<R: Pod + PartialEq + Send + Sync> Checkpoint<R> {
     /// Copies the existing records among the sorted `indexes`, on the current rayon pool if `is_parallel`.
     pub(crate) fn new(table: &Table<R>, mut indexes: Vec<u32>, is_parallel: bool) -> Self {
         indexes.truncate(indexes.partition_point(|index| *index < table.len()));
-        let read_record = |position| read_with_prefetch(table, &indexes, position);
+        let read_record = |position: usize| {
+            indexes.get(position + PREFETCH_DISTANCE).inspect(|index| table.prefetch_record(**index));
+            table.read(indexes[position])
+        };
         let priors = match is_parallel {
             true => (0..indexes.len())
                 .into_par_iter()
@@ -69,12 +72,18 @@ impl<R: Pod + PartialEq + Send + Sync> Checkpoint<R> {
     }
 
     /// Returns the changed and the appended records among `part`, a slice of [`Self::list_candidates`].
-    pub(crate) fn find_changes(&self, table: &Table<R>, part: &[u32]) -> TableDelta<R> {
+    pub(crate) fn find_changes(
+        &self,
+        part: &[u32],
+        prefetch_record: impl Fn(u32),
+        read_record: impl Fn(u32) -> R,
+    ) -> TableDelta<R> {
         let priors = &self.priors[self.indexes.partition_point(|index| Some(index) < part.first())..];
         let mut changes = Vec::with_capacity(part.len());
-        part.iter().take(PREFETCH_DISTANCE).for_each(|index| table.prefetch_record(*index));
+        part.iter().take(PREFETCH_DISTANCE).for_each(|index| prefetch_record(*index));
         for (position, index) in part.iter().enumerate() {
-            let record = read_with_prefetch(table, part, position);
+            part.get(position + PREFETCH_DISTANCE).inspect(|upcoming| prefetch_record(**upcoming));
+            let record = read_record(*index);
             if priors.get(position).is_none_or(|prior| *prior != record) {
                 changes.push((*index, record));
             }
@@ -89,15 +98,6 @@ impl<R: Pod + PartialEq + Send + Sync> Checkpoint<R> {
         table.truncate(self.length);
         candidates
     }
-}
-
-/// Reads the record at `indexes[position]`, and starts loading a later one.
-#[inline]
-fn read_with_prefetch<R: Pod + Sync>(table: &Table<R>, indexes: &[u32], position: usize) -> R {
-    if let Some(upcoming) = indexes.get(position + PREFETCH_DISTANCE) {
-        table.prefetch_record(*upcoming);
-    }
-    table.read(indexes[position])
 }
 
 fn sort_distinct(indexes: &mut Vec<u32>) {

@@ -68,19 +68,19 @@ fn get_percentile(durations: &mut [Duration], percent: usize) -> Duration {
     durations[(durations.len() - 1) * percent / 100]
 }
 
-/// Prints median elapsed ns per transaction of each stage.
+/// Prints median elapsed ns per transaction of each stage, and the CPU time of the last two.
 fn measure_executor(genesis: &Chain, blocks: &[Block], thread_counts: &[usize], repeat_count: usize) {
     let start_time = Instant::now();
     let mut executor = Executor::new(State::new(&genesis.tables).unwrap(), genesis.result);
     println!(
-        "loaded in {:.2?}\nthreads strategy  parallel decode+locks signatures     run    hash",
+        "loaded in {:.2?}\nthreads strategy  parallel decode+plan signatures     run    hash     cpu",
         start_time.elapsed()
     );
     let mut expected_result = None;
     for &thread_count in std::iter::repeat_n(thread_counts, repeat_count).flatten() {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
         for strategy in [Strategy::Serial, Strategy::Parallel, Strategy::Auto] {
-            let (mut stages, mut parallel_count) = ([const { Vec::new() }; 4], 0);
+            let (mut stages, mut parallel_count) = ([const { Vec::new() }; 5], 0);
             pool.install(|| {
                 for (index, block) in blocks.iter().enumerate() {
                     let start_time = Instant::now();
@@ -93,7 +93,9 @@ fn measure_executor(genesis: &Chain, blocks: &[Block], thread_counts: &[usize], 
                     let prepared =
                         PreparedBlock::with_verifier(&CHAIN_ID, block.clone(), strategy, accept_all);
                     stages[0].push(start_time.elapsed());
+                    let start_cpu_time = get_cpu_time();
                     let (_, report) = executor.execute_block(&prepared, false);
+                    stages[4].push(get_cpu_time() - start_cpu_time);
                     stages[2].push(report.run_duration);
                     stages[3].push(report.hash_duration);
                     parallel_count += usize::from(report.is_parallel);
@@ -101,11 +103,13 @@ fn measure_executor(genesis: &Chain, blocks: &[Block], thread_counts: &[usize], 
             });
             assert_eq!(*expected_result.get_or_insert(*executor.get_tip()), *executor.get_tip());
             executor.roll_back_to(genesis.result.block_id);
-            let [decode, signatures, run, hash] = stages.map(|mut stage| {
+            let [decode, signatures, run, hash, cpu] = stages.map(|mut stage| {
                 get_percentile(&mut stage, 50).as_nanos() / blocks[0].get_entry_count() as u128
             });
             let (name, percent) = (format!("{strategy:?}"), 100 * parallel_count / blocks.len());
-            println!("{thread_count:7} {name:9} {percent:7}% {decode:12} {signatures:10} {run:7} {hash:7}");
+            println!(
+                "{thread_count:7} {name:9} {percent:7}% {decode:11} {signatures:10} {run:7} {hash:7} {cpu:7}"
+            );
         }
     }
 }

@@ -25,6 +25,9 @@ pub struct WorkloadArguments {
     /// Keep only the market operations of the workload.
     #[arg(long)]
     markets_only: bool,
+    /// Keep only the payments of the workload.
+    #[arg(long, conflicts_with = "markets_only")]
+    payments_only: bool,
     /// Keep only each maker's operations in one market, so that markets share no wallet.
     #[arg(long, requires = "markets_only")]
     disjoint_markets: bool,
@@ -50,9 +53,13 @@ impl WorkloadArguments {
             let (instruction, cosigners) =
                 operation.build_instruction(&layout, mesa_types::Slot::GENESIS).unwrap();
             let own_market = Resource::Market(MarketId(operation.wallet.0 % layout.market_count));
-            let mut is_own_market = false;
-            instruction.visit_required_resources(|resource, _| is_own_market |= resource == own_market);
+            let (mut is_own_market, mut is_in_market) = (false, false);
+            instruction.visit_required_resources(|resource, _| {
+                is_own_market |= resource == own_market;
+                is_in_market |= matches!(resource, Resource::Market(_));
+            });
             if self.markets_only && !instruction.permits_trade_key()
+                || self.payments_only && is_in_market
                 || self.disjoint_markets && !is_own_market
             {
                 return None;

@@ -20,6 +20,7 @@ use mesa_types::{
 
 use crate::entry::{Entry, VerifiedTransaction};
 use crate::fault::LedgerFault;
+use crate::memory::prefetch_for_write;
 use crate::state::State;
 
 const MAX_EXPIRED_HOLDS_PER_BLOCK: usize = 4096;
@@ -58,6 +59,8 @@ impl ExecutionOutput {
         let index = self.first_skip_code.take().map_or(0, |code| code as u16);
         let Failure { code, index } = outcome.err().unwrap_or(Failure { code: Code::Applied, index });
         self.cost += entry.static_cost + EVENT_COST * self.events.len() as u64;
+        let upcoming = self.receipts.as_bytes().as_ptr_range().end.wrapping_add(16 * TYPICAL_RECEIPT_BYTES);
+        prefetch_for_write(upcoming, 2 * TYPICAL_RECEIPT_BYTES);
         self.receipts.push(entry.id, code, index, &self.events);
         self.events.clear();
     }
@@ -88,8 +91,8 @@ impl State {
     pub fn prefetch_entry(&self, entry: &Entry) {
         if let Some(transaction) = entry.as_transaction() {
             transaction.visit_accesses(|resource, _| match resource {
-                Resource::Wallet(id) => self.wallets.prefetch_record(id.0),
-                Resource::Account(id) => self.accounts.prefetch_record(id.0),
+                Resource::Wallet(id) => self.wallets.prefetch_write(id.0),
+                Resource::Account(id) => self.accounts.prefetch_write(id.0),
                 _ => {}
             });
         }
@@ -123,7 +126,11 @@ impl State {
         let BlockHeader { slot, rules_version, .. } = *header;
         let mut context = Context { state: self, slot, rules_version, transaction, output };
         let sender = context.check_rejection()?;
-        self.wallets.write(context.get_sender().0, &Wallet { nonce: sender.nonce + 1, ..sender });
+        self.wallets.write_field(
+            context.get_sender().0,
+            std::mem::offset_of!(Wallet, nonce),
+            sender.nonce + 1,
+        );
         context.take_fee()?;
         require_condition(transaction.is_declared, Code::UndeclaredResource)?;
         match transaction.body.instruction {
