@@ -14,8 +14,8 @@ use crate::tasks::{CostLimitReached, UnmergedReceipts, run_phases};
 
 /// Prefetches that are issued together overlap their page table walks.
 pub(crate) const PREFETCH_GROUP_LENGTH: usize = 16;
-/// A smaller block's receipts are hashed on the calling thread, which takes less time than a wake-up.
-const PARALLEL_HASH_RECEIPT_COUNT: usize = 512;
+/// A smaller block is hashed on one thread, which still finishes before the auditor does.
+const PARALLEL_HASH_RECEIPT_COUNT: usize = 2048;
 
 /// How one block was executed.
 #[derive(Clone, Copy, Debug, Default)]

@@ -16,10 +16,8 @@ use crate::undo::list_indexes;
 
 /// The number of leaves whose lower levels are hashed together, while their nodes are in the cache and the TLB.
 const PART_LEAF_COUNT: usize = 512;
-/// Parts shrink to half of [`PART_LEAF_COUNT`] until there are this many, which balances the threads.
-const MIN_PART_COUNT: usize = 8;
 /// Fewer leaves are hashed on one thread.
-const PARALLEL_LEAF_COUNT: usize = 768;
+const PARALLEL_LEAF_COUNT: usize = 2048;
 /// Levels with at most this many nodes are hashed on one thread.
 const SERIAL_LEVEL_NODE_COUNT: usize = 2048;
 
@@ -185,9 +183,8 @@ fn replace_with_parents(indexes: &mut Vec<u32>) {
 
 /// Splits the sorted `indexes` into parts that share no node at or below `level`.
 fn split_by_subtree(mut indexes: &[u32], level: usize) -> impl Iterator<Item = &[u32]> {
-    let part_length = (indexes.len() / MIN_PART_COUNT).clamp(PART_LEAF_COUNT / 2, PART_LEAF_COUNT);
     std::iter::from_fn(move || {
-        let last_index = indexes.get(part_length).or(indexes.last())?;
+        let last_index = indexes.get(PART_LEAF_COUNT).or(indexes.last())?;
         let end = indexes.partition_point(|index| index >> (2 * level) <= last_index >> (2 * level));
         indexes.split_off(..end)
     })

@@ -17,8 +17,8 @@ use crate::merkle::{HashedTree, MerkleTree};
 use crate::table::Table;
 use crate::undo::{Checkpoint, Journal, list_indexes};
 
-/// A commit of fewer records runs on the calling thread, which saves wake-ups and takes about 0.7 ms at most.
-const PARALLEL_COMMIT_RECORD_COUNT: usize = 1024;
+/// A commit of fewer records runs on the calling thread, which saves wake-ups and takes about 2 ms at most.
+const PARALLEL_COMMIT_RECORD_COUNT: usize = 4096;
 
 /// A record refers to one that does not exist.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
