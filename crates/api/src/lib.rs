@@ -19,6 +19,7 @@ macro_rules! define_unions {
     )*};
 }
 
+mod address;
 mod blocks;
 mod context;
 pub mod encoding;
@@ -33,6 +34,7 @@ mod state;
 mod status;
 mod transactions;
 
+pub use address::{AddressError, WalletAddress, WalletName};
 pub use blocks::*;
 pub use context::*;
 pub use encoding::IdPrefix;

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use mesa_api::limits::{MIN_READ_TIMEOUT, compute_read_timeout};
 use mesa_api::methods::GetSlot;
-use mesa_api::{GenesisInfo, Method, ReadMethod, ReadOptions, Response};
+use mesa_api::{
+    AddressError, GenesisInfo, Method, ReadMethod, ReadOptions, Response, WalletAddress, WalletName,
+};
 use mesa_crypto::Committee;
-use mesa_types::{ChainId, Slot};
+use mesa_types::{ChainId, Slot, WalletId};
 use tokio::time::Instant;
 
 use crate::checks::check_response;
@@ -86,6 +88,21 @@ impl Client {
     /// Returns the chain's parameters.
     pub fn get_genesis(&self) -> &GenesisInfo {
         &self.0.genesis
+    }
+
+    /// Returns the address of `wallet` on this chain. Give it to payers instead of the id, which has no checksum.
+    pub fn get_wallet_address(&self, wallet: WalletId) -> WalletAddress {
+        WalletAddress::new(&self.0.genesis.chain_id, wallet)
+    }
+
+    /// Parses an address of this chain, or a decimal wallet id.
+    pub fn parse_wallet(&self, text: &str) -> Result<WalletId, AddressError> {
+        self.resolve_wallet(text.parse()?)
+    }
+
+    /// Returns the id of the wallet, unless `name` is an address of another chain.
+    pub fn resolve_wallet(&self, name: WalletName) -> Result<WalletId, AddressError> {
+        name.resolve_wallet(&self.0.genesis.chain_id)
     }
 
     /// Returns the stake table that checks confirmations.

@@ -35,6 +35,7 @@ expect.set_options(timeout=90_000)
 class Cluster:
     directory: Path
     validators: list[dict[str, Any]]
+    addresses: list[str]
 
     def build_transfer_command(self, reference: str) -> list[str]:
         address = self.validators[0]["rpc"].removeprefix("http://")
@@ -67,7 +68,8 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
     with subprocess.Popen([PROGRAM, "cluster", "--output", "json", *arguments], stdout=subprocess.PIPE) as process:
         try:
             assert process.stdout is not None
-            yield Cluster(directory, json.loads(process.stdout.readline())["validators"])
+            summary = json.loads(process.stdout.readline())
+            yield Cluster(directory, summary["validators"], summary["addresses"])
         finally:
             process.terminate()
 
@@ -125,12 +127,12 @@ def test_lookups_show_users_text_as_text(cluster: Cluster, page: Page) -> None:
     transaction_id = result.locator("code").inner_text()
 
     submit_lookup(page, "transaction", f" {transaction_id.upper()} ")
-    expect(result).to_contain_text("Payerwallet 1, account 3: 12.34 USD")
-    expect(result).to_contain_text("Payeewallet 2, account 6: 12.34 USD")
+    expect(result).to_contain_text(f"Payerwallet 1 ({cluster.addresses[1]}), account 3: 12.34 USD")
+    expect(result).to_contain_text(f"Payeewallet 2 ({cluster.addresses[2]}), account 6: 12.34 USD")
     expect(result).to_contain_text(re.compile(r"TypepaymentResultapplied.*Fee0\.01 USD.*Time20\d\d-.* UTC"))
     expect(result).to_contain_text("Finalityfinalized")
     page.reload()
-    expect(result).to_contain_text("Payeewallet 2, account 6: 12.34 USD")
+    expect(result).to_contain_text(f"Payeewallet 2 ({cluster.addresses[2]}), account 6: 12.34 USD")
     page.set_viewport_size({"width": 360, "height": 740})
     assert page.evaluate(OVERFLOW_SCRIPT) == [0, 0]
     expect(submit_lookup(page, "account", "6")).to_contain_text("1,000,012.34 USD")
@@ -145,6 +147,18 @@ def test_lookups_show_users_text_as_text(cluster: Cluster, page: Page) -> None:
     expect(submit_lookup(page, "account", "999")).to_have_text("account 999 does not exist")
     expect(submit_lookup(page, "account", MARKUP)).to_contain_text(MARKUP)
     expect(page.locator("img")).to_have_count(0)
+
+
+def test_wallet_lookup_takes_addresses_of_this_chain_only(cluster: Cluster, page: Page) -> None:
+    result = submit_lookup(page, "wallet", f" {cluster.addresses[2].upper()} ")
+    expect(result.locator("code").first).to_have_text(cluster.addresses[2])
+    expect(result).to_contain_text(f"2 ({cluster.addresses[2]})")
+    page.set_viewport_size({"width": 360, "height": 740})
+    assert page.evaluate(OVERFLOW_SCRIPT) == [0, 0]
+    vectors = json.loads((Path(__file__).parents[3] / "docs/address-vectors.json").read_bytes())
+    for case in vectors["refused"] + vectors["addresses"]:
+        expect(submit_lookup(page, "wallet", "1")).to_contain_text(cluster.addresses[1])
+        expect(submit_lookup(page, "wallet", case["text"])).to_contain_text(case.get("error", "another chain"))
 
 
 def test_lists_are_paged_and_results_become_final(cluster: Cluster, page: Page) -> None:

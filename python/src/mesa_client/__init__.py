@@ -1,6 +1,7 @@
 """The Python client of the Mesa ledger. `docs/python.md` is its manual."""
 
 from . import instructions, models
+from .addresses import encode_address, parse_wallet
 from .book import LocalBook
 from .client import Client, ClientOptions
 from .errors import (
@@ -36,8 +37,10 @@ __all__ = [
     "TransportError",
     "Wallet",
     "WrongChainError",
+    "encode_address",
     "generate_salt",
     "instructions",
     "is_applied",
     "models",
+    "parse_wallet",
 ]

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Any, Self, TypedDict, TypeVar, Unpack
 
 from . import models
+from .addresses import encode_address, parse_wallet
 from .checks import RunningBalance, check_response
 from .errors import InvalidProofError, RpcError
 from .failover import ClientOptions, Endpoints
@@ -81,6 +82,14 @@ class Client:
         """Closes the shared connections. Each subscription is closed separately."""
         self.endpoints.close()
 
+    def get_wallet_address(self, wallet: int | str) -> str:
+        """Returns the address to give to payers instead of the id, which has no checksum."""
+        return encode_address(self.genesis.chain_id, self.parse_wallet(wallet))
+
+    def parse_wallet(self, wallet: int | str) -> int:
+        """Returns the id that an address of this chain or an id names. Raises `ValueError` otherwise."""
+        return parse_wallet(self.genesis.chain_id, wallet) if isinstance(wallet, str) else wallet
+
     async def _call_and_check(
         self, method: str, params: Mapping[str, Any], result_type: type[T], check: Callable[[T], U]
     ) -> U:
@@ -129,8 +138,12 @@ class Client:
             "getBalances", Response[list[models.Account | None]], options, accounts=list(accounts)
         )
 
-    async def get_wallet(self, wallet: int, **options: Unpack[ReadOptions]) -> Response[models.WalletInfo]:
-        return await self._read("getWallet", Response[models.WalletInfo], options, wallet=wallet)
+    async def get_wallet(
+        self, wallet: int | str, **options: Unpack[ReadOptions]
+    ) -> Response[models.WalletInfo]:
+        return await self._read(
+            "getWallet", Response[models.WalletInfo], options, wallet=self.parse_wallet(wallet)
+        )
 
     async def get_assets(self, **options: Unpack[ReadOptions]) -> Response[list[models.Asset]]:
         return await self._read("getAssets", Response[list[models.Asset]], options)
@@ -144,10 +157,14 @@ class Client:
         return await self._read("getBook", Response[models.Book], options, market=market, depth=depth)
 
     async def get_orders(
-        self, market: int, wallet: int, **options: Unpack[ReadOptions]
+        self, market: int, wallet: int | str, **options: Unpack[ReadOptions]
     ) -> Response[models.Seat | None]:
         return await self._read(
-            "getOrders", Response[models.Seat | None], options, market=market, wallet=wallet
+            "getOrders",
+            Response[models.Seat | None],
+            options,
+            market=market,
+            wallet=self.parse_wallet(wallet),
         )
 
     async def get_transaction(
@@ -260,9 +277,10 @@ class Client:
         )
 
     async def get_verified_nonce_receipt(
-        self, wallet: int, nonce: int, **options: Unpack[ReadOptions]
+        self, wallet: int | str, nonce: int, **options: Unpack[ReadOptions]
     ) -> Response[models.Receipt]:
         """Returns the proven receipt of the transaction that consumed `nonce` of `wallet`."""
+        wallet = self.parse_wallet(wallet)
 
         def compute_id(response: Response[TransactionRecord | None]) -> str:
             with contextlib.suppress(ValueError):

@@ -43,6 +43,7 @@ class Wallet:
     def __init__(self, client: Client, key: SigningKey, info: WalletInfo) -> None:
         self.client = client
         self.id = info.id
+        self.address = client.get_wallet_address(info.id)
         self._key = key
         self._fee_account = info.get_account(_FEE_ASSET).id
         self._first_unconsumed_nonce = self._next_nonce = info.nonce

@@ -1,7 +1,8 @@
 //! `mesa asset`: lists, creates, mints and burns assets.
 
 use anyhow::ensure;
-use mesa_types::{Instruction, WalletId};
+use mesa_api::WalletName;
+use mesa_types::Instruction;
 
 use crate::output::OutputFormat;
 use crate::user::amount::format_amount;
@@ -34,7 +35,7 @@ enum Command {
         decimals: u8,
         /// The wallet that may mint and burn. The default is the sender.
         #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
-        issuer: Option<WalletId>,
+        issuer: Option<WalletName>,
         #[command(flatten)]
         signer: SignerArguments,
     },
@@ -42,7 +43,7 @@ enum Command {
     Mint {
         /// The recipient. The default is the sender.
         #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
-        to: Option<WalletId>,
+        to: Option<WalletName>,
         #[command(flatten)]
         funds: FundsArguments,
         #[command(flatten)]
@@ -73,18 +74,18 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
     run_future(async {
         match command {
             Command::List => {
-                let assets = Catalog::read(&network.connect_client().await?).await?.assets;
-                let rows = assets.iter().map(|asset| {
+                let catalog = Catalog::read(&network.connect_client().await?).await?;
+                let rows = catalog.assets.iter().map(|asset| {
                     let supply = format_amount(asset.supply, asset.decimals);
                     [
                         asset.id.to_string(),
                         asset.symbol.clone(),
                         asset.decimals.to_string(),
-                        asset.issuer.to_string(),
+                        catalog.format_wallet(asset.issuer),
                         supply,
                     ]
                 });
-                output.print_result(&assets, || {
+                output.print_result(&catalog.assets, || {
                     format_table([">ID", "SYMBOL", ">DECIMALS", ">ISSUER", ">SUPPLY"], rows)
                 })
             }
@@ -95,7 +96,7 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                     sender.catalog.assets.iter().all(|asset| asset.symbol != name),
                     "asset {name} already exists"
                 );
-                let issuer = issuer.unwrap_or(sender.wallet.get_id());
+                let issuer = sender.select_wallet(issuer)?;
                 sender
                     .execute_instruction(Instruction::CreateAsset { issuer, decimals, symbol }, output)
                     .await
@@ -103,8 +104,7 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
             Command::Mint { to, funds, signer } => {
                 let sender = signer.open_sender(&network).await?;
                 let (asset, amount) = funds.resolve_funds(&sender.catalog)?;
-                let account =
-                    find_account(sender.get_client(), to.unwrap_or(sender.wallet.get_id()), asset).await?.id;
+                let account = find_account(sender.get_client(), sender.select_wallet(to)?, asset).await?.id;
                 sender
                     .execute_instruction(Instruction::Mint { asset: asset.id, account, amount }, output)
                     .await

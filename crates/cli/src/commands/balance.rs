@@ -61,12 +61,13 @@ async fn check_against_history(
 }
 
 async fn show_balances(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
-    let (wallet, network) = (arguments.owner.get_wallet()?, &arguments.network);
+    let network = &arguments.network;
     let client = if arguments.verify {
         network.connect_with_trusted_chain().await?
     } else {
         network.connect_client().await?
     };
+    let wallet = arguments.owner.resolve_wallet(&client)?;
     let options = ReadOptions::from(Commitment::from(arguments.commitment));
     let Response { context, value: mut info } = client.read(&GetWallet { wallet }, options).await?;
     let catalog = Catalog::read(&client).await?;
@@ -99,10 +100,10 @@ async fn show_balances(arguments: Arguments, output: OutputFormat) -> anyhow::Re
         rows.push([asset.symbol.clone(), balance, held, account.id.to_string(), context.slot.to_string()]);
     }
     let (commitment, verified) = (context.commitment, arguments.verify);
-    let result = json!({ "wallet": wallet, "nonce": info.nonce, "commitment": commitment, "verified": verified, "accounts": objects });
+    let result = json!({ "wallet": wallet, "address": catalog.get_address(wallet), "nonce": info.nonce, "commitment": commitment, "verified": verified, "accounts": objects });
     output.print_result(&result, || {
         let proof = if verified { ", verified against the signatures of over 2/3 of the stake" } else { "" };
         let table = format_table(["ASSET", ">BALANCE", ">HELD", ">ACCOUNT", ">SLOT"], rows);
-        format!("Wallet {wallet}, {commitment}{proof}\n{table}")
+        format!("Wallet {}, {commitment}{proof}\n{table}", catalog.format_wallet(wallet))
     })
 }

@@ -86,11 +86,16 @@ fn print_cluster(cluster: &LocalCluster, output: OutputFormat) -> anyhow::Result
     }
     let wallet_paths = DEMO_WALLET_NAMES.map(|name| cluster.get_directory().get_wallet_path(name));
     let wallets: Vec<_> = wallet_paths.into_iter().filter(|path| path.exists()).collect();
-    lines.extend(wallets.iter().enumerate().map(|(id, path)| format!("wallet {id}  key {}", path.display())));
-    output
-        .print_result(&json!({"chain_id": chain_id, "validators": validators, "wallets": wallets}), || {
-            lines.join("\n")
-        })?;
+    let addresses: Vec<_> = (0..wallets.len() as u32)
+        .map(|id| mesa_api::WalletAddress::new(&chain_id, mesa_types::WalletId(id)))
+        .collect();
+    for (id, (path, address)) in wallets.iter().zip(&addresses).enumerate() {
+        lines.push(format!("wallet {id}  key {}  address {address}", path.display()));
+    }
+    output.print_result(
+        &json!({"chain_id": chain_id, "validators": validators, "wallets": wallets, "addresses": addresses}),
+        || lines.join("\n"),
+    )?;
     eprintln!("The cluster is ready. Press Ctrl-C to stop it.");
     Ok(())
 }

@@ -34,7 +34,8 @@ pub fn run(
     output: OutputFormat,
 ) -> anyhow::Result<()> {
     run_future(async {
-        let (wallet, client) = (owner.get_wallet()?, network.connect_client().await?);
+        let client = network.connect_client().await?;
+        let wallet = owner.resolve_wallet(&client)?;
         let catalog = Catalog::read(&client).await?;
         let asset = catalog.find_asset(asset.as_deref())?;
         let account = find_account(&client, wallet, asset).await?.id;
@@ -60,14 +61,15 @@ pub fn run(
                 let header = ["TIME", "TYPE", ">WALLET", "REFERENCE", ">AMOUNT", ">BALANCE", "TRANSACTION"];
                 let continuation =
                     page.next_cursor.map(|cursor| format!("\nContinue with --cursor {cursor}"));
-                format_table(header, rows.into_iter().map(format_cells)) + &continuation.unwrap_or_default()
+                format_table(header, rows.into_iter().map(|row| format_cells(&catalog, row)))
+                    + &continuation.unwrap_or_default()
             },
         )
     })
 }
 
-fn format_cells(row: PostingRow) -> [String; 7] {
-    let counterparty = row.counterparty.map(|wallet| wallet.to_string()).unwrap_or_default();
+fn format_cells(catalog: &Catalog, row: PostingRow) -> [String; 7] {
+    let counterparty = row.counterparty.map(|wallet| catalog.format_wallet(wallet)).unwrap_or_default();
     let id = row.transaction_id.map(|id| id.to_string()).unwrap_or_default();
     [
         row.time,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use mesa_api::methods::{GetHolds, GetWallet};
-use mesa_api::{AssetInfo, HoldInfo, ReadOptions};
+use mesa_api::{AssetInfo, HoldInfo, ReadOptions, WalletName};
 use mesa_client::Client;
 use mesa_types::{AccountId, Instruction, Slot, WalletId};
 use serde_json::json;
@@ -64,7 +64,7 @@ enum Command {
 struct HoldArguments {
     /// The wallet that placed the hold.
     #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
-    from: WalletId,
+    from: WalletName,
     /// The id that `mesa hold place` and `mesa hold list` show.
     #[arg(long)]
     id: u64,
@@ -115,7 +115,8 @@ async fn list_holds<'a>(
 
 impl HoldArguments {
     async fn find_hold<'a>(&self, sender: &'a Sender) -> anyhow::Result<ResolvedHold<'a>> {
-        let (from, id, to) = (self.from, self.id, sender.wallet.get_id());
+        let (from, id, to) =
+            (sender.get_client().resolve_wallet(self.from)?, self.id, sender.wallet.get_id());
         let mut holds = list_holds(sender.get_client(), &sender.catalog, from).await?.into_iter();
         let hold = holds.find(|found| (found.from, found.to, found.hold.hold_id) == (from, to, id));
         hold.with_context(|| format!("wallet {from} has no live hold {id} for wallet {to}"))
@@ -151,7 +152,8 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                 sender.execute_instruction(Instruction::VoidHold { from, to, hold_id }, output).await
             }
             Command::List(owner) => {
-                show_holds(owner.get_wallet()?, &network.connect_client().await?, output).await
+                let client = network.connect_client().await?;
+                show_holds(owner.resolve_wallet(&client)?, &client, output).await
             }
         }
     })
@@ -163,11 +165,14 @@ async fn show_holds(wallet: WalletId, client: &Client, output: OutputFormat) -> 
     for ResolvedHold { hold, from, to, asset } in list_holds(client, &catalog, wallet).await? {
         let (id, amount, expiry_slot) =
             (hold.hold_id, format_amount(hold.amount, asset.decimals), hold.expiry_slot);
-        objects.push(json!({ "id": id, "from": from, "to": to, "amount": amount, "asset": asset.symbol, "expiry_slot": expiry_slot }));
+        objects.push(json!({
+            "id": id, "from": from, "to": to, "amount": amount, "asset": asset.symbol, "expiry_slot": expiry_slot,
+            "from_address": catalog.get_address(from), "to_address": catalog.get_address(to),
+        }));
         rows.push([
             id.to_string(),
-            from.to_string(),
-            to.to_string(),
+            catalog.format_wallet(from),
+            catalog.format_wallet(to),
             amount,
             asset.symbol.clone(),
             expiry_slot.to_string(),

@@ -202,7 +202,8 @@ impl Arguments {
     }
 
     async fn show_orders(&self, owner: &OwnerArguments, output: OutputFormat) -> anyhow::Result<()> {
-        let (wallet, client) = (owner.get_wallet()?, self.network.connect_client().await?);
+        let client = self.network.connect_client().await?;
+        let wallet = owner.resolve_wallet(&client)?;
         let catalog = Catalog::read(&client).await?;
         let market = self.select_market(&catalog)?;
         let decimals = catalog.get_asset(market.quote_asset)?.decimals;
@@ -210,7 +211,11 @@ impl Arguments {
             client.read(&GetOrders { market: market.id, wallet }, mesa_api::ReadOptions::CONFIRMED).await?;
         output.print_result(&response, || {
             let Some(seat) = &response.value else {
-                return format!("Wallet {wallet} has no deposit in {}", catalog.format_market_name(market));
+                return format!(
+                    "Wallet {} has no deposit in {}",
+                    catalog.format_wallet(wallet),
+                    catalog.format_market_name(market)
+                );
             };
             let format_pair = |base, quote| {
                 format!(

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use mesa_api::ReadOptions;
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{GetSlot, GetWallet};
+use mesa_api::{ReadOptions, WalletName};
 use mesa_client::{Client, SignedTransaction};
 use mesa_types::transaction::Authorization;
 use mesa_types::{
@@ -76,7 +76,7 @@ struct CreateArguments {
     leg: Vec<String>,
     /// The wallet that pays the fee. The default is the first leg's payer.
     #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
-    sender: Option<WalletId>,
+    sender: Option<WalletName>,
     /// Up to 35 bytes, such as a trade id. It is public.
     #[arg(long, value_parser = parse_reference, default_value = "", hide_default_value = true)]
     reference: Reference,
@@ -149,21 +149,28 @@ impl Settlement {
             .saturating_mul(client.get_genesis().genesis.slot_duration_ms)
             / 1000;
         let text = format!(
-            "Settlement {}\n{}\nReference: {}\nWallet {wallet} pays the fee of {fee} with nonce {nonce}\n\
+            "Settlement {}\n{}\nReference: {}\nWallet {} pays the fee of {fee} with nonce {nonce}\n\
              Expires at slot {expiry_slot}, in about {remaining_seconds} s\nMissing signatures: {}",
             self.id,
             format_table(
                 [">FROM", ">TO", ">AMOUNT"],
-                legs.iter().map(|(from, to, funds)| [from.to_string(), to.to_string(), funds.clone()])
+                legs.iter().map(|(from, to, funds)| [
+                    catalog.format_wallet(*from),
+                    catalog.format_wallet(*to),
+                    funds.clone()
+                ])
             ),
             escape_for_terminal(&reference),
+            catalog.format_wallet(wallet),
             format_wallets(&missing)
         );
         let legs: Vec<_> =
-            legs.iter().map(|(from, to, funds)| json!({ "from": from, "to": to, "amount": funds })).collect();
+            legs.iter().map(|(from, to, funds)| {
+ let [from_address, to_address] = [*from, *to].map(|wallet| catalog.get_address(wallet));
+ json!({ "from": from, "to": to, "from_address": from_address, "to_address": to_address, "amount": funds }) }).collect();
         let object = json!({
             "id": self.id, "legs": legs, "reference": reference, "sender": wallet, "nonce": nonce, "fee": fee,
-            "expiry_slot": expiry_slot, "missing_signers": missing,
+            "expiry_slot": expiry_slot, "missing_signers": missing, "sender_address": catalog.get_address(wallet),
         });
         Ok((object, text))
     }
@@ -210,7 +217,8 @@ async fn create_settlement(client: &Client, arguments: &CreateArguments) -> anyh
             };
             let asset = catalog.find_asset(Some(asset))?;
             let find = async |name| {
-                find_account(client, parse_wallet(name).map_err(anyhow::Error::msg)?, asset).await
+                let wallet = client.resolve_wallet(parse_wallet(name).map_err(anyhow::Error::msg)?)?;
+                find_account(client, wallet, asset).await
             };
             let (from, to) = (find(from).await?, find(to).await?);
             Ok((from.wallet, Leg { from: from.id, to: to.id, amount: parse_positive_amount(amount, asset)? }))
@@ -219,7 +227,7 @@ async fn create_settlement(client: &Client, arguments: &CreateArguments) -> anyh
         payers.push(payer);
         legs.push(leg);
     }
-    let wallet = arguments.sender.unwrap_or(payers[0]);
+    let wallet = arguments.sender.map_or(Ok(payers[0]), |name| client.resolve_wallet(name))?;
     let envelope = Envelope {
         wallet,
         nonce: client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value.nonce,

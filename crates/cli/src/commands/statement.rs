@@ -51,6 +51,7 @@ pub struct Arguments {
 #[derive(serde::Serialize)]
 struct Summary {
     wallet: WalletId,
+    address: mesa_api::WalletAddress,
     asset: String,
     finalized_slot: Slot,
     opening_balance: String,
@@ -130,6 +131,7 @@ impl Ledger<'_> {
             (history.latest.value.wallet, self.asset.symbol.clone(), history.latest.context.slot);
         let summary = Summary {
             wallet,
+            address: history.client.get_wallet_address(wallet),
             asset,
             finalized_slot,
             opening_balance,
@@ -159,7 +161,13 @@ impl Ledger<'_> {
         let write_row = |row: PostingRow| {
             let (reference, amount, balance) =
                 (escape(&row.reference), row.amount.map(localize), localize(row.balance));
-            Ok(writer.serialize(PostingRow { reference, amount, balance, ..row })?)
+            Ok(writer.serialize(PostingRow {
+                reference,
+                amount,
+                balance,
+                counterparty_address: None,
+                ..row
+            })?)
         };
         let summary = self.export_rows(arguments, write_row).await?;
         writer.flush()?;
@@ -170,7 +178,8 @@ impl Ledger<'_> {
 pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     ensure!(arguments.from.zip(arguments.to).is_none_or(|(from, to)| from < to), "--from is later than --to");
     run_future(async {
-        let (wallet, client) = (arguments.owner.get_wallet()?, arguments.network.connect_client().await?);
+        let client = arguments.network.connect_client().await?;
+        let wallet = arguments.owner.resolve_wallet(&client)?;
         let catalog = Catalog::read(&client).await?;
         let asset = catalog.find_asset(arguments.asset.as_deref())?;
         let account = find_account(&client, wallet, asset).await?.id;
@@ -218,8 +227,10 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
 }
 
 fn format_summary(summary: &Summary) -> String {
-    let Summary { wallet, asset, opening_balance, credits, debits, closing_balance, row_count, .. } = summary;
+    let Summary {
+        wallet, address, asset, opening_balance, credits, debits, closing_balance, row_count, ..
+    } = summary;
     format!(
-        "Wallet {wallet}, {row_count} postings in {asset}: opening {opening_balance} + credits {credits} - debits {debits} = closing {closing_balance}"
+        "Wallet {wallet} ({address}), {row_count} postings in {asset}: opening {opening_balance} + credits {credits} - debits {debits} = closing {closing_balance}"
     )
 }

@@ -146,7 +146,10 @@ async fn format_record(
         get_instruction_name(record)
     );
     text.extend(
-        record.wallet.zip(record.nonce).map(|(wallet, nonce)| format!(" by wallet {wallet}, nonce {nonce}")),
+        record
+            .wallet
+            .zip(record.nonce)
+            .map(|(wallet, nonce)| format!(" by wallet {}, nonce {nonce}", catalog.format_wallet(wallet))),
     );
     if !record.reference.is_empty() {
         text += &format!(", reference {}", escape_for_terminal(&record.reference));

@@ -1,6 +1,7 @@
 //! `mesa transfer`: pays another wallet.
 
-use mesa_types::{Instruction, Leg, Reference, WalletId};
+use mesa_api::WalletName;
+use mesa_types::{Instruction, Leg, Reference};
 
 use crate::output::OutputFormat;
 use crate::user::catalog::{FundsArguments, find_account};
@@ -22,9 +23,9 @@ pub struct Arguments {
 /// A payment from the sender.
 #[derive(clap::Args)]
 pub struct PaymentArguments {
-    /// The recipient: a wallet id or the name of a demo wallet.
+    /// The recipient: an address, the name of a demo wallet, or a wallet id, which has no checksum.
     #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
-    to: WalletId,
+    to: WalletName,
     #[command(flatten)]
     funds: FundsArguments,
     /// Up to 35 bytes, such as an invoice number. It is public.
@@ -35,9 +36,10 @@ pub struct PaymentArguments {
 impl PaymentArguments {
     pub async fn resolve_leg(&self, sender: &Sender) -> anyhow::Result<Leg> {
         let (asset, amount) = self.funds.resolve_funds(&sender.catalog)?;
+        let payee = sender.get_client().resolve_wallet(self.to)?;
         let (from, to) = (
             sender.find_own_account(asset).await?,
-            find_account(sender.get_client(), self.to, asset).await?.id,
+            find_account(sender.get_client(), payee, asset).await?.id,
         );
         Ok(Leg { from, to, amount })
     }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use mesa_api::methods::GetWallet;
-use mesa_api::{EventInfo, ReadOptions};
+use mesa_api::{EventInfo, ReadOptions, WalletAddress, WalletInfo, WalletName};
 use mesa_crypto::KeyFile;
 use mesa_types::{Instruction, PublicKey, WalletId};
 
@@ -35,10 +35,10 @@ enum Command {
     Link {
         /// The key file.
         file: PathBuf,
-        /// The wallet's id.
-        wallet: WalletId,
+        /// The wallet's address or id.
+        wallet: WalletName,
     },
-    /// Show a wallet's keys and nonce.
+    /// Show a wallet's address, keys and nonce.
     Show(OwnerArguments),
     /// Open an account in an asset.
     OpenAccount {
@@ -46,7 +46,7 @@ enum Command {
         asset: String,
         /// The wallet that gets the account. The default is the sender.
         #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
-        owner: Option<WalletId>,
+        owner: Option<WalletName>,
         #[command(flatten)]
         signer: SignerArguments,
     },
@@ -80,6 +80,13 @@ struct NewKeyArguments {
     public_key: Option<PublicKey>,
 }
 
+#[derive(serde::Serialize)]
+struct WalletReport<'a> {
+    #[serde(flatten)]
+    info: &'a WalletInfo,
+    address: WalletAddress,
+}
+
 /// Records `wallet` in the key file before the chain knows the key, so that an interruption cannot strand it.
 fn link_new_key(path: &Path, wallet: WalletId) -> anyhow::Result<PublicKey> {
     read_unlinked_key(path, Some(wallet))?;
@@ -104,28 +111,30 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                 open_wallet(&signer.open_sender(&network).await?, &new_key, output).await
             }
             Command::Link { file, wallet } => {
+                let client = network.connect_client().await?;
+                let wallet = client.resolve_wallet(wallet)?;
                 let key = read_unlinked_key(&file, Some(wallet))?.get_public_key();
-                let info = network
-                    .connect_client()
-                    .await?
-                    .read(&GetWallet { wallet }, ReadOptions::CONFIRMED)
-                    .await?
-                    .value;
+                let info = client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value;
                 ensure!(
                     info.key == key || info.trade_key == Some(key),
                     "wallet {wallet} has key {}, expected {key}",
                     info.key
                 );
                 KeyFile::record_wallet(&file, wallet)?;
-                output.print_result(&info, || format!("Linked {} to wallet {wallet}", file.display()))
+                let address = client.get_wallet_address(wallet);
+                output.print_result(&WalletReport { info: &info, address }, || {
+                    format!("Linked {} to wallet {wallet} ({address})", file.display())
+                })
             }
             Command::Show(owner) => {
-                let wallet = owner.get_wallet()?;
-                let info = network.connect_client().await?.call(&GetWallet { wallet }).await?.value;
+                let client = network.connect_client().await?;
+                let wallet = owner.resolve_wallet(&client)?;
+                let address = client.get_wallet_address(wallet);
+                let info = client.call(&GetWallet { wallet }).await?.value;
                 let trade_key = info.trade_key.map_or("none".to_owned(), |key| key.to_string());
-                output.print_result(&info, || {
+                output.print_result(&WalletReport { info: &info, address }, || {
                     format!(
-                        "Wallet     {wallet}\nKey        {}\nTrade key  {trade_key}\nNonce      {}",
+                        "Wallet     {wallet}\nAddress    {address}\nKey        {}\nTrade key  {trade_key}\nNonce      {}",
                         info.key, info.nonce
                     )
                 })
@@ -133,7 +142,7 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
             Command::OpenAccount { asset, owner, signer } => {
                 let sender = signer.open_sender(&network).await?;
                 let (wallet, asset) =
-                    (owner.unwrap_or(sender.wallet.get_id()), sender.catalog.find_asset(Some(&asset))?.id);
+                    (sender.select_wallet(owner)?, sender.catalog.find_asset(Some(&asset))?.id);
                 sender.execute_instruction(Instruction::OpenAccount { wallet, asset }, output).await
             }
             Command::RotateKey { new_key, signer } => {

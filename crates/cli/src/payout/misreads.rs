@@ -2,7 +2,7 @@
 
 use anyhow::{bail, ensure};
 use csv::StringRecord;
-use mesa_api::AssetInfo;
+use mesa_api::{AddressError, AssetInfo};
 
 use super::cell::{CURRENCY_SIGNS, DecimalSeparator, parse_cell_amount};
 use super::sheet::{Columns, SheetOptions, parse_wallet_cell};
@@ -35,7 +35,7 @@ pub fn find_other_currency<'a>(text: &'a str, asset: &AssetInfo) -> Option<&'a s
 pub fn resembles_payment(cells: &[&str], columns: &Columns, options: &SheetOptions<'_>) -> bool {
     let get_cell = |index: usize| cells.get(index).map_or("", |cell| cell.trim().trim_matches('"'));
     get_cell(columns.amount).contains(char::is_numeric)
-        && (parse_wallet_cell(get_cell(columns.wallet)).is_some()
+        && (!matches!(parse_wallet_cell(get_cell(columns.wallet)), Err(AddressError::Prefix(_)))
             || columns.asset.is_some_and(|index| is_symbol(get_cell(index), options)))
 }
 

@@ -39,6 +39,7 @@ struct ResultRow<'a> {
     detail: &'a str,
     slot: Option<Slot>,
     transaction_id: Option<TransactionId>,
+    address: mesa_api::WalletAddress,
 }
 
 pub fn format_summary(summary: &Summary) -> String {
@@ -100,6 +101,7 @@ pub fn write_results(
             detail,
             slot,
             transaction_id,
+            address: catalog.get_address(wallet),
         })?;
     }
     writer.flush()?;

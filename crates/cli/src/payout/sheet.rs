@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use csv::StringRecord;
-use mesa_api::AssetInfo;
+use mesa_api::{AddressError, AssetInfo, WalletName};
 use mesa_types::{AssetId, WalletId};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many rows. The rows above it are titles.
 const MAX_TITLE_ROWS: usize = 50;
 pub const MAX_REPORTED_ERRORS: usize = 20;
-const WALLET_TITLES: &[&str] = &["wallet", "walletid", "recipient", "to"];
+const WALLET_TITLES: &[&str] = &["wallet", "walletid", "walletaddress", "recipient", "to"];
 const AMOUNT_TITLES: &[&str] = &["amount"];
 const ASSET_TITLES: &[&str] = &["asset", "currency", "currencycode", "ccy"];
 const REFERENCE_TITLES: &[&str] = &["reference", "ref", "memo"];
@@ -109,9 +109,9 @@ fn find_header(text: &str) -> anyhow::Result<(u64, Columns)> {
     bail!("no header row, expected the columns wallet and amount, and optionally asset and reference")
 }
 
-pub(super) fn parse_wallet_cell(cell: &str) -> Option<WalletId> {
+pub(super) fn parse_wallet_cell(cell: &str) -> Result<WalletName, AddressError> {
     // Data frames write an integer column with gaps as 42.0.
-    cell.strip_suffix(".0").unwrap_or(cell).parse().ok()
+    cell.strip_suffix(".0").unwrap_or(cell).parse()
 }
 
 fn parse_payment(
@@ -132,9 +132,8 @@ fn parse_payment(
             columns.count
         );
     }
-    let wallet = get_cell(Some(columns.wallet));
-    let wallet = parse_wallet_cell(wallet)
-        .with_context(|| format!("wallet is {wallet:?}, expected a wallet id such as 42"))?;
+    let wallet =
+        parse_wallet_cell(get_cell(Some(columns.wallet)))?.resolve_wallet(&options.catalog.chain_id)?;
     let asset = match (get_cell(columns.asset), options.asset) {
         ("", Some(asset)) => check_implied_asset(record, columns, asset, options).map(|()| asset)?,
         ("", None) => bail!("asset is empty; fill it in or set --asset"),
@@ -259,6 +258,7 @@ mod tests {
             supply: 0,
         };
         let catalog = Catalog {
+            chain_id: mesa_types::ChainId::ZERO,
             assets: (0..).zip(["USD", "EUR", "GOLD"]).map(build_asset).collect(),
             markets: Vec::new(),
         };
@@ -317,6 +317,29 @@ mod tests {
             parse_with_asset(text, Some(0)),
             Ok(vec![(3, 2, 10_000, "1001".into()), (5, 3, 100, "250".into())])
         );
+    }
+
+    #[test]
+    fn addresses_are_checked_by_line() {
+        let [own, foreign] = [0, 1].map(|byte| {
+            mesa_api::WalletAddress::new(&mesa_types::ChainId([byte; 32]), WalletId(203)).to_string()
+        });
+        let text = format!("Wallet address,amount\n{},5\n7,6", own.to_uppercase());
+        assert_eq!(
+            parse_with_asset(&text, Some(0)),
+            Ok(vec![(2, 203, 500, String::new()), (3, 7, 600, String::new())])
+        );
+        let mistyped = own.replacen('q', "p", 1);
+        let error =
+            parse_with_asset(&format!("{mistyped},4\nwallet,amount\n{mistyped},5\n{foreign},6"), Some(0))
+                .unwrap_err();
+        for expected in [
+            "line 1: a payment is above the header".to_owned(),
+            format!("line 3: address {mistyped:?} is mistyped"),
+            format!("line 4: address {foreign} belongs to another chain"),
+        ] {
+            assert!(error.contains(&expected), "{error}");
+        }
     }
 
     #[test]

@@ -5,14 +5,15 @@ use std::collections::{BTreeSet, HashMap};
 use anyhow::{Context, bail};
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{GetAssets, GetBalances, GetMarkets, GetWallet};
-use mesa_api::{AccountInfo, AssetInfo, MarketInfo, ReadOptions};
+use mesa_api::{AccountInfo, AssetInfo, MarketInfo, ReadOptions, WalletAddress};
 use mesa_client::Client;
-use mesa_types::{AccountId, AssetId, Slot, WalletId};
+use mesa_types::{AccountId, AssetId, ChainId, Slot, WalletId};
 
 use super::amount::{format_amount, parse_amount};
 
 /// The chain's assets and markets.
 pub struct Catalog {
+    pub chain_id: ChainId,
     pub assets: Vec<AssetInfo>,
     pub markets: Vec<MarketInfo>,
 }
@@ -41,7 +42,11 @@ impl Catalog {
         // Markets first, so that their assets are listed too.
         let markets = client.read(&GetMarkets {}, ReadOptions::CONFIRMED).await?;
         let options = ReadOptions::CONFIRMED.with_min_slot(markets.context.slot);
-        Ok(Self { assets: client.read(&GetAssets {}, options).await?.value, markets: markets.value })
+        Ok(Self {
+            chain_id: client.get_genesis().chain_id,
+            assets: client.read(&GetAssets {}, options).await?.value,
+            markets: markets.value,
+        })
     }
 
     pub fn get_asset(&self, id: AssetId) -> anyhow::Result<&AssetInfo> {
@@ -61,6 +66,15 @@ impl Catalog {
     pub fn format_market_name(&self, market: &MarketInfo) -> String {
         let get_symbol = |id| self.get_asset(id).map_or("?", |asset| &asset.symbol);
         format!("{}/{}", get_symbol(market.base_asset), get_symbol(market.quote_asset))
+    }
+
+    pub fn get_address(&self, wallet: WalletId) -> WalletAddress {
+        WalletAddress::new(&self.chain_id, wallet)
+    }
+
+    /// Formats the id of `wallet` with its address.
+    pub fn format_wallet(&self, wallet: WalletId) -> String {
+        format!("{wallet} ({})", self.get_address(wallet))
     }
 
     /// Formats minor units of `asset` with its symbol.

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use mesa_api::{AssetInfo, Commitment, ReadOptions, TransactionRecord};
+use mesa_api::{AssetInfo, Commitment, EventInfo, ReadOptions, TransactionRecord, WalletAddress, WalletName};
 use mesa_client::{Client, Outcome, SignedTransaction, Wallet};
-use mesa_types::{AccountId, Code, Instruction, Reference, Transaction, TransactionId};
+use mesa_types::{AccountId, Code, Instruction, Reference, Transaction, TransactionId, WalletId};
 
 use super::catalog::{Catalog, find_account};
 use super::format::format_events;
@@ -60,6 +60,9 @@ pub struct ExecutionReport {
     finalize_ms: Option<f64>,
     record: Option<TransactionRecord>,
     error: Option<mesa_api::RpcError>,
+    /// That of the wallet which the transaction opened.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    address: Option<WalletAddress>,
     #[serde(skip)]
     outcome: Outcome,
     #[serde(skip)]
@@ -197,8 +200,14 @@ impl ExecutionReport {
             Outcome::Refused(error) => (None, Some((**error).clone())),
             Outcome::Superseded | Outcome::Expired => (None, None),
         };
+        let address =
+            record.iter().flat_map(|record| &record.receipt.events).find_map(|event| match *event {
+                EventInfo::WalletOpened { wallet } => Some(client.get_wallet_address(wallet)),
+                _ => None,
+            });
         Ok(Self {
             id,
+            address,
             status: get_outcome_name(&outcome),
             confirm_ms,
             finalize_ms,
@@ -258,6 +267,11 @@ impl ExecutionReport {
 impl Sender {
     pub fn get_client(&self) -> &Client {
         self.wallet.get_client()
+    }
+
+    /// Returns the wallet that `name` selects, or the sender's if there is none.
+    pub fn select_wallet(&self, name: Option<WalletName>) -> anyhow::Result<WalletId> {
+        Ok(name.map_or(Ok(self.wallet.get_id()), |name| self.get_client().resolve_wallet(name))?)
     }
 
     /// Returns the sender's account in `asset`.

@@ -118,20 +118,24 @@ pub async fn format_events(
     let format_change = |verb: &str, change: mesa_api::BalanceEvent| {
         let (amount, balance) =
             (format_funds(change.account, change.amount), format_funds(change.account, change.balance));
-        format!("{verb} {amount}: wallet {} now has {balance}", accounts[&change.account].wallet)
+        format!(
+            "{verb} {amount}: wallet {} now has {balance}",
+            catalog.format_wallet(accounts[&change.account].wallet)
+        )
     };
     let format_order = |OrderEvent { market, wallet, client_order_id, side, price, quantity }| {
         let quote_asset = catalog.markets.get(market.to_index()).map(|market| market.quote_asset);
         let price = quote_asset.map_or(price.to_string(), |asset| catalog.format_funds(asset, price));
+        let wallet = catalog.format_wallet(wallet);
         format!("order {client_order_id} of wallet {wallet}: {} {quantity} at {price}", format_name(&side))
     };
     let format_event = |event: &EventInfo| match *event {
         EventInfo::Fee(change) => format_change("fee", change),
         EventInfo::Debit(change) => format_change("debit", change),
         EventInfo::Credit(change) => format_change("credit", change),
-        EventInfo::WalletOpened { wallet } => format!("opened wallet {wallet}"),
+        EventInfo::WalletOpened { wallet } => format!("opened wallet {}", catalog.format_wallet(wallet)),
         EventInfo::AccountOpened { account, wallet, asset } => {
-            format!("opened account {account} of wallet {wallet} in asset {asset}")
+            format!("opened account {account} of wallet {} in asset {asset}", catalog.format_wallet(wallet))
         }
         EventInfo::AssetCreated { asset } => format!("created asset {asset}"),
         EventInfo::MarketCreated { market } => format!("created market {market}"),
@@ -145,7 +149,7 @@ pub async fn format_events(
             format!(
                 "placed hold {hold_id} of {} for wallet {} until slot {expiry_slot}",
                 format_funds(from, amount),
-                accounts[&to].wallet
+                catalog.format_wallet(accounts[&to].wallet)
             )
         }
         EventInfo::HoldClosed { from, hold_id, amount, reason, .. } => {

@@ -3,6 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use mesa_api::{AddressError, WalletName};
+use mesa_client::Client;
 use mesa_crypto::{KeyFile, SigningKey};
 use mesa_types::WalletId;
 
@@ -33,32 +35,35 @@ pub fn read_unlinked_key(path: &Path, wallet: Option<WalletId>) -> anyhow::Resul
     Ok(key_file.key)
 }
 
-/// Parses a wallet id, the name of a demo wallet or the path of a key file.
-pub fn parse_wallet(text: &str) -> Result<WalletId, String> {
-    if let Ok(id) = text.parse() {
-        return Ok(id);
+/// Parses an address, a wallet id, the name of a demo wallet or the path of a key file.
+pub fn parse_wallet(text: &str) -> Result<WalletName, String> {
+    match text.parse() {
+        Ok(name) => Ok(name),
+        Err(_) if resolve_key_path(Path::new(text)).is_file() => read_wallet_key(Path::new(text))
+            .map(|(wallet, _)| WalletName::Id(wallet))
+            .map_err(|error| format!("{error:#}")),
+        Err(AddressError::Prefix(_)) => Err(format!(
+            "expected a wallet id, an address, a key file or a name in {LOCAL_DIRECTORY}/wallets"
+        )),
+        Err(error) => Err(error.to_string()),
     }
-    if !resolve_key_path(Path::new(text)).is_file() {
-        return Err(format!("expected a wallet id, a key file or a name in {LOCAL_DIRECTORY}/wallets"));
-    }
-    read_wallet_key(Path::new(text)).map(|(wallet, _)| wallet).map_err(|error| format!("{error:#}"))
 }
 
 /// Selects the wallet of a command that only reads.
 #[derive(clap::Args)]
 pub struct OwnerArguments {
-    /// A wallet id, a key file or the name of a demo wallet. The default is the wallet of --key.
+    /// An address, a wallet id, a key file or the name of a demo wallet. The default is the wallet of --key.
     #[arg(value_parser = parse_wallet)]
-    wallet: Option<WalletId>,
+    wallet: Option<WalletName>,
     /// A key file or the name of a demo wallet.
     #[arg(long, env = "MESA_KEY", value_name = "FILE")]
     key: Option<PathBuf>,
 }
 
 impl OwnerArguments {
-    pub fn get_wallet(&self) -> anyhow::Result<WalletId> {
+    pub fn resolve_wallet(&self, client: &Client) -> anyhow::Result<WalletId> {
         match self.wallet {
-            Some(wallet) => Ok(wallet),
+            Some(name) => Ok(client.resolve_wallet(name)?),
             None => Ok(read_wallet_key(self.key.as_deref().context("expected a WALLET or --key")?)?.0),
         }
     }

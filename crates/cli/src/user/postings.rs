@@ -1,6 +1,6 @@
 //! Turns an account's receipts into one row per change of its balance.
 
-use mesa_api::{EventInfo, TransactionRecord};
+use mesa_api::{EventInfo, TransactionRecord, WalletAddress};
 use mesa_client::Client;
 use mesa_types::{AccountId, Instruction, Leg, Slot, Transaction, TransactionId, WalletId};
 
@@ -16,6 +16,7 @@ pub struct Posting<'a> {
     pub other_account: Option<AccountId>,
     /// The owner of `other_account`, once [`resolve_counterparties`] has run.
     pub counterparty: Option<WalletId>,
+    pub counterparty_address: Option<WalletAddress>,
     /// Negative for a debit.
     pub amount: i128,
     /// The balance afterwards.
@@ -30,6 +31,9 @@ pub struct PostingRow {
     #[serde(rename = "type")]
     pub kind: &'static str,
     pub counterparty: Option<WalletId>,
+    /// Only in JSON, because the columns of a statement are fixed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub counterparty_address: Option<WalletAddress>,
     pub reference: String,
     pub amount: Option<String>,
     pub balance: String,
@@ -43,6 +47,7 @@ impl Posting<'_> {
             slot: Some(self.record.slot),
             kind: self.kind,
             counterparty: self.counterparty,
+            counterparty_address: self.counterparty_address,
             reference: self.record.reference.clone(),
             amount: Some(super::amount::format_amount(self.amount, decimals)),
             balance: super::amount::format_amount(self.balance, decimals),
@@ -76,6 +81,7 @@ pub fn list_postings(record: &TransactionRecord, account: AccountId) -> Vec<Post
             kind,
             other_account,
             counterparty: None,
+            counterparty_address: None,
             amount,
             balance: change.balance,
         })
@@ -113,6 +119,7 @@ pub async fn resolve_counterparties(client: &Client, postings: &mut [Posting<'_>
             check_other_account(posting, other_account)?;
         }
         posting.counterparty = posting.other_account.map(|account| accounts[&account].wallet);
+        posting.counterparty_address = posting.counterparty.map(|wallet| client.get_wallet_address(wallet));
     }
     Ok(())
 }

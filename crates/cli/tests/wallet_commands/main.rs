@@ -1,5 +1,6 @@
 //! Runs the wallet commands and the Rust client against a cluster of validator processes, as a user would.
 
+mod addresses;
 mod failover;
 mod interruptions;
 mod payouts;

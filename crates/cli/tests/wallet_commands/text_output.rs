@@ -1,10 +1,21 @@
 //! Each value is printed under its own label. Nothing checks that at run time, so the values in one output all differ.
 
+use mesa_api::WalletAddress;
+use mesa_types::WalletId;
+
 use crate::shell::Shell;
+
+/// Returns the output of a command, without each address that follows the id of its own demo wallet.
+fn run_without_addresses(shell: &Shell, arguments: &str) -> String {
+    let chain_id = shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    (0..4).map(WalletId).fold(shell.run_text(arguments), |text, wallet| {
+        text.replace(&format!("{wallet} ({})", WalletAddress::new(&chain_id, wallet)), &wallet.to_string())
+    })
+}
 
 /// Requires the output to end with the lines of `expected`, in which `*` stands for a slot, a time or a transaction id.
 fn assert_output(shell: &Shell, arguments: &str, expected: &str) {
-    let text = shell.run_text(arguments);
+    let text = run_without_addresses(shell, arguments);
     let split_lines = |text: &str| -> Vec<Vec<String>> {
         text.lines().map(|line| line.split_whitespace().map(str::to_owned).collect()).collect()
     };
@@ -67,7 +78,8 @@ fn orders_and_markets_are_printed_under_their_labels() {
         "order place --key alice --side sell --quantity 10 --price 100.50 --id 9",
         "placed order 9 of wallet 1: sell 10 at 100.50 USD",
     );
-    let text = shell.run_text("order place --key bob --side buy --quantity 3 --price 101 --ioc");
+    let text =
+        run_without_addresses(&shell, "order place --key bob --side buy --quantity 3 --price 101 --ioc");
     assert!(text.contains("filled order 9 of wallet 1: sell 3 at 100.50 USD, 7 remaining"), "{text}");
     assert_output(&shell, "order book", "SIDE PRICE LOTS\nask 100.50 7\nbid 99.00 4");
     assert_output(

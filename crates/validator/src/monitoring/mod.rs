@@ -2,6 +2,7 @@
 //!
 //! Everything is read from the other threads' counters when it is requested, so none of it is on a block's path.
 
+mod addresses;
 mod condition;
 mod disk;
 mod exporter;

@@ -53,7 +53,7 @@ pub(super) fn build_routes() -> Router<Arc<Monitor>> {
         ];
         router = router.route(path, get((headers, content)));
     }
-    router
+    router.merge(super::addresses::build_routes())
 }
 
 async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {

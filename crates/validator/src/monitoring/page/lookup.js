@@ -1,13 +1,25 @@
 // Looks up transactions, accounts and wallets in this validator's confirmed state. The URL's fragment holds the query.
 
 import { createElement, createTable, fetchJson, formatInteger, getElement } from "./dom.js";
-import { createLink, createRecordDetails, createRecordTable, formatAmount, listAccounts } from "./records.js";
+import { createLink, createRecordDetails, createRecordTable, createWalletLink, formatAmount, listAccounts, listWallets } from "./records.js";
 
 const LOOKUP_TIMEOUT_MS = 10_000;
 const PAGE_SIZE = 10;
 const MAX_IDS_PER_CALL = 1000;
 const MAX_ID = 2 ** 32 - 1;
 const STALE_CAUSES = { halted: "is halted", behind: "is catching up", stalled: "has stopped receiving blocks" };
+
+// Returns the `wallet` and the `address` that `text` names.
+async function resolveWallet(text) {
+  const result = await fetchJson(`address.json?${new URLSearchParams({ wallet: text })}`, LOOKUP_TIMEOUT_MS);
+  if (result.error) throw new Error(result.error);
+  return result;
+}
+
+async function loadAddresses(wallets) {
+  const results = await Promise.all([...new Set(wallets)].map(resolveWallet));
+  return new Map(results.map(({ wallet, address }) => [wallet, address]));
+}
 
 // The calls of one query.
 class Lookup {
@@ -44,9 +56,10 @@ class Lookup {
   async createAccountTable(accounts) {
     const heading = `Balance at slot ${this.slot}`;
     const { assets } = await this.loadCatalog([]);
+    const addresses = await loadAddresses(accounts.map(({ wallet }) => wallet));
     const rows = accounts.map(({ id, wallet, asset, balance, held }) => [
       createLink("account", id, `${id}`),
-      createLink("wallet", wallet, `${wallet}`),
+      createWalletLink(wallet, addresses, ""),
       formatAmount(balance, assets[asset]),
       formatAmount(held, assets[asset]),
     ]);
@@ -91,7 +104,9 @@ function parseTransactionId(text) {
 const QUERIES = {
   async transaction(lookup, text) {
     const record = await lookup.callMethod("getTransaction", { id: parseTransactionId(text) });
-    return record ? createRecordDetails(record, await lookup.loadCatalog([record])) : [lookup.createAbsenceText()];
+    if (!record) return [lookup.createAbsenceText()];
+    const catalog = await lookup.loadCatalog([record]);
+    return createRecordDetails(record, catalog, await loadAddresses(listWallets(record, catalog)));
   },
   async reference(lookup, reference) {
     return [await lookup.createPagedTable("findTransactions", { reference })];
@@ -102,8 +117,10 @@ const QUERIES = {
     return [table, await lookup.createPagedTable("getHistory", { account }).catch(createErrorText)];
   },
   async wallet(lookup, text) {
-    const { accounts, nonce, key } = await lookup.callMethod("getWallet", { wallet: parseId(text) });
-    const keyTable = createTable(["Key", "Next nonce"], [[createElement("code", {}, key), `${nonce}`]]);
+    const { wallet, address } = await resolveWallet(text);
+    const { accounts, nonce, key } = await lookup.callMethod("getWallet", { wallet });
+    const row = [createElement("code", {}, address), createElement("code", {}, key), `${nonce}`];
+    const keyTable = createTable(["Address", "Key", "Next nonce"], [row]);
     return [keyTable, await lookup.createAccountTable(accounts)];
   },
 };

@@ -20,6 +20,11 @@ export function createLink(kind, value, text = `${kind} ${value}`) {
   return createElement("a", { href: `#${new URLSearchParams({ [kind]: value })}` }, text);
 }
 
+// `addresses` is a Map by wallet id.
+export function createWalletLink(wallet, addresses, prefix = "wallet ") {
+  return createLink("wallet", addresses.get(wallet), `${prefix}${wallet} (${addresses.get(wallet)})`);
+}
+
 // Amounts exceed the range in which a JavaScript number is exact.
 export function formatAmount(minorUnits, { decimals, symbol }) {
   const [amount, scale] = [BigInt(minorUnits), 10n ** BigInt(decimals)];
@@ -35,6 +40,12 @@ function listEvents(record, type) {
 export function listAccounts(record) {
   const changes = ["fee", "debit", "credit"].flatMap((type) => listEvents(record, type));
   return [...changes.map(({ account }) => account), ...listEvents(record, "hold_placed").flatMap(({ from, to }) => [from, to])];
+}
+
+// Returns the wallets whose addresses the details of `record` need.
+export function listWallets(record, { accounts }) {
+  const senders = record.wallet === null ? [] : [record.wallet];
+  return [...senders, ...listAccounts(record).map((account) => accounts.get(account).wallet)];
 }
 
 function formatChange({ account, amount }, { accounts, assets }) {
@@ -77,10 +88,10 @@ export function showFinality(finalizedSlot) {
   }
 }
 
-export function createRecordDetails(record, catalog) {
+export function createRecordDetails(record, catalog, addresses) {
   const createParty = (change) => {
     const { wallet } = catalog.accounts.get(change.account);
-    return [createLink("wallet", wallet), ", ", createLink("account", change.account), `: ${formatChange(change, catalog)}`];
+    return [createWalletLink(wallet, addresses), ", ", createLink("account", change.account), `: ${formatChange(change, catalog)}`];
   };
   const holds = listEvents(record, "hold_placed");
   const fields = [
@@ -93,7 +104,7 @@ export function createRecordDetails(record, catalog) {
     ...holds.map(({ to, amount }) => ["Held for", createParty({ account: to, amount })]),
     ...listEvents(record, "fee").map((change) => ["Fee", [formatChange(change, catalog)]]),
     ...(record.reference ? [["Reference", [createElement("bdi", {}, record.reference)]]] : []),
-    ...(record.wallet === null ? [] : [["Sender", [createLink("wallet", record.wallet), `, nonce ${record.nonce}`]]]),
+    ...(record.wallet === null ? [] : [["Sender", [createWalletLink(record.wallet, addresses), `, nonce ${record.nonce}`]]]),
     ["Time", [formatTime(record)]],
     ["Finality", [createFinality(record), ` in slot ${formatInteger(record.slot)}`]],
   ];

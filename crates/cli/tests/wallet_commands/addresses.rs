@@ -1,0 +1,55 @@
+//! Every command takes an address of its chain, and refuses a mistyped or foreign one before it signs.
+
+use mesa_api::WalletAddress;
+use mesa_types::{ChainId, WalletId};
+
+use crate::shell::Shell;
+
+#[test]
+fn addresses_name_wallets_in_every_command() {
+    let shell = Shell::start(1);
+    let bob = shell.run_json("wallet show bob")["address"].as_str().unwrap().to_owned();
+    let chain_id = shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    assert_eq!(bob, WalletAddress::new(&chain_id, WalletId(2)).to_string());
+    let (mistyped, foreign) =
+        (bob.replacen('q', "p", 1), WalletAddress::new(&ChainId::ZERO, WalletId(2)).to_string());
+    shell.run_text("hold place --key bob --to carol --amount 1 --expires-in 1h");
+    for command in [
+        "transfer --key alice --to WALLET --amount 5 --asset EUR",
+        "hold place --key alice --to WALLET --amount 1 --expires-in 1h",
+        "hold list WALLET",
+        "hold capture --key carol --from WALLET --id 0",
+        "asset create GOLD --decimals 0 --issuer WALLET --key operator",
+        "asset mint --to WALLET --amount 7 --asset EUR --key operator",
+        "wallet open-account GOLD --owner WALLET --key alice",
+        "wallet show WALLET",
+        "wallet link mesa-data/wallets/bob.json WALLET",
+        "settle create first.json --leg alice,WALLET,1,USD",
+        "settle create second.json --leg alice,carol,1,USD --sender WALLET",
+        "balance WALLET",
+        "history WALLET",
+        "statement WALLET",
+        "order list WALLET",
+    ] {
+        shell.assert_failure(&command.replace("WALLET", &mistyped), "checksum does not match");
+        shell.assert_failure(&command.replace("WALLET", &foreign), "belongs to another chain");
+        let text = shell.run_text(&command.replace("WALLET", &bob));
+        let shows_no_wallet =
+            ["asset create", "history", "statement"].iter().any(|name| command.starts_with(name));
+        assert!(shows_no_wallet || text.contains(&bob), "mesa {command} printed:\n{text}");
+    }
+    shell.write_file("pay.csv", format!("wallet,amount,asset\n{bob},20,EUR\n{mistyped},1,EUR\n"));
+    shell.assert_failure("payout pay.csv --key alice", "line 3: address");
+    shell.write_file("pay.csv", format!("wallet,amount,asset\n{bob},20,EUR\n"));
+    shell.run_text("payout pay.csv --key alice");
+    assert!(shell.read_file("pay.result.csv").contains(&bob));
+    // The id names the same row, so it is not paid again.
+    shell.write_file("pay.csv", "wallet,amount,asset\n2,20,EUR\n");
+    assert_eq!(shell.run_json("payout pay.csv --key alice")["already_paid"], 1);
+    assert_eq!(shell.read_balance(&bob, "EUR"), "1000032.00");
+    assert_eq!(shell.run_json("history alice --asset EUR")["rows"][0]["counterparty_address"], bob);
+
+    shell.run_text("keygen dave.json");
+    let opened = shell.run_json("wallet open --key alice --new-key dave.json");
+    assert_eq!(opened["address"], WalletAddress::new(&chain_id, WalletId(4)).to_string());
+}
