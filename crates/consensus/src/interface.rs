@@ -78,11 +78,11 @@ pub enum Output {
     Recheck(BlockId),
     /// The next block of the chain is confirmed with our own result. The confirmation is of that block or of a
     /// descendant. Store it, without fsync, if `confirmation.vote.block_id` is the block's id.
-    Confirmed(SettledBlock),
+    Confirmed(DecidedBlock),
     /// A quorum has confirmed `block` before our executors ran it. [`Output::Confirmed`] follows once they agree.
     ConfirmedAhead { block: Block, confirmation: Box<Confirmation> },
     /// The next block of the chain is finalized. The confirmation's root is that block or a descendant.
-    Finalized(SettledBlock),
+    Finalized(DecidedBlock),
     /// The window or the newest block changed.
     ViewChanged(LeaderView),
     /// Every read barrier up to `request` may read the state after the preceding [`Output::Finalized`].
@@ -91,7 +91,7 @@ pub enum Output {
     ReadFailed { request: u64 },
     /// Peers pruned the blocks that we need, or are too far ahead. Load a snapshot and replace the core.
     /// It repeats at most once a second, and block repair continues meanwhile.
-    NeedSnapshot { peer: ValidatorId },
+    NeedSnapshot,
     /// The validator stopped signing and reporting finalization. Refuse writes.
     Halted(HaltReason),
     /// The halt ended.
@@ -100,12 +100,12 @@ pub enum Output {
 
 /// A confirmed or finalized block with its proof.
 #[derive(Clone, Debug)]
-pub struct SettledBlock {
+pub struct DecidedBlock {
     /// The block.
     pub block: Block,
     /// Its result.
     pub result_hash: Hash,
-    /// The quorum of votes that settled it.
+    /// The quorum of votes that decided it.
     pub confirmation: Confirmation,
 }
 

@@ -37,7 +37,7 @@ pub use config::{Config, MAX_FULL_MESH_VALIDATORS, Protocol, Restore, RestoreErr
 #[cfg(feature = "fault-injection")]
 pub use faults::{Faults, UnknownFault};
 pub use interface::{
-    BlockTemplate, Counters, Input, LeaderView, MemoryUsage, Output, ReadTiming, RecoveryPhase, SettledBlock,
+    BlockTemplate, Counters, DecidedBlock, Input, LeaderView, MemoryUsage, Output, ReadTiming, RecoveryPhase,
     Status,
 };
 pub use mesa_crypto::SignatureShare;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use mesa_consensus::{Core, Input, Output, SettledBlock};
+use mesa_consensus::{Core, DecidedBlock, Input, Output};
 use mesa_guard::GuardEvent;
 
 use crate::commit::release_reads;
@@ -144,8 +144,8 @@ impl Replica {
             Output::ConfirmedAhead { block, confirmation } => {
                 Effect::NotifyReceipts(ReceiptEvent::ConfirmedAhead(block, confirmation))
             }
-            Output::Confirmed(settled) => Effect::Commit(self.confirm_block(settled)?),
-            Output::Finalized(SettledBlock { block, confirmation, .. }) => {
+            Output::Confirmed(decided) => Effect::Commit(self.confirm_block(decided)?),
+            Output::Finalized(DecidedBlock { block, confirmation, .. }) => {
                 self.finalized_height = block.get_header().height;
                 self.effects.push_back(Effect::DropUndo(block.get_id()));
                 Effect::Commit(Commit::Finalized(block.get_id(), Box::new(confirmation)))
@@ -161,7 +161,7 @@ impl Replica {
             Output::ReadFailed { request } => {
                 Effect::Commit(Commit::ReadBarrier { request, is_ready: false })
             }
-            Output::NeedSnapshot { .. } => Effect::CompareSnapshots,
+            Output::NeedSnapshot => Effect::CompareSnapshots,
             Output::Halted(reason) => {
                 tracing::error!(%reason, "halted");
                 Effect::HaltChanged(Some(reason))
@@ -175,8 +175,8 @@ impl Replica {
         Ok(())
     }
 
-    fn confirm_block(&mut self, settled: SettledBlock) -> Result<Commit, ResultError> {
-        let SettledBlock { block, result_hash, confirmation } = settled;
+    fn confirm_block(&mut self, decided: DecidedBlock) -> Result<Commit, ResultError> {
+        let DecidedBlock { block, result_hash, confirmation } = decided;
         let executed = self.results.take_confirmed_result(&block, result_hash)?;
         let confirmation = (confirmation.vote.block_id == block.get_id()).then_some(confirmation);
         if let Some(confirmation) = confirmation.clone().filter(|_| !self.is_replaying) {

@@ -212,7 +212,7 @@ impl Core {
     pub(super) fn handle_range_reply(&mut self, from: ValidatorId, reply: RangeReply) {
         let is_answered = |chunk: &Chunk| chunk.peer == from && chunk.requested_height == reply.first_height;
         let Some(index) = self.catch_up.chunks.iter().position(is_answered) else { return };
-        self.request_snapshot_if_behind(from, reply);
+        self.request_snapshot_if_behind(reply);
         self.catch_up.peer_tip_height = reply.tip_height;
         let end_height = reply.first_height.saturating_add(reply.block_count);
         if reply.block_count == 0 && index == 0 {
@@ -225,7 +225,7 @@ impl Core {
         }
     }
 
-    fn request_snapshot_if_behind(&mut self, peer: ValidatorId, reply: RangeReply) {
+    fn request_snapshot_if_behind(&mut self, reply: RangeReply) {
         let is_pruned = reply.first_stored_height > reply.first_height;
         self.catch_up.pruned_reply_count += usize::from(is_pruned);
         // The peer's height is unverified, but the verified slot of a confirmation bounds it.
@@ -239,7 +239,7 @@ impl Core {
             && self.catch_up.next_snapshot_request_at <= self.now
         {
             self.catch_up.next_snapshot_request_at = self.now + SNAPSHOT_REQUEST_INTERVAL;
-            self.outputs.push(Output::NeedSnapshot { peer });
+            self.outputs.push(Output::NeedSnapshot);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use mesa_types::{BlockId, Confirmation, Hash, Slot};
 
 use super::Core;
-use crate::interface::{Output, SettledBlock};
+use crate::interface::{DecidedBlock, Output};
 use crate::safety_state::HaltReason;
 use crate::tree::Node;
 
@@ -161,15 +161,15 @@ impl Core {
                 return self.enter_halt(HaltReason::ResultDisputed { block_id, local_hash });
             }
             for height in self.execution.reported_height + 1..=height {
-                let settled = self.build_settled_block(height, &confirmation);
-                self.compare_results(settled.block.get_id());
+                let decided = self.build_decided_block(height, &confirmation);
+                self.compare_results(decided.block.get_id());
                 if height > self.get_confirmed_limit() {
                     return;
                 }
                 self.execution.reported_height = height;
-                self.execution.reported_slot = settled.block.get_header().slot;
+                self.execution.reported_slot = decided.block.get_header().slot;
                 self.execution.path.pop_front();
-                self.outputs.push(Output::Confirmed(settled));
+                self.outputs.push(Output::Confirmed(decided));
             }
             let pending = &mut self.certificates.pending_confirmations;
             while pending
@@ -216,13 +216,13 @@ impl Core {
         let Some((root_height, confirmation)) = &self.execution.finality else { return };
         let mut base_id = None;
         for height in self.tree.get_base().height + 1..=*root_height {
-            let settled = self.build_settled_block(height, confirmation);
+            let decided = self.build_decided_block(height, confirmation);
             let is_halted = self.state.halt.is_some() && height > self.state.halt_finalized_height;
-            if is_halted || self.disputes.is_open(settled.block.get_id()) {
+            if is_halted || self.disputes.is_open(decided.block.get_id()) {
                 break; // H1, H2
             }
-            base_id = Some(settled.block.get_id());
-            self.outputs.push(Output::Finalized(settled));
+            base_id = Some(decided.block.get_id());
+            self.outputs.push(Output::Finalized(decided));
         }
         if let Some(base_id) = base_id {
             self.tree.finalize_block(base_id);
@@ -261,10 +261,10 @@ impl Core {
         })
     }
 
-    fn build_settled_block(&self, height: u64, confirmation: &Confirmation) -> SettledBlock {
+    fn build_decided_block(&self, height: u64, confirmation: &Confirmation) -> DecidedBlock {
         let node =
             self.tree.get_confirmed_node(height).expect("a confirmed block above the base is in the tree");
         let result_hash = node.result_hash.expect("the ancestors of an executed block are executed");
-        SettledBlock { block: node.clone_block(), result_hash, confirmation: confirmation.clone() }
+        DecidedBlock { block: node.clone_block(), result_hash, confirmation: confirmation.clone() }
     }
 }
