@@ -36,6 +36,8 @@ const SAMPLED_BYTES_PER_CPU_SECOND: f64 = 5e6;
 /// state has it, and once only the history does.
 const RECHECK_DISTANCES: [u64; 2] = [4, 48];
 const MAX_DELAYED_CHECKS: usize = 1024;
+/// The rounds of a repetition. Six cover each periodic check at both commitments.
+const REPETITION_ROUND_COUNT: u64 = 6;
 /// Early outcomes precede the auditor's result. This many wait for it.
 const MAX_EARLY_ANSWERS: usize = 256;
 
@@ -169,6 +171,35 @@ impl Checker {
             self.session.conclude_check(result)?;
         }
         Ok(())
+    }
+
+    /// Returns the heights and indexes of checked receipts, with the last one of each kind.
+    pub fn list_checked_receipts(&self) -> Vec<(u64, u32)> {
+        self.session.kinds.list_checked()
+    }
+
+    /// Checks `receipts`, which an earlier process listed, and then runs every other check. It first waits until the
+    /// server answers finalized reads, because an unanswered check passes.
+    pub fn repeat_checks(&mut self, receipts: &[(u64, u32)]) -> Result<(), Box<Mismatch>> {
+        loop {
+            self.ingest_blocks(IDLE_INTERVAL);
+            let result = blocks::check_slot(&mut self.session, View { min_slot: None, ..View::FINALIZED });
+            if result.is_ok() && self.session.window.has_tables() {
+                break;
+            }
+            self.session.conclude_check(result)?;
+        }
+        for position in receipts.iter().rev() {
+            self.ingest_blocks(Duration::ZERO);
+            let result = self.check_new_receipt(*position);
+            self.session.conclude_check(result)?;
+        }
+        // The delayed checks need the auditor's samples in a finalized block.
+        let sample_height = self.session.window.get_tip_height() + RECHECK_DISTANCES[0];
+        while self.get_finalized_height() < sample_height {
+            self.ingest_blocks(IDLE_INTERVAL);
+        }
+        self.run_sweep(REPETITION_ROUND_COUNT, || false)
     }
 
     /// Runs the periodic checks `round_count` times without a pause, or until `is_stopping` returns true.

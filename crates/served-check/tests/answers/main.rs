@@ -156,6 +156,30 @@ fn a_final_status_of_an_open_transaction_is_reported_in_each_method() {
     }
 }
 
+#[test]
+fn a_repetition_checks_the_receipts_of_an_earlier_checker() {
+    let (chain, start_time) = (TestChain::start(|_| {}, |_| {}), Instant::now());
+    let mut first_checker = chain.create_checker(Box::new(|_, text| text));
+    while first_checker.list_checked_receipts().len() < 20 {
+        run_sweep(&mut first_checker, start_time).unwrap();
+    }
+    let receipts = first_checker.list_checked_receipts();
+    let repeat_checks = |filter| chain.create_checker(filter).repeat_checks(&receipts);
+    repeat_checks(Box::new(|_, text| text)).unwrap();
+    // Only the earlier checker saw these blocks.
+    let last_height = receipts.last().unwrap().0;
+    let mismatch = repeat_checks(Box::new(move |request, text| {
+        let mut message: Value = serde_json::from_slice(&text).unwrap();
+        if request["method"] == "getTransaction"
+            && message["result"]["value"]["height"].as_u64().is_some_and(|height| height <= last_height)
+        {
+            message["result"]["value"] = Value::Null;
+        }
+        message.to_string().into()
+    }));
+    assert_eq!(mismatch.unwrap_err().subject, "getTransaction");
+}
+
 /// Returns another value that clients still decode, or `None` for a null or a name.
 fn change_value(value: &Value) -> Option<Value> {
     Some(match value {
