@@ -1,6 +1,6 @@
 //! The state that all connections share, and the waits that reads have in common.
 
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -37,6 +37,8 @@ pub(crate) struct Backend {
     pub freshness: Freshness,
     /// Why the validator no longer answers.
     pub suspension: SetOnce<String>,
+    /// Whether only the validator's own checks get answers.
+    pub is_withholding: AtomicBool,
     pub answer_observer: OnceLock<AnswerObserver>,
     /// The rules version of the latest confirmed block.
     pub rules_version: AtomicU8,
@@ -132,6 +134,16 @@ impl Backend {
             Some(reason) => Err(build_suspension_error(reason)),
             None => Ok(()),
         }
+    }
+
+    /// Fails if `peer` must get no answer.
+    pub fn check_answerable(&self, peer: &Peer) -> RpcResult<()> {
+        self.check_suspension()?;
+        if self.is_withholding.load(Ordering::Acquire) && !peer.table.is_internal {
+            let message = "the validator is checking its answers after a wrong one, ask another one";
+            return Err(RpcError::new(ErrorCode::CatchingUp, message));
+        }
+        Ok(())
     }
 
     /// Shows the observer a message that is about to be written to `peer`.

@@ -86,11 +86,11 @@ impl Responder {
         // Before the read, because a validator that catches up meanwhile has not read its new state.
         let staleness = backend.get_staleness();
         let result = backend.check_absence::<M>(read(), staleness);
-        self.encode_response(backend.check_suspension().and(result), staleness)
+        self.encode_response(backend.check_answerable(&self.peer).and(result), staleness)
     }
 
     pub fn encode_result<T: Serialize>(&self, backend: &Backend, result: RpcResult<Response<T>>) -> Bytes {
-        self.encode_response(backend.check_suspension().and(result), None)
+        self.encode_response(backend.check_answerable(&self.peer).and(result), None)
     }
 
     pub fn encode_error(&self, error: RpcError) -> Bytes {

@@ -1,7 +1,7 @@
 //! The handle through which a validator runs the server and reports new blocks.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use bytes::Bytes;
 use mesa_api::Watermark;
@@ -59,6 +59,7 @@ impl RpcServer {
             block_clock: BlockClock::new(&genesis),
             freshness: Freshness::new(config.stall_timeout),
             suspension: Default::default(),
+            is_withholding: Default::default(),
             answer_observer: Default::default(),
             contradiction_count: Default::default(),
             refused_origin_count: Default::default(),
@@ -119,6 +120,17 @@ impl RpcServer {
     /// Returns the reason that was passed to [`Self::suspend_answers`].
     pub fn get_suspension(&self) -> Option<&str> {
         self.backend.suspension.get().map(String::as_str)
+    }
+
+    /// While `is_withholding` is true, clients get `catching_up` except from `getStatus` and `getGenesis`, and internal
+    /// sessions get answers. It ends no subscription, so set it before the node becomes readable.
+    pub fn set_withholding(&self, is_withholding: bool) {
+        self.backend.is_withholding.store(is_withholding, Release);
+    }
+
+    /// Returns the value of [`Self::set_withholding`].
+    pub fn is_withholding(&self) -> bool {
+        self.backend.is_withholding.load(Acquire)
     }
 
     /// Shows `observer` what clients are sent.

@@ -259,7 +259,7 @@ impl Session {
     }
 
     fn stream_transactions(&mut self, call: &Call<'_>, permit: OwnedSemaphorePermit) -> RpcResult<()> {
-        self.backend.check_suspension()?;
+        self.backend.check_answerable(&self.peer)?;
         let stream =
             self.stream.get_or_insert_with(|| TransactionStream::start(&self.backend, self.outbox.clone()));
         stream.submit_batch(&self.backend, call.parse_params()?, permit)?;

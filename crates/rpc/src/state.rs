@@ -79,6 +79,10 @@ pub(crate) fn get_status(backend: &Backend) -> Response<Status> {
     let mut node = backend.node.get_status();
     if let Err(error) = backend.check_suspension() {
         (node.readiness, node.halt_reason) = (Readiness::Halted, Some(error.message));
+    } else if node.readiness == Readiness::Ready
+        && backend.is_withholding.load(std::sync::atomic::Ordering::Acquire)
+    {
+        node.readiness = Readiness::CatchingUp;
     }
     let value = Status {
         chain_id: backend.chain_id,

@@ -31,7 +31,7 @@ async fn admit_transactions(
     transactions: Vec<Bytes>,
     target: Option<Arc<OutcomeTarget>>,
 ) -> RpcResult<(Vec<Option<SubmitResult>>, EventBudget)> {
-    backend.check_suspension()?;
+    backend.check_answerable(peer)?;
     if target.is_some() {
         backend.tracker.check_capacity(peer, transactions.len())?;
     }

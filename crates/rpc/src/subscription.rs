@@ -31,7 +31,7 @@ pub(crate) struct Subscription {
 impl Subscription {
     /// Validates `request` and fixes the starting point.
     pub async fn prepare(backend: &Arc<Backend>, peer: &Arc<Peer>, request: Subscribe) -> RpcResult<Self> {
-        backend.check_suspension()?;
+        backend.check_answerable(peer)?;
         backend.node.check_readable()?;
         if backend.get_staleness().is_some() {
             backend.wait_for_barrier().await?;

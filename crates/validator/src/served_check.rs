@@ -1,6 +1,6 @@
 //! Runs the served-answer check against this validator's own server, and reacts to a mismatch (`docs/guard.md`).
 
-use std::io;
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -25,6 +25,8 @@ const MIN_BUDGET_CORE_COUNT: usize = 6;
 /// This file in the incident directory makes the next start rebuild the derived data, which then renames it.
 const PENDING_REBUILD_FILE: &str = "rebuild.pending";
 const LAST_REBUILD_FILE: &str = "rebuild.done";
+/// While this file exists, a start checks the receipts in it before it answers clients.
+const PENDING_CHECKS_FILE: &str = "checks.pending";
 /// A mismatch within this time of the last rebuild shows that rebuilding does not help.
 const MIN_REBUILD_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// A shared bug is found on all validators at once. They restart in groups, so that the others keep a quorum.
@@ -36,6 +38,14 @@ const INCIDENT_VERSION: u32 = 1;
 
 /// Returns the number of read barriers that have passed.
 type BarrierCounter = Box<dyn Fn() -> u64 + Send>;
+
+/// The content of [`PENDING_CHECKS_FILE`].
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct PendingChecks {
+    version: u32,
+    /// Heights and entry indexes.
+    receipts: Vec<(u64, u32)>,
+}
 
 /// The input side of the check.
 #[derive(Clone)]
@@ -80,7 +90,7 @@ impl ServedCheck {
         })
     }
 
-    /// Starts the thread that checks the answers of `server`, which runs on `runtime`.
+    /// Starts the thread that checks the answers of `server`, which runs on `runtime`. Call it before the first block.
     pub fn start_checker(
         &self,
         settings: &NodeSettings<'_>,
@@ -100,15 +110,30 @@ impl ServedCheck {
         let incident_directory = settings.get_incident_directory();
         // A validator that has a later snapshot runs without this file, and then refuses `getGenesisBalance`.
         let genesis_snapshot = std::fs::File::open(settings.genesis_snapshot_file).ok();
+        let checks_path = incident_directory.join(PENDING_CHECKS_FILE);
+        let pending_checks = read_pending_checks(&checks_path)
+            .with_context(|| format!("cannot read {}", checks_path.display()))?;
+        server.set_withholding(pending_checks.is_some());
         Ok(supervisor.spawn_thread("served-check", move || {
             let connection = ServerConnection { server: server.clone(), runtime, count_barriers, session: None };
             let mut checker = Checker::new(feed, &genesis_json, Box::new(connection))?;
             genesis_snapshot.into_iter().for_each(|file| checker.set_genesis_snapshot(file));
-            let Err(mismatch) = checker.run_continuously(cpu_share, quorum_read_interval, || false) else { return Ok(()) };
+            let mut receipts = pending_checks.unwrap_or_default().receipts;
+            let repetition = server.is_withholding().then(|| checker.repeat_checks(&receipts));
+            if matches!(repetition, Some(Ok(()))) {
+                std::fs::remove_file(&checks_path)?;
+                receipts.clear();
+                server.set_withholding(false);
+                tracing::info!("the repeated served-answer checks passed");
+            }
+            let run_checker = |()| checker.run_continuously(cpu_share, quorum_read_interval, || false);
+            let Err(mismatch) = repetition.unwrap_or(Ok(())).and_then(run_checker) else { return Ok(()) };
+            // A repetition that failed may not have reached all of its receipts.
+            let receipts = if receipts.is_empty() { checker.list_checked_receipts() } else { receipts };
             drop(checker);
             server.suspend_answers(format!("an answer differed from the auditor's ({mismatch})"));
             tracing::error!(%mismatch, "the served-answer check failed; this validator answers no more requests");
-            match record_mismatch(&incident_directory, &mismatch) {
+            match record_mismatch(&incident_directory, &mismatch, receipts) {
                 Ok(true) => {
                     tracing::warn!(?restart_delay, "the derived data will be rebuilt by a restart");
                     std::thread::sleep(restart_delay);
@@ -146,8 +171,22 @@ impl ServedCheck {
     }
 }
 
-/// Writes the incident file, and requests a rebuild unless one was recent. Returns whether it requested one.
-fn record_mismatch(directory: &Path, mismatch: &Mismatch) -> io::Result<bool> {
+fn read_pending_checks(path: &Path) -> anyhow::Result<Option<PendingChecks>> {
+    if !path.exists() {
+        return Ok(None);
+    }
+    let checks: PendingChecks = serde_json::from_slice(&std::fs::read(path)?)?;
+    anyhow::ensure!(
+        checks.version == INCIDENT_VERSION,
+        "version is {}, expected {INCIDENT_VERSION}",
+        checks.version
+    );
+    Ok(Some(checks))
+}
+
+/// Writes the incident file and the `receipts` to check at the next start, and requests a rebuild unless one was recent.
+/// Returns whether it requested one.
+fn record_mismatch(directory: &Path, mismatch: &Mismatch, receipts: Vec<(u64, u32)>) -> io::Result<bool> {
     std::fs::create_dir_all(directory)?;
     let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
     let incident = serde_json::json!({"version": INCIDENT_VERSION, "mismatch": mismatch});
@@ -155,6 +194,11 @@ fn record_mismatch(directory: &Path, mismatch: &Mismatch) -> io::Result<bool> {
         directory.join(format!("served-answer-{time_ms}.json")),
         serde_json::to_vec_pretty(&incident)?,
     )?;
+    // A partial file would stop the next start.
+    let mut file = std::fs::File::create(directory.join("checks.tmp"))?;
+    file.write_all(&serde_json::to_vec(&PendingChecks { version: INCIDENT_VERSION, receipts })?)?;
+    file.sync_all()?;
+    std::fs::rename(directory.join("checks.tmp"), directory.join(PENDING_CHECKS_FILE))?;
     let rebuild_time = std::fs::metadata(directory.join(LAST_REBUILD_FILE)).and_then(|file| file.modified());
     if rebuild_time.is_ok_and(|time| time.elapsed().unwrap_or_default() < MIN_REBUILD_INTERVAL) {
         return Ok(false);

@@ -174,6 +174,8 @@ fn a_wrong_answer_causes_one_rebuild_and_then_silence() {
     network.cluster.wait_until_status(1, |_| incident_directory.join("rebuild.done").exists()).unwrap();
     network.wait_for_log_line(0, "the served-answer check failed");
     network.cluster.wait_until_ready().unwrap();
+    assert!(!incident_directory.join("checks.pending").exists());
+    network.wait_for_log_line(0, "the repeated served-answer checks passed");
     network.wait_for_blocks(0, 1);
     network.assert_has_payments(0);
     assert_eq!(list_files(&incident_directory, "json").len(), 1);
@@ -186,6 +188,7 @@ fn a_wrong_answer_causes_one_rebuild_and_then_silence() {
         connection.read(&GetBalance { account: OPERATOR_EUR }, ReadOptions::CONFIRMED).await
     });
     assert!(answer.unwrap_err().is_retryable());
+    assert!(incident_directory.join("checks.pending").exists());
     // It still votes: with another validator stopped, no quorum exists without it.
     network.cluster.kill_validator(3).unwrap();
     network.confirm_payments(1);

@@ -100,6 +100,28 @@ async fn stall_lasts_until_a_barrier_that_began_after_it_passes() {
 }
 
 #[tokio::test]
+async fn withheld_answers_reach_only_internal_sessions() {
+    let fixture = Fixture::start().await;
+    let (server, transactions) = (fixture.get_server(), encode_all(&[fixture.sign_transfer(1, 0, 5)]));
+    let balance_params = json!({ "account": 7, "minContextSlot": 0 });
+    server.set_withholding(true);
+    for (method, params) in [
+        ("getBalance", balance_params.clone()),
+        ("getBlock", json!({ "commitment": "confirmed" })),
+        ("submit", json!({ "transactions": transactions })),
+    ] {
+        assert_eq!(get_error_name(&fixture.call_json(method, params).await), Some("catching_up"), "{method}");
+    }
+    assert!(fixture.chain.pending.lock().is_empty());
+    assert_eq!(server.get_status().node.readiness, mesa_api::Readiness::CatchingUp);
+    let request = json!({ "jsonrpc": "2.0", "id": 1, "method": "getBalance", "params": balance_params });
+    let response = server.handle_internal_message(request.to_string().as_bytes()).await.unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&response).unwrap()["result"]["value"]["id"], 7);
+    server.set_withholding(false);
+    assert_eq!(get_error_name(&fixture.call_json("getBalance", balance_params).await), None);
+}
+
+#[tokio::test]
 async fn suspension_ends_sessions_and_every_answer_except_the_status() {
     let fixture = Fixture::start().await;
     let (server, transactions) = (fixture.get_server(), encode_all(&[fixture.sign_transfer(1, 0, 5)]));

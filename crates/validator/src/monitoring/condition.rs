@@ -127,6 +127,9 @@ impl ConditionTracker {
                     status.certified_slot
                 ),
             ),
+            _ if self.server.is_withholding() => {
+                (State::CatchingUp, "repeating the served-answer checks after a wrong answer".into())
+            }
             _ if idle_time > self.stall_timeout => {
                 let peer_count = self.node.router.network.get_statistics().connected_peer_count;
                 let reason = format!(
