@@ -10,6 +10,7 @@ use mesa_types::{Hash, MarketId, Side, Slot, WalletId};
 
 use crate::commitment::compute_market_leaf;
 use crate::merkle::HashedTree;
+use crate::order_queues::{OrderQueues, Predecessor};
 use crate::undo::{Journal, list_indexes};
 use crate::vacancy::VacancySet;
 
@@ -19,6 +20,8 @@ pub(crate) struct BookUndo {
     market: Market,
     seats: Journal<Seat>,
     orders: Journal<Order>,
+    /// One per removal in `orders`.
+    predecessors: Vec<Predecessor>,
 }
 
 #[derive(Default)]
@@ -30,8 +33,7 @@ pub(crate) struct Book {
     seat_by_wallet: BTreeMap<WalletId, u32>,
     /// For each seat, its orders' indexes by `client_order_id`.
     orders_by_seat: MappedVec<BTreeMap<u64, u32>>,
-    /// For each side, its orders' indexes with the best first.
-    queues: [BTreeMap<u128, u32>; 2],
+    queues: OrderQueues,
     /// The seats that have a `cancel_at_slot`: those without resting orders, then those with.
     scheduled_cancels: [BTreeSet<(Slot, u32)>; 2],
     vacancies: VacancySet,
@@ -48,9 +50,14 @@ impl Book {
             let index = book.append_seat(seat.wallet);
             book.replace_seat(index, *seat);
         }
-        book.orders.grow_zeroed(tables.orders.len());
-        for (index, order) in (0..).zip(&tables.orders) {
-            book.replace_order(index, *order);
+        book.orders.extend_from_slice(&tables.orders);
+        let mut orders = Vec::from_iter((0..).zip(&tables.orders));
+        orders.sort_by_key(|(_, order)| order.sequence);
+        for (index, order) in orders {
+            match order.quantity {
+                0 => book.vacancies.set_vacant(index, true),
+                _ => book.store_order(index, *order, None),
+            }
         }
         let list_all = |length: usize| (0..length as u32).collect::<Vec<_>>();
         book.rehash_tables(&list_all(tables.seats.len()), &list_all(tables.orders.len()));
@@ -67,7 +74,7 @@ impl Book {
     }
 
     pub(crate) fn count_orders(&self) -> usize {
-        self.queues[0].len() + self.queues[1].len()
+        self.queues.count_orders(Side::Buy) + self.queues.count_orders(Side::Sell)
     }
 
     pub(crate) fn find_seat(&self, wallet: WalletId) -> Option<u32> {
@@ -95,14 +102,21 @@ impl Book {
 
     /// Iterates over the orders of `side` by price-time priority.
     pub(crate) fn iter_orders(&self, side: Side) -> impl Iterator<Item = (u32, Order)> {
-        self.queues[side as usize].values().map(|index| (*index, self.get_order(*index)))
+        self.queues.iter_indexes(side).map(|index| (index, self.get_order(index)))
+    }
+
+    /// Returns the first of [`Self::iter_orders`].
+    #[inline]
+    pub(crate) fn find_best_order(&self, side: Side) -> Option<(u32, Order)> {
+        self.queues.find_best(side).map(|index| (index, self.get_order(index)))
     }
 
     /// Returns the last order of the side that has more orders, or of `side` if both have equally many.
     pub(crate) fn find_eviction_candidate(&self, side: Side) -> Option<(u32, Order)> {
-        let (own, opposite) = (&self.queues[side as usize], &self.queues[1 - side as usize]);
-        let (_, index) = if opposite.len() > own.len() { opposite } else { own }.last_key_value()?;
-        Some((*index, self.get_order(*index)))
+        let has_more_orders =
+            |other: &Side| self.queues.count_orders(*other) > self.queues.count_orders(side);
+        let longer_side = [Side::Buy, Side::Sell].into_iter().find(has_more_orders).unwrap_or(side);
+        self.queues.find_worst(longer_side).map(|index| (index, self.get_order(index)))
     }
 
     /// Returns the first seat whose `cancel_at_slot` is from 1 to `slot`. A seat without resting orders counts only
@@ -140,14 +154,17 @@ impl Book {
             self.orders.len() as u32 - 1
         });
         self.undo.orders.priors.push((index, Order::default()));
-        self.replace_order(index, order);
+        self.store_order(index, order, None);
     }
 
     /// Sets the remaining quantity of a resting order; 0 removes it.
     pub(crate) fn set_order_quantity(&mut self, index: u32, quantity: u64) {
         self.undo.orders.priors.push((index, self.get_order(index)));
         match quantity {
-            0 => self.replace_order(index, Order::default()),
+            0 => {
+                let predecessor = self.remove_order(index);
+                self.undo.predecessors.push(predecessor);
+            }
             _ => self.orders[index as usize].quantity = quantity,
         }
     }
@@ -165,17 +182,19 @@ impl Book {
         }
     }
 
-    fn replace_order(&mut self, index: u32, order: Order) {
-        let prior = std::mem::replace(&mut self.orders[index as usize], order);
-        if prior.quantity != 0 {
-            self.queues[prior.get_side() as usize].remove(&compute_priority(&prior));
-            self.orders_by_seat[prior.seat as usize].remove(&prior.client_order_id);
-        }
-        if order.quantity != 0 {
-            self.queues[order.get_side() as usize].insert(compute_priority(&order), index);
-            self.orders_by_seat[order.seat as usize].insert(order.client_order_id, index);
-        }
-        self.vacancies.set_vacant(index, order.quantity == 0);
+    /// Stores `order` at the vacant `index`. Without a `predecessor`, it is the last of its price.
+    fn store_order(&mut self, index: u32, order: Order, predecessor: Option<Predecessor>) {
+        self.orders[index as usize] = order;
+        self.queues.insert_order(index, &order, predecessor);
+        self.orders_by_seat[order.seat as usize].insert(order.client_order_id, index);
+        self.vacancies.set_vacant(index, false);
+    }
+
+    fn remove_order(&mut self, index: u32) -> Predecessor {
+        let order = std::mem::take(&mut self.orders[index as usize]);
+        self.orders_by_seat[order.seat as usize].remove(&order.client_order_id);
+        self.vacancies.set_vacant(index, true);
+        self.queues.remove_order(index, &order)
     }
 
     /// Returns the number of writes since the last commit.
@@ -196,8 +215,15 @@ impl Book {
 
     /// Reverts the latest commit.
     pub(crate) fn roll_back(&mut self, undo: &BookUndo) {
-        for (index, prior) in undo.orders.priors.iter().rev() {
-            self.replace_order(*index, *prior);
+        let mut predecessors = undo.predecessors.iter().copied();
+        for &(index, prior) in undo.orders.priors.iter().rev() {
+            if prior.quantity == 0 {
+                self.remove_order(index);
+            } else if self.get_order(index).quantity == 0 {
+                self.store_order(index, prior, predecessors.next_back());
+            } else {
+                self.orders[index as usize] = prior;
+            }
         }
         for index in undo.orders.length..self.orders.len() as u32 {
             self.vacancies.set_vacant(index, false);
@@ -228,6 +254,7 @@ impl Book {
             market: *market,
             seats: Journal::new(seats.len()),
             orders: Journal::new(orders.len()),
+            predecessors: Vec::new(),
         };
         std::mem::replace(&mut self.undo, empty)
     }
@@ -237,10 +264,4 @@ impl Book {
         self.seat_tree.update_tree(seats.len() as u32, changed_seats, |index| seats[index as usize]);
         self.order_tree.update_tree(orders.len() as u32, changed_orders, |index| orders[index as usize]);
     }
-}
-
-/// Computes a key that sorts the orders of one side by best price, then by lowest `sequence`.
-fn compute_priority(order: &Order) -> u128 {
-    let price_rank = if order.get_side() == Side::Buy { !order.price } else { order.price };
-    u128::from(price_rank) << 64 | u128::from(order.sequence)
 }

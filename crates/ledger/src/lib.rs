@@ -13,6 +13,7 @@ mod hashing;
 mod holds;
 mod memory;
 mod merkle;
+mod order_queues;
 mod programs;
 mod state;
 mod table;

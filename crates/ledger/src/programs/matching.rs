@@ -21,9 +21,7 @@ pub(super) fn crosses_price(quote: &Quote, resting_price: u64) -> bool {
 
 /// Whether `quote` crosses any resting order.
 pub(super) fn crosses_book(book: &Book, quote: &Quote) -> bool {
-    book.iter_orders(get_opposite(quote.side))
-        .next()
-        .is_some_and(|(_, order)| crosses_price(quote, order.price))
+    book.find_best_order(get_opposite(quote.side)).is_some_and(|(_, order)| crosses_price(quote, order.price))
 }
 
 /// Returns the order that must be cancelled before a quote of `side` rests, if the market is full.
@@ -109,7 +107,7 @@ pub(super) fn match_quote(
     let (market, maker_side) = (*book.get_market(), get_opposite(quote.side));
     let mut result = MatchResult { remainder: quote.quantity, ..MatchResult::default() };
     for step_count in 0.. {
-        let best = book.iter_orders(maker_side).next();
+        let best = book.find_best_order(maker_side);
         let Some((index, order)) =
             best.filter(|(_, order)| result.remainder > 0 && crosses_price(quote, order.price))
         else {
