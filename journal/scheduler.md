@@ -3,12 +3,56 @@
 **Problem.** Transactions declare what they touch, so they can run in parallel. But a transfer takes a few hundred
 nanoseconds, and a wake-up 50 us. Does any scheduler beat a serial loop?
 
-**Result.** Not on any built-in workload, and only on large blocks of orders in independent markets. The executor has per-resource FIFO
-queues, and `auto` uses them only for such blocks. The cores go to signatures, which are over half of the CPU and independent.
+**Result.** Conflict components with a cheap planner do, on large blocks without a dominant component. They run uniform blocks 1.8 to 2.0 times as fast as the serial loop
+at 8,000 entries and 2.0 to 2.2 times at 16,000, for 7 to 12% more CPU. On the reference mix they gain too little, and `auto` runs it serially.
+They replaced the per-resource lock queues of commit cac4a66, which the second half of this entry describes.
 
-## Four schedulers
+## Conflict components from the sorted write set
 
-`experiments/schedulers` with `--wallets 1000000 --accounts 6666666 --blocks 20 --block-size 8000`, on 4 cores of an
+The lock queues lost to their own overhead: a hash table lookup per access, an atomic per edge, and a copy of all entries. But preparation already sorted the
+written indexes for the undo. Sorting (record, entry) pairs instead puts every conflict between neighbors, and a union-find over those gives the components.
+Planning then adds 20 to 40 ns per transaction, tasks share nothing, and the only synchronization is a counter of the next task. The undo copy runs on the pool
+too, and the receipts are merged beside the state's hashing.
+
+A registry write used to split a block. Now its component runs after the others, together with every task that names an index past the end of a table.
+
+**Method.** One process held the old and the new executor, each with 20M accounts, ran every block on each variant in turn, and compared results, receipts and deltas.
+4 threads of a shared Zen 5 VM at load average 110, under `chrt -r 1`, without which the threads did not run at once. That policy probably raises the cost of wake-ups.
+Cells are the range of three runs' medians, in ns per transaction. That driver is not in the repository; `benchmark --workload uniform executor --threads 4` prints the same stages for one build.
+
+| Workload | Block | Run: old `auto` | Run: serial | Run: components | With hashing: old, serial, components | CPU: old, serial, components | `auto` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Uniform | 8,000 | 413-435 | 329-345 | 165-188 | 690-712, 568-590, 399-425 | 1,457-1,529, 1,249-1,287, 1,362-1,429 | Parallel |
+| Uniform | 16,000 | 377-443 | 295-335 | 144-152 | 601-661, 485-520, 328-340 | 1,235-1,288, 1,032-1,044, 1,102-1,136 | Parallel |
+| Uniform, payments only | 8,000 | 196-245 | 157-203 | 90-97 | 418-514, 358-433, 278-312 | 1,052-1,258, 950-1,086, 1,059-1,207 | Parallel |
+| Uniform, payments only | 16,000 | 155-161 | 132-135 | 61-68 | 322-348, 274-290, 201-221 | 825-879, 707-742, 786-859 | Parallel |
+| Independent markets | 8,000 | 478-506 (lock queues) | 806-859 | 284-318 | 591-618, 925-969, 428-468 | 1,949-2,018, 1,193-1,237, 1,397-1,500 | Parallel |
+| Reference | 8,000 | 360-361 | 248-266 | 218-260 | 546-552, 410-437, 378-417 | 1,077-1,095, 924-935, 1,033-1,069 | Serial |
+| Reference | 16,000 | 283-320 | 230-255 | 235-253 | 437-470, 358-380, 360-394 | 879-892, 743-765, 847-897 | Serial |
+| Hot account | 8,000 | 263-273 | 171-175 | 175-187 | 423-435, 309-311, 305-323 | 858-881, 721-742, 833-855 | Serial |
+| Linked markets | 8,000 | 1,380-1,395 | 821-859 | 859-871 | 1,500-1,517, 942-987, 1,018-1,054 | 1,826-1,841, 1,280-1,318, 1,345-1,395 | Serial |
+| Growth | 8,000 | 315-325 | 276-289 | 306-316 | 510-527, 442-455, 480-492 | 1,017-1,064, 914-963, 1,087-1,125 | Serial |
+
+The serial loop hashes on four threads too. Its gain over the old build is from [execution-cost.md](execution-cost.md). Decoding and planning, which the table leaves out,
+took 432-449 on the reference mix before and 378-384 now.
+
+**When `auto` schedules.** The largest component must have at most two thirds of the estimated work, and the rest at least 0.8 ms, which is about 5,500 transfers. Before the
+books became faster, uniform blocks of 1,000 lost 5% of wall time to scheduling, those of 2,000 gained 5% for 20% more CPU, and those of 4,000 gained 21% for 13%.
+
+**Wrong guess.** I expected the parallel undo copy and the independent quarter to take the reference mix's run step down by 30%. The large component then reads
+records from other cores' caches, which takes most of that back. A first version scheduled those blocks anyway, and on 40 machines the `executor` threads took 1.75 us per
+transaction at 300,000 tx/s, against 1.45 at 250,000 before. The limit of two thirds came from these two observations.
+
+**Not built: commuting credits.** Credits to an account that the block never debits could run in any order, with the balances in their receipts filled in afterwards.
+But the reference mix draws the parties of settlements from its payees, so the busiest payees are debited in every block, and I estimate that over half of the block would stay connected.
+Commuting debits too needs a proof that the balance covers them all, and another pass over the receipts. That spends CPU, which limits the rate, to shorten a stage that ends before the auditor's.
+
+**Tests.** Tasks have no shared synchronization left for shuttle to explore. The tests instead run the tasks of random blocks on a real state in seeded interleavings,
+under both rules versions, and check that a dropped dependency changes the result.
+
+## The first comparison: four schedulers
+
+`experiments/schedulers` at commit cac4a66, with `--wallets 1000000 --accounts 6666666 --blocks 20 --block-size 8000`, on 4 cores of an
 otherwise idle AMD EPYC VM without AVX-512. Each cell is the range of three alternating runs, in median ns per transaction
 of running the block. Planning adds 60 to 330 to every column but the first. All reach the same state hash.
 
@@ -30,7 +74,7 @@ of running the block. Planning adds 60 to 330 to every column but the first. All
 
 The two alternatives do not merge their receipts, which favors them.
 
-## Wrong guesses
+## Wrong guesses about the lock queues
 
 - The first cost model (80 ns per transfer, 120 ns of overhead) built lock queues for reference blocks: 0.8% of a real
   validator's CPU. It now assumes 150 ns, 300 ns of overhead, and workers half as fast as the serial loop.
@@ -49,9 +93,9 @@ The two alternatives do not merge their receipts, which favors them.
   That is the one case where the scheduler wins, by 2.1 times. Where makers link the markets, path weights changed nothing measurable.
 - I expected a short critical path to predict a gain. Linked markets have one, and still lose: each book moves between the workers' caches.
 
-## Never slower
+## Keeping the lock queues from losing
 
-`auto` now counts the largest conflict component as serial, instead of the critical path. It estimates that from the first 256 entries, so a linked block
+In cac4a66, `auto` counts the largest conflict component as serial, instead of the critical path. It estimates that from the first 256 entries, so a linked block
 builds no lock queues, and checks it on the whole graph. Order-only blocks (`--markets-only`, and `--disjoint-markets`), 4 threads of a Zen 5 VM at load
 average 47; median ns per transaction of the run step, three alternating runs:
 

@@ -35,7 +35,7 @@ pub struct GuardStatus {
 /// Elapsed microseconds. The primary's and the auditor's stages run at the same time.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct StageTimes {
-    /// The primary's decoding, signature checks and lock queues.
+    /// The primary's decoding, signature checks and scheduling.
     pub primary_verify_us: u64,
     /// The auditor's decoding and signature checks.
     pub auditor_verify_us: u64,
