@@ -53,9 +53,9 @@ The two rows at 1.8 times their control were repeated three times, alternating w
 | `getHistory` of 1,000, 16 in flight | 51 / 46, 51 / 51, 56 / 47 |
 | Batches of 100 `getBalances` of 1,000, 4 in flight | 107 / 47, 111 / 45, 59 / 48 |
 
-**The batches miss the target of 1.5 times the control.** The first guess was a priority inversion on the queue's lock, but read threads at normal priority were no better. The runtime
-thread, of which `core_count=2` has one, spends about 9 ms of CPU per batch: it scans 400 kB of JSON twice, queues 200 jobs and writes 7 MB. That time is outside the fair queues. The next
-step is to move a connection with large messages to a second runtime at a low priority.
+**The batches missed the target of 1.5 times the control.** The first guess was a priority inversion on the queue's lock, but read threads at normal priority were no better. The runtime
+thread, of which `core_count=2` has one, spent about 9 ms of CPU per batch: it scanned 400 kB of JSON twice, queued 200 jobs and wrote 7 MB. That time was outside the fair queues.
+[Large messages](#large-messages) has the fix.
 
 `measure_server 100000 50` gives the server's CPU time per streamed transaction, with both builds running at once at load averages of 110 to 200:
 
@@ -66,6 +66,46 @@ step is to move a connection with large messages to a second runtime at a low pr
 | New, with `base64-simd` (4 runs) | 0.92, 1.26, 0.42, against 0.89, 1.26, 0.40 without it in the same runs. Not kept; it replaced one call of `decode_vec` |
 
 Runs of one build differ by up to 40%, so only the 0.08 us for the id prefixes is likely to be real. Matching was first timed by the wall clock, which showed a doubling that was waiting for a core.
+
+## Large messages
+
+| Option | Result |
+| --- | --- |
+| Parse on a read thread, and write in slices with a yield between them | Not built. Frame copies and system calls, which hyper and tungstenite make, would stay on the runtime |
+| Move the connection to a second runtime at a low priority | Not built. Its FIFO queue would put one 40 kB read behind every heavy connection's 9 ms |
+| Make each poll a job of the read pool | Not built. A connection's writes would wait behind its own disk reads |
+| Make each poll a job of a second pool with its own fair queue | Chosen. It covers whatever the libraries do within a poll, for HTTP and WebSockets alike |
+| Select connections by the duration of their polls | Not built. On a busy machine a preempted poll looks long, and would demote a light client. Byte counts are exact |
+
+A connection is on the pool while it has a request or an unsent response over 32 KiB, or a batch of over 16 calls. Valid `streamTransactions` calls and their outcomes do not count.
+A stream's first batch does pass through the pool if it is large, since its method is unknown before it is parsed.
+
+`mesa bench --wallets 3000 --seconds 8 --warmup-seconds 1 --rate 2000 --heavy-client large-batches --rpc ...` ran against a fresh `mesa cluster --tuning core_count=2` of four validators on loopback.
+Both builds are development builds, run alternately on 32 shared cores. Each cell is the p99 in ms through the first validator / the median of the other three.
+
+| Data, load average | Before | After | After, without the heavy client |
+| --- | --- | --- | --- |
+| Disk, 38 to 70 | 63 / 29 | 85 / 65 | 31 / 32 |
+| | 87 / 48 | 938 / 944 | 41 / 39 |
+| | 86 / 58 | 101 / 90 | 36 / 36 |
+| | 1,127 / 1,134 | 53 / 54 | 47 / 50 |
+| | 75 / 36 | 73 / 75 | 26 / 27 |
+| | 59 / 40 | 36 / 33 | 31 / 31 |
+| tmpfs, 108 to 127 | 58 / 40 | 44 / 41 | 71 / 74 |
+| | 184 / 104 | 61 / 67 | 40 / 36 |
+| | 55 / 33 | 39 / 35 | 34 / 35 |
+| | 49 / 35 | 36 / 37 | 25 / 25 |
+
+- Against the other validators in the same run, the median ratio fell from 1.58 (at most 2.16) to 1.03 (at most 1.31).
+- The runtime thread's CPU time per batch, less that of the run without the heavy client, fell from 7 to 12 ms to 1 to 2.5 ms. The rest is probably wake-ups, each of which passes through the runtime. The batches per second are the same.
+- The first validator's median is still 0 to 3 ms above the others', against 5 to 10 ms before.
+- **Against the separate runs without the heavy client, 1.5 times is not shown.** It held in 5 of 10 pairs. In the others all four validators were slow alike. The heavy client keeps three more cores of the shared machine busy,
+  and compilers ran beside the disk runs. One guess was a priority inversion through the pool's low priority, but four tmpfs runs at normal priority were no better: 55 / 57, 49 / 48, 47 / 44 and 50 / 46. It needs separate machines.
+
+Streams are not slowed. At `--rate 30000` on tmpfs, the runtime thread used 780, 590, 740 and 650 ms before, and 770, 560, 680 and 660 ms after. The pool used none.
+The medians were 19, 28, 19 and 24 ms before, and 20, 27, 17 and 18 ms after. Three earlier pairs on disk, beside a compiler, had 18, 104 and 65 ms before, and 22, 6,488 and 87 ms after, on all validators alike.
+
+What remains on the runtime: reading the first large frame after a small one, and parsing it if the connection also streams. Large `submit` and `submitAndWait` calls now have the pool's low priority.
 
 ## Why JSON-RPC uses no library
 
