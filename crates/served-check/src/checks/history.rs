@@ -16,6 +16,7 @@ use crate::targets::select_events;
 use crate::verdict::{
     CheckResult, allow_inconclusive, ensure_correct, read_list, read_number, require_known,
 };
+use crate::window::Window;
 
 const MAX_PAGES: usize = 3;
 const DEFAULT_LIMIT: u64 = 100;
@@ -30,16 +31,17 @@ struct KnownMatches {
 }
 
 impl KnownMatches {
+    /// `block` need not be in `window`, which advances during a check.
     fn collect(
-        session: &Session,
+        window: &Window,
         block: &AuditedBlock,
         is_match: impl Fn(&AuditedBlock, u32, &Receipt) -> bool,
     ) -> Self {
         let height = block.head.height;
         let count_adjacent = |get_height: &dyn Fn(u64) -> Option<u64>| {
             let mut receipt_count = 0;
-            let blocks = (1..=MAX_ADJACENT_BLOCKS)
-                .map_while(|distance| session.window.get_block(get_height(distance)?));
+            let blocks =
+                (1..=MAX_ADJACENT_BLOCKS).map_while(|distance| window.get_block(get_height(distance)?));
             let blocks = blocks.take_while(|block| {
                 receipt_count += block.count_receipts();
                 receipt_count <= MAX_SCANNED_RECEIPTS / 2
@@ -49,7 +51,9 @@ impl KnownMatches {
         let heights = height - count_adjacent(&|distance| height.checked_sub(distance))
             ..=height + count_adjacent(&|distance| Some(height + distance));
         let mut positions = Vec::new();
-        for block in heights.clone().filter_map(|height| session.window.get_block(height)) {
+        let get_block =
+            |other| if other == height { Some(block) } else { window.get_block(other).map(|block| &**block) };
+        for block in heights.clone().filter_map(get_block) {
             let matches = block
                 .iter_receipts()
                 .filter(|(index, receipt)| !receipt.is_rejected() && is_match(block, *index, receipt));
@@ -76,7 +80,7 @@ pub(crate) fn check_history(
     }
     let reference = require_known(block.get_transaction(index))?.reference;
     let text = require_known(str::from_utf8(reference).ok().filter(|text| !text.is_empty()))?;
-    let known = KnownMatches::collect(session, block, |block, index, _| {
+    let known = KnownMatches::collect(&session.window, block, |block, index, _| {
         block.get_transaction(index).is_some_and(|other| other.reference == reference)
     });
     let params = json!({"reference": text, "limit": draw_limit(&known)});
@@ -94,7 +98,7 @@ fn check_account_history(
     block: &AuditedBlock,
     account: u32,
 ) -> CheckResult {
-    let known = KnownMatches::collect(session, block, |_, _, receipt| {
+    let known = KnownMatches::collect(&session.window, block, |_, _, receipt| {
         receipt.iter_events().any(|event| get_posted_account(&event) == Some(account))
     });
     let (height, random) = (block.head.height, &mut rand::rng());
@@ -185,4 +189,22 @@ fn check_pages<M: Method>(
         params["cursor"] = cursor;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_auditor::BlockHeader;
+
+    use super::*;
+    use crate::block::{BlockOrigin, decode_result};
+
+    #[test]
+    fn a_block_that_has_left_the_window_keeps_its_matches() {
+        let header = BlockHeader::decode(&[1; 121]).unwrap();
+        let Ok(head) = decode_result([0; 32], &header, &[0; 128]) else { panic!("the result has 128 bytes") };
+        let receipts = BlockOrigin::Server(vec![0; 40]);
+        let block = AuditedBlock::new(head, header, Vec::new(), Default::default(), receipts);
+        let known = KnownMatches::collect(&Window::default(), &block, |_, _, _| true);
+        assert_eq!((known.heights, known.positions), (head.height..=head.height, vec![(head.height, 0)]));
+    }
 }
