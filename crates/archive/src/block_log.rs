@@ -23,21 +23,35 @@ impl From<StoredBlock> for ConfirmedBlock {
     }
 }
 
-/// Opens the log and returns its readable records above `height`.
-pub(crate) fn open_log(directory: &DataDirectory, height: u64) -> anyhow::Result<(BlockLog, LogReplay)> {
-    let (mut log, recovered) = BlockLog::open(directory, height)?;
-    match recovered.safety_state {
-        StoredSafetyState::Intact(bytes) if bytes == FORMAT_MARKER => {}
-        // The log is new or damaged. Blocks that it lacks are fetched again.
-        StoredSafetyState::Lost { .. } => {
-            log.append_records(&[LogRecord::SafetyState(FORMAT_MARKER.into())])?
-        }
+/// Returns why the log is incomplete if it is new or damaged, and fails unless it is an archive's.
+fn check_marker(directory: &DataDirectory, state: StoredSafetyState) -> anyhow::Result<Option<String>> {
+    match state {
+        StoredSafetyState::Intact(bytes) if bytes == FORMAT_MARKER => Ok(None),
+        StoredSafetyState::Lost { reason } => Ok(Some(reason)),
         _ => bail!(
             "{} belongs to a validator, or to an archive of a later release",
             directory.get_path().display()
         ),
     }
+}
+
+/// Opens the log and returns its readable records above `height`. The caller fetches the blocks that it lacks.
+pub(crate) fn open_log(directory: &DataDirectory, height: u64) -> anyhow::Result<(BlockLog, LogReplay)> {
+    let (mut log, recovered) = BlockLog::open(directory, height)?;
+    if let Some(reason) = check_marker(directory, recovered.safety_state)? {
+        tracing::warn!(reason, "the block log is new or damaged; its missing blocks will be fetched");
+        log.append_records(&[LogRecord::SafetyState(FORMAT_MARKER.into())])?;
+    }
     Ok((log, recovered.records))
+}
+
+/// Like [`open_log`], for a reader that cannot fetch blocks. It also returns why the log is new or damaged, if it is.
+pub(crate) fn inspect_log(
+    directory: &DataDirectory,
+    height: u64,
+) -> anyhow::Result<(LogReplay, Option<String>)> {
+    let recovered = BlockLog::open(directory, height)?.1;
+    Ok((recovered.records, check_marker(directory, recovered.safety_state)?))
 }
 
 /// Makes `blocks` durable. A confirmation precedes its block, so a crash never leaves a block without it.

@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
+use mesa_types::Genesis;
 use mesa_validator::Tuning;
+use mesa_validator::node_parts::NodeSettings;
 use serde::Deserialize;
 
 /// One archive's settings. Relative paths are relative to the configuration file.
@@ -41,6 +43,18 @@ impl ArchiveConfig {
             *field = directory.join(&field);
         }
         Ok(config)
+    }
+
+    /// `genesis` is the content of `genesis_file`.
+    pub(crate) fn get_settings<'a>(&'a self, genesis: &'a Genesis) -> NodeSettings<'a> {
+        NodeSettings {
+            genesis,
+            genesis_file: &self.genesis_file,
+            genesis_snapshot_file: &self.genesis_snapshot_file,
+            data_directory: &self.data_directory,
+            tuning: &self.tuning,
+            stagger_index: 0,
+        }
     }
 
     fn parse_text(text: &str) -> anyhow::Result<Self> {

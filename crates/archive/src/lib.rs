@@ -4,20 +4,23 @@
 //!
 //! 1. `sources` fetches it, and verifies it against a confirmation.
 //! 2. `follower` syncs it to the `block_log`.
-//! 3. `publisher` runs both executors on it, and passes it to the chain store and to clients.
+//! 3. `execution` runs both executors on it, and `publisher` passes it to the chain store and to clients.
 //!
 //! `freshness` decides whether the published chain is current, `node` reports that to the RPC server, and `startup`
-//! connects them.
+//! connects them. `successor` restores a network from a stopped archive.
 #![forbid(unsafe_code)]
 
 mod block_log;
 mod config;
+mod execution;
 mod follower;
 mod freshness;
 mod node;
 mod publisher;
 mod sources;
 mod startup;
+mod successor;
 
 pub use config::ArchiveConfig;
 pub use startup::run_archive;
+pub use successor::{Successor, write_successor_genesis};

@@ -10,7 +10,7 @@ use mesa_guard::Guard;
 use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, Unavailable};
 use mesa_storage::{ChainStore, ReadLevel, Snapshot};
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, ChainId, TransactionId};
+use mesa_types::{AccountId, ChainId, TransactionId, WalletId};
 use mesa_validator::node_parts::{collect_process_status, request_proof};
 use tokio::sync::Semaphore;
 
@@ -19,7 +19,7 @@ use crate::freshness::Freshness;
 pub(crate) struct ArchiveNode {
     pub chain_id: ChainId,
     pub genesis_snapshot_path: PathBuf,
-    pub guard: Guard,
+    pub guard: Arc<Guard>,
     pub store: Arc<ChainStore>,
     pub freshness: Arc<Freshness>,
     pub proof_permits: Arc<Semaphore>,
@@ -52,6 +52,11 @@ impl Node for ArchiveNode {
     fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>> {
         let record = Snapshot::read_account(&self.genesis_snapshot_path, self.chain_id, account)?;
         Ok(record.map(|record| record.balance))
+    }
+
+    fn read_genesis_nonce(&self, wallet: WalletId) -> mesa_storage::Result<u64> {
+        let record = Snapshot::read_wallet(&self.genesis_snapshot_path, self.chain_id, wallet)?;
+        Ok(record.map_or(0, |record| record.nonce))
     }
 
     fn check_readable(&self) -> Result<(), Unavailable> {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use anyhow::Context;
 use crossbeam_channel::bounded;
 use mesa_crypto::Committee;
-use mesa_guard::{BaseState, Guard, GuardConfig};
 use mesa_rpc::RpcServer;
 use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
 use mesa_validator::node_parts::*;
@@ -13,10 +12,11 @@ use tokio::sync::Semaphore;
 
 use crate::ArchiveConfig;
 use crate::block_log::{open_log, read_blocks};
+use crate::execution::{Execution, MAX_RUNNING_BLOCKS};
 use crate::follower::{Follower, repair_history};
 use crate::freshness::{Freshness, check_validator_addresses};
 use crate::node::ArchiveNode;
-use crate::publisher::{EVENT_CAPACITY, MAX_RUNNING_BLOCKS, Publisher};
+use crate::publisher::Publisher;
 use crate::sources::Sources;
 
 /// Runs an archive in this process. It returns only with a fatal error or [`mesa_validator::RestartRequired`].
@@ -29,34 +29,14 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     let chain_id = committee.get_chain_id();
     check_validator_addresses(&config.validator_addresses, committee.get_stakes())?;
     tracing::info!(%chain_id, core_count, "starting an archive");
-    let settings = NodeSettings {
-        genesis: &genesis,
-        genesis_file: &config.genesis_file,
-        genesis_snapshot_file: &config.genesis_snapshot_file,
-        data_directory: &config.data_directory,
-        tuning: &config.tuning,
-        stagger_index: 0,
-    };
+    let settings = config.get_settings(&genesis);
     let directory = DataDirectory::open(&config.data_directory, chain_id)?;
     run_pending_rebuild(&settings, &directory)?;
     let (supervisor, fatal_errors) = Supervisor::new();
     let rpc_config = build_rpc_config(&settings);
     let freshness = Arc::new(Freshness::new(committee.get_stakes(), rpc_config.stall_timeout));
 
-    let (event_sender, events) = bounded(EVENT_CAPACITY);
-    let ((snapshot, guard), stored) =
-        load_newest_snapshot(&settings, &directory, |snapshot, snapshot_path| {
-            let guard_config = GuardConfig {
-                strategy: config.tuning.execution_strategy,
-                incident_directory: settings.get_incident_directory(),
-            };
-            let base =
-                BaseState { tables: &snapshot.tables, result: snapshot.header.get_result(), snapshot_path };
-            let event_sender = event_sender.clone();
-            let guard =
-                Guard::start(guard_config, chain_id, base, move |event| drop(event_sender.send(event)))?;
-            Ok((snapshot, guard))
-        })?;
+    let (execution, snapshot, stored) = Execution::start(&settings, &directory)?;
     let (log, records) = open_log(&directory, snapshot.header.height)?;
     tracing::info!(
         height = snapshot.header.height,
@@ -72,11 +52,11 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
         build_store_config(&settings),
         build_store_hooks(supervisor.clone(), move |reason| hook_freshness.record_halt(reason)),
     )?;
-    let served_check = ServedCheck::new(&settings, &store, &guard)?;
+    let served_check = ServedCheck::new(&settings, &store, &execution.guard)?;
     let node = Arc::new(ArchiveNode {
         chain_id,
         genesis_snapshot_path: config.genesis_snapshot_file.clone(),
-        guard,
+        guard: execution.guard.clone(),
         store: store.clone(),
         freshness: freshness.clone(),
         proof_permits: Arc::new(Semaphore::new(MAX_QUEUED_PROOFS)),
@@ -105,7 +85,7 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     let (block_sender, blocks) = bounded(MAX_RUNNING_BLOCKS);
     let tip = store.get_position(ReadLevel::Confirmed);
     let follower = Follower { log, sources, freshness, runtime: handle.clone(), tip, blocks: block_sender };
-    let publisher = Publisher { node, server, served_check, blocks, events };
+    let publisher = Publisher { node, server, served_check, blocks, execution };
     supervisor
         .spawn_thread("follower", move || follower.run(read_blocks(chain_id, records, tip.height + 1)))?;
     supervisor.spawn_thread("publisher", || publisher.run())?;

@@ -25,6 +25,12 @@ pub trait Node: Send + Sync + 'static {
     /// Reads the balance of `account` in the genesis state, or `None` if it is not in it. This may read the disk.
     fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>>;
 
+    /// Reads the nonce of `wallet` in the genesis state. It is above 0 only on a chain that continues an earlier one.
+    /// This may read the disk.
+    fn read_genesis_nonce(&self, _wallet: WalletId) -> mesa_storage::Result<u64> {
+        Ok(0)
+    }
+
     /// Fails while the validator is halted, or known to be far behind the network.
     /// The server calls this for every read, so it must be cheap.
     fn check_readable(&self) -> Result<(), Unavailable>;

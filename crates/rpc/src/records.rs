@@ -114,6 +114,14 @@ impl Backend {
             ))
         };
         let record = lookup.map_err(|error| self.convert_storage_error(error))?;
+        if record.is_none()
+            && self.node.read_genesis_nonce(wallet).is_ok_and(|first_nonce| nonce < first_nonce)
+        {
+            let message = format!(
+                "nonce {nonce} of wallet {wallet} was consumed before this chain's genesis; ask an archive of the previous chain"
+            );
+            return Err(mesa_api::RpcError::new(mesa_api::ErrorCode::HistoryUnavailable, message));
+        }
         let record = record.ok_or_else(|| build_error("has no transaction with it"))?;
         if self.decode_key(&record.entry).is_none_or(|key| (key.wallet, key.nonce) != (wallet, nonce)) {
             return Err(build_error("returned a transaction with another nonce"));

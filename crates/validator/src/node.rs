@@ -10,7 +10,7 @@ use mesa_guard::Guard;
 use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, RpcConfig, Unavailable};
 use mesa_storage::{ChainStore, ReadLevel, Snapshot};
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, ChainId, Slot, TransactionId, ValidatorId};
+use mesa_types::{AccountId, ChainId, Slot, TransactionId, ValidatorId, WalletId};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::admission::{OVERLOADED, admit_transactions};
@@ -105,6 +105,11 @@ impl Node for ValidatorNode {
     fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>> {
         let record = Snapshot::read_account(&self.genesis_snapshot_path, self.chain_id, account)?;
         Ok(record.map(|record| record.balance))
+    }
+
+    fn read_genesis_nonce(&self, wallet: WalletId) -> mesa_storage::Result<u64> {
+        let record = Snapshot::read_wallet(&self.genesis_snapshot_path, self.chain_id, wallet)?;
+        Ok(record.map_or(0, |record| record.nonce))
     }
 
     fn check_readable(&self) -> Result<(), Unavailable> {

@@ -1,8 +1,9 @@
-//! `mesa recover`: changes the signer state of a stopped validator, after a loss of disks or a halt.
+//! `mesa recover`: restarts the ledger after a loss of disks or a halt.
 
 use std::path::PathBuf;
 
 use anyhow::Context;
+use mesa_archive::{ArchiveConfig, write_successor_genesis};
 use mesa_types::ValidatorId;
 use mesa_validator::Config;
 use mesa_validator::operator_recovery::{
@@ -39,6 +40,20 @@ enum Step {
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
+    /// On a stopped archive, after every validator lost its disk: write the genesis of a chain that continues its state.
+    FromArchive {
+        /// The archive's TOML configuration.
+        #[arg(long)]
+        config: PathBuf,
+        /// The name of the new chain. Use a different one for each attempt on which validators were started.
+        #[arg(long)]
+        name: String,
+        /// Uses a damaged log up to this height, which the refusal names, and gives up every later block.
+        #[arg(long, value_name = "HEIGHT")]
+        accept_height: Option<u64>,
+        /// The new directory for genesis.json and genesis.snapshot.
+        output_directory: PathBuf,
+    },
     /// On a stopped validator: end a halt whose cause has been found and corrected.
     ClearHalt {
         /// The validator's TOML configuration.
@@ -57,6 +72,20 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         Step::ClearHalt { config } => {
             let reason = clear_halt(&Config::load(&config)?)?;
             output.print_result(&serde_json::json!({ "cleared": reason }), || format!("cleared: {reason}"))
+        }
+        Step::FromArchive { config, name, accept_height, output_directory } => {
+            let successor = write_successor_genesis(
+                &ArchiveConfig::load(&config)?,
+                &name,
+                accept_height,
+                &output_directory,
+            )?;
+            output.print_result(&successor, || {
+                format!(
+                    "chain {} starts with the state after height {} (slot {}) of chain {}\nlater blocks of that chain are lost",
+                    successor.chain_id, successor.height, successor.slot, successor.previous_chain_id
+                )
+            })
         }
         Step::Export { config, file } => {
             let export = export_restart_point(&Config::load(&config)?)?;

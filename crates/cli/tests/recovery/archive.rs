@@ -5,16 +5,20 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant};
 
-use mesa_client::api::methods::{GetBalance, GetRawBlocks, GetStatus};
-use mesa_client::api::{ErrorCode, ReadMethod, ReadOptions, Readiness, Status};
+use mesa_client::api::encoding::Base64;
+use mesa_client::api::methods::{
+    GetBalance, GetHolds, GetRawBlocks, GetStatus, GetTransactionByNonce, Submit,
+};
+use mesa_client::api::{ErrorCode, ReadMethod, ReadOptions, Readiness, Status, TransactionStatus};
 use mesa_client::{ClientError, Connection};
 use mesa_testnet::{LocalCluster, PortReservation, TestNetwork, spawn_child};
-use mesa_types::Slot;
+use mesa_types::{Slot, WalletId};
 use mesa_validator::Tuning;
 
 use crate::support::*;
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+const HOLDS_QUERY: GetHolds = GetHolds { account: ALICE_USD, cursor: None };
 const FIRST_VOLUME: &str = "history/0000000000000001";
 
 struct Archive {
@@ -103,7 +107,10 @@ impl Archive {
     /// Runs `mesa` against the archive, in the cluster's directory.
     fn run_command(&self, network: &PaymentCluster, arguments: &str) -> Output {
         let mut command = Command::new(PROGRAM);
-        command.args(arguments.split(' ')).args(["--rpc", &self.get_address()]);
+        command
+            .args(arguments.split(' '))
+            .args(["--rpc", &self.get_address()])
+            .env("MESA_STATE_DIR", "state");
         command.current_dir(network.cluster.get_directory().get_path()).output().unwrap()
     }
 
@@ -233,4 +240,86 @@ fn validators_prune_only_what_the_archive_has_stored() {
         second_archive.read_value(&network, &method, ReadOptions::CONFIRMED).unwrap()[0].header.height,
         1
     );
+}
+
+#[test]
+fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
+    let (mut network, mut archive) = (PaymentCluster::start(build_tuning()), Archive::new());
+    let (directory, rpc_address) =
+        (network.cluster.get_directory().clone(), network.cluster.get_rpc_address(0));
+    let run_command = |arguments: &str| {
+        let mut command = Command::new(PROGRAM);
+        command
+            .args(arguments.split(' '))
+            .env("MESA_RPC", &rpc_address)
+            .env("MESA_STATE_DIR", "state")
+            .current_dir(directory.get_path());
+        let output = command.output().unwrap();
+        let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        if output.status.success() { Ok(stdout) } else { Err(stderr) }
+    };
+    let read_holds = |network: &PaymentCluster| {
+        let read = async {
+            Connection::connect(&rpc_address).await?.read(&HOLDS_QUERY, ReadOptions::CONFIRMED).await
+        };
+        network.runtime.block_on(read).unwrap().value.items
+    };
+    archive.start_process(&network.cluster, &[]);
+    let key_path = get_wallet_path(&network, "alice");
+    run_command(&format!("hold place --key {key_path} --to 2 --amount 5 --expires-in 1h")).unwrap();
+    network.confirm_payments(0);
+    archive.assert_has_payments(&network);
+    let old_holds = read_holds(&network);
+    let restore_command = format!(
+        "recover from-archive --output json --config {} --name second restored",
+        archive.get_path("config.toml").display()
+    );
+    assert!(run_command(&restore_command).unwrap_err().contains("stop the archive first"));
+    let archived_height = archive.wait_until_status(&network, |_| true).confirmed_height;
+    archive.kill_process();
+    // These payments are confirmed but not archived, so the restored chain lacks them.
+    network.confirm_payments(0);
+    let unarchived_transaction = network.get_last_transaction();
+    network.cluster.kill_all().unwrap();
+
+    let successor: serde_json::Value = serde_json::from_str(&run_command(&restore_command).unwrap()).unwrap();
+    assert!(successor["height"].as_u64().unwrap() >= archived_height, "{successor}");
+    assert!(run_command(&restore_command).unwrap_err().contains("never overwritten"));
+    std::fs::remove_dir_all(archive.get_path("data/log")).unwrap();
+    let message = run_command(&format!("{restore_command}-2")).unwrap_err();
+    let (_, height) = message.trim_end().rsplit_once("--accept-height ").expect(&message);
+    assert!(
+        run_command(&format!("{restore_command}-2 --accept-height {height}1"))
+            .unwrap_err()
+            .contains("expected")
+    );
+    run_command(&format!("{restore_command}-2 --accept-height {height}")).unwrap();
+    copy_directory(&directory.get_path().join("restored"), directory.get_path());
+    for index in 0..VALIDATOR_COUNT {
+        network.cluster.wipe_validator(index).unwrap();
+        run_command(&format!(
+            "validator --initialize --config {}",
+            directory.get_config_path(index).display()
+        ))
+        .unwrap();
+    }
+    let mut network = PaymentCluster::resume(network.cluster, Vec::new());
+    let (new_holds, slot_offset) =
+        (read_holds(&network), successor["slot"].as_u64().unwrap() - Slot::GENESIS.0);
+    assert_eq!((old_holds.len(), new_holds.len()), (1, 1));
+    assert_eq!(new_holds[0].expiry_slot.0, old_holds[0].expiry_slot.0 - slot_offset);
+    network.confirm_payments(0);
+    network.runtime.block_on(async {
+        let connection = Connection::connect(&rpc_address).await.unwrap();
+        let account = connection.read(&GetBalance { account: BOB_USD }, ReadOptions::CONFIRMED).await.unwrap().value;
+        assert_eq!(account.balance, INITIAL_BALANCE + 2 * PAYMENTS_PER_BATCH as u64);
+        let method = GetTransactionByNonce { wallet: WalletId(1), nonce: 0 };
+        let error = connection.read(&method, ReadOptions::CONFIRMED).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(ErrorCode::HistoryUnavailable), "{error}");
+        let method = Submit { transactions: vec![Base64(unarchived_transaction.into())] };
+        let status = connection.call(&method).await.unwrap().value.remove(0).status;
+        assert!(matches!(&status, TransactionStatus::Refused { error } if error.get_name() == ErrorCode::InvalidSignature), "{status:?}");
+    });
+    run_command(&format!("statement --key {key_path}")).unwrap();
+    run_command("audit --genesis genesis.json").unwrap();
 }

@@ -14,7 +14,7 @@ use tokio::runtime::Runtime;
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_mesa");
 pub const VALIDATOR_COUNT: usize = 4;
 pub const PAYMENTS_PER_BATCH: usize = 20;
-const ALICE_USD: AccountId = AccountId(3);
+pub const ALICE_USD: AccountId = AccountId(3);
 pub const BOB_USD: AccountId = AccountId(6);
 /// 1,000,000 USD in cents.
 pub const INITIAL_BALANCE: u64 = 100_000_000;

@@ -1,0 +1,91 @@
+//! Runs confirmed blocks through both executors, and compares the results with the confirmed ones.
+
+use std::sync::Arc;
+
+use anyhow::bail;
+use crossbeam_channel::{Receiver, bounded};
+use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent};
+use mesa_storage::{DataDirectory, Snapshot, StoredSnapshot};
+use mesa_types::ExecutedBlock;
+use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
+use mesa_validator::node_parts::{NodeSettings, load_newest_snapshot};
+
+use crate::block_log::ConfirmedBlock;
+
+/// The blocks that may be started and not yet finished.
+pub(crate) const MAX_RUNNING_BLOCKS: usize = 32;
+/// A block causes at most a veto, a settlement and a result, so the guard never waits for the receiver.
+const EVENT_CAPACITY: usize = 4 * MAX_RUNNING_BLOCKS;
+
+pub(crate) struct Execution {
+    pub guard: Arc<Guard>,
+    events: Receiver<GuardEvent>,
+}
+
+impl Execution {
+    /// Starts at the newest undamaged snapshot, or at the genesis.
+    pub fn start(
+        settings: &NodeSettings<'_>,
+        directory: &DataDirectory,
+    ) -> anyhow::Result<(Self, Snapshot, Option<StoredSnapshot>)> {
+        let ((execution, snapshot), stored) =
+            load_newest_snapshot(settings, directory, |snapshot, snapshot_path| {
+                let config = GuardConfig {
+                    strategy: settings.tuning.execution_strategy,
+                    incident_directory: settings.get_incident_directory(),
+                };
+                let base = BaseState {
+                    tables: &snapshot.tables,
+                    result: snapshot.header.get_result(),
+                    snapshot_path,
+                };
+                let (sender, events) = bounded(EVENT_CAPACITY);
+                let guard = Guard::start(config, directory.get_chain_id(), base, move |event| {
+                    drop(sender.send(event))
+                })?;
+                Ok((Self { guard: Arc::new(guard), events }, snapshot))
+            })?;
+        Ok((execution, snapshot, stored))
+    }
+
+    /// Starts the child of the last started block.
+    pub fn start_block(&self, confirmed: &ConfirmedBlock) -> anyhow::Result<()> {
+        // `finish_block` reports an unsupported version, after the blocks before it have finished.
+        if confirmed.block.get_header().rules_version <= MAX_SUPPORTED_RULES_VERSION {
+            self.guard.execute_block(confirmed.block.clone())?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the oldest started block, which is `confirmed`. No block can be finished after an error.
+    pub fn finish_block(&self, confirmed: &ConfirmedBlock) -> anyhow::Result<Arc<ExecutedBlock>> {
+        let version = confirmed.block.get_header().rules_version;
+        if version > MAX_SUPPORTED_RULES_VERSION {
+            bail!(
+                "the rules version is {version}, expected at most {MAX_SUPPORTED_RULES_VERSION}; restart on a newer build"
+            );
+        }
+        loop {
+            match self.events.recv()? {
+                GuardEvent::Executed(executed) if executed.result == confirmed.result => {
+                    // A confirmed block is never rolled back.
+                    self.guard.finalize_block(executed.block.get_id())?;
+                    return Ok(executed);
+                }
+                GuardEvent::Executed(executed) => bail!(
+                    "both executors computed the result {}, but a quorum confirmed {}",
+                    executed.result.compute_hash(),
+                    confirmed.result.compute_hash()
+                ),
+                GuardEvent::Veto { block_id, .. } => tracing::error!(%block_id, "the executors disagree"),
+                GuardEvent::Settled { block_id, .. } => {
+                    tracing::warn!(%block_id, "a serial re-run agrees with the auditor")
+                }
+                GuardEvent::Discarded { block_id } => {
+                    bail!("block {block_id} does not extend the executed chain")
+                }
+                GuardEvent::Halted(reason) => bail!(reason),
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Writes the genesis of a successor chain, which starts with the state after an archive's last block.
+//!
+//! Every signature covers the chain id, and the successor has a new one. So nothing that a validator or a wallet signed
+//! before is valid on it, and the validators can start without their signer state (`journal/archive.md`).
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use mesa_storage::{DataDirectory, LogRecord, Snapshot, SnapshotHeader};
+use mesa_types::state::StateTables;
+use mesa_types::{ChainId, Genesis, Hash, Slot};
+use mesa_validator::node_parts::{NodeSettings, read_genesis};
+use serde::Serialize;
+
+use crate::ArchiveConfig;
+use crate::block_log::{inspect_log, read_blocks};
+use crate::execution::Execution;
+
+/// A successor chain and the block that it continues.
+#[derive(Clone, Debug, Serialize)]
+pub struct Successor {
+    /// The new chain.
+    pub chain_id: ChainId,
+    /// The archive's chain.
+    pub previous_chain_id: ChainId,
+    /// The height of the archive's last block.
+    pub height: u64,
+    /// Its slot.
+    pub slot: Slot,
+    /// Its result, which the old chain's validators confirmed.
+    pub result_hash: Hash,
+}
+
+/// Writes `genesis.json` and `genesis.snapshot` to the new `output_directory`. The archive must be stopped. Archives
+/// with the same last block write the same files for the same `name`. A damaged log is refused unless
+/// `accepted_height` is that of its last consecutive block.
+pub fn write_successor_genesis(
+    config: &ArchiveConfig,
+    name: &str,
+    accepted_height: Option<u64>,
+    output_directory: &Path,
+) -> anyhow::Result<Successor> {
+    ensure!(
+        !output_directory.exists(),
+        "{} already exists and is never overwritten",
+        output_directory.display()
+    );
+    let previous = read_genesis(&config.genesis_file)?;
+    let Snapshot { header, mut tables } = replay_archive(&config.get_settings(&previous), accepted_height)?;
+    let SnapshotHeader { chain_id: previous_chain_id, height, slot, .. } = header;
+    let result_hash = header.get_result().compute_hash();
+    rebase_slots(&mut tables, slot);
+    let genesis = Genesis {
+        name: format!("{name}, after height {height} of chain {previous_chain_id} with result {result_hash}"),
+        state_hash: mesa_ledger::compute_state_hash(&tables),
+        ..previous
+    };
+    let write_files = || {
+        std::fs::create_dir_all(output_directory)?;
+        Snapshot { header: SnapshotHeader::from_genesis(&genesis), tables }
+            .write(&output_directory.join("genesis.snapshot"))?;
+        let mut file = File::create_new(output_directory.join("genesis.json"))?;
+        writeln!(file, "{}", serde_json::to_string_pretty(&genesis)?)?;
+        file.sync_all()?;
+        anyhow::Ok(File::open(output_directory)?.sync_all()?)
+    };
+    write_files().with_context(|| format!("cannot write to {}", output_directory.display()))?;
+    Ok(Successor { chain_id: genesis.compute_chain_id(), previous_chain_id, height, slot, result_hash })
+}
+
+/// Returns the state after the last block in the log, on which both executors and a quorum agree.
+fn replay_archive(settings: &NodeSettings<'_>, accepted_height: Option<u64>) -> anyhow::Result<Snapshot> {
+    let chain_id = settings.genesis.compute_chain_id();
+    let directory =
+        DataDirectory::open(settings.data_directory, chain_id).context("stop the archive first")?;
+    let (execution, mut snapshot, _) = Execution::start(settings, &directory)?;
+    let (records, damage) = inspect_log(&directory, snapshot.header.height)?;
+    for confirmed in read_blocks(chain_id, records, snapshot.header.height + 1) {
+        let confirmed = confirmed?;
+        let header = confirmed.block.get_header();
+        execution.start_block(&confirmed)?;
+        let executed =
+            execution.finish_block(&confirmed).with_context(|| format!("at height {}", header.height))?;
+        snapshot.tables.apply_delta(&executed.delta);
+        snapshot.header = SnapshotHeader::new(chain_id, header.slot, header.height, &executed.result);
+    }
+    let (height, expected) = (snapshot.header.height, snapshot.header.get_result().state_hash);
+    let has_later_blocks =
+        inspect_log(&directory, height)?.0.any(|record| matches!(record, Ok(LogRecord::Proposal { .. })));
+    let damage = damage.or(has_later_blocks.then(|| format!("block {} is missing", height + 1)));
+    match (accepted_height, damage) {
+        (Some(accepted), _) => {
+            ensure!(accepted == height, "--accept-height is {accepted}, expected {height}")
+        }
+        (None, Some(reason)) => bail!(
+            "the block log is incomplete ({reason}); use another archive, or give up every later block with --accept-height {height}"
+        ),
+        (None, None) => {}
+    }
+    let actual = mesa_ledger::compute_state_hash(&snapshot.tables);
+    ensure!(actual == expected, "the state at height {height} has hash {actual}, expected {expected}");
+    Ok(snapshot)
+}
+
+/// Moves the deadlines from a chain that ended at `last_slot` to a new chain, with the same number of slots remaining.
+/// A deadline that has passed stays in the past. Slot 0 means that there is none.
+fn rebase_slots(tables: &mut StateTables, last_slot: Slot) {
+    let holds = tables.holds.iter_mut().filter(|hold| hold.amount > 0).map(|hold| &mut hold.expiry_slot);
+    let seats =
+        tables.markets.iter_mut().flat_map(|market| &mut market.seats).map(|seat| &mut seat.cancel_at_slot);
+    for slot in holds.chain(seats).filter(|slot| slot.0 > 0) {
+        slot.0 = slot.0.saturating_sub(last_slot.0 - Slot::GENESIS.0).max(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_types::state::{Hold, MarketTables, Seat};
+
+    use super::*;
+
+    #[test]
+    fn deadlines_keep_their_remaining_slots() {
+        let build_tables = |slots: [u64; 4]| {
+            let build_hold =
+                |slot: u64| Hold { amount: slot.min(1), expiry_slot: Slot(slot), ..Hold::default() };
+            let seats = slots.map(|slot| Seat { cancel_at_slot: Slot(slot), ..Seat::default() }).to_vec();
+            let markets = vec![MarketTables { seats, ..MarketTables::default() }];
+            StateTables { holds: slots.map(build_hold).to_vec(), markets, ..StateTables::default() }
+        };
+        let mut tables = build_tables([0, 500, 1000, 1040]);
+        rebase_slots(&mut tables, Slot(1000));
+        assert_eq!(tables, build_tables([0, 1, Slot::GENESIS.0, Slot::GENESIS.0 + 40]));
+    }
+}
