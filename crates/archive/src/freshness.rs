@@ -176,7 +176,10 @@ impl Freshness {
             };
             let wait =
                 publications.wait_for(|()| store.get_position(level).height >= response.context.height);
-            if tokio::time::timeout(self.stall_timeout, wait).await.is_ok() {
+            let has_reached = tokio::time::timeout(self.stall_timeout, wait).await.is_ok();
+            // A report that is about to expire would end a catch-up only for a moment.
+            let is_timely = self.is_current() || request_time.elapsed() <= self.stall_timeout / 4;
+            if has_reached && (is_timely || level == ReadLevel::Finalized) {
                 reports.send_modify(|reports| reports[index] = Some(request_time));
             }
             if level == ReadLevel::Confirmed {

@@ -21,10 +21,10 @@ pub(crate) struct Publisher {
 }
 
 impl Publisher {
-    /// Returns after a halt.
+    /// Returns after a block has failed, or after the last block of a follower that has halted.
     pub fn run(self) -> anyhow::Result<()> {
         let (mut running, freshness) = (VecDeque::new(), &self.node.freshness);
-        while freshness.get_halt_reason().is_none() {
+        loop {
             while running.len() < MAX_RUNNING_BLOCKS {
                 let next =
                     if running.is_empty() { self.blocks.recv().ok() } else { self.blocks.try_recv().ok() };
@@ -32,14 +32,16 @@ impl Publisher {
                 self.execution.start_block(&confirmed)?;
                 running.push_back(confirmed);
             }
-            let Some(confirmed) = running.pop_front() else { break };
+            let Some(confirmed) = running.pop_front() else { return Ok(()) };
             match self.execution.finish_block(&confirmed) {
                 Ok(executed) => self.publish_block(executed, confirmed.confirmation)?,
-                Err(reason) => freshness
-                    .record_halt(format!("at height {}, {reason}", confirmed.block.get_header().height)),
+                Err(reason) => {
+                    freshness
+                        .record_halt(format!("at height {}, {reason}", confirmed.block.get_header().height));
+                    return Ok(());
+                }
             }
         }
-        Ok(())
     }
 
     fn publish_block(

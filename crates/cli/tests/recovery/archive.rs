@@ -323,3 +323,33 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
     run_command(&format!("statement --key {key_path}")).unwrap();
     run_command("audit --genesis genesis.json").unwrap();
 }
+
+/// Two clusters with the same keys confirm different blocks, as if their validators had signed twice.
+#[test]
+fn a_conflicting_history_halts_the_archive_and_permits_no_pruning() {
+    let (mut archive, first_network) =
+        (Archive::new(), TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) });
+    let archive_addresses = vec![archive.get_address()];
+    let tuning = Tuning { history_retention_blocks: Some(8), archive_addresses, ..build_tuning() };
+    let second_network = TestNetwork { tuning, ..first_network.clone() };
+    let start_network =
+        |network| PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
+    let mut network = start_network(first_network);
+    archive.start_process(&network.cluster, &[]);
+    network.confirm_payments(0);
+    archive.assert_has_payments(&network);
+    archive.kill_process();
+
+    network = start_network(second_network);
+    archive.start_process(&network.cluster, &[]);
+    let status = archive.wait_until_status(&network, |status| {
+        status.node.readiness == Readiness::Halted && status.finalized_height > 0
+    });
+    assert!(status.node.halt_reason.unwrap().contains("a quorum confirmed a block"));
+    let error =
+        archive.read_value(&network, &GetBalance { account: BOB_USD }, ReadOptions::CONFIRMED).unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Halted), "{error}");
+    network.cluster.restart_validator(0).unwrap();
+    network.wait_for_log_line(0, "its result at height");
+    assert!(network.get_data_path(0).join(FIRST_VOLUME).exists());
+}
