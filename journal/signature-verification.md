@@ -7,19 +7,19 @@ validator's CPU time. The auditor uses `commonware-cryptography-curve25519`, so 
 
 | Option | Outcome |
 | --- | --- |
-| `ed25519-zebra` | Portable, but 22 us per signature in a batch. Kept for CPUs without IFMA, and for single signatures. |
+| `ed25519-zebra` | Portable, but 22 us per signature in a batch. Kept for CPUs without AVX2. |
 | `ed25519-simd` | 7 us. It compiles only with AVX-512 flags, which rules out one portable binary and `cargo install --git`. |
 | `ed25519-dalek`, `aws-lc-rs`, `ring` | Cofactorless: they disagree with ZIP-215 on mixed-order points, so the executors would diverge. |
 | Own AVX-512 IFMA verifier, selected at run time | 2.3 us. **Chosen.** |
 
-## Design (`crates/crypto/src/ed25519/avx512`)
+## Design (`crates/crypto/src/ed25519/simd`)
 
 - **Field.** Five 51-bit limbs, eight values per vector. A product stays uncarried (below 2^61) through the additions
   that follow it and is carried once before the next multiplication. Separate types keep uncarried limbs out of IFMA,
   which would silently drop their high bits.
 - **Decoding.** Eight square roots and eight SHA-512 blocks at a time. A key that repeats in a batch is decoded once.
-- **2 to 8 signatures.** One equation per lane.
-- **9 to 4,096 signatures.** One combination with random 126-bit weights, by Pippenger's method. A lane is a *window*, not
+- **Up to about 20 signatures.** The combination below, by Straus's method ([small batches](#small-batches)). At first: one equation per lane.
+- **Up to 4,096 signatures.** One combination with random 126-bit weights, by Pippenger's method. A lane is a *window*, not
   a point: the point is broadcast and added to eight buckets of eight windows. Lanes cannot conflict, nothing is sorted,
   and the bucket sums are vectorized too. Buckets move through 8x8 transpositions. With 8-bit windows a signature takes
   6 vector additions.
@@ -80,7 +80,7 @@ Each change was timed alone at 1,024, alternating with its baseline in 9 runs of
 - **Key cache** (a first version: 16,384 points per thread, always replaced), on 204,800 Zipf signatures. Medians of three runs at 1,024: 2.24, 2.16 and
   2.27 without it; 2.21, 2.18 and 1.64 with it. At 256: 3.00, 2.69, 2.62 against 2.96, 2.78, 2.54. Five of six pairs are
   within 4%. A hit can save only one square root, and the hottest keys are already merged within a batch. A later design is below.
-- **One signature in eight lanes** took 60 us against zebra's 53, so single signatures go to zebra.
+- **One signature in eight lanes** took 60 us against zebra's 53, so single signatures went to zebra until the changes for [small batches](#small-batches).
 - **Wrong guess.** Counting operations predicted 1.2 us at 1,024 and 3 us per lane. The clock is nearer 3 GHz than 4, and
   transpositions and carries overlap with multiplications less than assumed.
 
@@ -105,13 +105,74 @@ differences that the table above could not. The VM was shared; the baseline took
   Uniform traffic was not measured; it pays a cache miss per key.
 - **Sorting a block's signatures by key is not used.** With the cache it gains 2 to 5%, without counting the sort, and it needs a barrier between decoding and verification.
 - **Batches stop at 2,048**, because larger ones gain 1 to 4% and lengthen the stage.
-- **Sorted buckets** (`experiments/ed25519-sorted-buckets.patch`) keep one accumulator per lane in registers and gather the points instead of the buckets. That removes two
+- **Sorted buckets** (`experiments/ed25519-sorted-buckets.patch`, against cac4a66) keep one accumulator per lane in registers and gather the points instead of the buckets. That removes two
   thirds of the transpositions and half of the bucket sums. It was slower on each of three cores, which both builds shared: 1.35, 1.61 and 1.95 us against 1.21, 1.36 and 1.72 at 2,000.
   The addition loop still has about 1,100 instructions, and the counting sort costs 9%.
 
+## AVX2
+
+**Problem.** Without IFMA the primary took about 22 us per signature, ten times as long. The target was at most twice the CPU per transaction for a whole validator.
+
+**Design.** The algorithm keeps its eight lanes and five 51-bit limbs, in two registers per value. Only the lane operations and the limb products differ. AVX2's integer
+multiplier takes 32-bit operands, which needs ten limbs and, by a count of instructions, about 280 per four products. Two double-precision FMAs give both halves of a
+51-bit product exactly, which needs about 190 and changes no other layer. The ten-limb version was therefore not built. The shared source is compiled once per backend,
+because a generic function cannot carry a backend's `#[target_feature]`.
+
+The VM was a shared Zen 5 at load average 60 to 110, where medians vary by 60%. So these are minima of 33 to 243 rounds, in us per signature at 1,024 distinct keys
+(`benchmark_signatures --mesa-only`). AVX-512 took 1.46 to 1.55 in the same runs. No CPU that lacks AVX-512 was available; older ones have fewer vector pipes.
+
+| Products | Instructions per eight products | Time | Decision |
+| --- | --- | --- | --- |
+| Intrinsics | 550, of which about 210 use the stack | 5.4 to 5.5 | The optimizer computes all 25 products first, and spills them |
+| An empty `asm!` on each sum | 547 | 5.5 | It still hoists the FMAs. The guess was that it only reassociated the sums |
+| The same, inlined into the point formulas | | 5.0 to 5.1 | Superseded |
+| **Five instructions per limb product in one `asm!`** | 529, of which about 80 use the stack | **4.6** | Chosen |
+| The same, inlined (`experiments/ed25519-avx2-inlined-products.patch`) | | 4.6 | No gain, and a bucket addition grows from 2,200 to 4,850 instructions of code |
+
+That is 3.0 times AVX-512. The 125 arithmetic instructions per four products, against IFMA's 50 per eight, allow about 2.5 times on four pipes against two.
+For one or two signatures zebra is faster (45 us against 93 for one), so the backend passes those on.
+
+The whole guard, in us of CPU per transaction, with and without `MESA_DISABLE_AVX512=1`, run at once. The command is that of [the division](signature-division.md):
+
+| Blocks | AVX-512 | AVX2 | Ratio |
+| --- | --- | --- | --- |
+| 800 | 11.8 to 18.8 | 25.7 to 30.5 | 2.2 for the minima |
+| 8,000, divided among 40 | 6.0 to 6.9 | 12.3 to 13.7 | 2.1 |
+
+A validator adds the network and RPC, which do not depend on the switch. So a whole validator took 60, 51 and 44 us per transaction with AVX-512, and 83, 70 and 59 with AVX2:
+**1.3 to 1.4 times**. That is `mesa bench --local 4 --rate 20000 --seconds 6 --wallets 100000 --accounts 600000 --tuning core_count=4` in the dev profile, in three simultaneous pairs at load average 105.
+At higher rates the fixed costs weigh less, and the ratio approaches the guard's. The `blake3` library still used AVX-512 in all these runs.
+
+## Small batches
+
+**Problem.** Admission verifies a few signatures at a time, and consensus one. Any batch up to eight took about 50 us: 256 doublings and 128 additions per lane.
+
+- **Four-lane doubling.** The last 240 doublings of a combination concern one point. With its coordinates in four lanes, each takes two vector products instead of seven.
+- **Tables.** Up to 44 terms, each point's multiples 0 to 8 are computed once and gathered by digit, so there are no buckets to sum.
+
+Minima of 123 rounds in us per signature, AVX-512, all four builds run at once at load average 60. Each column after the first uses the combination for every size.
+
+| Batch | Before | Four-lane doubling alone | Tables alone | Both |
+| ---: | --- | --- | --- | --- |
+| 1 | 51.9 (zebra) | 46.1 | 33.7 | **22.8** |
+| 2 | 23.7 | 20.3 | 15.6 | **12.2** |
+| 4 | 11.4 | 11.2 | 8.8 | **7.1** |
+| 8 | 6.0 | 6.5 | 5.6 | **4.7** |
+| 16 | 5.2 | 4.3 | 4.1 | **3.7** |
+| 27 | 3.9 | **3.4** | 4.0 | 3.8 |
+| 47 | 2.9 | **2.8** | 3.6 | 3.5 |
+| 128 | 2.45 | **2.13** | | |
+| 400 | 1.89 | **1.78** | | |
+
+The count of multiplications put the limit for tables at 96 terms. The measurement put it at about 20 signatures, because a gather costs as much as a multiplication.
+An invalid signature in a batch of up to eight now costs the combination and then the equations per lane, about 1.5 times as much as before.
+
+**Blocks of 800** run in four batches instead of two, and batches from 128 use the key cache. In the two quietest of 32 runs each, the primary's stage took 1.14 ms instead of
+1.46 to 1.50, the block's median 3.3 ms instead of 3.4 to 3.6, and the guard about 0.6 us more CPU per transaction. The auditor's stage, 1.6 to 2.0 ms, now ends last.
+
 ## Tests
 
-The tests of the AVX-512 code print a notice and pass on a CPU without IFMA.
+The unit tests are compiled once per backend. They print a notice and pass for a backend that the CPU lacks. The integration tests run every supported backend.
 
 `crates/crypto/tests/data/ed25519-edge-cases.txt` has 613 signatures whose verdicts follow from their construction: all
 14 x 14 small-order encodings, mixed-order points, non-canonical y, s + kL, off-curve points, bit flips and cancelling

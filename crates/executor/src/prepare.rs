@@ -15,11 +15,13 @@ use parking_lot::Mutex;
 use crate::accesses::AccessList;
 use crate::schedule::{Schedule, Strategy, plan_block};
 
-/// Each batch has a fixed cost of about 200 us. Past the maximum, the cost per signature falls by 3% at most.
-const MIN_BATCH_ENTRIES: usize = 384;
+/// Each batch has a fixed cost of about 100 us. Past the maximum, the cost per signature falls by 3% at most.
+const MIN_BATCH_ENTRIES: usize = 192;
 const MAX_BATCH_ENTRIES: usize = 2048;
 /// How many entries ahead the decoder acquires the memory that it will write.
 const PREFETCH_DISTANCE: usize = 8;
+/// A smaller block is prepared on the calling thread.
+const MIN_POOLED_ENTRIES: usize = 48;
 
 /// Selects the signatures to verify, and verifies them.
 #[derive(Clone, Copy)]
@@ -115,7 +117,7 @@ impl PreparedBlock {
         finish: impl FnOnce(Self) + Send + 'scope,
     ) {
         let entry_count = block.get_entry_count();
-        if entry_count < MIN_BATCH_ENTRIES / 8 {
+        if entry_count < MIN_POOLED_ENTRIES {
             let batch = Batch::new(chain_id, block, 0, entry_count, verifier);
             return finish(Self::from_batches(block, vec![batch], strategy));
         }

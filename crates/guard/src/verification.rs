@@ -155,9 +155,10 @@ impl Verifier {
         handle_prepared: impl FnOnce(Prepared) + Send,
         handle_checked: impl FnOnce(Checked),
     ) {
-        // The two executors share the pool. Under a backlog, later blocks keep it busy, and fewer batches cost
-        // less per signature.
-        let stage_count = if self.request_count.load(Ordering::Relaxed) > 1 { 4 } else { 2 };
+        // The two executors share the pool. Once requests wait for a thread, later blocks keep the pool busy, and fewer
+        // batches cost less per signature. Two overlapping blocks would leave workers idle, and overlap for longer.
+        let is_saturated = self.request_count.load(Ordering::Relaxed) > VERIFIER_THREAD_COUNT;
+        let stage_count = if is_saturated { 4 } else { 2 };
         let thread_count = rayon::current_num_threads().div_ceil(stage_count);
         rayon::in_place_scope(|scope| {
             PreparedBlock::spawn_batches(

@@ -114,6 +114,33 @@ fn a_logic_bug_halts_the_network_and_a_correct_build_resumes_it() {
 }
 
 #[test]
+fn a_forged_signature_is_not_confirmed_when_the_signature_checks_are_divided() {
+    let tuning = Tuning { core_count: Some(1), min_divided_signatures: 1, ..Tuning::default() };
+    let mut network = PaymentCluster::start(tuning);
+    network.confirm_payments(0);
+    // Each validator queues the forgery once this slot is confirmed, which leaves time to activate the fault on all.
+    let slot = Slot(network.cluster.wait_until_status(0, |_| true).unwrap().confirmed_slot.0 + 300);
+    let kind = "forged-signature".into();
+    let request = AdminRequest::InjectFault { kind, slot, repeat_interval_transactions: None };
+    (0..VALIDATOR_COUNT).for_each(|index| network.cluster.send_admin_request(index, &request).unwrap());
+    // One of the four verifies it with the primary's library alone. It halts in the re-run that the vetoes cause.
+    for index in 0..VALIDATOR_COUNT {
+        let status = wait_until_halted(&mut network, index);
+        let bundles = list_files(&network.get_data_path(index).join("incidents"), "incident");
+        let mut command = Command::new(PROGRAM);
+        let report =
+            parse_output(&command.args(["incident", "--output", "json"]).arg(&bundles[0]).output().unwrap());
+        assert!(status.confirmed_slot.0 < report["slot"].as_u64().unwrap());
+    }
+
+    network.cluster.kill_all().unwrap();
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    network.confirm_payments(2);
+    (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
+}
+
+#[test]
 fn a_validator_with_a_local_bug_stops_alone_and_recovers() {
     let mut network = start_cluster();
     let payment = sign_payment(&network);

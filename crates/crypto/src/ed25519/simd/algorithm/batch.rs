@@ -17,7 +17,7 @@ use crate::{SignatureCheck, VerdictScope};
 /// After a large batch fails, parts of this size are checked, so that a few invalid signatures cost little.
 const RETRY_BATCH_SIZE: usize = 128;
 /// A smaller batch skips the cache, so that clients and idle validators do not allocate it.
-const MIN_CACHED_BATCH_SIZE: usize = 256;
+const MIN_CACHED_BATCH_SIZE: usize = 128;
 
 /// The encoding of the base point B, whose y is 4 / 5.
 const BASE_POINT: [u8; 32] = {
