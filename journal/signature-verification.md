@@ -170,6 +170,9 @@ An invalid signature in a batch of up to eight now costs the combination and the
 **Blocks of 800** run in four batches instead of two, and batches from 128 use the key cache. In the two quietest of 32 runs each, the primary's stage took 1.14 ms instead of
 1.46 to 1.50, the block's median 3.3 ms instead of 3.4 to 3.6, and the guard about 0.6 us more CPU per transaction. The auditor's stage, 1.6 to 2.0 ms, now ends last.
 
+**Decoding and id hashing were left alone.** In a profile of divided blocks of 8,000, decoding took a quarter as long as the primary's bucket additions, and the 16-lane hashing of
+ids and receipts together a sixth.
+
 ## Tests
 
 The unit tests are compiled once per backend. They print a notice and pass for a backend that the CPU lacks. The integration tests run every supported backend.
