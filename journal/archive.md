@@ -31,17 +31,19 @@ until it was killed. A refusal per transaction with a code that is not retryable
 
 ## Follow rate
 
-One 32-core AMD EPYC VM with AVX-512 IFMA, over loopback, **at a load average of 80 to 130 from other work**, in the dev profile (opt-level 2). Four validators with `core_count=2`, an archive with `core_count=4`,
+One 32-core AMD EPYC VM with AVX-512 IFMA, over loopback, **shared with other work**, in the dev profile (opt-level 2). Four validators with `core_count=2`, an archive with `core_count=4`,
 and `mesa bench --rpc ... --accounts 200000 --seconds 20` with the reference workload. A catch-up runs from an empty directory to the height at which the workload had ended, and includes the start.
 
-| Workload | Lag while following, blocks: p50 / p90 / max | Samples not `ready` | Three catch-ups, tx/s | Archive CPU per transaction | Disk per transaction |
+| Workload | Load average | Lag while following, blocks: p50 / p90 / max | Samples not `ready` | Three catch-ups, tx/s | Archive CPU per transaction |
 | --- | --- | --- | --- | --- | --- |
-| 10,000 tx/s | 4 / 115 / 138 | 27 of 187 | 18,600; 28,000; 23,300 | 36 to 45 us | 299 B |
-| 20,000 tx/s | 102 / 140 / 233 | 122 of 184 | 33,700; 16,300; 23,300 | 21 to 22 us | 295 B |
+| 20,000 tx/s | 45 | 1 / 3 / 11 | 0 of 210 | 149,000; 263,000; 247,000 | 20 to 22 us |
+| 20,000 tx/s | 80 to 130 | 102 / 140 / 233 | 122 of 184 | 33,700; 16,300; 23,300 | 21 to 22 us |
+| 10,000 tx/s | about 120 | 4 / 115 / 138 | 27 of 187 | 18,600; 28,000; 23,300 | 36 to 45 us |
 
-The machine was the limit: the archive got at most one core, and the validators' own confirmation p99 was 5 to 7 s. The CPU time includes 1,600 to 2,400 blocks with a confirmation each.
-Fetching, verifying and logging are serial, and took 0.87 s of CPU for 200,000 transactions, so one archive cannot follow more than about 230,000 tx/s, less the round trips and syncs.
-Overlapping the pages is the next step. No run on an idle machine, in a release build or with 40 validators exists yet.
+The last two rows precede the second threshold above. In them the archive got at most one core, and the validators' own confirmation p99 was 5 to 7 s. A transaction takes 295 B of disk.
+A catch-up is only 200,000 or 400,000 transactions in 1,600 to 2,400 blocks. In the first row it used up to 5.6 cores, because `core_count` bounds only the pools.
+Fetching, verifying and logging are serial, and took 0.63 s of CPU for 400,000 transactions, plus the round trips and syncs. Overlapping the pages is the next step.
+No run on an idle machine, in a release build or with 40 validators exists yet.
 
 The catch-up also exposed a false alarm in the check of served answers, which validators share: its window dropped a block between two accounts of one receipt, so it expected an empty history page.
 
