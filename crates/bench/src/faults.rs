@@ -57,7 +57,8 @@ impl FromStr for Fault {
             "kill" => (FaultKind::Kill, Some(parse_number(value)?)),
             "restart" => (FaultKind::Restart, Some(parse_number(value)?)),
             "wipe" => (FaultKind::Wipe, Some(parse_number(value)?)),
-            "equivocate" | "wrong-hash" | "false-veto" | "deep-veto" | "invalid-proofs" => {
+            "equivocate" | "wrong-hash" | "false-veto" | "deep-veto" | "invalid-proofs" | "censor"
+            | "withhold-blocks" | "split-last-block" => {
                 (FaultKind::InProcess(name.to_owned()), Some(parse_number(value)?))
             }
             "slow-leader" => {

@@ -15,10 +15,8 @@ const TURN_BYTES: usize = 4 << 10;
 const MAX_PRIORITY_UNITS: usize = 128;
 /// The maximum payload of one forwarded message.
 const MAX_BATCH_BYTES: usize = 256 << 10;
-/// One wallet's limit per slot: about 75,000 transfers a second with 16 ms slots.
-const MAX_WALLET_SLOT_BYTES: usize = 192 << 10;
-/// The bulk lane of an origin in a large network has room for this many bytes per slot.
-const MIN_BULK_SLOT_LIMIT_BYTES: usize = 192 << 10;
+/// The lowest limit per slot of a wallet and of the bulk lane: about 75,000 transfers a second with 16 ms slots.
+const MIN_SLOT_LIMIT_BYTES: usize = 192 << 10;
 /// The transactions per slot of a wallet without recent confirmations. Confirmations raise its allowance, so
 /// the entries that a wallet can put into blocks without paying stay in proportion to those that it paid for.
 const INITIAL_SLOT_ALLOWANCE: u64 = 256;
@@ -63,18 +61,29 @@ impl Cursor {
     }
 }
 
-/// The bytes that each served lane may send: the bulk lane per slot, and the others per window.
-pub(super) struct Quotas([usize; 3]);
+/// What an origin may send to one leader.
+#[derive(Clone, Copy)]
+pub(super) struct Quotas {
+    /// For each served lane: per slot for the bulk lane, and per window for the others.
+    lane_bytes: [usize; 3],
+    wallet_slot_bytes: usize,
+}
 
 impl Quotas {
     /// `window_bytes` is what the chain recently confirmed of this origin's transactions per window. Forwarding to
     /// a leader spans one and a half windows, and a rising load needs headroom.
-    pub fn new(base_bytes: usize, window_bytes: usize, is_congested: bool) -> Self {
+    ///
+    /// The limits per slot rise to 2/5 of `mean_block_bytes`, so that the busiest wallet keeps up under a high total
+    /// load, and still cannot enlarge the blocks by itself.
+    pub fn new(base_bytes: usize, window_bytes: usize, mean_block_bytes: usize, is_congested: bool) -> Self {
         let priority_bytes =
             if is_congested { base_bytes / 8 + 2 * window_bytes } else { base_bytes + 3 * window_bytes };
-        let bulk_bytes = priority_bytes / if is_congested { 6 } else { 2 };
-        let bulk_limit_bytes = MIN_BULK_SLOT_LIMIT_BYTES.max(base_bytes / 4);
-        Self([priority_bytes, bulk_bytes.min(bulk_limit_bytes), (priority_bytes / 8).min(MAX_BATCH_BYTES)])
+        let wallet_slot_bytes = MIN_SLOT_LIMIT_BYTES.max(mean_block_bytes * 2 / 5);
+        let bulk_bytes = (priority_bytes / 2).min(wallet_slot_bytes.max(base_bytes / 4));
+        Self {
+            lane_bytes: [priority_bytes, bulk_bytes, (priority_bytes / 8).min(MAX_BATCH_BYTES)],
+            wallet_slot_bytes,
+        }
     }
 }
 
@@ -87,19 +96,25 @@ pub(super) struct Target {
     lanes: [VecDeque<WalletId>; 4],
     /// What remains of each lane's quota.
     quota_bytes: [usize; 3],
-    bulk_slot_bytes: usize,
+    quotas: Quotas,
 }
 
 impl Target {
-    pub fn new(window: u64, index: usize, Quotas(quota_bytes): Quotas) -> Self {
-        let bulk_slot_bytes = quota_bytes[Lane::Bulk as usize];
-        Self { window, index, slot_count: 0, lanes: Default::default(), quota_bytes, bulk_slot_bytes }
+    pub fn new(window: u64, index: usize, quotas: Quotas) -> Self {
+        Self {
+            window,
+            index,
+            slot_count: 0,
+            lanes: Default::default(),
+            quota_bytes: quotas.lane_bytes,
+            quotas,
+        }
     }
 
     /// Renews the allowances that are per slot.
     pub fn start_slot(&mut self, wallets: &mut HashMap<WalletId, WalletQueue>, confirmed_slot: Slot) {
         self.slot_count += 1;
-        self.quota_bytes[Lane::Bulk as usize] = self.bulk_slot_bytes;
+        self.quota_bytes[Lane::Bulk as usize] = self.quotas.lane_bytes[Lane::Bulk as usize];
         for lane in [Lane::Bulk, Lane::Throttled] {
             for wallet in std::mem::take(&mut self.lanes[lane as usize]) {
                 if let Some(queue) = wallets.get_mut(&wallet)
@@ -136,7 +151,7 @@ impl Target {
             (transaction.envelope.nonce, queue.count_recently_confirmed(confirmed_slot));
         let initial_allowance = if queue.has_unpaid_fee { 1 } else { INITIAL_SLOT_ALLOWANCE };
         let lane = if cursor.sent_count >= initial_allowance + recent_count
-            || cursor.sent_bytes >= MAX_WALLET_SLOT_BYTES
+            || cursor.sent_bytes >= self.quotas.wallet_slot_bytes
         {
             Lane::Throttled
         } else if nonce > queue.get_missing_nonce() {

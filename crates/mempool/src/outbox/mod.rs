@@ -321,6 +321,7 @@ impl Outbox {
         let quotas = Quotas::new(
             self.base_quota_bytes,
             bytes_per_window,
+            self.mean_block_bytes,
             self.mean_block_bytes >= self.congested_block_bytes,
         );
         let mut target = Target::new(window, target_index, quotas);

@@ -171,3 +171,17 @@ fn full_blocks_lower_the_quota() {
     assert_eq!(count_forwards(10), BASE_QUOTA_BYTES.div_ceil(entry_bytes));
     assert_eq!(count_forwards(75), (BASE_QUOTA_BYTES / 8).div_ceil(entry_bytes));
 }
+
+#[test]
+fn wallet_limit_follows_the_size_of_the_blocks() {
+    let mut outbox = Outbox::new(100_000, BASE_QUOTA_BYTES);
+    insert_nonces(&mut outbox, 1, 0..40_000);
+    let payload = build_payload(&(0..8_000).map(|nonce| (0, nonce)).collect::<Vec<_>>());
+    for slot in 4..36 {
+        let block = build_block(slot, payload.clone());
+        outbox.handle_confirmed(&build_executed(block, Code::Applied, &[(1, 1_000 * (slot - 3))]));
+    }
+    outbox.set_targets(&[9], &[]);
+    let count = drain_forwards(&mut outbox).len();
+    assert!((3_000..=3_200).contains(&count), "{count} transactions were forwarded, expected 2/5 of 8,000");
+}
