@@ -2,7 +2,7 @@
 
 ## Problem
 
-A mutation review planted three bugs in both executors: newest order first, holds that expire one slot late, and an unchecked
+A mutation test planted three bugs in both executors: newest order first, holds that expire one slot late, and an unchecked
 `price * quantity`. All three kept every total, so invariants 1 to 6 passed and clients got wrong finalized results. The two
 executors also resemble each other, down to the priority key, so such a bug is plausible.
 

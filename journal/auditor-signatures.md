@@ -5,7 +5,8 @@
 The auditor's library took 3 to 4.6 us per signature with AVX-512 IFMA, which made it the largest cost of a validator, and had no AVX2 code: with its IFMA detection
 patched out it took 19 us. Batch sizes and build flags were exhausted ([auditor.md](auditor.md)), and so were other libraries ([signature-verification.md](signature-verification.md)).
 
-`crates/auditor-ed25519` is written from RFC 8032 and ZIP-215. Its author read that journal entry, and none of the primary's code. The two verifiers therefore share ideas (one value per lane, one window per lane, a cache of
+`crates/auditor-ed25519` is written from RFC 8032 and ZIP-215. It draws on that journal entry, and on none of the primary's code.
+The two verifiers therefore share ideas (one value per lane, one window per lane, a cache of
 hints), and no code. The library remains for single signatures, so every rejection is its verdict, and for CPUs without AVX2.
 
 ## Design

@@ -35,8 +35,8 @@ latency, which a busy hyperthread probably fills too, and it would be a second A
 
 ## Wrong guesses
 
-- I took `update_levels` to be TLB misses. About 25% of its samples were on prefetches; 45% were on copying siblings as 16 atomic words, and 15% on the branches of `Vec::dedup`.
-- I expected that dropping the copy would be best. It was slower, most likely because the `blake3` crate prefetches the 128 bytes after each input, which in a sparse update are never used.
+- We took `update_levels` to be TLB misses. About 25% of its samples were on prefetches; 45% were on copying siblings as 16 atomic words, and 15% on the branches of `Vec::dedup`.
+- We expected that dropping the copy would be best. It was slower, most likely because the `blake3` crate prefetches the 128 bytes after each input, which in a sparse update are never used.
 - `check_rejection` and the decoder looked like misses of loads. In both, the hottest instruction was a 16-byte load of a value that narrower stores had just
   put on the stack. Such a load waits until all earlier stores have left the store queue, and those were missing the cache.
 

@@ -2,8 +2,8 @@
 
 ## Problem
 
-Several safety arguments end at a library call or a system call. A reviewer who had written none of that code listed
-the assumptions and checked each against the locked crate's source or against `manpages-dev` 6.03. Two were false.
+Several safety arguments end at a library call or a system call. Each assumption was listed
+and checked against the locked crate's source or against `manpages-dev` 6.03. Two were false.
 
 ## False assumptions
 

@@ -63,7 +63,8 @@ On `cac4a66` the outbox had one round-robin queue and one byte quota per window,
 
 - A wallet with at most 128 pending transactions sends its first 8 KiB of each slot in the priority lane. The rest uses the bulk lane, whose quota is per slot, so it cannot run out for a whole window. Blocked transactions
   come last, from an eighth of the quota, and only within 64 nonces of the chain.
-- A wallet may forward 256 transactions per slot plus those that it had confirmed in about the last two windows, up to 192 KiB. That bounds one wallet to about 75,000 transfers a second,
+- A wallet may forward 256 transactions per slot plus those that it had confirmed in about the last two windows, up to 192 KiB, or 2/5 of the mean block if that is more.
+  That bounds one wallet to about 75,000 transfers a second at the reference load,
   which is the price of keeping its backlog from doubling everyone's block. It also bounds what a wallet can put into blocks before a failed fee is seen.
 - The pending fees of a wallet never exceed its balance. After a failed fee, every validator drops that wallet's backlog and starts it from one transaction per slot.
 - Runnable transactions are a deque and blocked ones a B-tree. The single sorted deque made each insertion into the middle of a backlog copy up to 1.6 MB under the outbox lock.

@@ -77,7 +77,7 @@ An exit costs availability: with a shared bug, every validator stops. A suspensi
 
 ## After the fixes (b57266c, load average 23 to 49)
 
-The last six bugs are new. The author of the fixes wrote them, and the first three are one of each fixed kind.
+The last six bugs are new. They were written with knowledge of the fixes, and the first three are one of each fixed kind.
 
 | Bug | Change, if new | The probe got | Alarm, seconds |
 | --- | --- | --- | --- |

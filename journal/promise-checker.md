@@ -4,7 +4,7 @@
 
 `mesa bench` checks receipts and balances with the auditor, which the validators also run. It sends well-behaved traffic and makes
 few reads. Comparable ledgers had most of their safety errors in the query layer, so we needed a check of everything that the API
-says, by an author who had read only the documentation, the API types and the encodings.
+says, written from only the documentation, the API types and the encodings.
 
 ## Decisions
 
@@ -72,7 +72,7 @@ In the first run the wiped validators replayed from genesis, so a wipe alone doe
 ## Rules version 2
 
 The checker had missed two planted bugs, amounts that pass through `f64` and a product that wraps in both executors, because its amounts were small.
-It also assumed one set of rules. The author again read only the documentation, the API types and the encodings.
+It also assumed one set of rules. The extension was again written from only the documentation, the API types and the encodings.
 
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |

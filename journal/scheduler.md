@@ -39,12 +39,12 @@ took 432-449 on the reference mix before and 378-384 now.
 **When `auto` schedules.** The largest component must have at most two thirds of the estimated work, and the rest at least 0.8 ms, which is about 5,500 transfers. Before the
 books became faster, uniform blocks of 1,000 lost 5% of wall time to scheduling, those of 2,000 gained 5% for 20% more CPU, and those of 4,000 gained 21% for 13%.
 
-**Wrong guess.** I expected the parallel undo copy and the independent quarter to take the reference mix's run step down by 30%. The large component then reads
+**Wrong guess.** We expected the parallel undo copy and the independent quarter to take the reference mix's run step down by 30%. The large component then reads
 records from other cores' caches, which takes most of that back. A first version scheduled those blocks anyway, and on 40 machines the `executor` threads took 1.75 us per
 transaction at 300,000 tx/s, against 1.45 at 250,000 before. The limit of two thirds came from these two observations.
 
 **Not built: commuting credits.** Credits to an account that the block never debits could run in any order, with the balances in their receipts filled in afterwards.
-But the reference mix draws the parties of settlements from its payees, so the busiest payees are debited in every block, and I estimate that over half of the block would stay connected.
+But the reference mix draws the parties of settlements from its payees, so the busiest payees are debited in every block, and we estimate that over half of the block would stay connected.
 Commuting debits too needs a proof that the balance covers them all, and another pass over the receipts. That spends CPU, which limits the rate, to shorten a stage that ends before the auditor's.
 
 **Tests.** Tasks have no shared synchronization left for shuttle to explore. The tests instead run the tasks of random blocks on a real state in seeded interleavings,
@@ -78,7 +78,7 @@ The two alternatives do not merge their receipts, which favors them.
 
 - The first cost model (80 ns per transfer, 120 ns of overhead) built lock queues for reference blocks: 0.8% of a real
   validator's CPU. It now assumes 150 ns, 300 ns of overhead, and workers half as fast as the serial loop.
-- I expected pure order traffic, at about 1.5 us per transaction, to scale, and in 0.1.0 `auto` selected the scheduler for it.
+- We expected pure order traffic, at about 1.5 us per transaction, to scale, and in 0.1.0 `auto` selected the scheduler for it.
   It does not scale. On the idle VM, serial took 1,379-1,477 ns and `auto` 1,526-1,708; with markets that share no wallet,
   1,017-1,203 against 1,202-1,243. On such blocks `auto` was up to 18% slower than serial in this step.
 - The cause on disjoint markets was the hand-off rule. A chunk was sized by its ready tasks alone, so twelve long chains,
@@ -91,7 +91,7 @@ The two alternatives do not merge their receipts, which favors them.
   | Path weights | 3,775, 2,014, 1,539 | 1,755, 965, 739 |
 
   That is the one case where the scheduler wins, by 2.1 times. Where makers link the markets, path weights changed nothing measurable.
-- I expected a short critical path to predict a gain. Linked markets have one, and still lose: each book moves between the workers' caches.
+- We expected a short critical path to predict a gain. Linked markets have one, and still lose: each book moves between the workers' caches.
 
 ## Keeping the lock queues from losing
 

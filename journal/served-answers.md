@@ -2,7 +2,7 @@
 
 ## Problem
 
-The guard compared one hash. A review planted 14 single bugs behind that comparison: in the delta, the receipt bytes, the chain store, the history keys, the stream and the JSON encoding.
+The guard compared one hash. An experiment planted 14 single bugs behind that comparison: in the delta, the receipt bytes, the chain store, the history keys, the stream and the JSON encoding.
 Each gave clients a wrong confirmed or finalized answer on every validator alike, and 11 were never detected.
 
 All figures here are from the dev profile (opt-level 2) on a shared 32-core machine at a load average of 80 to 200, from one run each. They are upper bounds on CPU time, and noisy.
