@@ -24,6 +24,11 @@ const PROBATION_MISS_COUNT: u32 = 2;
 const MAX_MISS_STEPS: u32 = 6;
 /// The limit while the leaders that have missed a deadline hold at most 1/3 of stake, and so may all be Byzantine.
 const MAX_MINORITY_MISS_STEPS: u32 = 2;
+/// The load is the mean payload of this many recent blocks.
+const LOAD_BLOCK_COUNT: usize = 16;
+/// Above this mean payload, each further `LOAD_BYTES_PER_MS` adds a millisecond to the allowance.
+const LIGHT_LOAD_BYTES: usize = 200_000;
+const LOAD_BYTES_PER_MS: usize = 2_000;
 
 #[derive(Clone, Copy, Default)]
 struct PeerPace {
@@ -52,6 +57,8 @@ pub(crate) struct Pacing {
     /// How long the last window that we abandoned took to end. It measures the network when no window completes.
     timeout_delay: Duration,
     peers: Vec<PeerPace>,
+    /// The leader and the payload length of the latest blocks.
+    payloads: VecDeque<(ValidatorId, usize)>,
 }
 
 impl Pacing {
@@ -67,6 +74,7 @@ impl Pacing {
             abandoned_at: None,
             timeout_delay: Duration::ZERO,
             peers: vec![PeerPace::default(); protocol.stakes.get_validator_count()],
+            payloads: VecDeque::new(),
         }
     }
 
@@ -113,6 +121,23 @@ impl Pacing {
         self.peers[leader.to_index()].miss_count = 0;
     }
 
+    /// Records that a block of `leader` with a payload of `byte_count` has joined the tree.
+    pub fn record_payload(&mut self, leader: ValidatorId, byte_count: usize) {
+        self.payloads.push_back((leader, byte_count));
+        if self.payloads.len() > LOAD_BLOCK_COUNT {
+            self.payloads.pop_front();
+        }
+    }
+
+    /// Returns the extra time that `validator` gets under the present load. Large blocks take far longer than the
+    /// measured median after any delay, and abandoning them makes the next ones larger still. Its own blocks do not
+    /// count, so a leader cannot extend its deadlines.
+    fn compute_load_margin(&self, validator: ValidatorId) -> Duration {
+        let payloads = self.payloads.iter().filter(|(leader, _)| *leader != validator);
+        let mean_bytes = payloads.map(|(_, byte_count)| byte_count).sum::<usize>() / LOAD_BLOCK_COUNT;
+        Duration::from_millis((mean_bytes.saturating_sub(LIGHT_LOAD_BYTES) / LOAD_BYTES_PER_MS) as u64)
+    }
+
     /// Records our TIMEOUT for the current window, of which `block_count` blocks have arrived.
     pub fn record_timeout(&mut self, stakes: &StakeTable, leader: ValidatorId, block_count: u64) {
         self.abandoned_at = Some(self.clock);
@@ -145,7 +170,10 @@ impl Pacing {
             if miss_steps > 0 { self.median_delay.max(self.timeout_delay) } else { self.median_delay };
         let allowance = (1..miss_steps)
             .fold(self.slot_duration + min_margin.max(delay * 3), |allowance, _| allowance * 3 / 2);
-        let deadline = self.entered_at + self.slot_duration * block_count as u32 + allowance;
+        let deadline = self.entered_at
+            + self.slot_duration * block_count as u32
+            + allowance
+            + self.compute_load_margin(leader);
         (self.delays.len() >= MIN_DELAY_SAMPLE_COUNT).then(|| deadline.saturating_sub(self.clock))
     }
 
@@ -153,7 +181,7 @@ impl Pacing {
     pub fn record_finish(&mut self, peer: ValidatorId, window: Window) {
         let pace = self.peers[peer.to_index()];
         if window > pace.finished_window {
-            let overdue = self.iter_overdue_windows(pace).take_while(|overdue| *overdue <= window);
+            let overdue = self.iter_overdue_windows(peer).take_while(|overdue| *overdue <= window);
             let (late_count, last_late) = overdue.fold((0, None), |(count, _), late| (count + 1, Some(late)));
             let late_score = (pace.late_score + late_count).min(MAX_LATE_SCORE);
             let late_score = if last_late == Some(window) { late_score } else { late_score / 2 };
@@ -164,14 +192,44 @@ impl Pacing {
     /// W4: whether `peer` has finished the recent windows well after the quorum, or not at all.
     pub fn is_late(&self, peer: ValidatorId) -> bool {
         let pace = self.peers[peer.to_index()];
-        pace.late_score + self.iter_overdue_windows(pace).take(LATE_SCORE).count() >= LATE_SCORE
+        pace.late_score + self.iter_overdue_windows(peer).take(LATE_SCORE).count() >= LATE_SCORE
     }
 
     /// Iterates over the windows that the peer has not finished and that ended longer ago than the tolerance.
-    fn iter_overdue_windows(&self, pace: PeerPace) -> impl Iterator<Item = Window> {
-        let tolerance = (self.slot_duration * 3 / 2).max(self.median_delay * 2);
+    fn iter_overdue_windows(&self, peer: ValidatorId) -> impl Iterator<Item = Window> {
+        let pace = self.peers[peer.to_index()];
+        let tolerance =
+            (self.slot_duration * 3 / 2).max(self.median_delay * 2) + self.compute_load_margin(peer) / 4;
         let first_index = self.window_ends.partition_point(|(window, _)| *window <= pace.finished_window);
         let ends = self.window_ends.range(first_index..);
         ends.take_while(move |(_, ended_at)| *ended_at + tolerance < self.clock).map(|(window, _)| *window)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_other_leaders_large_blocks_extend_a_deadline() {
+        let mut pacing = Pacing {
+            slot_duration: Duration::from_millis(16),
+            clock: Duration::ZERO,
+            entered_at: Duration::ZERO,
+            window_ends: VecDeque::new(),
+            delays: vec![Duration::ZERO; MIN_DELAY_SAMPLE_COUNT].into(),
+            median_delay: Duration::ZERO,
+            miss_steps: 0,
+            abandoned_at: None,
+            timeout_delay: Duration::ZERO,
+            peers: vec![PeerPace::default(); 2],
+            payloads: VecDeque::new(),
+        };
+        for (byte_count, expected_ms) in [(130_000, 48), (600_000, 248), (130_000, 48)] {
+            (0..LOAD_BLOCK_COUNT).for_each(|_| pacing.record_payload(ValidatorId(0), byte_count));
+            let get_deadline_ms =
+                |leader| pacing.get_time_to_deadline(ValidatorId(leader), 0).unwrap().as_millis();
+            assert_eq!((get_deadline_ms(0), get_deadline_ms(1)), (48, expected_ms));
+        }
     }
 }

@@ -196,6 +196,7 @@ impl Core {
             return;
         }
         if self.tree.insert(proposal.clone(), received_at).is_some() {
+            self.pacing.record_payload(proposal.leader, proposal.block.get_payload().len());
             self.outputs.push(Output::StoreProposal(proposal));
         } else {
             self.counters.invalid_block_count += 1;
