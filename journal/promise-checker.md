@@ -101,3 +101,37 @@ Runs of `mesa check-promises --local 4`, development profile with `fault-injecti
 
 A first run of seed 1 failed `recovery`: a validator received a SIGHUP during or just after a `pause`. The shell that had started the run in the background exited at about that time.
 The sender was not identified; the validator, the test network and the commands never name that signal. The other runs of the table were not affected.
+
+## The recheck after divided signature checks, archives and evidence
+
+Runs of `mesa check-promises --local N --load-rate 2000` with all 14 faults, development profile with `fault-injection`, two at a time on a shared 32-core machine with a load average of 12 to 120.
+Seeds 101 to 111 ran 206e7ef, and 112 to 116 the code of ea23990, which changes slot deadlines. Each seed ran once. The 16 runs injected 350 faults, and none found a violation.
+
+| Seeds | Validators | Other options | Longest confirmation gap |
+| --- | --- | --- | --- |
+| 101, 104, 105, 111, 112, 115 | 4 | | 12.7 s, across a `program-bug` and a `kill-all` |
+| 107 | 4 | `--seconds 120` | 12.5 s |
+| 103, 114 | 7 | | 11.2 s |
+| 102, 106, 113 | 4 | `--tuning min_divided_signatures=1` | 11.9 s |
+| 108 | 7 | The same | 8.0 s |
+| 110, 116 | 4 | `--tuning served_check_cpu_percent=20`, to provoke false alarms | 11.4 s |
+| 109 | 4 | Both tunings | 5.6 s |
+
+The validators' logs show no panic and no failed served-answer check. Every proof that they logged names a validator into which the matching fault had been injected.
+
+Not covered: archives, unequal stakes, partitions, power loss and rule R4. The background load ends after `--seconds`, but the last round of faults went on for up to 76 s more, with only the checker's clients.
+
+### Upgrading a directory of the first release
+
+cac4a66 created a `mesa cluster` and made payments, holds and trades. 206e7ef resumed it with unchanged configuration files, warned of four removed keys, and activated rules version 2.
+The old binary then ran all 44 commands of its own `docs/cli.md`, verified a receipt from before the upgrade, and captured an old hold of 100 days. The new `mesa audit` passed from the genesis on all four validators.
+
+The old commands differ where rules version 2 does:
+
+| Old command | Result |
+| --- | --- |
+| `order place` after a scheduled cancel is due | It cannot decode `seat_suspended`, and was still waiting after 60 s |
+| `history` and `statement` that include that receipt | They fail with `unknown variant`, also after the seat is resumed |
+| `order replace` with a quote that crosses or lacks funds | It prints a cancelled order of 0 lots, and exits with 0 |
+| `hold place` for 100 days | `invalid_parameter` |
+| `audit` | It reports the first block of version 2 as wrong |
