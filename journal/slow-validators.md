@@ -112,3 +112,7 @@ So that machine is a fourteenth faulty validator, and no schedule helps.
 - Empty blocks on time are not a miss, and a leader could fill them with its own transactions. Detection would have to come from the origins' mempools.
 - Leaders that answer promptly and then fail each cost one allowance before anything is known about them.
 - The overlay hides single signatures, so above 64 validators only S3 and S4 apply.
+
+## Deadlines under a high load
+
+The deadlines above were tuned at the reference load. On 40 machines at 300,000 tx/s they abandoned honest leaders, so they now grow with the size of other leaders' blocks: see [top-rate.md](top-rate.md#collapse-under-a-backlog).

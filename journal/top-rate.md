@@ -1,0 +1,67 @@
+# Toward 500,000 tx/s and a p99 of 40 ms
+
+Neither target is met. This entry records what was tried on the 40 machines of [speed.md](speed.md), and what the runs suggest. Every row is a single run of 8 to 14 s, given as the range over
+the four client hosts. The three sets of machines differed, so compare only within a table. The last two tables are of one set.
+
+## Shorter slots with fewer frames
+
+The cheap test of relay trees needed no code: 8 ms slots, with fewer relays through the former `relay_count` setting (commit `cea733d`). One machine of this set was starved by its host,
+and its client host is left out.
+
+| Slot | Shards | Rate | p50 | p99 | Finality p99 |
+| --- | --- | --- | --- | --- | --- |
+| 16 ms | 16 of 32 | 50,000 | 34-36 | 61-76 | 638 |
+| 8 ms | 16 of 32 | 50,000 | 33-36 | 67-86 | 387-397 |
+| 8 ms | 4 of 8 | 50,000 | 29-31 | 101-105 | 427-430 |
+| 8 ms, forwarding every 2 ms | 1 of 4 | 50,000 | 33-37 | 117-121 | 474-477 |
+| 8 ms | 16 of 32 | 10,000 | 23-24 | 45-51 | 319-322 |
+
+Eight relays gain 4 ms at the median and lose 30 at p99, presumably because a few slow relays are no longer masked. The last row was the stopping test: with nearly empty blocks, which go
+directly to everyone, 8 ms slots still miss 40 ms. So relay trees were not built. 8 ms slots do meet 400 ms of finality, but doubled p99 at 250,000 tx/s, and the default stays 16.
+
+## CPU per transaction
+
+At 300,000 tx/s it fell from 13.8-14.7 us (`cac4a66`) to 11.7-12.6, although the invariants, the comparison of published bytes and the check of served answers were added. Without that check it is 10.3-11.4.
+Each change's own gain is in [auditor-signatures.md](auditor-signatures.md), [signature-division.md](signature-division.md), [signature-verification.md](signature-verification.md), [scheduler.md](scheduler.md) and [execution-cost.md](execution-cost.md).
+
+**Wrong guess:** that CPU was the only limit. At 300,000 tx/s a median machine now has 3 to 4 of its 8 cores idle, and latency is still poor.
+
+## Collapse under a backlog
+
+| Commit | Change | Rate | p50 | p99 | Skipped slots |
+| --- | --- | --- | --- | --- | --- |
+| `cac4a66` | | 300,000 | 115-122 | 236-270 | 0 |
+| `1cf24ee` | Slot deadlines and fair forwarding | 350,000 | 2,560-6,087 | timeout | 100 |
+| `1cf24ee` | | 300,000 | 109-119 | 425-1,157 | 22 |
+| `116b8ab` | Lower quotas while blocks are full | 300,000 | 453-1,162 | 7,893 to timeout | 69-73 |
+| `a60711c` | A wallet's limit follows the block size | 300,000 | 667-2,236 | 8,421 to timeout | 77 |
+| `6c373e5` | Deadlines follow the block size | 300,000 | 164-216 | 2,451-5,513 | 3 |
+| `6c373e5` | | 260,000 | 55-57 | 124-132 | 0 |
+| `6c373e5` | `served_check_cpu_percent=0` | 300,000 | 63-71 | 146-154 | 0 |
+
+The 48 ms allowance that keeps a slow leader out of p99 at the reference load abandoned honest leaders whose blocks had 2 MB. Each abandoned window made the next blocks larger. We first blamed the forwarding
+quotas, twice. Lowering them cut the packing of a full block from 22-27 ms to 17, but did not end the collapse. The load margin ended the skipped slots.
+
+**What remains is worse than `cac4a66` at this rate.** On `6c373e5` the run held a p99 of 135 to 180 for three seconds, and after one delay it never drained its backlog. Fair queuing then puts the whole
+deficit on the busiest wallets. The run without the check of served answers had no such delay; one run does not show that the check causes them. The check takes about 0.35 cores at this rate.
+
+Runs of 30 s at 250,000 tx/s on a new network show the same. Each had 9 or 10 skipped slots. The new build's other seconds had a p99 of 90 to 170, but it took 5 s to drain the backlog from its first seconds:
+
+| Build | p50 | p99 |
+| --- | --- | --- |
+| `cac4a66` | 91-116 | 377-487 |
+| `6c373e5` | 60-70 | 556-3,219 |
+| The same without the lower quotas for full blocks (`experiments/uniform-forwarding-quotas.patch`) | 63-76 | 1,109-3,299 |
+
+So the quotas are not the cause either. Not examined: the leader's equal turns per origin together with the bulk lane, and the 0.7 GiB that the heap grows by in each such run.
+
+Later restarts of that set on a new genesis with the same chain id left the validators `catching_up`, on both builds, and their runs gave no result. The logs were not kept. The likely cause is a process of the
+previous network that was still running, whose replies make every new validator treat its disk as stale (R2).
+
+## The likely limit
+
+With a backlog, full blocks of 2 MB arrived every 34 ms instead of 16. The leader uploads each twice over, so that is about 120 MB/s, or 350,000 tx/s before any delay. This is inferred from the interval;
+the tunnel's upload was not measured by itself. If it holds, streaming the data shards would smooth the load but not raise this limit, and 500,000 tx/s needs origins to disseminate their own batches,
+so that a block carries only references. Neither is built.
+
+The next leader also still waits for the whole parent block, so a window's first block is two to four times as large as the others.
