@@ -113,7 +113,7 @@ mod tests {
     fn each_refusal_names_its_cause() {
         for (text, expected) in [
             ("Test cluster\n10.0.0.1", "different kinds"),
-            ("10.0.0.1 node0\n10.0.0.2 node1", "different kinds"),
+            ("10.0.0.1 host0\n10.0.0.2 host1", "different kinds"),
             ("Host\na\nb", "may be a title"),
             ("1,a\n2,b", "host is \"1\""),
             ("010.0.0.1", "expected a name"),
