@@ -26,13 +26,13 @@ fn invalid_signatures_reject_only_their_own_entries() {
     }
     let parent = chain.auditor.get_head();
     for (version, thread_count) in
-        [1, 2].into_iter().flat_map(|version| [0, 1, 2, 5, 64].map(|count| (version, count)))
+        [1, 2, 3].into_iter().flat_map(|version| [0, 1, 2, 5, 64].map(|count| (version, count)))
     {
         let (header, payload) = build_versioned_block(version, &parent, chain.slot, &entries);
         let block =
             chain.auditor.get_checker().check_block_on_threads(&header, &payload, thread_count).unwrap();
         for (index, receipt) in chain.run_block(&block).iter().enumerate() {
-            let expected = if version == 2 && index > 7 {
+            let expected = if version > 1 && index > 7 {
                 1
             } else if is_corrupted(index) {
                 3
