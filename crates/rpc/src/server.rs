@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use bytes::Bytes;
-use mesa_api::Watermark;
+use mesa_api::{RpcError, Watermark};
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::{ExecutedBlock, Genesis};
@@ -12,7 +12,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use crate::admission::AdmissionQueue;
-use crate::backend::Backend;
+use crate::backend::{Backend, RETRY_AFTER_MS};
 use crate::block_time::BlockClock;
 use crate::dispatch::handle_message;
 use crate::fair_queue::QueueId;
@@ -23,7 +23,7 @@ use crate::peer_table::PeerTable;
 use crate::read_pool::ReadPool;
 use crate::topics::BlockCache;
 use crate::tracker::Tracker;
-use crate::{InternalSession, Node, RpcConfig, RpcStatistics};
+use crate::{Admission, InternalSession, Node, RpcConfig, RpcStatistics};
 
 /// Receives each response or notification, also of a batch over HTTP, before it is written to a client.
 /// It must not block.
@@ -173,6 +173,13 @@ impl RpcServer {
     /// its ancestors. Its delta is not read.
     pub fn notify_early_receipts(&self, block: Arc<ExecutedBlock>) {
         self.backend.tracker.handle_early_receipts(&self.backend, &block);
+    }
+
+    /// Sends `overloaded` to the clients that await `transactions`, which the mempool admitted and then dropped. That is
+    /// no ending: a forwarded copy may still apply. It does not wait for any client.
+    pub fn notify_dropped(&self, transactions: &[Admission]) {
+        let error = RpcError::from_full_queue("the mempool", RETRY_AFTER_MS);
+        self.backend.tracker.refuse_transactions(transactions, &error);
     }
 
     /// Reports the store's finalized block. Call it after the store has finalized one.

@@ -171,12 +171,16 @@ impl OutcomeSink for TransactionStream {
                 }
                 Ending::Superseded(id) => push_superseded(&mut outcomes, sequence, id),
                 Ending::Expired(id) => push_expired(&mut outcomes, sequence, id),
-                Ending::Contradicted(error) => refusals.push((sequence, *error)),
+                Ending::Refused(error) => refusals.push((sequence, *error)),
             }
         }
         if refusals.len() < ending_count {
             self.report_outcomes(outcomes);
         }
+        self.report_refusals(refusals);
+    }
+
+    fn handle_refusals(&self, refusals: Vec<(u64, RpcError)>) {
         self.report_refusals(refusals);
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::{DEFAULT_WAIT_MS, MAX_BATCH_TRANSACTIONS, MAX_WAIT_MS};
 use mesa_api::methods::{Submit, SubmitAndWait};
-use mesa_api::{Commitment, Response, SubmitResult, TransactionKey, TransactionStatus};
+use mesa_api::{Commitment, Response, RpcError, SubmitResult, TransactionKey, TransactionStatus};
 use mesa_storage::{ReadLevel, StateView};
 use mesa_types::ExecutedBlock;
 use tokio::sync::mpsc;
@@ -84,41 +84,42 @@ pub(crate) async fn submit_transactions(
 
 /// How a block ended one transaction of a `submitAndWait` call.
 enum BlockEnding {
-    Executed { entry_index: u32, entry: Bytes },
+    Executed { block: Arc<ExecutedBlock>, entry_index: u32, entry: Bytes },
     Other(TransactionStatus),
 }
 
 /// Hands endings to the call's task, so that no record is built on the validator's thread. The batch size bounds it.
-struct Waiter(mpsc::UnboundedSender<(u64, Arc<ExecutedBlock>, BlockEnding)>);
+struct Waiter(mpsc::UnboundedSender<(u64, BlockEnding)>);
 
 impl OutcomeSink for Waiter {
     fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: Vec<(u64, Ending<'_>)>) {
         for (sequence, ending) in endings {
             let ending = match ending {
-                Ending::Executed { entry_index, entry } => {
-                    BlockEnding::Executed { entry_index, entry: block.block.get_payload().slice_ref(entry) }
-                }
+                Ending::Executed { entry_index, entry } => BlockEnding::Executed {
+                    block: block.clone(),
+                    entry_index,
+                    entry: block.block.get_payload().slice_ref(entry),
+                },
                 Ending::Superseded(_) => BlockEnding::Other(TransactionStatus::Superseded),
                 Ending::Expired(_) => BlockEnding::Other(TransactionStatus::Expired),
-                Ending::Contradicted(error) => {
-                    BlockEnding::Other(TransactionStatus::Refused { error: *error })
-                }
+                Ending::Refused(error) => BlockEnding::Other(TransactionStatus::Refused { error: *error }),
             };
             // The call may have timed out.
-            self.0.send((sequence, block.clone(), ending)).ok();
+            self.0.send((sequence, ending)).ok();
+        }
+    }
+
+    fn handle_refusals(&self, refusals: Vec<(u64, RpcError)>) {
+        for (sequence, error) in refusals {
+            self.0.send((sequence, BlockEnding::Other(TransactionStatus::Refused { error }))).ok();
         }
     }
 }
 
 impl BlockEnding {
-    fn into_status(
-        self,
-        backend: &Backend,
-        block: &ExecutedBlock,
-        budget: &mut EventBudget,
-    ) -> TransactionStatus {
-        let (entry_index, entry) = match self {
-            Self::Executed { entry_index, entry } => (entry_index, entry),
+    fn into_status(self, backend: &Backend, budget: &mut EventBudget) -> TransactionStatus {
+        let (block, entry_index, entry) = match self {
+            Self::Executed { block, entry_index, entry } => (block, entry_index, entry),
             Self::Other(status) => return status,
         };
         let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
@@ -152,8 +153,8 @@ pub(crate) async fn submit_and_wait(
     let watched_count = statuses.iter().filter(|status| status.is_none()).count();
     let wait = async {
         for _ in 0..watched_count {
-            let (sequence, block, ending) = endings.recv().await.expect("`waiter` holds the sender");
-            statuses[sequence as usize] = Some(ending.into_status(backend, &block, &mut budget));
+            let (sequence, ending) = endings.recv().await.expect("`waiter` holds the sender");
+            statuses[sequence as usize] = Some(ending.into_status(backend, &mut budget));
         }
         // The store is ahead of the notifications, so a confirmed status needs no further wait.
         if commitment == Commitment::Finalized {

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::Admission;
 use crate::backend::Backend;
 use crate::peer::{Peer, Resource};
 use crate::statuses::has_ended;
@@ -32,14 +33,17 @@ pub(crate) enum Ending<'a> {
     },
     Superseded(IdPrefix),
     Expired(IdPrefix),
-    /// The block and the state disagree about the transaction.
-    Contradicted(Box<RpcError>),
+    /// Not an ending: the server no longer reports on the transaction, which may still apply.
+    Refused(Box<RpcError>),
 }
 
 /// Receives the outcomes of watched transactions. The methods must not block.
 pub(crate) trait OutcomeSink: Send + Sync {
     /// `endings` pairs each transaction's sequence number with how `block` ended it.
     fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: Vec<(u64, Ending<'_>)>);
+
+    /// The server no longer reports on these sequence numbers. Their transactions may still apply.
+    fn handle_refusals(&self, refusals: Vec<(u64, RpcError)>);
 }
 
 /// Where the outcomes of a batch of transactions go.
@@ -135,7 +139,7 @@ impl Table {
                 } else {
                     match receipt_check.get_or_insert_with(|| backend.check_receipt(entry, receipt)) {
                         Ok(()) => Ending::Superseded(watcher.id.into()),
-                        Err(error) => Ending::Contradicted(error.clone().into()),
+                        Err(error) => Ending::Refused(error.clone().into()),
                     }
                 };
                 deliveries.push_ending(watcher, ending);
@@ -275,7 +279,7 @@ impl Tracker {
                 let ending = if is_missed {
                     let description =
                         format!("nonce {nonce} of wallet {wallet} is consumed, but no block did so");
-                    Ending::Contradicted(backend.report_contradiction(description).into())
+                    Ending::Refused(backend.report_contradiction(description).into())
                 } else {
                     Ending::Expired(watcher.id.into())
                 };
@@ -290,6 +294,32 @@ impl Tracker {
         let deliveries =
             self.table.lock().match_block(backend, block, |watcher| watcher.target.accepts_early);
         deliveries.deliver_endings(block);
+    }
+
+    /// Removes the watchers of `transactions`, and sends each `error`.
+    pub fn refuse_transactions(&self, transactions: &[Admission], error: &RpcError) {
+        let (mut table, mut refused) = (self.table.lock(), Vec::new());
+        for &Admission { id, envelope: Envelope { wallet, nonce, .. } } in transactions {
+            let shard = table.get_shard(wallet, nonce);
+            for watcher in shard.watchers.remove(&(wallet, nonce)).into_iter().flatten() {
+                if watcher.id == id {
+                    refused.push(watcher);
+                } else {
+                    shard.watchers.entry((wallet, nonce)).or_default().push(watcher);
+                }
+            }
+        }
+        table.watcher_count -= refused.len();
+        drop(table);
+        for watchers in refused.chunk_by(|left, right| Arc::ptr_eq(&left.target, &right.target)) {
+            let target = &watchers[0].target;
+            target.peer.release_amount(Resource::AwaitedTransactions, watchers.len());
+            if let Some(sink) = target.sink.upgrade() {
+                sink.handle_refusals(
+                    watchers.iter().map(|watcher| (watcher.sequence, error.clone())).collect(),
+                );
+            }
+        }
     }
 
     /// Sends `sink` each later watermark until it is dropped.

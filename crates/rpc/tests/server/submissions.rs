@@ -400,3 +400,22 @@ async fn superseded_and_expired_are_final_as_soon_as_their_own_block_is() {
     let statuses = fixture.submit_and_wait(&batch, Commitment::Finalized, LONG_WAIT_MS).await;
     assert_eq!(statuses, [TransactionStatus::Superseded, TransactionStatus::Expired]);
 }
+
+#[tokio::test]
+async fn dropped_transaction_gets_a_retryable_refusal() {
+    let fixture = Fixture::start().await;
+    let batch = [fixture.sign_transfer(1, 0, 5), fixture.sign_transfer(2, 0, 5)];
+    let count_awaited = || fixture.get_usage(mesa_rpc::Resource::AwaitedTransactions);
+    let drop_first = async {
+        wait_until(|| count_awaited() == 2).await;
+        let (_, (admission, _)) = fixture.chain.pending.lock().pop_first().unwrap();
+        fixture.get_server().notify_dropped(&[admission]);
+        fixture.chain.confirm_block(&batch[1..]);
+    };
+    let (statuses, ()) =
+        tokio::join!(fixture.submit_and_wait(&batch, Commitment::Confirmed, 60_000), drop_first);
+    let [TransactionStatus::Refused { error }, TransactionStatus::Executed(_)] = &statuses[..] else {
+        panic!("statuses are {statuses:?}")
+    };
+    assert_eq!((error.get_name(), count_awaited()), (ErrorCode::Overloaded, 0));
+}
