@@ -1,7 +1,6 @@
 //! `mesa asset`: lists, creates, mints and burns assets.
 
 use anyhow::ensure;
-use mesa_api::WalletName;
 use mesa_types::Instruction;
 
 use crate::output::OutputFormat;
@@ -9,7 +8,7 @@ use crate::user::amount::format_amount;
 use crate::user::catalog::{Catalog, FundsArguments, find_account};
 use crate::user::execution::SignerArguments;
 use crate::user::format::format_table;
-use crate::user::keys::parse_wallet;
+use crate::user::keys::{WalletArgument, parse_wallet};
 use crate::user::network::NetworkArguments;
 use crate::user::run_future;
 
@@ -35,7 +34,7 @@ enum Command {
         decimals: u8,
         /// The wallet that may mint and burn. The default is the sender.
         #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
-        issuer: Option<WalletName>,
+        issuer: Option<WalletArgument>,
         #[command(flatten)]
         signer: SignerArguments,
     },
@@ -43,7 +42,7 @@ enum Command {
     Mint {
         /// The recipient. The default is the sender.
         #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
-        to: Option<WalletName>,
+        to: Option<WalletArgument>,
         #[command(flatten)]
         funds: FundsArguments,
         #[command(flatten)]
@@ -96,7 +95,7 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                     sender.catalog.assets.iter().all(|asset| asset.symbol != name),
                     "asset {name} already exists"
                 );
-                let issuer = sender.select_wallet(issuer)?;
+                let issuer = sender.select_wallet(issuer).await?;
                 sender
                     .execute_instruction(Instruction::CreateAsset { issuer, decimals, symbol }, output)
                     .await
@@ -104,7 +103,8 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
             Command::Mint { to, funds, signer } => {
                 let sender = signer.open_sender(&network).await?;
                 let (asset, amount) = funds.resolve_funds(&sender.catalog)?;
-                let account = find_account(sender.get_client(), sender.select_wallet(to)?, asset).await?.id;
+                let account =
+                    find_account(sender.get_client(), sender.select_wallet(to).await?, asset).await?.id;
                 sender
                     .execute_instruction(Instruction::Mint { asset: asset.id, account, amount }, output)
                     .await

@@ -67,7 +67,7 @@ async fn show_balances(arguments: Arguments, output: OutputFormat) -> anyhow::Re
     } else {
         network.connect_client().await?
     };
-    let wallet = arguments.owner.resolve_wallet(&client)?;
+    let wallet = arguments.owner.resolve_wallet(&client).await?;
     let options = ReadOptions::from(Commitment::from(arguments.commitment));
     let Response { context, value: mut info } = client.read(&GetWallet { wallet }, options).await?;
     let catalog = Catalog::read(&client).await?;

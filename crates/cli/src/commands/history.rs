@@ -35,7 +35,7 @@ pub fn run(
 ) -> anyhow::Result<()> {
     run_future(async {
         let client = network.connect_client().await?;
-        let wallet = owner.resolve_wallet(&client)?;
+        let wallet = owner.resolve_wallet(&client).await?;
         let catalog = Catalog::read(&client).await?;
         let asset = catalog.find_asset(asset.as_deref())?;
         let account = find_account(&client, wallet, asset).await?.id;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use mesa_api::methods::{GetHolds, GetWallet};
-use mesa_api::{AssetInfo, HoldInfo, ReadOptions, WalletName};
+use mesa_api::{AssetInfo, HoldInfo, ReadOptions};
 use mesa_client::Client;
 use mesa_types::{AccountId, Instruction, Slot, WalletId};
 use serde_json::json;
@@ -15,7 +15,7 @@ use crate::user::amount::format_amount;
 use crate::user::catalog::{Catalog, parse_positive_amount, read_accounts};
 use crate::user::execution::{Sender, SignerArguments, parse_duration};
 use crate::user::format::format_table;
-use crate::user::keys::{OwnerArguments, parse_wallet};
+use crate::user::keys::{OwnerArguments, WalletArgument, parse_wallet};
 use crate::user::network::NetworkArguments;
 use crate::user::run_future;
 
@@ -64,7 +64,7 @@ enum Command {
 struct HoldArguments {
     /// The wallet that placed the hold.
     #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
-    from: WalletName,
+    from: WalletArgument,
     /// The id that `mesa hold place` and `mesa hold list` show.
     #[arg(long)]
     id: u64,
@@ -116,7 +116,7 @@ async fn list_holds<'a>(
 impl HoldArguments {
     async fn find_hold<'a>(&self, sender: &'a Sender) -> anyhow::Result<ResolvedHold<'a>> {
         let (from, id, to) =
-            (sender.get_client().resolve_wallet(self.from)?, self.id, sender.wallet.get_id());
+            (self.from.resolve_wallet(sender.get_client()).await?, self.id, sender.wallet.get_id());
         let mut holds = list_holds(sender.get_client(), &sender.catalog, from).await?.into_iter();
         let hold = holds.find(|found| (found.from, found.to, found.hold.hold_id) == (from, to, id));
         hold.with_context(|| format!("wallet {from} has no live hold {id} for wallet {to}"))
@@ -153,7 +153,7 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
             }
             Command::List(owner) => {
                 let client = network.connect_client().await?;
-                show_holds(owner.resolve_wallet(&client)?, &client, output).await
+                show_holds(owner.resolve_wallet(&client).await?, &client, output).await
             }
         }
     })

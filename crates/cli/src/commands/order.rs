@@ -203,7 +203,7 @@ impl Arguments {
 
     async fn show_orders(&self, owner: &OwnerArguments, output: OutputFormat) -> anyhow::Result<()> {
         let client = self.network.connect_client().await?;
-        let wallet = owner.resolve_wallet(&client)?;
+        let wallet = owner.resolve_wallet(&client).await?;
         let catalog = Catalog::read(&client).await?;
         let market = self.select_market(&catalog)?;
         let decimals = catalog.get_asset(market.quote_asset)?.decimals;

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use mesa_api::ReadOptions;
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{GetSlot, GetWallet};
-use mesa_api::{ReadOptions, WalletName};
 use mesa_client::{Client, SignedTransaction};
 use mesa_types::transaction::Authorization;
 use mesa_types::{
@@ -22,7 +22,7 @@ use crate::output::OutputFormat;
 use crate::user::catalog::{Catalog, find_account, parse_positive_amount, read_accounts};
 use crate::user::execution::{ExecutionReport, parse_duration, parse_reference};
 use crate::user::format::{escape_for_terminal, format_table};
-use crate::user::keys::{parse_wallet, read_wallet_key};
+use crate::user::keys::{WalletArgument, parse_wallet, read_wallet_key};
 use crate::user::network::{CommitmentArgument, NetworkArguments};
 use crate::user::{PendingFile, run_future};
 
@@ -76,7 +76,7 @@ struct CreateArguments {
     leg: Vec<String>,
     /// The wallet that pays the fee. The default is the first leg's payer.
     #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
-    sender: Option<WalletName>,
+    sender: Option<WalletArgument>,
     /// Up to 35 bytes, such as a trade id. It is public.
     #[arg(long, value_parser = parse_reference, default_value = "", hide_default_value = true)]
     reference: Reference,
@@ -217,7 +217,7 @@ async fn create_settlement(client: &Client, arguments: &CreateArguments) -> anyh
             };
             let asset = catalog.find_asset(Some(asset))?;
             let find = async |name| {
-                let wallet = client.resolve_wallet(parse_wallet(name).map_err(anyhow::Error::msg)?)?;
+                let wallet = parse_wallet(name).map_err(anyhow::Error::msg)?.resolve_wallet(client).await?;
                 find_account(client, wallet, asset).await
             };
             let (from, to) = (find(from).await?, find(to).await?);
@@ -227,7 +227,10 @@ async fn create_settlement(client: &Client, arguments: &CreateArguments) -> anyh
         payers.push(payer);
         legs.push(leg);
     }
-    let wallet = arguments.sender.map_or(Ok(payers[0]), |name| client.resolve_wallet(name))?;
+    let wallet = match arguments.sender {
+        Some(sender) => sender.resolve_wallet(client).await?,
+        None => payers[0],
+    };
     let envelope = Envelope {
         wallet,
         nonce: client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value.nonce,

@@ -179,7 +179,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     ensure!(arguments.from.zip(arguments.to).is_none_or(|(from, to)| from < to), "--from is later than --to");
     run_future(async {
         let client = arguments.network.connect_client().await?;
-        let wallet = arguments.owner.resolve_wallet(&client)?;
+        let wallet = arguments.owner.resolve_wallet(&client).await?;
         let catalog = Catalog::read(&client).await?;
         let asset = catalog.find_asset(arguments.asset.as_deref())?;
         let account = find_account(&client, wallet, asset).await?.id;

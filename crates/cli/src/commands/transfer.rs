@@ -1,12 +1,11 @@
 //! `mesa transfer`: pays another wallet.
 
-use mesa_api::WalletName;
 use mesa_types::{Instruction, Leg, Reference};
 
 use crate::output::OutputFormat;
 use crate::user::catalog::{FundsArguments, find_account};
 use crate::user::execution::{Sender, SignerArguments, parse_reference};
-use crate::user::keys::parse_wallet;
+use crate::user::keys::{WalletArgument, parse_wallet};
 use crate::user::network::NetworkArguments;
 use crate::user::run_future;
 
@@ -25,7 +24,7 @@ pub struct Arguments {
 pub struct PaymentArguments {
     /// The recipient: an address, the name of a demo wallet, or a wallet id, which has no checksum.
     #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
-    to: WalletName,
+    to: WalletArgument,
     #[command(flatten)]
     funds: FundsArguments,
     /// Up to 35 bytes, such as an invoice number. It is public.
@@ -36,7 +35,7 @@ pub struct PaymentArguments {
 impl PaymentArguments {
     pub async fn resolve_leg(&self, sender: &Sender) -> anyhow::Result<Leg> {
         let (asset, amount) = self.funds.resolve_funds(&sender.catalog)?;
-        let payee = sender.get_client().resolve_wallet(self.to)?;
+        let payee = self.to.resolve_wallet(sender.get_client()).await?;
         let (from, to) = (
             sender.find_own_account(asset).await?,
             find_account(sender.get_client(), payee, asset).await?.id,

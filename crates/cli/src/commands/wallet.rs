@@ -10,7 +10,7 @@ use mesa_types::{Instruction, PublicKey, WalletId};
 
 use crate::output::OutputFormat;
 use crate::user::execution::{Sender, SignerArguments};
-use crate::user::keys::{OwnerArguments, parse_wallet, read_unlinked_key};
+use crate::user::keys::{OwnerArguments, WalletArgument, parse_wallet, read_unlinked_key};
 use crate::user::network::NetworkArguments;
 use crate::user::run_future;
 
@@ -46,7 +46,7 @@ enum Command {
         asset: String,
         /// The wallet that gets the account. The default is the sender.
         #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
-        owner: Option<WalletName>,
+        owner: Option<WalletArgument>,
         #[command(flatten)]
         signer: SignerArguments,
     },
@@ -128,7 +128,7 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
             }
             Command::Show(owner) => {
                 let client = network.connect_client().await?;
-                let wallet = owner.resolve_wallet(&client)?;
+                let wallet = owner.resolve_wallet(&client).await?;
                 let address = client.get_wallet_address(wallet);
                 let info = client.call(&GetWallet { wallet }).await?.value;
                 let trade_key = info.trade_key.map_or("none".to_owned(), |key| key.to_string());
@@ -142,7 +142,7 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
             Command::OpenAccount { asset, owner, signer } => {
                 let sender = signer.open_sender(&network).await?;
                 let (wallet, asset) =
-                    (sender.select_wallet(owner)?, sender.catalog.find_asset(Some(&asset))?.id);
+                    (sender.select_wallet(owner).await?, sender.catalog.find_asset(Some(&asset))?.id);
                 sender.execute_instruction(Instruction::OpenAccount { wallet, asset }, output).await
             }
             Command::RotateKey { new_key, signer } => {

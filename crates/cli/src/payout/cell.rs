@@ -3,7 +3,7 @@
 use anyhow::{bail, ensure};
 use mesa_api::AssetInfo;
 
-use crate::user::catalog::parse_positive_amount;
+use crate::user::amount::{is_separator_ambiguous, parse_decimal};
 
 pub const CURRENCY_SIGNS: [(&str, &str); 5] =
     [("USD", "$"), ("EUR", "€"), ("GBP", "£"), ("JPY", "¥"), ("INR", "₹")];
@@ -35,7 +35,7 @@ fn infer_decimal_separator(number: &str) -> anyhow::Result<char> {
         return Ok(if last == '.' { ',' } else { '.' });
     }
     ensure!(
-        fraction.len() != 3 || !(1..=3).contains(&whole.len()) || whole.starts_with('0'),
+        !is_separator_ambiguous(whole, fraction),
         "amount {number} is ambiguous: {last:?} may mark decimals or thousands; set --decimal-separator point or comma"
     );
     Ok(last)
@@ -86,7 +86,10 @@ pub fn parse_cell_amount(
         is_grouping_valid && !fraction.contains(is_separator),
         "amount {text:?} has misplaced separators, expected thousands in groups and {decimal_separator:?} before the decimals"
     );
-    parse_positive_amount(format!("{}.{fraction}", groups.concat()).trim_end_matches('.'), asset)
+    let amount =
+        parse_decimal(format!("{}.{fraction}", groups.concat()).trim_end_matches('.'), asset.decimals)?;
+    ensure!(amount > 0, "amount is {text}, expected more than 0");
+    Ok(amount)
 }
 
 #[cfg(test)]

@@ -21,6 +21,8 @@ const WALLET_TITLES: &[&str] = &["wallet", "walletid", "walletaddress", "recipie
 const AMOUNT_TITLES: &[&str] = &["amount"];
 const ASSET_TITLES: &[&str] = &["asset", "currency", "currencycode", "ccy"];
 const REFERENCE_TITLES: &[&str] = &["reference", "ref", "memo"];
+/// A title with one of these words marks a column whose addresses are not the payee's.
+const PAYER_WORDS: &[&str] = &["from", "payer", "sender"];
 
 /// The content of one row, which is the same however the file is saved or sorted.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -160,6 +162,30 @@ fn parse_payment(
     Ok(Payment { wallet, asset: asset.id, amount, reference: reference.to_owned() })
 }
 
+/// Refuses a row in which another column holds the address of a wallet other than `payee`.
+fn check_other_addresses(
+    record: &StringRecord,
+    header: &StringRecord,
+    columns: &Columns,
+    payee: WalletId,
+    catalog: &Catalog,
+) -> anyhow::Result<()> {
+    for (index, (title, cell)) in header.iter().zip(record).enumerate() {
+        if cell.get(..5).is_some_and(|prefix| prefix.eq_ignore_ascii_case("mesa1"))
+            && Some(index) != columns.reference
+            && !PAYER_WORDS.iter().any(|word| title.to_lowercase().contains(word))
+        {
+            let wallet = parse_wallet_cell(cell)?.resolve_wallet(&catalog.chain_id)?;
+            ensure!(
+                wallet == payee,
+                "column {title:?} names wallet {wallet}, but column {:?} names wallet {payee}",
+                &header[columns.wallet]
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Refuses a row above the header that is a payment, or that contradicts `--asset`.
 fn check_title(
     record: &StringRecord,
@@ -209,7 +235,7 @@ pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec
         "the file has no asset column; add one or set --asset"
     );
     let has_unpaired_quote = text.matches('"').count() % 2 == 1;
-    let (mut rows, mut errors, mut amount_title) = (Vec::new(), Vec::new(), String::new());
+    let (mut rows, mut errors, mut header) = (Vec::new(), Vec::new(), StringRecord::new());
     for (line, record) in iter_records(&text, columns.delimiter) {
         let mut parse_record = || {
             ensure!(
@@ -218,15 +244,19 @@ pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec
             );
             check_hidden_rows(&record, &columns, options)?;
             if line == header_line {
-                amount_title = record[columns.amount].to_owned();
+                header = record.clone();
                 report_ignored_columns(&record, &columns);
             } else if line < header_line {
                 check_title(&record, &columns, options, header_line)?;
             } else if record.iter().any(|cell| !cell.is_empty()) {
                 let payment = parse_payment(&record, &columns, options)?;
-                let asset = options.catalog.get_asset(payment.asset)?;
+                check_other_addresses(&record, &header, &columns, payment.wallet, options.catalog)?;
+                let (asset, amount_title) = (
+                    options.catalog.get_asset(payment.asset)?,
+                    header.get(columns.amount).unwrap_or_default(),
+                );
                 ensure!(
-                    find_other_currency(&amount_title, asset).is_none(),
+                    find_other_currency(amount_title, asset).is_none(),
                     "asset is {}, but the amount's column is {amount_title:?}",
                     asset.symbol
                 );
@@ -339,6 +369,24 @@ mod tests {
             format!("line 4: address {foreign} belongs to another chain"),
         ] {
             assert!(error.contains(&expected), "{error}");
+        }
+    }
+
+    #[test]
+    fn two_identifiers_of_a_payee_must_agree() {
+        let [own, foreign] =
+            [0, 1].map(|byte| mesa_api::WalletAddress::new(&mesa_types::ChainId([byte; 32]), WalletId(2)));
+        let parse_row = |title, row| parse_with_asset(&format!("wallet,{title},amount\n{row},5"), Some(0));
+        assert!(parse_row("address", format!("2,{own}")).is_ok());
+        assert!(parse_row("address", "3,1 Mesa Street".into()).is_ok());
+        assert!(parse_row("Payer address", format!("3,{own}")).is_ok());
+        for (title, row, expected) in [
+            ("address", format!("3,{own}"), "line 2: column \"address\" names wallet 2"),
+            ("IBAN", format!("3,{own}").to_uppercase(), "column \"wallet\" names wallet 3"),
+            ("address", format!("2,{foreign}"), "belongs to another chain"),
+        ] {
+            let error = parse_row(title, row).unwrap_err();
+            assert!(error.contains(expected), "{error}");
         }
     }
 

@@ -2,8 +2,24 @@
 
 use anyhow::{Context, bail, ensure};
 
-/// Parses digits with an optional decimal point. Nothing is rounded.
+/// Whether the separator between `whole` and `fraction` may also group thousands, as in 1.500.
+pub fn is_separator_ambiguous(whole: &str, fraction: &str) -> bool {
+    fraction.len() == 3 && (1..=3).contains(&whole.len()) && !whole.starts_with('0')
+}
+
+/// Parses an amount that a user typed, and refuses one that has two readings.
 pub fn parse_amount(text: &str, decimals: u8) -> anyhow::Result<u64> {
+    let minor_units = parse_decimal(text, decimals)?;
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    ensure!(
+        !is_separator_ambiguous(whole, fraction),
+        "amount {text} is ambiguous: '.' may mark decimals or thousands; write {text}0 or {whole}{fraction}"
+    );
+    Ok(minor_units)
+}
+
+/// Parses digits with an optional decimal point. Nothing is rounded.
+pub fn parse_decimal(text: &str, decimals: u8) -> anyhow::Result<u64> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
     let digits = || whole.bytes().chain(fraction.bytes());
     if digits().next().is_none() || !digits().all(|digit| digit.is_ascii_digit()) {
@@ -63,14 +79,24 @@ mod tests {
             ("12.5", 2, 1250),
             (".05", 2, 5),
             ("7", 0, 7),
+            ("0.125", 3, 125),
+            ("1.2340", 3, 1234),
+            ("1234.500", 3, 1_234_500),
             ("7.00", 0, 7),
             ("18.446744073709551615", 18, u64::MAX),
         ];
         for (text, decimals, expected) in cases {
             assert_eq!(parse_amount(text, decimals).unwrap(), expected);
-            assert_eq!(parse_amount(&format_amount(expected, decimals), decimals).unwrap(), expected);
+            assert_eq!(parse_decimal(&format_amount(expected, decimals), decimals).unwrap(), expected);
         }
         assert_eq!(format_amount(-5, 2), "-0.05");
+    }
+
+    #[test]
+    fn amount_with_two_readings_is_refused() {
+        for (text, decimals) in [("1.000", 0), ("1.500", 2), ("250.125", 3)] {
+            assert!(parse_amount(text, decimals).unwrap_err().to_string().contains("ambiguous"), "{text}");
+        }
     }
 
     #[test]

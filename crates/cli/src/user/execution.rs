@@ -4,13 +4,13 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use mesa_api::{AssetInfo, Commitment, EventInfo, ReadOptions, TransactionRecord, WalletAddress, WalletName};
+use mesa_api::{AssetInfo, Commitment, EventInfo, ReadOptions, TransactionRecord, WalletAddress};
 use mesa_client::{Client, Outcome, SignedTransaction, Wallet};
 use mesa_types::{AccountId, Code, Instruction, Reference, Transaction, TransactionId, WalletId};
 
 use super::catalog::{Catalog, find_account};
 use super::format::format_events;
-use super::keys::read_wallet_key;
+use super::keys::{WalletArgument, read_wallet_key};
 use super::network::{CommitmentArgument, NetworkArguments};
 use super::sent_transactions::{RecordLock, SentTransactions};
 use crate::output::OutputFormat;
@@ -270,8 +270,9 @@ impl Sender {
     }
 
     /// Returns the wallet that `name` selects, or the sender's if there is none.
-    pub fn select_wallet(&self, name: Option<WalletName>) -> anyhow::Result<WalletId> {
-        Ok(name.map_or(Ok(self.wallet.get_id()), |name| self.get_client().resolve_wallet(name))?)
+    pub async fn select_wallet(&self, name: Option<WalletArgument>) -> anyhow::Result<WalletId> {
+        let Some(name) = name else { return Ok(self.wallet.get_id()) };
+        name.resolve_wallet(self.get_client()).await
     }
 
     /// Returns the sender's account in `asset`.

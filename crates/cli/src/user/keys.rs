@@ -3,10 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use mesa_api::{AddressError, WalletName};
+use mesa_api::methods::GetWallet;
+use mesa_api::{AddressError, ReadOptions, WalletName};
 use mesa_client::Client;
 use mesa_crypto::{KeyFile, SigningKey};
-use mesa_types::WalletId;
+use mesa_types::{PublicKey, WalletId};
 
 use super::network::LOCAL_DIRECTORY;
 
@@ -35,13 +36,42 @@ pub fn read_unlinked_key(path: &Path, wallet: Option<WalletId>) -> anyhow::Resul
     Ok(key_file.key)
 }
 
+/// A wallet as the user named it.
+#[derive(Clone, Copy)]
+pub enum WalletArgument {
+    Name(WalletName),
+    KeyFile(WalletId, PublicKey),
+}
+
+impl WalletArgument {
+    /// Returns the wallet's id. A key file's id may belong to someone else on this chain, so its key must match too.
+    pub async fn resolve_wallet(self, client: &Client) -> anyhow::Result<WalletId> {
+        match self {
+            Self::Name(name) => Ok(client.resolve_wallet(name)?),
+            Self::KeyFile(wallet, key) => {
+                let info = client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value;
+                ensure!(
+                    info.key == key || info.trade_key == Some(key),
+                    "wallet {wallet} has key {}, expected the key file's {key}; the file is of another chain, or its key was replaced",
+                    info.key
+                );
+                Ok(wallet)
+            }
+        }
+    }
+}
+
+fn read_wallet_argument(name: &Path) -> anyhow::Result<WalletArgument> {
+    read_wallet_key(name).map(|(wallet, key)| WalletArgument::KeyFile(wallet, key.get_public_key()))
+}
+
 /// Parses an address, a wallet id, the name of a demo wallet or the path of a key file.
-pub fn parse_wallet(text: &str) -> Result<WalletName, String> {
+pub fn parse_wallet(text: &str) -> Result<WalletArgument, String> {
     match text.parse() {
-        Ok(name) => Ok(name),
-        Err(_) if resolve_key_path(Path::new(text)).is_file() => read_wallet_key(Path::new(text))
-            .map(|(wallet, _)| WalletName::Id(wallet))
-            .map_err(|error| format!("{error:#}")),
+        Ok(name) => Ok(WalletArgument::Name(name)),
+        Err(_) if resolve_key_path(Path::new(text)).is_file() => {
+            read_wallet_argument(Path::new(text)).map_err(|error| format!("{error:#}"))
+        }
         Err(AddressError::Prefix(_)) => Err(format!(
             "expected a wallet id, an address, a key file or a name in {LOCAL_DIRECTORY}/wallets"
         )),
@@ -54,17 +84,15 @@ pub fn parse_wallet(text: &str) -> Result<WalletName, String> {
 pub struct OwnerArguments {
     /// An address, a wallet id, a key file or the name of a demo wallet. The default is the wallet of --key.
     #[arg(value_parser = parse_wallet)]
-    wallet: Option<WalletName>,
+    wallet: Option<WalletArgument>,
     /// A key file or the name of a demo wallet.
     #[arg(long, env = "MESA_KEY", value_name = "FILE")]
     key: Option<PathBuf>,
 }
 
 impl OwnerArguments {
-    pub fn resolve_wallet(&self, client: &Client) -> anyhow::Result<WalletId> {
-        match self.wallet {
-            Some(name) => Ok(client.resolve_wallet(name)?),
-            None => Ok(read_wallet_key(self.key.as_deref().context("expected a WALLET or --key")?)?.0),
-        }
+    pub async fn resolve_wallet(&self, client: &Client) -> anyhow::Result<WalletId> {
+        let read_key = || read_wallet_argument(self.key.as_deref().context("expected a WALLET or --key")?);
+        self.wallet.map_or_else(read_key, Ok)?.resolve_wallet(client).await
     }
 }

@@ -53,3 +53,23 @@ fn addresses_name_wallets_in_every_command() {
     let opened = shell.run_json("wallet open --key alice --new-key dave.json");
     assert_eq!(opened["address"], WalletAddress::new(&chain_id, WalletId(4)).to_string());
 }
+
+#[test]
+fn key_file_of_another_key_and_ambiguous_amount_are_refused() {
+    let shell = Shell::start(1);
+    shell.run_text("keygen new.json");
+    shell.run_text("wallet rotate-key --key bob --new-key new.json");
+    for command in [
+        "transfer --key alice --to bob --amount 5",
+        "hold place --key alice --to bob --amount 1 --expires-in 1h",
+        "asset mint --to bob --amount 7 --asset EUR --key operator",
+        "settle create deal.json --leg alice,bob,1,USD",
+        "wallet show bob",
+        "balance --key bob",
+    ] {
+        shell.assert_failure(command, "the file is of another chain, or its key was replaced");
+    }
+    shell.assert_failure("transfer --key alice --to new.json --amount 1.500", "write 1.5000 or 1500");
+    shell.run_text("transfer --key alice --to new.json --amount 1.5000");
+    assert_eq!(shell.read_balance("2", "USD"), "1000001.49");
+}
