@@ -13,6 +13,7 @@ use crate::commitment::Commitment;
 use crate::fault::Fault;
 use crate::invariants::{Execution, Summaries, Violation, merge_verdicts};
 use crate::receipts::Receipts;
+use crate::signatures::Verifier;
 use crate::snapshot::{self, SnapshotError};
 use crate::state::{State, StateChanges, TableChanges};
 use crate::{Hash, ZERO, hash_parts, programs};
@@ -140,7 +141,11 @@ impl Auditor {
 
     /// Returns the first stage for this chain. It stays valid for the life of the chain.
     pub fn get_checker(&self) -> BlockChecker {
-        BlockChecker { chain_id: self.head.chain_id, block_cost_limit: self.state.global.block_cost_limit }
+        BlockChecker {
+            chain_id: self.head.chain_id,
+            block_cost_limit: self.state.global.block_cost_limit,
+            verifier: Verifier::FASTEST,
+        }
     }
 
     /// Executes a child of the head. Its undo data is kept until [`Self::finalize_block`].

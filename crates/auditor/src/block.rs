@@ -3,8 +3,9 @@
 use crate::assignment::SignatureAssignment;
 use crate::cursor::Cursor;
 use crate::message_hash::hash_messages;
-use crate::signatures::{BlockSignature, select_valid_signatures};
+use crate::signatures::{BlockSignature, Verifier, select_valid_signatures};
 use crate::transaction::{Instruction, SIGNER_BYTES, Transaction, TransactionView};
+use crate::verdict_cache::VerdictCache;
 use crate::{Hash, ZERO};
 
 /// The highest rules version that this crate implements. It implements every one from 1.
@@ -153,9 +154,16 @@ impl CheckedBlock {
 pub struct BlockChecker {
     pub(crate) chain_id: Hash,
     pub(crate) block_cost_limit: u64,
+    pub(crate) verifier: Verifier,
 }
 
 impl BlockChecker {
+    /// Returns a checker that verifies signatures with a third-party library only, at about half the speed.
+    #[must_use]
+    pub fn with_library_verifier(self) -> Self {
+        Self { verifier: Verifier::LIBRARY, ..self }
+    }
+
     /// Decodes a block and verifies its signatures, on the global rayon pool if there are many.
     pub fn check_block(&self, header: &[u8], payload: &[u8]) -> Result<CheckedBlock, BlockError> {
         self.check_block_on_threads(header, payload, rayon::current_num_threads())
@@ -169,7 +177,7 @@ impl BlockChecker {
         payload: &[u8],
         thread_count: usize,
     ) -> Result<CheckedBlock, BlockError> {
-        self.check_selected_signatures(header, payload, thread_count, None)
+        self.check_selected_signatures(header, payload, thread_count, None, None)
     }
 
     /// Like [`check_block_on_threads`](Self::check_block_on_threads), but treats each signature that is outside
@@ -181,7 +189,20 @@ impl BlockChecker {
         thread_count: usize,
         assignment: &SignatureAssignment,
     ) -> Result<CheckedBlock, BlockError> {
-        self.check_selected_signatures(header, payload, thread_count, Some(assignment))
+        self.check_selected_signatures(header, payload, thread_count, Some(assignment), None)
+    }
+
+    /// Like [`check_assigned_signatures`](Self::check_assigned_signatures), but does not verify again what
+    /// [`verify_batches`](Self::verify_batches) has stored in `cache`. Without an `assignment`, all are assigned.
+    pub fn check_block_with_cache(
+        &self,
+        header: &[u8],
+        payload: &[u8],
+        thread_count: usize,
+        assignment: Option<&SignatureAssignment>,
+        cache: &VerdictCache,
+    ) -> Result<CheckedBlock, BlockError> {
+        self.check_selected_signatures(header, payload, thread_count, assignment, Some(cache))
     }
 
     fn check_selected_signatures(
@@ -190,26 +211,22 @@ impl BlockChecker {
         payload: &[u8],
         thread_count: usize,
         assignment: Option<&SignatureAssignment>,
+        cache: Option<&VerdictCache>,
     ) -> Result<CheckedBlock, BlockError> {
         let (mut block, entry_bytes) = self.decode_block(header, payload)?;
-        let mut valid_counts = vec![0u8; block.entries.len()];
-        let mut signatures = Vec::with_capacity(block.entries.len());
-        for (entry_index, (entry, bytes)) in block.entries.iter().zip(entry_bytes).enumerate() {
-            for signer in entry.split_body(bytes).1 {
-                if assignment
-                    .is_none_or(|assignment| assignment.is_assigned(bytemuck::from_bytes(&signer[..32])))
-                {
-                    signatures.push(BlockSignature { signer, transaction_id: &entry.id, entry_index });
-                } else {
-                    valid_counts[entry_index] += 1;
-                }
-            }
+        let mut signatures = list_signatures(&block.entries, &entry_bytes, assignment);
+        if let Some(cache) = cache {
+            cache.retain_misses(&mut signatures);
         }
-        for entry_index in select_valid_signatures(signatures, thread_count, block.header.version > 1) {
-            valid_counts[entry_index] += 1;
+        let mut unverified_counts = vec![0u8; block.entries.len()];
+        signatures.iter().for_each(|signature| unverified_counts[signature.entry_index] += 1);
+        let ends_at_invalid = block.header.version > 1;
+        for entry_index in select_valid_signatures(self.verifier, &signatures, thread_count, ends_at_invalid)
+        {
+            unverified_counts[entry_index] -= 1;
         }
-        for (entry, valid_count) in block.entries.iter_mut().zip(valid_counts) {
-            entry.has_valid_signatures = usize::from(valid_count) == entry.count_signers();
+        for (entry, unverified_count) in block.entries.iter_mut().zip(unverified_counts) {
+            entry.has_valid_signatures = unverified_count == 0;
         }
         Ok(block)
     }
@@ -246,12 +263,20 @@ impl BlockChecker {
             return Err(BlockError::PayloadHash { expected: header.payload_hash, actual: payload_hash });
         }
         let entry_bytes = split_payload(payload)?;
+        let entries = self.decode_entries(&entry_bytes, self.block_cost_limit);
+        let block_id =
+            blake3::Hasher::new_keyed(&self.chain_id).update(&[0xB1]).update(header_bytes).finalize().into();
+        Ok((CheckedBlock { block_id, header, entry_count: entry_bytes.len(), entries }, entry_bytes))
+    }
+
+    /// Decodes entries and computes their ids, until their static costs reach `cost_limit`.
+    pub(crate) fn decode_entries(&self, entry_bytes: &[&[u8]], cost_limit: u64) -> Vec<Entry> {
         let mut entries = Vec::with_capacity(entry_bytes.len());
         let mut static_cost = 0;
         for chunk in entry_bytes.chunks(DECODE_ENTRY_COUNT) {
             let start = entries.len();
             for bytes in chunk {
-                if static_cost < self.block_cost_limit {
+                if static_cost < cost_limit {
                     let entry = Entry::decode(bytes);
                     static_cost += entry.static_cost;
                     entries.push(entry);
@@ -259,9 +284,7 @@ impl BlockChecker {
             }
             self.compute_ids(&mut entries[start..], chunk);
         }
-        let block_id =
-            blake3::Hasher::new_keyed(&self.chain_id).update(&[0xB1]).update(header_bytes).finalize().into();
-        Ok((CheckedBlock { block_id, header, entry_count: entry_bytes.len(), entries }, entry_bytes))
+        entries
     }
 
     fn compute_ids(&self, entries: &mut [Entry], entry_bytes: &[&[u8]]) {
@@ -273,7 +296,25 @@ impl BlockChecker {
     }
 }
 
-fn split_payload(payload: &[u8]) -> Result<Vec<&[u8]>, BlockError> {
+/// Lists the signatures that `assignment` selects, or all of them, in the order of `entries`.
+pub(crate) fn list_signatures<'a>(
+    entries: &'a [Entry],
+    entry_bytes: &[&'a [u8]],
+    assignment: Option<&SignatureAssignment>,
+) -> Vec<BlockSignature<'a>> {
+    let mut signatures = Vec::with_capacity(entries.len());
+    for (entry_index, (entry, bytes)) in entries.iter().zip(entry_bytes).enumerate() {
+        for signer in entry.split_body(bytes).1 {
+            if assignment.is_none_or(|assignment| assignment.is_assigned(bytemuck::from_bytes(&signer[..32])))
+            {
+                signatures.push(BlockSignature { signer, transaction_id: &entry.id, entry_index });
+            }
+        }
+    }
+    signatures
+}
+
+pub(crate) fn split_payload(payload: &[u8]) -> Result<Vec<&[u8]>, BlockError> {
     let mut cursor = Cursor(payload);
     let mut entries = Vec::new();
     while !cursor.0.is_empty() {

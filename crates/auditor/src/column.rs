@@ -13,6 +13,17 @@ const MAX_HEAP_BYTES: usize = 256 << 10;
 const MAX_SMALL_PAGE_BYTES: usize = 8 << 20;
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 
+/// Maps zeroed pages that use no memory until they are written.
+pub fn map_address_space(size_bytes: usize) -> io::Result<MmapMut> {
+    MmapOptions::new().len(size_bytes).no_reserve_swap().map_anon().map_err(|error| {
+        let message = format!(
+            "cannot reserve {size_bytes} bytes of address space, which needs vm.overcommit_memory 0 or 1, \
+             no `ulimit -v` (LimitAS) and no `ulimit -d` (LimitDATA): {error}"
+        );
+        io::Error::new(error.kind(), message)
+    })
+}
+
 pub struct Column<T> {
     /// The items until they are mapped.
     heap_items: Vec<T>,
@@ -54,13 +65,7 @@ impl<T: Pod> Column<T> {
     fn reserve_address_space(&mut self, size_bytes: usize) -> io::Result<()> {
         let reserved_bytes =
             (self.max_length * size_of::<T>()).max(2 * size_bytes).next_multiple_of(HUGE_PAGE_BYTES);
-        let mut memory = MmapOptions::new().len(reserved_bytes).no_reserve_swap().map_anon().map_err(|error| {
-            let message = format!(
-                "cannot reserve {reserved_bytes} bytes of address space, which needs vm.overcommit_memory 0 or 1 \
-                 and no `ulimit -v`: {error}"
-            );
-            io::Error::new(error.kind(), message)
-        })?;
+        let mut memory = map_address_space(reserved_bytes)?;
         // A kernel without transparent huge pages refuses the advice, which only costs speed.
         #[cfg(target_os = "linux")]
         {

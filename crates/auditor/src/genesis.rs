@@ -6,7 +6,7 @@ use serde::Deserialize;
 
 use crate::auditor::Head;
 use crate::cursor::Cursor;
-use crate::signatures::{SignedDigest, verify_signatures};
+use crate::signatures::{SignedDigest, verify_signatures_with_library};
 use crate::{Hash, ZERO};
 
 const GENESIS_SLOT: u64 = 3;
@@ -179,7 +179,7 @@ impl Genesis {
                     SignedDigest::new(&self.file.validators[*index].key, signature, VOTE_DOMAIN, &digest)
                 };
                 let items: Vec<_> = signers.iter().zip(signatures.as_chunks().0).map(pair_with_key).collect();
-                !verify_signatures(&items).contains(&false)
+                !verify_signatures_with_library(&items).contains(&false)
             }
             Scheme::Bls => {
                 let message = [&b"\x04mesa"[..], &[VOTE_DOMAIN], &digest].concat();

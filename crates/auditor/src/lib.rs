@@ -11,6 +11,7 @@
 //! [`verify_snapshot`] scans a whole state, and [`Genesis`] verifies `genesis.json` and confirmations.
 #![forbid(unsafe_code)]
 
+mod arrival;
 mod assignment;
 mod auditor;
 mod block;
@@ -38,6 +39,7 @@ mod state;
 mod table;
 pub mod transaction;
 mod vacancy_set;
+mod verdict_cache;
 
 #[cfg(test)]
 extern crate self as mesa_auditor;
@@ -54,9 +56,13 @@ pub use fault::Fault;
 pub use genesis::{ConfirmationError, Genesis, GenesisError, Vote};
 pub use invariants::Violation;
 pub use receipts::{compute_receipts_hash, get_code_name};
-pub use signatures::{SignedDigest, get_backend_name, verify_signatures};
+pub use signatures::{
+    SignedDigest, get_backend_name, get_false_batch_failure_count, verify_signatures,
+    verify_signatures_with_library,
+};
 pub use snapshot::{SnapshotError, verify_snapshot};
 pub use state::{RecordChange, Table, TableChanges};
+pub use verdict_cache::VerdictCache;
 
 /// A BLAKE3 digest.
 pub type Hash = [u8; 32];

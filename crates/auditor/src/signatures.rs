@@ -1,14 +1,16 @@
 //! Ed25519 verification under ZIP-215, with code that the primary executor does not use.
 //!
-//! Batches go to the auditor's own verifier. A library takes them on CPUs without AVX2, and judges single signatures.
+//! Batches go to the auditor's own verifier. A library takes them on request and on CPUs without AVX2, and verifies
+//! single signatures.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
 use commonware_parallel::Sequential;
-use mesa_auditor_ed25519::{MAX_BATCH_LENGTH, SignedMessage};
+use mesa_auditor_ed25519::{MAX_BATCH_LENGTH, SignedMessage, create_weight_generator};
 
 use crate::Hash;
 use crate::cpu::KERNELS;
@@ -57,7 +59,7 @@ fn verify_single(item: &SignedMessage) -> bool {
 
 fn verify_with_library(items: &[SignedMessage]) -> bool {
     VerifyingKey::verify_batch(
-        &mut rand::rng(),
+        &mut create_weight_generator(),
         &items.iter().map(decode_for_library).collect::<Vec<_>>(),
         |_, (public_key, signature, message)| BatchEntry {
             namespace: &MESSAGE_PREFIX[1..],
@@ -69,39 +71,95 @@ fn verify_with_library(items: &[SignedMessage]) -> bool {
     )
 }
 
-fn verify_batch(items: &[SignedMessage]) -> bool {
-    match KERNELS.signatures {
-        _ if items.len() < MIN_BATCH_LENGTH => items.iter().all(verify_single),
+static FALSE_BATCH_FAILURE_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Returns how many batches failed in this process although each of their signatures passed on retry. Any value but 0
+/// means a bug in a verifier or faulty hardware.
+pub fn get_false_batch_failure_count() -> u64 {
+    FALSE_BATCH_FAILURE_COUNT.load(Ordering::Relaxed)
+}
+
+pub fn report_false_batch_failure(signature_count: usize) {
+    let failure_count = FALSE_BATCH_FAILURE_COUNT.fetch_add(1, Ordering::Relaxed) + 1;
+    if failure_count.is_power_of_two() {
+        tracing::error!(
+            signature_count,
+            failure_count,
+            "the auditor rejected a batch whose signatures all passed on retry: a verifier or the hardware is faulty"
+        );
+    }
+}
+
+/// A function that returns whether every signature of a batch is valid.
+#[derive(Clone, Copy, Debug)]
+pub struct Verifier(pub fn(&[SignedMessage]) -> bool);
+
+impl Verifier {
+    pub const LIBRARY: Self = Self(verify_with_library);
+    pub const FASTEST: Self = Self(|items| match KERNELS.signatures {
         Some(backend) => items.chunks(MAX_BATCH_LENGTH).all(|items| backend.verify_batch(items)),
         None => verify_with_library(items),
+    });
+
+    fn verify_batch(self, items: &[SignedMessage]) -> bool {
+        if items.len() < MIN_BATCH_LENGTH { items.iter().all(verify_single) } else { self.0(items) }
+    }
+
+    /// Returns whether every signature is valid, using the calling thread.
+    pub fn verify_all(self, signatures: &[BlockSignature]) -> bool {
+        self.verify_batch(&list_items(&sort_by_key_prefix(signatures)))
+    }
+
+    fn list_verdicts(self, items: &[SignedMessage]) -> Vec<bool> {
+        if self.verify_batch(items) { vec![true; items.len()] } else { self.list_failed_verdicts(items) }
+    }
+
+    /// Like `list_verdicts`, for a batch that has failed.
+    fn list_failed_verdicts(self, items: &[SignedMessage]) -> Vec<bool> {
+        let verdicts: Vec<bool> =
+            match RETRY_GROUP_LENGTHS.into_iter().find(|length| items.len() >= 2 * length) {
+                Some(length) => items.chunks(length).flat_map(|items| self.list_verdicts(items)).collect(),
+                None => items.iter().map(verify_single).collect(),
+            };
+        if !verdicts.contains(&false) {
+            report_false_batch_failure(items.len());
+        }
+        verdicts
+    }
+
+    /// Finds the first invalid signature of a batch that has failed. It costs about one more batch.
+    fn find_first_invalid(self, items: &[SignedMessage]) -> Option<usize> {
+        let position = self.bisect_batch(items);
+        if position.is_none() && !items.is_empty() {
+            report_false_batch_failure(items.len());
+        }
+        position
+    }
+
+    fn bisect_batch(self, items: &[SignedMessage]) -> Option<usize> {
+        if items.len() < MIN_BATCH_LENGTH {
+            return items.iter().position(|item| !verify_single(item));
+        }
+        let (first_half, second_half) = items.split_at(items.len() / 2);
+        let position = if self.verify_batch(first_half) { None } else { self.bisect_batch(first_half) };
+        position.or_else(|| Some(first_half.len() + self.bisect_batch(second_half)?))
+    }
+
+    /// The negation of `verify_all`, but a single verification confirms each failure.
+    pub fn has_invalid_signature(self, signatures: &[BlockSignature]) -> bool {
+        let items = list_items(&sort_by_key_prefix(signatures));
+        !self.verify_batch(&items) && self.find_first_invalid(&items).is_some()
     }
 }
 
 /// Returns whether each signature is valid, using the calling thread.
 pub fn verify_signatures(items: &[SignedDigest]) -> Vec<bool> {
-    list_verdicts(&items.iter().map(|item| item.0).collect::<Vec<_>>())
+    Verifier::FASTEST.list_verdicts(&items.iter().map(|item| item.0).collect::<Vec<_>>())
 }
 
-fn list_verdicts(items: &[SignedMessage]) -> Vec<bool> {
-    if verify_batch(items) { vec![true; items.len()] } else { list_failed_verdicts(items) }
-}
-
-/// Like `list_verdicts`, for a batch that has failed.
-fn list_failed_verdicts(items: &[SignedMessage]) -> Vec<bool> {
-    match RETRY_GROUP_LENGTHS.into_iter().find(|length| items.len() >= 2 * length) {
-        Some(length) => items.chunks(length).flat_map(list_verdicts).collect(),
-        None => items.iter().map(verify_single).collect(),
-    }
-}
-
-/// Finds the first invalid signature of a batch that has failed, by bisection. It costs about one more batch.
-fn find_first_invalid(items: &[SignedMessage]) -> Option<usize> {
-    if items.len() < MIN_BATCH_LENGTH {
-        return items.iter().position(|item| !verify_single(item));
-    }
-    let (first_half, second_half) = items.split_at(items.len() / 2);
-    let position = if verify_batch(first_half) { None } else { find_first_invalid(first_half) };
-    position.or_else(|| Some(first_half.len() + find_first_invalid(second_half)?))
+/// Like [`verify_signatures`], with a third-party library only.
+pub fn verify_signatures_with_library(items: &[SignedDigest]) -> Vec<bool> {
+    Verifier::LIBRARY.list_verdicts(&items.iter().map(|item| item.0).collect::<Vec<_>>())
 }
 
 /// One signature of a block's entry.
@@ -116,21 +174,27 @@ pub struct BlockSignature<'a> {
 /// A signature and the first bytes of its key.
 type KeyedSignature<'a> = (u32, BlockSignature<'a>);
 
+/// A key is decoded and multiplied once per run of equal keys, so those belong together.
+fn sort_by_key_prefix<'a>(signatures: &[BlockSignature<'a>]) -> Vec<KeyedSignature<'a>> {
+    let get_key_prefix =
+        |signature: &BlockSignature| bytemuck::pod_read_unaligned::<u32>(&signature.signer[..4]) >> 5;
+    let mut signatures: Vec<KeyedSignature> =
+        signatures.iter().map(|signature| (get_key_prefix(signature), *signature)).collect();
+    sort_by_index(&mut signatures, |signature| signature.0);
+    signatures
+}
+
 /// Returns the `entry_index` of each valid signature. Up to `thread_count - 1` batches at a time run on the global
 /// rayon pool, beside one on the calling thread. If `ends_at_invalid`, signatures after the first invalid one may be
 /// omitted.
 pub fn select_valid_signatures<'a>(
-    signatures: Vec<BlockSignature<'a>>,
+    verifier: Verifier,
+    signatures: &[BlockSignature<'a>],
     thread_count: usize,
     ends_at_invalid: bool,
 ) -> Vec<usize> {
-    let get_key_prefix =
-        |signature: &BlockSignature| bytemuck::pod_read_unaligned::<u32>(&signature.signer[..4]) >> 5;
-    let mut signatures: Vec<KeyedSignature> =
-        signatures.into_iter().map(|signature| (get_key_prefix(&signature), signature)).collect();
+    let signatures = sort_by_key_prefix(signatures);
     let task_count = (signatures.len() / MIN_TASK_SIGNATURES).clamp(1, thread_count.max(1));
-    // A key is decoded and multiplied once per batch, so equal keys belong in the same batch.
-    sort_by_index(&mut signatures, |signature| signature.0);
     // For each task, the entry indexes of its valid signatures, and the signatures that have no verdict yet.
     let mut outputs = vec![(Vec::new(), Vec::new()); task_count];
     let verify_task = |signatures: &[KeyedSignature<'a>]| {
@@ -138,12 +202,13 @@ pub fn select_valid_signatures<'a>(
         let (mut entry_indexes, mut undecided) = (Vec::with_capacity(signatures.len()), Vec::new());
         for batch in signatures.chunks(batch_length.max(1)) {
             let items = list_items(batch);
-            if verify_batch(&items) {
+            if verifier.verify_batch(&items) {
                 entry_indexes.extend(batch.iter().map(|(_, signature)| signature.entry_index));
             } else if ends_at_invalid {
                 undecided.extend_from_slice(batch);
             } else {
-                let valid = batch.iter().zip(list_failed_verdicts(&items)).filter(|(_, is_valid)| *is_valid);
+                let valid =
+                    batch.iter().zip(verifier.list_failed_verdicts(&items)).filter(|(_, is_valid)| *is_valid);
                 entry_indexes.extend(valid.map(|((_, signature), _)| signature.entry_index));
             }
         }
@@ -164,7 +229,7 @@ pub fn select_valid_signatures<'a>(
     let (entry_indexes, undecided): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
     let (mut entry_indexes, mut undecided) = (entry_indexes.concat(), undecided.concat());
     sort_by_index(&mut undecided, |(_, signature)| signature.entry_index as u32);
-    undecided.truncate(find_first_invalid(&list_items(&undecided)).unwrap_or(undecided.len()));
+    undecided.truncate(verifier.find_first_invalid(&list_items(&undecided)).unwrap_or(undecided.len()));
     entry_indexes.extend(undecided.iter().map(|(_, signature)| signature.entry_index));
     entry_indexes
 }
@@ -238,12 +303,25 @@ mod tests {
     }
 
     #[test]
+    fn false_batch_failures_are_counted_and_change_no_verdict() {
+        let (verifier, mut items) = (Verifier(|_| false), sign_items(20));
+        assert_eq!(verifier.list_verdicts(&items), [true; 20]);
+        assert_eq!(get_false_batch_failure_count(), 1);
+        assert_eq!(verifier.find_first_invalid(&items), None);
+        assert_eq!(get_false_batch_failure_count(), 2);
+        items[7].message[37] ^= 1;
+        assert_eq!(verifier.list_verdicts(&items), Vec::from_iter((0..20).map(|index| index != 7)));
+        assert_eq!(verifier.find_first_invalid(&items), Some(7));
+        assert_eq!(get_false_batch_failure_count(), 2);
+    }
+
+    #[test]
     fn bisection_finds_the_first_invalid_signature() {
         let mut items = sign_items(41);
-        assert_eq!(find_first_invalid(&items), None);
+        assert_eq!(Verifier::FASTEST.bisect_batch(&items), None);
         for position in (0..items.len()).rev() {
             items[position].message[37] ^= 1;
-            assert_eq!(find_first_invalid(&items), Some(position));
+            assert_eq!(Verifier::FASTEST.find_first_invalid(&items), Some(position));
             items[position].message[37] ^= u8::from(position % 5 != 0);
         }
     }

@@ -5,7 +5,7 @@ use std::process::Command;
 const VERIFIER_NAME: &str = "mesa-auditor-ed25519";
 
 #[test]
-fn auditor_depends_on_no_workspace_crate() {
+fn auditor_depends_only_on_its_own_verifier_and_registry_crates() {
     let output = Command::new(env!("CARGO"))
         .args(["metadata", "--no-deps", "--offline", "--format-version=1"])
         .current_dir(env!("CARGO_MANIFEST_DIR"))
@@ -24,6 +24,10 @@ fn auditor_depends_on_no_workspace_crate() {
                 let is_from_registry =
                     dependency["source"].as_str().is_some_and(|source| source.starts_with("registry+"));
                 assert!(is_from_registry, "{name} is not a registry crate");
+                assert!(
+                    name != "rand" || dependency["kind"] == "dev",
+                    "`rand::rng()` shares its state with the whole thread"
+                );
                 assert!(
                     !["ed25519-simd", "ed25519-zebra"].contains(&name),
                     "{name} is the primary executor's verifier"

@@ -1,6 +1,7 @@
 //! The values that the transactions and events so far imply for the records that a block wrote.
 
 use std::fmt::Debug;
+use std::hash::{BuildHasher, RandomState};
 
 use bytemuck::Pod;
 
@@ -34,7 +35,7 @@ impl<'a, T: Pod + Debug> ExpectedRecords<'a, T> {
             values: changes.before.clone(),
             length: changes.old_length,
             buckets: vec![[0; 2]; bucket_count],
-            multiplier: rand::random::<u64>() | 1,
+            multiplier: RandomState::new().hash_one(()) | 1,
             shift: u64::BITS - bucket_count.ilog2(),
         };
         for (position, &index) in (1..).zip(&changes.indexes) {

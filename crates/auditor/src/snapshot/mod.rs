@@ -8,7 +8,7 @@ use bytemuck::Pod;
 use rayon::prelude::*;
 
 use crate::auditor::Head;
-use crate::column::{Column, HUGE_PAGE_BYTES};
+use crate::column::{Column, HUGE_PAGE_BYTES, map_address_space};
 use crate::commitment::{Commit, Commitment, encode_commit, hash_market, hash_state, is_leaf};
 use crate::invariants::Violation;
 use crate::merkle::{DEPTH, compute_root, hash_records};
@@ -21,6 +21,8 @@ use scan::Scan;
 const MAGIC: [u8; 8] = *b"MESASNAP";
 const VERSION: u32 = 1;
 const LOAD_STEP_BYTES: usize = 64 << 20;
+/// The address space of full tables of wallets and accounts with their trees, rounded up.
+const PROBED_ADDRESS_BYTES: usize = 256 * MAX_TABLE_LENGTH;
 /// The streaming scan hashes one subtree of this height at a time.
 const CHUNK_HEIGHT: usize = 6;
 const CHUNK_LENGTH: usize = 1 << (2 * CHUNK_HEIGHT);
@@ -191,6 +193,8 @@ pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
 
 /// Loads a snapshot with the same checks as [`verify_snapshot`], hashing on the rayon pool.
 pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment), SnapshotError> {
+    // A small table reserves its address space only when it grows, inside a block, where a refusal would abort.
+    drop(map_address_space(PROBED_ADDRESS_BYTES)?);
     let mut source = Source(reader);
     let (head, global) = source.read_header()?;
     let wallets = LoggedTable::new(source.read_large_table()?);

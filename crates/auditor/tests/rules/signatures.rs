@@ -1,7 +1,7 @@
 //! Signature verdicts, alone and inside batches.
 
 use hex::FromHex;
-use mesa_auditor::{SignatureAssignment, SignedDigest, verify_signatures};
+use mesa_auditor::{SignatureAssignment, SignedDigest, verify_signatures, verify_signatures_with_library};
 
 use crate::support::instructions::*;
 use crate::support::*;
@@ -65,6 +65,7 @@ fn zip215_edge_cases_get_the_same_verdict_alone_and_in_batches() {
     let assert_verdicts = |lines: &[&str]| {
         let (items, expected): (Vec<_>, Vec<_>) = lines.iter().copied().map(parse_edge_case).unzip();
         assert_eq!(verify_signatures(&items), expected, "batch starting with {}", lines[0]);
+        assert_eq!(verify_signatures_with_library(&items), expected, "batch starting with {}", lines[0]);
     };
     assert_verdicts(&lines);
     assert_verdicts(&valid_lines);
@@ -73,6 +74,7 @@ fn zip215_edge_cases_get_the_same_verdict_alone_and_in_batches() {
         assert_verdicts(cases);
         assert_verdicts(&[cases, &valid_lines[..9]].concat());
     }
+    assert_eq!(mesa_auditor::get_false_batch_failure_count(), 0);
 }
 
 #[test]

@@ -74,3 +74,22 @@ fn correctly_hashed_states_that_break_a_rule_are_refused() {
         }
     }
 }
+
+#[test]
+fn small_snapshot_is_refused_under_an_address_space_limit() {
+    const CHILD_VARIABLE: &str = "MESA_TEST_ULIMIT_OPTION";
+    if let Ok(option) = std::env::var(CHILD_VARIABLE) {
+        let snapshot = build_snapshot(&[derive_key(0)], 3, u64::MAX);
+        let error = mesa_auditor::Auditor::load_snapshot(&snapshot[..]).err().unwrap().to_string();
+        return assert!(error.contains(&format!("`ulimit {option}`")), "{error}");
+    }
+    for option in ["-v", "-d"] {
+        let output = std::process::Command::new("sh")
+            .args(["-c", &format!("ulimit {option} 16000000 && exec \"$0\" small_snapshot_is_refused_under")])
+            .arg(std::env::current_exe().unwrap())
+            .env(CHILD_VARIABLE, option)
+            .output()
+            .unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+    }
+}
