@@ -1,8 +1,8 @@
 //! Measures snapshot loading and both stages of the auditor on the reference mix: Zipf payers and payees, 92%
 //! transfers and 8% replacements of ten quotes on 12 markets.
 //!
-//! `cargo run --release -p mesa-auditor --example benchmark_auditor [check|execute|grow] [ENTRY_COUNT]...`
-//! `grow` opens wallets until there are 45M accounts.
+//! `cargo run --release -p mesa-auditor --example benchmark_auditor [arrival|check|execute|grow] [ENTRY_COUNT]...`
+//! `arrival` verifies each block in advance, 1,000 entries at a time. `grow` opens wallets until there are 45M accounts.
 //! `RAYON_NUM_THREADS` sets the size of the pool. CPU time is that of the whole process.
 
 #[path = "../tests/support/mod.rs"]
@@ -10,7 +10,7 @@ mod support;
 
 use std::time::Instant;
 
-use mesa_auditor::{Auditor, LATEST_RULES_VERSION, Table, verify_snapshot};
+use mesa_auditor::{Auditor, LATEST_RULES_VERSION, Table, VerdictCache, verify_snapshot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
@@ -174,6 +174,38 @@ impl Workload {
         println!("of {} blocks, the costliest (CPU ms, number) were {:.1?}", costs.len(), &costs[..5]);
     }
 
+    fn measure_arrival(&mut self, entry_count: usize) {
+        let (head, checker, cache) =
+            (self.auditor.get_head(), self.auditor.get_checker(), VerdictCache::default());
+        let build_block =
+            |entries: &[Vec<u8>]| build_versioned_block(LATEST_RULES_VERSION, &head, head.slot + 1, entries);
+        let measure_block = |_| {
+            let entries: Vec<_> = self
+                .draw_block(entry_count)
+                .par_iter()
+                .map(|draft| draft.sign_transaction(&head.chain_id))
+                .collect();
+            let batches = Vec::from_iter(entries.chunks(100).map(|entries| build_block(entries).1));
+            let batches = Vec::from_iter(batches.iter().map(Vec::as_slice));
+            let ((header, payload), verdicts) = (build_block(&entries), vec![true; entry_count]);
+            let verify_batches = |batches| assert!(checker.verify_batches(batches, None, &cache).is_empty());
+            [
+                measure_action(|| batches.chunks(10).for_each(verify_batches)).1,
+                measure_action(|| {
+                    checker.check_block_with_cache(&header, &payload, 1, None, &cache).unwrap()
+                })
+                .1,
+                measure_action(|| checker.check_block_with_verdicts(&header, &payload, &verdicts).unwrap()).1,
+            ]
+        };
+        let samples = Vec::from_iter((0..BLOCK_COUNT / 3).map(measure_block));
+        for (column, label) in
+            ["verify_batches", "check_block_with_cache", "check_block_with_verdicts"].iter().enumerate()
+        {
+            print_samples(label, entry_count, &Vec::from_iter(samples.iter().map(|row| row[column])));
+        }
+    }
+
     /// Measures a block in which every `invalid_interval`th signature is invalid.
     fn measure_checker(&mut self, label: &str, entry_count: usize, invalid_interval: usize) {
         let (head, checker) = (self.auditor.get_head(), self.auditor.get_checker());
@@ -199,7 +231,7 @@ impl Workload {
 
 fn main() {
     let stage = std::env::args().nth(1).unwrap_or_default();
-    let is_execution = stage != "check";
+    let is_execution = stage != "check" && stage != "arrival";
     let mut entry_counts: Vec<usize> =
         std::env::args().skip(2).map(|text| text.parse().expect("ENTRY_COUNT is not a number")).collect();
     if entry_counts.is_empty() {
@@ -223,6 +255,8 @@ fn main() {
     } else if is_execution {
         workload.open_markets();
         entry_counts.iter().for_each(|entry_count| workload.measure_execution(*entry_count));
+    } else if stage == "arrival" {
+        entry_counts.iter().for_each(|count| workload.measure_arrival(*count));
     } else {
         entry_counts.iter().for_each(|count| workload.measure_checker("check_block", *count, usize::MAX));
         workload.measure_checker("check_block, 0.1% invalid", 8000, 1000);

@@ -4,16 +4,43 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::order_heap::OrderHeap;
-use crate::records::{BUY, Hold, Order, Seat, is_vacant};
+use crate::records::{Account, BUY, Hold, Order, Seat, is_vacant};
 use crate::table::Index;
 use crate::vacancy_set::VacancySet;
+
+/// A count for each id. Only those above zero are stored.
+#[derive(Default)]
+pub struct Counts(BTreeMap<u32, u32>);
+
+impl Counts {
+    pub fn get_count(&self, id: u32) -> u32 {
+        self.0.get(&id).copied().unwrap_or(0)
+    }
+
+    pub fn increment_count(&mut self, id: u32) {
+        *self.0.entry(id).or_default() += 1;
+    }
+
+    pub fn decrement_count(&mut self, id: u32) {
+        match self.0.get_mut(&id) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => drop(self.0.remove(&id)),
+        }
+    }
+}
+
+/// Yields the owner of the `from` account of each live hold.
+pub fn iter_payer_wallets(holds: &[Hold], accounts: &[Account]) -> impl Iterator<Item = u32> {
+    let live_holds = holds.iter().filter(|hold| !is_vacant(*hold));
+    live_holds.filter_map(|hold| Some(accounts.get(hold.from as usize)?.wallet))
+}
 
 #[derive(Default)]
 pub struct HoldIndex {
     /// Keyed by (`from`, `to`, `hold_id`).
     pub by_id: BTreeMap<(u32, u32, u64), u32>,
-    /// The number of live holds of each `from` account that has any.
-    pub count_by_payer: BTreeMap<u32, u32>,
+    /// The number of live holds of each `from` account.
+    pub count_by_payer: Counts,
     /// (`expiry_slot`, table index).
     pub by_expiry: BTreeSet<(u64, u32)>,
     pub vacant: VacancySet,
@@ -25,7 +52,7 @@ impl Index<Hold> for HoldIndex {
             self.vacant.insert(index);
         } else {
             self.by_id.insert((hold.from, hold.to, hold.hold_id), index);
-            *self.count_by_payer.entry(hold.from).or_default() += 1;
+            self.count_by_payer.increment_count(hold.from);
             self.by_expiry.insert((hold.expiry_slot, index));
         }
     }
@@ -35,10 +62,7 @@ impl Index<Hold> for HoldIndex {
             self.vacant.remove(index);
         } else {
             self.by_id.remove(&(hold.from, hold.to, hold.hold_id));
-            match self.count_by_payer.get_mut(&hold.from) {
-                Some(count) if *count > 1 => *count -= 1,
-                _ => drop(self.count_by_payer.remove(&hold.from)),
-            }
+            self.count_by_payer.decrement_count(hold.from);
             self.by_expiry.remove(&(hold.expiry_slot, index));
         }
     }

@@ -3,7 +3,7 @@
 use bytemuck::Pod;
 
 use crate::column::Column;
-use crate::indexes::{HoldIndex, OrderIndex, SeatIndex};
+use crate::indexes::{Counts, HoldIndex, OrderIndex, SeatIndex, iter_payer_wallets};
 use crate::records::{Account, Asset, Global, Hold, Market, Order, Record, Seat, Wallet};
 use crate::table::{Changes, LoggedTable};
 
@@ -112,6 +112,9 @@ pub struct State {
     pub accounts: LoggedTable<Account>,
     pub assets: LoggedTable<Asset>,
     pub holds: LoggedTable<Hold, HoldIndex>,
+    /// The number of live holds on all accounts of each wallet. A hold does not name the wallet, so `HoldIndex`
+    /// cannot keep it.
+    pub wallet_hold_counts: Counts,
     pub markets: LoggedTable<Market>,
     /// One per market.
     pub books: Vec<Book>,
@@ -160,6 +163,11 @@ impl State {
     }
 
     pub fn revert_changes(&mut self, changes: &StateChanges) {
+        let counts = &mut self.wallet_hold_counts;
+        iter_payer_wallets(&changes.holds.after, &self.accounts)
+            .for_each(|wallet| counts.decrement_count(wallet));
+        iter_payer_wallets(&changes.holds.before, &self.accounts)
+            .for_each(|wallet| counts.increment_count(wallet));
         self.wallets.revert_changes(&changes.wallets);
         self.accounts.revert_changes(&changes.accounts);
         self.assets.revert_changes(&changes.assets);

@@ -11,6 +11,8 @@ const MAX_EXPIRIES_PER_BLOCK: usize = 4096;
 const MAX_HOLD_SLOTS: u64 = 1 << 28;
 /// The live holds per `from` account while the table is less than half full, and afterwards.
 const ACCOUNT_HOLD_LIMITS: [u32; 2] = [16_384, 16];
+/// From version 3, the fee of a hold depends on its lifetime while at least this many holds are live.
+const MIN_PRICED_LIVE_HOLDS: usize = 262_144;
 
 impl Interpreter<'_> {
     pub(super) fn place_hold(&mut self, transaction: &Transaction, leg: Leg, expiry_slot: u64) -> Outcome {
@@ -21,14 +23,21 @@ impl Interpreter<'_> {
         if self.version > 1 {
             require_condition(expiry_slot - self.slot <= MAX_HOLD_SLOTS, Code::InvalidParameter)?;
             let limit = ACCOUNT_HOLD_LIMITS[usize::from(lookup.by_id.len() >= MAX_LIVE_HOLDS / 2)];
-            let hold_count = lookup.count_by_payer.get(&leg.from).copied().unwrap_or(0);
+            let hold_count = lookup.count_by_payer.get_count(leg.from);
             require_condition(hold_count < limit, Code::LimitExceeded)?;
         }
         require_condition(lookup.by_id.len() < MAX_LIVE_HOLDS, Code::LimitExceeded)?;
+        if self.version > 2 && lookup.by_id.len() >= MIN_PRICED_LIVE_HOLDS {
+            let hold_count = self.state.wallet_hold_counts.get_count(account.wallet);
+            let fee_units = (u128::from(hold_count) * u128::from(expiry_slot - self.slot)) >> 32;
+            let required_fee = u128::from(self.state.global.min_fee) * fee_units;
+            require_condition(u128::from(transaction.fee) >= required_fee, Code::LimitExceeded)?;
+        }
         let vacant_index = lookup.vacant.find_lowest();
         let (Leg { from, to, amount }, hold_id) = (leg, transaction.nonce);
         self.state.accounts.update_record(from, |account| account.held += amount);
         self.state.holds.store_record(vacant_index, Hold { from, to, hold_id, amount, expiry_slot });
+        self.state.wallet_hold_counts.increment_count(account.wallet);
         self.receipts.emit_event(EventTag::HoldPlaced, &[from, to], &[hold_id, amount, expiry_slot]);
         Ok(())
     }
@@ -80,6 +89,7 @@ impl Interpreter<'_> {
     fn close_hold(&mut self, index: u32, reason: CloseReason) {
         let hold = self.state.holds.update_record(index, |hold| std::mem::replace(hold, Hold::zeroed()));
         self.state.accounts.update_record(hold.from, |account| account.held -= hold.amount);
+        self.state.wallet_hold_counts.decrement_count(self.state.accounts[hold.from as usize].wallet);
         self.receipts.emit_hold_closed(&hold, reason);
     }
 }

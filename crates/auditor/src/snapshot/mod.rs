@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use crate::auditor::Head;
 use crate::column::{Column, HUGE_PAGE_BYTES, map_address_space};
 use crate::commitment::{Commit, Commitment, encode_commit, hash_market, hash_state, is_leaf};
+use crate::indexes::{Counts, iter_payer_wallets};
 use crate::invariants::Violation;
 use crate::merkle::{DEPTH, compute_root, hash_records};
 use crate::records::{Global, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, Record};
@@ -211,7 +212,9 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
         books.push(Book::new(seats, orders));
     }
     source.check_end()?;
-    let state = State { global, wallets, accounts, assets, holds, markets, books };
+    let mut wallet_hold_counts = Counts::default();
+    iter_payer_wallets(&holds, &accounts).for_each(|wallet| wallet_hold_counts.increment_count(wallet));
+    let state = State { global, wallets, accounts, assets, holds, wallet_hold_counts, markets, books };
     let (scan_result, commitment) = rayon::join(
         || scan.visit_accounts(&state.accounts).and_then(|()| scan.visit_holds(&state.holds)),
         || Commitment::from_state(&state),

@@ -12,3 +12,4 @@ mod queries;
 mod signatures;
 mod snapshots;
 mod version_2;
+mod version_3;

@@ -1,0 +1,80 @@
+//! What rules version 3 changes.
+
+use mesa_auditor::Auditor;
+
+use crate::support::instructions::*;
+use crate::support::*;
+
+const MIN_FEE: u64 = 5;
+
+/// Wallet 1 has `hold_count` holds of 1. Hold `i` is from its account `4 + i % 2` to account `1 + i % 2`, and only hold 0
+/// expires, in slot 1000.
+fn create_chain(hold_count: u32) -> Chain {
+    let mut snapshot = build_snapshot(&[0, 1, 2, 3].map(derive_key), 3, u64::MAX);
+    snapshot[196..204].copy_from_slice(&MIN_FEE.to_le_bytes());
+    let accounts_offset = 212 + 4 + 4 * 80 + 4;
+    for (account, held) in [(4, hold_count.div_ceil(2)), (5, hold_count / 2)] {
+        snapshot[accounts_offset + 32 * account + 16..][..4].copy_from_slice(&held.to_le_bytes());
+    }
+    let encode_hold = |index: u32| {
+        encode![
+            4 + index % 2,
+            1 + index % 2,
+            u64::from(index),
+            1u64,
+            if index == 0 { 1000 } else { u64::MAX }
+        ]
+    };
+    let nonce_offset = 212 + 4 + 80 + 64;
+    snapshot[nonce_offset..][..4].copy_from_slice(&hold_count.to_le_bytes());
+    let holds_offset = accounts_offset + 12 * 32 + 4 + 3 * 32;
+    let holds = encode![hold_count].into_iter().chain((0..hold_count).flat_map(encode_hold));
+    snapshot.splice(holds_offset..holds_offset + 4, holds);
+    seal_snapshot(&mut snapshot);
+    Chain { auditor: Auditor::load_snapshot(&snapshot[..]).unwrap(), version: 3, ..Chain::new() }
+}
+
+/// Runs one transaction without the full scan of `Chain::run_block`, and returns its code.
+fn run_with_fee(chain: &mut Chain, wallet: u32, instruction: Vec<u8>, fee: u64) -> u16 {
+    let entry = chain.sign_draft(&Draft { fee, ..chain.draft_transaction(wallet, instruction) });
+    decode_receipts(&chain.auditor.execute_block(&chain.check_entries(&[entry])).unwrap())[0].code
+}
+
+/// Returns the code of a hold on the fee account of `wallet`, and rolls its block back.
+fn try_hold(chain: &mut Chain, wallet: u32, lifetime: u64, fee: u64) -> u16 {
+    let parent_id = chain.auditor.get_head().block_id;
+    let code = run_with_fee(chain, wallet, encode_place_hold(3 * wallet, 0, 1, chain.slot + lifetime), fee);
+    chain.auditor.rollback_to(&parent_id).unwrap();
+    code
+}
+
+#[track_caller]
+fn assert_fee_units(chain: &mut Chain, lifetime: u64, expected: u64) {
+    let fee = expected * MIN_FEE;
+    assert_eq!([fee, fee - 1].map(|fee| try_hold(chain, 1, lifetime, fee)), [0, 112]);
+}
+
+#[test]
+fn hold_fee_grows_with_lifetime_and_with_the_holds_of_the_wallet() {
+    let chain = &mut create_chain(262_143);
+    assert_eq!(try_hold(chain, 1, 1 << 28, MIN_FEE), 0);
+    assert_eq!(run_with_fee(chain, 2, encode_place_hold(7, 1, 1, 5000), MIN_FEE), 0);
+    assert_fee_units(chain, 1 << 28, 16_383);
+    assert_eq!(try_hold(chain, 2, 1 << 28, MIN_FEE), 0);
+    assert_eq!(run_with_fee(chain, 1, encode_place_hold(3, 0, 1, 5000), MIN_FEE), 0);
+    assert_eq!(try_hold(chain, 1, 32_767, MIN_FEE), 0);
+    assert_fee_units(chain, 32_768, 2);
+
+    let parent_id = chain.auditor.get_head().block_id;
+    for (slot, instruction) in
+        [(10, encode_void_hold(5, 2, 1)), (10, encode_capture_hold(4, 1, 2, 1)), (1000, encode_noop())]
+    {
+        chain.slot = slot;
+        assert_eq!(run_with_fee(chain, 0, instruction, MIN_FEE), 0);
+        assert_fee_units(chain, 1 << 28, 16_383);
+        chain.auditor.rollback_to(&parent_id).unwrap();
+        assert_fee_units(chain, 1 << 28, 16_384);
+    }
+    chain.version = 2;
+    assert_eq!(try_hold(chain, 1, 1 << 28, MIN_FEE), 0);
+}
