@@ -79,6 +79,11 @@ impl BlockResult {
         self.changes.iter_tables()
     }
 
+    /// Returns the bytes of the receipt at `index`, in constant time. The block receipt is the last.
+    pub fn find_receipt(&self, index: usize) -> Option<&[u8]> {
+        self.receipt_bytes.get(*self.receipt_offsets.get(index)?..*self.receipt_offsets.get(index + 1)?)
+    }
+
     /// Yields the bytes of each receipt, the block receipt last.
     pub fn iter_receipts(&self) -> impl Iterator<Item = &[u8]> {
         self.receipt_offsets.windows(2).map(|range| &self.receipt_bytes[range[0]..range[1]])

@@ -40,6 +40,15 @@ pub enum SnapshotError {
     StateHash { expected: Hash, actual: Hash },
     #[error("in the snapshot, {0}")]
     Violation(Violation),
+    #[error("in the snapshot, {0}")]
+    Inconsistent(String),
+}
+
+impl SnapshotError {
+    /// Whether the records hash to the header's `state_hash`, so that the state itself is wrong and not only this copy.
+    pub fn is_invariant_violation(&self) -> bool {
+        matches!(self, Self::Violation(_) | Self::Inconsistent(_))
+    }
 }
 
 impl From<Box<Violation>> for SnapshotError {
@@ -56,7 +65,6 @@ macro_rules! ensure_format {
         }
     };
 }
-use ensure_format;
 
 struct Source<R>(R);
 
@@ -122,17 +130,14 @@ impl<R: Read> Source<R> {
     }
 
     /// Passes a table to `visit` in chunks and returns its commit.
-    fn stream_table<T: Pod>(
-        &mut self,
-        mut visit: impl FnMut(&[T]) -> Result<(), SnapshotError>,
-    ) -> Result<Commit, SnapshotError> {
+    fn stream_table<T: Pod>(&mut self, mut visit: impl FnMut(&[T])) -> Result<Commit, SnapshotError> {
         let length = self.read_length(MAX_TABLE_LENGTH)?;
         let mut buffer = vec![T::zeroed(); length.min(CHUNK_LENGTH)];
         let mut subtree_roots = Vec::new();
         for start in (0..length).step_by(CHUNK_LENGTH) {
             let chunk = &mut buffer[..CHUNK_LENGTH.min(length - start)];
             self.read_records(chunk)?;
-            visit(chunk)?;
+            visit(chunk);
             subtree_roots.push(compute_records_root(chunk, CHUNK_HEIGHT));
         }
         Ok(encode_commit(length, compute_root(&subtree_roots, DEPTH - CHUNK_HEIGHT)))
@@ -166,28 +171,34 @@ fn check_state_hash(head: &Head, actual: Hash) -> Result<(), SnapshotError> {
     }
 }
 
-/// Checks a snapshot's state hash and invariants 1 to 4, and returns its header.
+/// Checks a snapshot's state hash and invariants 1 to 4, and returns its header. A wrong hash is reported first.
 ///
 /// It runs on the calling thread and keeps 16 bytes per wallet and one market's book in memory. The caller decides
 /// whether the header is to be trusted, by comparing [`Head::compute_result_hash`] with a confirmation.
 pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
     let mut source = Source(reader);
     let (head, global) = source.read_header()?;
-    let mut scan = Scan::new(global);
-    let wallets = source.stream_table(|wallets| scan.visit_wallets(wallets))?;
-    let accounts = source.stream_table(|accounts| scan.visit_accounts(accounts))?;
+    let (mut scan, mut scan_result) = (Scan::new(global), Ok(()));
+    let mut continue_scan = |visit: &mut dyn FnMut() -> Result<(), SnapshotError>| {
+        if scan_result.is_ok() {
+            scan_result = visit();
+        }
+    };
+    let wallets = source.stream_table(|wallets| continue_scan(&mut || scan.visit_wallets(wallets)))?;
+    let accounts = source.stream_table(|accounts| continue_scan(&mut || scan.visit_accounts(accounts)))?;
     let assets = source.read_table(MAX_ASSETS)?;
-    let holds = source.stream_table(|holds| scan.visit_holds(holds))?;
+    let holds = source.stream_table(|holds| continue_scan(&mut || scan.visit_holds(holds)))?;
     let markets = source.read_table(MAX_MARKETS)?;
     let mut market_leaves = Vec::new();
     for (id, market) in markets.iter().enumerate() {
         let (seats, orders) = (source.read_table(MAX_TABLE_LENGTH)?, source.read_table(MAX_TABLE_LENGTH)?);
-        scan.visit_market(id, market, &seats, &orders)?;
+        continue_scan(&mut || scan.visit_market(id, market, &seats, &orders));
         market_leaves.push(hash_market(market, compute_commit(&seats), compute_commit(&orders)));
     }
     source.check_end()?;
     let commits = [wallets, accounts, compute_commit(&assets), holds, compute_commit(&market_leaves)];
     check_state_hash(&head, hash_state(&global, commits))?;
+    scan_result?;
     scan.check_totals(&assets)?;
     Ok(head)
 }
@@ -204,11 +215,13 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
     let holds = LoggedTable::new(source.read_table(MAX_TABLE_LENGTH)?);
     let markets = LoggedTable::new(source.read_table(MAX_MARKETS)?);
     let mut scan = Scan::new(global);
-    scan.visit_wallets(&wallets)?;
+    // A book must be valid before it is indexed, and so before the state hash is known.
+    let to_malformed = |error: SnapshotError| SnapshotError::Malformed(error.to_string());
+    scan.visit_wallets(&wallets).map_err(to_malformed)?;
     let mut books = Vec::new();
     for (id, market) in markets.iter().enumerate() {
         let (seats, orders) = (source.read_table(MAX_TABLE_LENGTH)?, source.read_table(MAX_TABLE_LENGTH)?);
-        scan.visit_market(id, market, &seats, &orders)?;
+        scan.visit_market(id, market, &seats, &orders).map_err(to_malformed)?;
         books.push(Book::new(seats, orders));
     }
     source.check_end()?;
@@ -219,8 +232,8 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
         || scan.visit_accounts(&state.accounts).and_then(|()| scan.visit_holds(&state.holds)),
         || Commitment::from_state(&state),
     );
-    scan_result?;
     check_state_hash(&head, commitment.compute_state_hash(&global))?;
+    scan_result?;
     scan.check_totals(&state.assets)?;
     Ok((head, state, commitment))
 }

@@ -2,11 +2,20 @@
 
 use rustc_hash::FxHashMap;
 
-use super::{SnapshotError, ensure_format};
+use super::SnapshotError;
 use crate::invariants::ensure_invariant;
 use crate::records::{
     Account, Asset, BUY, Global, Hold, MAX_ASSETS, Market, NONE, Order, SELL, Seat, Wallet, is_vacant,
 };
+
+/// Returns [`SnapshotError::Inconsistent`] unless the condition holds.
+macro_rules! ensure_consistent {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err(SnapshotError::Inconsistent(format!($($message)+)));
+        }
+    };
+}
 
 struct AccountList {
     last_account: u32,
@@ -51,7 +60,7 @@ impl Scan {
     fn add_funds(&mut self, asset: u32, amount: u128) -> Result<(), SnapshotError> {
         let asset = asset as usize;
         if asset >= self.totals.len() {
-            ensure_format!(
+            ensure_consistent!(
                 asset < MAX_ASSETS,
                 "a record refers to asset {asset}, expected an id below {MAX_ASSETS}"
             );
@@ -64,7 +73,7 @@ impl Scan {
     pub fn visit_wallets(&mut self, wallets: &[Wallet]) -> Result<(), SnapshotError> {
         self.lists.reserve(wallets.len());
         for wallet in wallets {
-            ensure_format!(wallet.pad == [0; 4], "wallet {} has non-zero padding", self.lists.len());
+            ensure_consistent!(wallet.pad == [0; 4], "wallet {} has non-zero padding", self.lists.len());
             self.lists.push(AccountList {
                 last_account: wallet.last_account,
                 latest_visited: NONE,
@@ -78,22 +87,22 @@ impl Scan {
         for account in accounts {
             let (id, &Account { wallet, asset, balance, held, previous_account, marker }) =
                 (self.account_count, account);
-            ensure_format!(
+            ensure_consistent!(
                 marker == 1 && (wallet as usize) < self.lists.len(),
                 "account {id} is invalid: {account:?}"
             );
-            ensure_format!(
+            ensure_consistent!(
                 id != self.global.treasury || asset == 0,
                 "treasury account {id} holds asset {asset}, expected 0"
             );
             let list = &mut self.lists[wallet as usize];
             let expected = std::mem::replace(&mut list.latest_visited, id);
-            ensure_format!(
+            ensure_consistent!(
                 previous_account == expected,
                 "account {id} has previous_account {previous_account}, expected {expected}"
             );
             if let Some(bit) = 1u64.checked_shl(asset) {
-                ensure_format!(
+                ensure_consistent!(
                     list.asset_mask & bit == 0,
                     "wallet {wallet} has two accounts in asset {asset}"
                 );
@@ -113,7 +122,7 @@ impl Scan {
 
     pub fn visit_holds(&mut self, holds: &[Hold]) -> Result<(), SnapshotError> {
         for hold in holds.iter().filter(|hold| !is_vacant(*hold)) {
-            ensure_format!(
+            ensure_consistent!(
                 hold.amount > 0 && hold.from.max(hold.to) < self.account_count,
                 "{hold:?} is invalid"
             );
@@ -132,7 +141,7 @@ impl Scan {
     ) -> Result<(), SnapshotError> {
         let is_valid =
             market.base_asset != market.quote_asset && market.tick_size != 0 && market.lot_size != 0;
-        ensure_format!(is_valid, "market {id} is invalid: {market:?}");
+        ensure_consistent!(is_valid, "market {id} is invalid: {market:?}");
         // For each seat, the count, base amount and quote amount of its orders.
         let mut order_totals = vec![[0u128; 3]; seats.len()];
         let iter_live_orders = || orders.iter().filter(|order| !is_vacant(*order));
@@ -143,7 +152,7 @@ impl Scan {
                 && order.price.min(order.quantity) > 0
                 && order.quantity.checked_mul(order.price.max(market.lot_size)).is_some()
                 && seats.get(order.seat as usize).is_some_and(|seat| seat.wallet == order.wallet);
-            ensure_format!(is_valid, "an order of market {id} is invalid: {order:?}");
+            ensure_consistent!(is_valid, "an order of market {id} is invalid: {order:?}");
             let (column, unit_amount) =
                 if order.side == BUY { (2, order.price) } else { (1, market.lot_size) };
             order_totals[order.seat as usize][0] += 1;
@@ -151,7 +160,7 @@ impl Scan {
         }
         let (mut base_total, mut quote_total) = (0, 0);
         for (index, (seat, expected)) in seats.iter().zip(order_totals).enumerate() {
-            ensure_format!(
+            ensure_consistent!(
                 (seat.wallet as usize) < self.lists.len(),
                 "seat {index} of market {id} has unknown wallet {}",
                 seat.wallet
@@ -170,12 +179,12 @@ impl Scan {
         self.add_funds(market.quote_asset, quote_total)?;
 
         let duplicate = find_duplicate(seats.iter().map(|seat| seat.wallet).collect());
-        ensure_format!(duplicate.is_none(), "market {id} has two seats of wallet {duplicate:?}");
+        ensure_consistent!(duplicate.is_none(), "market {id} has two seats of wallet {duplicate:?}");
         let duplicate = find_duplicate(iter_live_orders().map(|order| order.sequence).collect());
-        ensure_format!(duplicate.is_none(), "market {id} has two orders with sequence {duplicate:?}");
+        ensure_consistent!(duplicate.is_none(), "market {id} has two orders with sequence {duplicate:?}");
         let duplicate =
             find_duplicate(iter_live_orders().map(|order| (order.seat, order.client_order_id)).collect());
-        ensure_format!(
+        ensure_consistent!(
             duplicate.is_none(),
             "market {id} has two orders with seat and client_order_id {duplicate:?}"
         );
@@ -195,25 +204,28 @@ impl Scan {
     /// Completes the scan.
     pub fn check_totals(self, assets: &[Asset]) -> Result<(), SnapshotError> {
         let Global { operator, treasury, .. } = self.global;
-        ensure_format!((operator as usize) < self.lists.len(), "operator wallet {operator} does not exist");
-        ensure_format!(treasury < self.account_count, "treasury account {treasury} does not exist");
-        ensure_format!(
+        ensure_consistent!(
+            (operator as usize) < self.lists.len(),
+            "operator wallet {operator} does not exist"
+        );
+        ensure_consistent!(treasury < self.account_count, "treasury account {treasury} does not exist");
+        ensure_consistent!(
             self.totals.len() <= assets.len(),
             "a record refers to unknown asset {}",
             self.totals.len() - 1
         );
         for (id, AccountList { last_account, latest_visited, .. }) in self.lists.iter().enumerate() {
-            ensure_format!(
+            ensure_consistent!(
                 last_account == latest_visited,
                 "wallet {id} has last_account {last_account}, expected {latest_visited}"
             );
         }
         let duplicate = find_duplicate(self.high_asset_accounts);
-        ensure_format!(duplicate.is_none(), "two accounts have wallet and asset {duplicate:?}");
+        ensure_consistent!(duplicate.is_none(), "two accounts have wallet and asset {duplicate:?}");
         let duplicate = find_duplicate(self.hold_keys);
-        ensure_format!(duplicate.is_none(), "two holds have from, to and hold_id {duplicate:?}");
+        ensure_consistent!(duplicate.is_none(), "two holds have from, to and hold_id {duplicate:?}");
         for (id, asset) in assets.iter().enumerate() {
-            ensure_format!(
+            ensure_consistent!(
                 asset.pad == [0; 3] && (asset.issuer as usize) < self.lists.len(),
                 "asset {id} is invalid: {asset:?}"
             );

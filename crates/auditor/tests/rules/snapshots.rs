@@ -40,6 +40,10 @@ fn truncated_extended_and_corrupted_snapshots_are_refused() {
         // The header's other fields are checked by the caller, against a confirmation.
         let is_covered = offset < 12 || (124..156).contains(&offset) || offset >= 188;
         assert_eq!(is_refused(&corrupted), is_covered, "offset {offset}");
+        assert!(
+            !find_errors(&corrupted).iter().flatten().any(SnapshotError::is_invariant_violation),
+            "offset {offset}"
+        );
     }
 }
 
@@ -68,6 +72,7 @@ fn correctly_hashed_states_that_break_a_rule_are_refused() {
         let record_offset = snapshot.windows(record.len()).position(|window| window == record).unwrap();
         snapshot[record_offset + field_offset] = value;
         seal_snapshot(&mut snapshot);
+        assert!(verify_snapshot(&snapshot[..]).unwrap_err().is_invariant_violation(), "{message}");
         for error in find_errors(&snapshot) {
             let error = error.expect(message).to_string();
             assert!(error.contains(message), "{error}, expected {message}");

@@ -252,6 +252,7 @@ impl Chain {
         seal_snapshot(&mut snapshot);
         assert_eq!(verify_snapshot(&snapshot[..]).unwrap(), self.auditor.get_head());
         assert_eq!(result.receipts_hash, compute_root(result.iter_receipts().map(hash_bytes).collect()));
+        assert!(result.iter_receipts().eq((0..).map_while(|index| result.find_receipt(index))));
         let hashes =
             encode![parent.compute_result_hash(), block.block_id, result.state_hash, result.receipts_hash];
         assert_eq!(result.result_hash, hash_bytes(&[b"mesa-result", &hashes[..]].concat()));
