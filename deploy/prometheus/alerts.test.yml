@@ -33,7 +33,7 @@ tests:
       - { series: 'mesa_state{job="mesa",state="suspended"}', values: 0x60 }
       - { series: 'mesa_rpc_contradictions_total{job="mesa"}', values: 0x60 }
       - { series: 'mesa_state{job="mesa",state="overloaded"}', values: 0x60 }
-      - { series: 'mesa_storage_damage_total{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_storage_last_damage_time_seconds{job="mesa"}', values: 0x60 }
       - { series: 'mesa_history_damaged_blocks{job="mesa"}', values: 0x60 }
       - { series: 'mesa_history_backfill_blocks{job="mesa"}', values: 9000-100x60 }
       - { series: 'mesa_history_damaged_indexes{job="mesa"}', values: 0x60 }
@@ -84,7 +84,7 @@ tests:
       - { series: 'mesa_state{job="mesa",state="suspended"}', values: 1x60 }
       - { series: 'mesa_rpc_contradictions_total{job="mesa"}', values: 0x50 1x9 }
       - { series: 'mesa_state{job="mesa",state="overloaded"}', values: 1x60 }
-      - { series: 'mesa_storage_damage_total{job="mesa"}', values: 0x50 1x9 }
+      - { series: 'mesa_storage_last_damage_time_seconds{job="mesa"}', values: _x50 1490x10 }
       - { series: 'mesa_history_damaged_blocks{job="mesa"}', values: 3x60 }
       - { series: 'mesa_history_backfill_blocks{job="mesa"}', values: 0x60 }
       - { series: 'mesa_history_damaged_indexes{job="mesa"}', values: 0x60 }

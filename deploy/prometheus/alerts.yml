@@ -156,10 +156,10 @@ groups:
           summary: "The mempool of {{ $labels.instance }} is full, and admits no transaction."
 
       - alert: MesaStorageDamage
-        expr: increase(mesa_storage_damage_total[15m]) > 0
+        expr: time() - (mesa_storage_last_damage_time_seconds > 0) < 86400
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} found damaged data on its disk."
+          summary: "{{ $labels.instance }} found damaged data on its disk within the last day."
 
       - alert: MesaHistoryNotRepaired
         expr: (mesa_history_damaged_blocks + mesa_history_backfill_blocks + mesa_history_damaged_indexes) > 0 and

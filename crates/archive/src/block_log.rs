@@ -2,7 +2,9 @@
 
 use anyhow::{bail, ensure};
 use bytes::Bytes;
-use mesa_storage::{BlockLog, DataDirectory, LogRecord, LogReplay, StoredBlock, StoredSafetyState};
+use mesa_storage::{
+    BlockLog, DataDirectory, DirectoryOwner, LogRecord, LogReplay, StoredBlock, StoredSafetyState,
+};
 use mesa_types::{Block, BlockHeader, BlockResult, ChainId, Confirmation};
 
 /// Stands where a validator has its signer state, so that neither kind of node opens the other's directory. The last
@@ -38,7 +40,9 @@ fn check_marker(directory: &DataDirectory, state: StoredSafetyState) -> anyhow::
 /// Opens the log and returns its readable records above `height`. The caller fetches the blocks that it lacks.
 pub(crate) fn open_log(directory: &DataDirectory, height: u64) -> anyhow::Result<(BlockLog, LogReplay)> {
     let (mut log, recovered) = BlockLog::open(directory, height)?;
-    if let Some(reason) = check_marker(directory, recovered.safety_state)? {
+    let damage = check_marker(directory, recovered.safety_state)?;
+    directory.bind_owner(DirectoryOwner::Archive)?;
+    if let Some(reason) = damage {
         tracing::warn!(reason, "the block log is new or damaged; its missing blocks will be fetched");
         log.append_records(&[LogRecord::SafetyState(FORMAT_MARKER.into())])?;
     }

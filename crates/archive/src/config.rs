@@ -21,6 +21,8 @@ pub struct ArchiveConfig {
     pub data_directory: PathBuf,
     /// Where clients connect.
     pub rpc_listen: SocketAddr,
+    /// Where metrics and health checks are served, if anywhere.
+    pub monitoring_listen: Option<SocketAddr>,
     /// Each validator's RPC address in genesis order, or an empty string for one that offers none.
     pub validator_addresses: Vec<String>,
     /// The RPC addresses of further sources of blocks, such as other archives.

@@ -10,11 +10,14 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use mesa_api::Commitment;
 use mesa_api::methods::GetSlot;
+use mesa_client::ClientError;
 use mesa_rpc::Unavailable;
 use mesa_storage::{ChainStore, ReadLevel};
+use mesa_types::{ChainId, ValidatorId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio::time::error::Elapsed;
 
 use crate::sources::Endpoint;
 
@@ -136,12 +139,18 @@ impl Freshness {
     }
 
     /// Starts two tasks per validator on `runtime`, so that a silent or lying validator delays no other report.
-    pub fn start_polling(self: &Arc<Self>, addresses: &[String], store: &Arc<ChainStore>, runtime: &Handle) {
+    pub fn start_polling(
+        self: &Arc<Self>,
+        chain_id: ChainId,
+        addresses: &[String],
+        store: &Arc<ChainStore>,
+        runtime: &Handle,
+    ) {
         for (index, address) in addresses.iter().enumerate().filter(|(_, address)| !address.is_empty()) {
             for level in [ReadLevel::Confirmed, ReadLevel::Finalized] {
                 runtime.spawn(self.clone().poll_validator(
                     index,
-                    Endpoint::new(address),
+                    Endpoint::new(address, Some((chain_id, ValidatorId(index as u16)))),
                     store.clone(),
                     level,
                 ));
@@ -161,13 +170,23 @@ impl Freshness {
             ReadLevel::Finalized => (Commitment::Finalized, &self.finalized_reports),
         };
         let (mut barriers, mut publications) = (self.barrier_time.subscribe(), self.publications.subscribe());
+        let mut last_failure = None;
         loop {
             if level == ReadLevel::Finalized {
                 barriers.changed().await.expect("self owns the sender");
             }
             let request_time = Instant::now();
             // Without a minimum slot, a validator that is stale answers only after a quorum round.
-            let Ok(response) = endpoint.read(&GetSlot {}, commitment.into()).await else {
+            let result = endpoint.read(&GetSlot {}, commitment.into()).await;
+            // A failed request is ordinary, but a wrong entry of `validator_addresses` needs the operator.
+            let failure =
+                result.as_ref().err().filter(|error| !error.is::<ClientError>() && !error.is::<Elapsed>());
+            if let Some(failure) = failure.map(ToString::to_string)
+                && last_failure.replace(failure.clone()).as_ref() != Some(&failure)
+            {
+                tracing::warn!("ignoring entry {index} of validator_addresses: {failure}");
+            }
+            let Ok(response) = result else {
                 tokio::time::sleep(POLL_INTERVAL).await;
                 if barriers.borrow().elapsed() < self.stall_timeout {
                     barriers.mark_changed();

@@ -15,6 +15,7 @@ mod config;
 mod execution;
 mod follower;
 mod freshness;
+mod monitor;
 mod node;
 mod publisher;
 mod sources;

@@ -1,24 +1,24 @@
 //! The archive as the RPC server sees it.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use mesa_api::{AuditorState, NodeStatus, Readiness};
+use mesa_api::{AuditorState, DiskStatus, NodeStatus, Readiness};
 use mesa_guard::Guard;
 use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, Unavailable};
-use mesa_storage::{ChainStore, ReadLevel, Snapshot};
+use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, ChainId, TransactionId, WalletId};
+use mesa_types::{AccountId, TransactionId, WalletId};
 use mesa_validator::node_parts::{collect_process_status, request_proof};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::freshness::Freshness;
 
 pub(crate) struct ArchiveNode {
-    pub chain_id: ChainId,
-    pub genesis_snapshot_path: PathBuf,
+    pub disk: Mutex<Option<DiskStatus>>,
+    pub genesis_snapshot: GenesisSnapshot,
     pub guard: Arc<Guard>,
     pub store: Arc<ChainStore>,
     pub freshness: Arc<Freshness>,
@@ -50,13 +50,11 @@ impl Node for ArchiveNode {
     }
 
     fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>> {
-        let record = Snapshot::read_account(&self.genesis_snapshot_path, self.chain_id, account)?;
-        Ok(record.map(|record| record.balance))
+        self.genesis_snapshot.read_balance(account)
     }
 
     fn read_genesis_nonce(&self, wallet: WalletId) -> mesa_storage::Result<u64> {
-        let record = Snapshot::read_wallet(&self.genesis_snapshot_path, self.chain_id, wallet)?;
-        Ok(record.map_or(0, |record| record.nonce))
+        self.genesis_snapshot.read_nonce(wallet)
     }
 
     fn check_readable(&self) -> Result<(), Unavailable> {
@@ -67,6 +65,7 @@ impl Node for ArchiveNode {
         let (guard, halt_reason) = (self.guard.get_status(), self.freshness.get_halt_reason().cloned());
         NodeStatus {
             is_archive: true,
+            disk: *self.disk.lock(),
             readiness: match halt_reason {
                 Some(_) => Readiness::Halted,
                 None if self.freshness.is_current() => Readiness::Ready,

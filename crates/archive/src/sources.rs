@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use mesa_api::methods::GetRawBlocks;
+use mesa_api::methods::{GetRawBlocks, GetStatus};
 use mesa_api::{RawBlock, ReadMethod, ReadOptions, Response};
 use mesa_client::Connection;
 use mesa_crypto::Committee;
 use mesa_storage::{BlockSummary, StoredBlock};
-use mesa_types::Slot;
+use mesa_types::{ChainId, Slot, ValidatorId};
 use mesa_validator::node_parts::{BatchBlock, verify_batch};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,12 +27,30 @@ const MAX_UNCONFIRMED_BLOCKS: usize = 100_000;
 /// A connection that is opened when it is needed, and closed after a transport failure.
 pub(crate) struct Endpoint {
     address: String,
+    /// The node that each new connection must reach. A source of blocks needs none, because blocks are verified.
+    expected_validator: Option<(ChainId, ValidatorId)>,
     connection: Option<Connection>,
 }
 
 impl Endpoint {
-    pub fn new(address: &str) -> Self {
-        Self { address: address.to_owned(), connection: None }
+    pub fn new(address: &str, expected_validator: Option<(ChainId, ValidatorId)>) -> Self {
+        Self { address: address.to_owned(), expected_validator, connection: None }
+    }
+
+    async fn open_connection(&self) -> anyhow::Result<Connection> {
+        let (address, connection) = (&self.address, Connection::connect(&self.address).await?);
+        if let Some((chain_id, validator)) = self.expected_validator {
+            let status = connection.call(&GetStatus {}).await?.value;
+            ensure!(
+                status.chain_id == chain_id,
+                "{address} has chain {}, expected {chain_id}",
+                status.chain_id
+            );
+            ensure!(!status.node.is_archive, "{address} is an archive, expected validator {validator}");
+            let actual = status.node.validator;
+            ensure!(actual == validator, "{address} is validator {actual}, expected validator {validator}");
+        }
+        Ok(connection)
     }
 
     pub async fn read<M: ReadMethod>(
@@ -43,13 +61,13 @@ impl Endpoint {
         let read = async {
             let connection = match self.connection.take().filter(Connection::is_open) {
                 Some(connection) => connection,
-                None => Connection::connect(&self.address).await?,
+                None => self.open_connection().await?,
             };
             let result = connection.read(method, options).await;
             self.connection = Some(connection);
-            result
+            Ok(result?)
         };
-        Ok(tokio::time::timeout(REQUEST_TIMEOUT, read).await??)
+        tokio::time::timeout(REQUEST_TIMEOUT, read).await?
     }
 }
 
@@ -68,7 +86,7 @@ impl Sources {
     pub fn new(committee: Arc<Committee>, addresses: &[&String]) -> Self {
         Self {
             committee,
-            endpoints: addresses.iter().map(|address| Endpoint::new(address)).collect(),
+            endpoints: addresses.iter().map(|address| Endpoint::new(address, None)).collect(),
             index: rand::random_range(0..addresses.len()),
             turn_start_time: Instant::now(),
             is_at_tip: false,

@@ -1,5 +1,6 @@
 //! Builds every component of an archive and starts its threads.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -15,6 +16,7 @@ use crate::block_log::{open_log, read_blocks};
 use crate::execution::{Execution, MAX_RUNNING_BLOCKS};
 use crate::follower::{Follower, repair_history};
 use crate::freshness::{Freshness, check_validator_addresses};
+use crate::monitor::ArchiveMonitor;
 use crate::node::ArchiveNode;
 use crate::publisher::Publisher;
 use crate::sources::Sources;
@@ -54,8 +56,8 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     )?;
     let served_check = ServedCheck::new(&settings, &store, &execution.guard)?;
     let node = Arc::new(ArchiveNode {
-        chain_id,
-        genesis_snapshot_path: config.genesis_snapshot_file.clone(),
+        disk: Default::default(),
+        genesis_snapshot: open_genesis_snapshot(&settings)?,
         guard: execution.guard.clone(),
         store: store.clone(),
         freshness: freshness.clone(),
@@ -69,15 +71,21 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
         .thread_name("rpc")
         .enable_all()
         .build()?;
-    let listener = runtime
-        .block_on(tokio::net::TcpListener::bind(config.rpc_listen))
-        .with_context(|| format!("cannot bind rpc_listen {}", config.rpc_listen))?;
+    let bind = |key: &str, address: SocketAddr| {
+        runtime
+            .block_on(tokio::net::TcpListener::bind(address))
+            .with_context(|| format!("cannot bind {key} {address}"))
+    };
+    let listener = bind("rpc_listen", config.rpc_listen)?;
+    let monitoring_listener = config.monitoring_listen.map(|address| bind("monitoring_listen", address));
+    let monitor = Arc::new(ArchiveMonitor::new(node.clone(), server.clone(), directory.clone()));
+    runtime.spawn(run_monitoring(monitor, monitoring_listener.transpose()?));
     let handle = runtime.handle().clone();
     let counted_freshness = freshness.clone();
     let count_barriers = Box::new(move || counted_freshness.count_passed_barriers());
     served_check.start_checker(&settings, (server.clone(), handle.clone()), count_barriers, &supervisor)?;
     runtime.spawn(server.clone().serve_connections(listener));
-    freshness.start_polling(&config.validator_addresses, &store, &handle);
+    freshness.start_polling(chain_id, &config.validator_addresses, &store, &handle);
 
     let addresses = config.validator_addresses.iter().chain(&config.source_addresses);
     let addresses = Vec::from_iter(addresses.filter(|address| !address.is_empty()));

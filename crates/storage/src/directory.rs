@@ -3,8 +3,9 @@
 use std::fs::TryLockError;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
-use mesa_types::ChainId;
+use mesa_types::{ChainId, ValidatorId};
 use parking_lot::Mutex;
 
 use crate::background::remove_file_gradually;
@@ -13,6 +14,19 @@ use crate::files::{self, Metadata, NamedFile, TEMPORARY_SUFFIX};
 use crate::{FileSystemInfo, SnapshotHeader, SnapshotSidecar};
 
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
+/// Starts the name of an empty file in the log's directory. A name, unlike content, cannot be zeroed or truncated.
+const OWNER_PREFIX: &str = "owner-";
+/// An empty file whose modification time is when damage was last found.
+const LAST_DAMAGE_FILE: &str = "last-damage";
+
+/// The node whose signer state or marker a log holds.
+#[derive(Clone, Copy, Debug)]
+pub enum DirectoryOwner {
+    /// The validator with this genesis index.
+    Validator(ValidatorId),
+    /// Any archive.
+    Archive,
+}
 
 /// A data directory that this process has locked. The lock is released when the last clone is dropped.
 #[derive(Clone, Debug)]
@@ -64,6 +78,41 @@ impl DataDirectory {
             files::remove_file(&snapshot_path.join(name))?;
         }
         Ok(directory)
+    }
+
+    /// Fails if the log belongs to another node, and otherwise records that it belongs to `owner`. Call it once the log is
+    /// open, which checks its chain.
+    pub fn bind_owner(&self, owner: DirectoryOwner) -> Result<()> {
+        let expected = match owner {
+            DirectoryOwner::Validator(validator) => format!("validator-{validator}"),
+            DirectoryOwner::Archive => "archive".to_owned(),
+        };
+        let log_path = self.get_log_path();
+        for name in files::list_names(&log_path)? {
+            if let Some(actual) = name.strip_prefix(OWNER_PREFIX).filter(|actual| *actual != expected) {
+                return Err(StorageError::WrongOwner {
+                    path: self.path.clone(),
+                    expected,
+                    actual: actual.into(),
+                });
+            }
+        }
+        NamedFile::open_writable(&log_path.join(format!("{OWNER_PREFIX}{expected}")))?.sync_data()?;
+        files::sync_directory(&log_path)
+    }
+
+    /// Returns when damage was last found in the directory, by any process.
+    pub fn read_last_damage_time(&self) -> Result<Option<SystemTime>> {
+        let path = self.path.join(LAST_DAMAGE_FILE);
+        match path.metadata().and_then(|metadata| metadata.modified()) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).add_context("stat", &path),
+        }
+    }
+
+    pub(crate) fn record_damage_time(&self) -> Result<()> {
+        let NamedFile { file, path } = NamedFile::open_writable(&self.path.join(LAST_DAMAGE_FILE))?;
+        file.set_modified(SystemTime::now()).add_context("touch", &path)
     }
 
     /// Returns the directory's path.
@@ -163,7 +212,11 @@ impl DataDirectory {
             &self.get_snapshots_path().join("damaged"),
         ) {
             Err(error) if error.is_damage() => Ok(false),
-            result => result.and_then(|()| self.remove_snapshot(height)).map(|()| true),
+            result => {
+                result?;
+                self.record_damage_time()?;
+                self.remove_snapshot(height).map(|()| true)
+            }
         }
     }
 

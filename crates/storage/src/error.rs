@@ -17,6 +17,8 @@ pub enum StorageError {
     Version { path: PathBuf, expected: u32, actual: u32 },
     #[error("{path} belongs to chain {actual}, expected {expected}")]
     WrongChain { path: PathBuf, expected: ChainId, actual: ChainId },
+    #[error("data directory {path} belongs to {actual}, expected {expected}")]
+    WrongOwner { path: PathBuf, expected: String, actual: String },
     #[error("data directory {path} is locked by another process")]
     Locked { path: PathBuf },
     #[error("data directory {path} already has a block log, expected an unused directory")]
@@ -31,7 +33,7 @@ pub enum StorageError {
     HistoryUnavailable { first_height: u64, last_height: u64 },
     #[error("derived data contradicts its source: {reason}")]
     Inconsistent { reason: String },
-    #[error("{path} was deleted while it was in use; the next start restores it from peers")]
+    #[error("{path} was deleted or replaced while it was in use; the next start restores it from peers")]
     Deleted { path: PathBuf },
     #[error("the store is closed")]
     Closed,

@@ -1,7 +1,7 @@
 //! File primitives: positioned I/O with error context, atomic replacement and checksummed metadata files.
 
 use std::fs::{self, File, OpenOptions};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -61,6 +61,16 @@ impl NamedFile {
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
         self.file.write_all_at(bytes, offset).add_context("write", &self.path)
+    }
+
+    /// Fails unless `path` still names this file. Writes to a deleted file succeed, and a restart loses them.
+    pub fn check_linked(&self) -> Result<()> {
+        let open = self.file.metadata().add_context("stat", &self.path)?;
+        match fs::metadata(&self.path).add_context("stat", &self.path) {
+            Ok(named) if (named.dev(), named.ino()) == (open.dev(), open.ino()) => Ok(()),
+            Err(error) if !error.is_damage() => Err(error),
+            _ => Err(StorageError::Deleted { path: self.path.clone() }),
+        }
     }
 
     pub fn sync_data(&self) -> Result<()> {

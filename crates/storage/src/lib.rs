@@ -24,12 +24,13 @@ mod workers;
 
 pub use config::{SnapshotVerifier, StorageEvent, StoreConfig, StoreHooks};
 pub use direct_io::DirectReader;
-pub use directory::{DataDirectory, StoredSnapshot};
+pub use directory::{DataDirectory, DirectoryOwner, StoredSnapshot};
 pub use error::{Result, StorageError};
 pub use file_system::FileSystemInfo;
 pub use log::{BlockLog, LogReader, LogRecord, LogReplay, RecoveredLog, StoredSafetyState};
 pub use records::*;
 pub use snapshot::file::{Snapshot, SnapshotHeader};
+pub use snapshot::genesis::GenesisSnapshot;
 pub use snapshot::sidecar::{BlockSummary, SnapshotSidecar};
 pub use state::view::StateView;
 pub use store::ChainStore;

@@ -3,17 +3,17 @@
 use std::collections::HashSet;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU16;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use mesa_crypto::{Committee, is_weak_key};
 use mesa_types::genesis::BlsIdentity;
 use mesa_types::state::StateTables;
-use mesa_types::{AssetId, Genesis, Hash, PublicKey, SignatureScheme, ValidatorInfo};
+use mesa_types::{AssetId, ChainId, Genesis, PublicKey, SignatureScheme, ValidatorInfo};
 use mesa_validator::Tuning;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
-use crate::directory::{Listeners, select_peer_bind_address};
+use crate::directory::{DATA_DIRECTORY, Listeners, select_peer_bind_address, write_json};
 use crate::hosts::{classify_host, read_text};
 use crate::state::{append_wallet, build_asset, build_global};
 use crate::{ChainParameters, NetworkDirectory};
@@ -28,6 +28,18 @@ pub struct NetworkDescription {
     #[serde(default)]
     chain: ChainParameters,
     validators: Vec<Validator>,
+    /// The [`CreationRecord`], which is next to the description.
+    #[serde(skip)]
+    record_path: PathBuf,
+}
+
+/// The chain that was last created from a description. Every operator must derive the same chain id from it, so only
+/// this record shows that a network is created a second time.
+#[derive(Serialize, Deserialize)]
+struct CreationRecord {
+    version: u32,
+    chain_id: ChainId,
+    directory: PathBuf,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -52,7 +64,32 @@ impl NetworkDescription {
     /// Reads the file at `path`.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let context = || format!("cannot read network description {}", path.display());
-        toml::from_str(&read_text(path).with_context(context)?).with_context(context)
+        let description: Self =
+            toml::from_str(&read_text(path).with_context(context)?).with_context(context)?;
+        Ok(Self { record_path: path.with_extension("created.json"), ..description })
+    }
+
+    /// Fails if `chain_id` was created before, unless that directory shows that its validators were never initialized.
+    fn check_chain_unused(&self, chain_id: ChainId) -> anyhow::Result<()> {
+        let path = &self.record_path;
+        if !path.exists() {
+            return Ok(());
+        }
+        let context = || format!("cannot read {}", path.display());
+        let record: CreationRecord =
+            serde_json::from_str(&read_text(path).with_context(context)?).with_context(context)?;
+        let earlier = NetworkDirectory::new(&record.directory);
+        let has_data = |index| earlier.get_validator_path(index).join(DATA_DIRECTORY).exists();
+        let is_unused = earlier.get_genesis_path().exists() && !(0..self.validators.len()).any(has_data);
+        ensure!(
+            record.chain_id != chain_id || is_unused,
+            "this description already created chain {chain_id} in {}, and a second network with that id would accept \
+             the first one's blocks and transactions. For a new network, set another name in [chain]. To write the \
+             same network's files again, delete {}",
+            record.directory.display(),
+            path.display()
+        );
+        Ok(())
     }
 
     /// Writes the public files and a configuration per validator, which serves RPC on `rpc_address` and
@@ -78,13 +115,21 @@ impl NetworkDescription {
             validators.push((ValidatorInfo { stake, key, bls: bls.filter(|_| is_bls) }, address));
         }
         let stake_table = validators.iter().map(|(info, _)| info.clone()).collect();
-        Committee::new(&self.chain.build_genesis(Hash::ZERO, stake_table)?)?;
+        let state_hash = mesa_ledger::compute_state_hash(&tables);
+        let chain_id = Committee::new(&self.chain.build_genesis(state_hash, stake_table)?)?.get_chain_id();
+        self.check_chain_unused(chain_id)?;
         let monitoring_port =
             rpc_address.port().checked_add(1).context("base port is 65535, expected less")?;
         let genesis = directory.write_genesis(&self.chain, tables, validators)?;
         for (index, peer) in peer_listeners.into_iter().enumerate() {
             let monitoring = SocketAddr::new(rpc_address.ip(), monitoring_port);
             directory.write_config(index, Listeners { peer, rpc: rpc_address, monitoring }, tuning)?;
+        }
+        let record =
+            CreationRecord { version: 1, chain_id, directory: std::path::absolute(directory.get_path())? };
+        // The description may be in a read-only directory, or be a pipe.
+        if let Err(error) = write_json(&self.record_path, &record) {
+            tracing::warn!("a second network from this description will not be noticed: {error:#}");
         }
         Ok(genesis)
     }
@@ -120,11 +165,44 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_chain_that_may_have_run_is_not_created_again() {
+        let temporary = tempfile::tempdir().unwrap();
+        let key = mesa_crypto::SigningKey::generate().get_public_key();
+        let create_network = |name: &str, directory: &str| {
+            let path = temporary.path().join("network.toml");
+            let text = format!(
+                "operator_key = '{key}'\nfee_asset = {{ symbol = 'USD', decimals = 2, initial_supply = 9 }}\n\
+                 chain.name = '{name}'\nvalidators = [{{ address = '127.0.0.1:8800', stake = 5, key = '{key}' }}]"
+            );
+            std::fs::write(&path, text).unwrap();
+            let directory = NetworkDirectory::new(temporary.path().join(directory));
+            let description = NetworkDescription::read(&path).unwrap();
+            description.write(&directory, "127.0.0.1:8900".parse().unwrap(), &Tuning::default())
+        };
+        assert_eq!(create_network("a", "first").unwrap(), create_network("a", "second").unwrap());
+        std::fs::create_dir(temporary.path().join("second/validator-0/data")).unwrap();
+        assert!(create_network("a", "third").unwrap_err().to_string().contains("already created"));
+        std::fs::remove_dir_all(temporary.path().join("second")).unwrap();
+        assert!(create_network("a", "second").unwrap_err().to_string().contains("already created"));
+        create_network("b", "second").unwrap();
+    }
+
+    #[test]
     fn address_that_no_peer_can_dial_is_refused() {
         assert_eq!(parse_address("[::1]:8800").unwrap(), ("::1".parse().unwrap(), 8800));
-        for address in
-            ["a", ":8800", "a:0", " a:8800", "http://a:8800", "::1:8800", "a,b:8800", "10.0.0:8800"]
-        {
+        for address in [
+            "a",
+            ":8800",
+            "a:0",
+            " a:8800",
+            "http://a:8800",
+            "::1:8800",
+            "a,b:8800",
+            "10.0.0:8800",
+            "0.0.0.0:8800",
+            "[::]:8800",
+            "224.0.0.1:8800",
+        ] {
             assert!(parse_address(address).is_err(), "{address:?}");
         }
     }

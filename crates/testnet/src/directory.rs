@@ -21,6 +21,7 @@ use crate::ChainParameters;
 
 const GENESIS_FILE: &str = "genesis.json";
 const SNAPSHOT_FILE: &str = "genesis.snapshot";
+pub(crate) const DATA_DIRECTORY: &str = "data";
 const PEERS_FILE: &str = "peers.json";
 const VALIDATOR_PREFIX: &str = "validator-";
 
@@ -129,7 +130,7 @@ impl NetworkDirectory {
             genesis_snapshot_file: shared_directory.join(SNAPSHOT_FILE),
             peers_file: shared_directory.join(PEERS_FILE),
             key_file: "key.json".into(),
-            data_directory: "data".into(),
+            data_directory: DATA_DIRECTORY.into(),
             peer_listen: listeners.peer,
             rpc_listen: listeners.rpc,
             monitoring_listen: Some(listeners.monitoring),
@@ -162,7 +163,7 @@ pub(crate) fn create_directory(path: &Path) -> anyhow::Result<()> {
     fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
 }
 
-fn write_json(path: &Path, value: &impl serde::Serialize) -> anyhow::Result<()> {
+pub(crate) fn write_json(path: &Path, value: &impl serde::Serialize) -> anyhow::Result<()> {
     fs::write(path, serde_json::to_string_pretty(value)? + "\n")
         .with_context(|| format!("cannot write {}", path.display()))?;
     sync_file(path)
@@ -171,6 +172,6 @@ fn write_json(path: &Path, value: &impl serde::Serialize) -> anyhow::Result<()> 
 /// Makes a new file and its name durable, so that a validator can restart after a power loss.
 fn sync_file(path: &Path) -> anyhow::Result<()> {
     let sync = |path: &Path| fs::File::open(path)?.sync_all();
-    (sync(path).and_then(|()| path.parent().map_or(Ok(()), sync)))
+    (sync(path).and_then(|()| std::path::absolute(path)?.parent().map_or(Ok(()), sync)))
         .with_context(|| format!("cannot sync {}", path.display()))
 }

@@ -1,7 +1,7 @@
 //! Reads and validates host names and addresses.
 
 use std::collections::HashSet;
-use std::net::{Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
@@ -27,9 +27,15 @@ pub(crate) fn read_text(path: &Path) -> anyhow::Result<String> {
 
 pub(crate) fn classify_host(host: &str) -> anyhow::Result<HostKind> {
     let bracketed = host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'));
-    if host.parse::<Ipv4Addr>().is_ok()
-        || bracketed.is_some_and(|address| address.parse::<Ipv6Addr>().is_ok())
-    {
+    let address = match bracketed {
+        Some(address) => address.parse().map(IpAddr::V6),
+        None => host.parse().map(IpAddr::V4),
+    };
+    if let Ok(address) = address.map(|address| address.to_canonical()) {
+        ensure!(
+            !address.is_unspecified() && !address.is_multicast() && address != Ipv4Addr::BROADCAST,
+            "host is {host}, expected an address at which the other validators reach this one"
+        );
         return Ok(HostKind::Address);
     }
     let labels: Vec<_> = host.strip_suffix('.').unwrap_or(host).split('.').collect();

@@ -4,8 +4,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, ensure};
 use mesa_crypto::{KeyFile, SigningKey, ValidatorKeys};
-use mesa_storage::{BlockLog, DataDirectory};
-use mesa_types::{Genesis, WalletId};
+use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner};
+use mesa_types::{Genesis, ValidatorId, WalletId};
 use mesa_validator::Tuning;
 use rayon::prelude::*;
 
@@ -104,7 +104,9 @@ impl TestNetwork {
             );
             let config = directory.write_config(index, self.get_listeners(index), &tuning)?;
             KeyFile { key, wallet: None }.write(&config.key_file)?;
-            Ok(BlockLog::initialize(&DataDirectory::open(&config.data_directory, chain_id)?)?)
+            let data_directory = DataDirectory::open(&config.data_directory, chain_id)?;
+            BlockLog::initialize(&data_directory)?;
+            Ok(data_directory.bind_owner(DirectoryOwner::Validator(ValidatorId(index as u16)))?)
         })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use mesa_crypto::{Committee, KeyFile, ValidatorKeys};
-use mesa_storage::{BlockLog, DataDirectory};
+use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner};
 use mesa_types::{ChainId, Genesis, ValidatorId};
 
 use crate::Config;
@@ -66,12 +66,13 @@ impl Identity {
 /// Run it once, before the network's first start. A validator that lost its disk must start without it, so
 /// that it recovers under rule R3 instead of signing twice.
 pub fn initialize_data_directory(config: &Config) -> anyhow::Result<()> {
-    let directory =
-        DataDirectory::open(&config.data_directory, read_genesis(&config.genesis_file)?.compute_chain_id())?;
+    let identity = Identity::load(config)?;
+    let directory = DataDirectory::open(&config.data_directory, identity.chain_id)?;
     ensure!(
         directory.list_snapshots()?.is_empty(),
         "{} already holds a chain",
         config.data_directory.display()
     );
-    Ok(BlockLog::initialize(&directory)?)
+    BlockLog::initialize(&directory)?;
+    Ok(directory.bind_owner(DirectoryOwner::Validator(identity.validator))?)
 }

@@ -6,8 +6,11 @@ use mesa_types::Genesis;
 
 use crate::Tuning;
 pub use crate::identity::read_genesis;
+pub use crate::monitoring::{Condition, MetricSources, MonitoredNode, State, run_monitoring};
 pub use crate::node::{MAX_QUEUED_PROOFS, build_rpc_config, request_proof};
-pub use crate::restore::{build_store_config, build_store_hooks, load_newest_snapshot};
+pub use crate::restore::{
+    build_store_config, build_store_hooks, load_newest_snapshot, open_genesis_snapshot,
+};
 pub use crate::served_check::{ServedCheck, run_pending_rebuild};
 pub use crate::state_sync::{BatchBlock, verify_batch};
 pub use crate::status::collect_process_status;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, bail, ensure};
 use mesa_consensus::{CommitteeAuthenticator, Proposal, Protocol, RestartPlan, RestartPoint};
-use mesa_storage::{BlockLog, DataDirectory, LogRecord, RecoveredLog};
+use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner, LogRecord, RecoveredLog};
 use mesa_types::{ChainId, Slot, ValidatorId};
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +38,10 @@ fn open_log(
 ) -> anyhow::Result<(BlockLog, RecoveredLog)> {
     let directory =
         DataDirectory::open(&config.data_directory, identity.chain_id).context("stop the validator first")?;
-    Ok(BlockLog::open(&directory, above_height)?)
+    let opened = BlockLog::open(&directory, above_height)?;
+    decode_safety_state(opened.1.safety_state.clone(), &identity.chain_id)?;
+    directory.bind_owner(DirectoryOwner::Validator(identity.validator))?;
+    Ok(opened)
 }
 
 /// Ends the recorded halt of a stopped validator (rule H1), and returns its reason.

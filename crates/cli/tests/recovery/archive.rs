@@ -1,6 +1,7 @@
 //! Archive processes that follow clusters of real validators.
 
 use std::fs::File;
+use std::io::{Read, Write};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant};
@@ -30,7 +31,7 @@ struct Archive {
 impl Archive {
     fn new() -> Self {
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        Self { directory, port: PortReservation::reserve_ports(1).unwrap(), child: None }
+        Self { directory, port: PortReservation::reserve_ports(2).unwrap(), child: None }
     }
 
     fn get_address(&self) -> String {
@@ -43,14 +44,24 @@ impl Archive {
 
     /// Starts the archive for the genesis of `cluster`, on its existing data.
     fn start_process(&mut self, cluster: &LocalCluster, source_addresses: &[String]) {
+        self.start_with_validators(cluster, &cluster.list_rpc_addresses(), source_addresses);
+    }
+
+    fn start_with_validators(
+        &mut self,
+        cluster: &LocalCluster,
+        validator_addresses: &[String],
+        source_addresses: &[String],
+    ) {
         let config = format!(
             "genesis_file = {:?}\ngenesis_snapshot_file = {:?}\ndata_directory = 'data'\nrpc_listen = {:?}\n\
-             validator_addresses = {:?}\nsource_addresses = {source_addresses:?}\n\
+             monitoring_listen = '127.0.0.1:{}'\nvalidator_addresses = {:?}\nsource_addresses = {source_addresses:?}\n\
              [tuning]\ncore_count = 1\nsnapshot_interval_blocks = 1\nsnapshot_min_interval_s = 1\n",
             cluster.get_directory().get_genesis_path(),
             cluster.get_directory().get_snapshot_path(),
             self.get_address(),
-            cluster.list_rpc_addresses(),
+            self.port.base_port + 1,
+            validator_addresses,
         );
         std::fs::write(self.get_path("config.toml"), config).unwrap();
         let log = File::options().create(true).append(true).open(self.get_path("log")).unwrap();
@@ -64,6 +75,15 @@ impl Archive {
             child.kill().unwrap();
             child.wait().unwrap();
         }
+    }
+
+    /// Returns the whole HTTP response of the monitoring port.
+    fn fetch_path(&self, path: &str) -> String {
+        let mut stream = std::net::TcpStream::connect(("127.0.0.1", self.port.base_port + 1)).unwrap();
+        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        response
     }
 
     fn read_log(&self) -> String {
@@ -141,6 +161,13 @@ fn an_archive_serves_reads_and_refuses_submissions() {
     network.confirm_payments(0);
     archive.start_process(&network.cluster, &[]);
     archive.assert_has_payments(&network);
+    archive.wait_until_status(&network, |status| status.node.disk.is_some());
+    network.cluster.wait_until_status(0, |_| archive.fetch_path("/health/ready").contains("200 OK")).unwrap();
+    let metrics = archive.fetch_path("/metrics");
+    for name in ["mesa_slot{level=\"finalized\"}", "mesa_disk_available_bytes", "mesa_history_damaged_blocks"]
+    {
+        assert!(metrics.contains(name), "{metrics}");
+    }
     let key_path = get_wallet_path(&network, "alice");
     let statement = archive.expect_success(&network, &format!("statement --key {key_path}"));
     assert!(statement.lines().count() > PAYMENTS_PER_BATCH, "{statement}");
@@ -207,6 +234,25 @@ fn an_archive_stores_no_block_that_its_own_validators_did_not_confirm() {
     });
     assert_eq!((status.confirmed_height, status.node.readiness), (0, Readiness::CatchingUp));
     assert!(archive.read_log().contains("signature"), "{}", archive.read_log());
+}
+
+#[test]
+fn only_the_listed_validators_of_its_own_chain_make_an_archive_current() {
+    let network = PaymentCluster::start(build_tuning());
+    let other_cluster = LocalCluster::create(PROGRAM, TestNetwork::new_local(4)).unwrap();
+    for (cluster, rotation, expected) in
+        [(&other_cluster, 0, "has chain"), (&network.cluster, 1, "is validator")]
+    {
+        let (mut archive, mut addresses) = (Archive::new(), network.cluster.list_rpc_addresses());
+        addresses.rotate_left(rotation);
+        archive.start_with_validators(cluster, &addresses, &[]);
+        let log_path = archive.get_path("log");
+        let status = archive.wait_until_status(&network, |_| {
+            std::fs::read_to_string(&log_path).unwrap().matches(expected).count() >= VALIDATOR_COUNT
+        });
+        assert_eq!(status.node.readiness, Readiness::CatchingUp);
+        assert!(archive.fetch_path("/health/ready").contains("503 Service Unavailable"));
+    }
 }
 
 #[test]

@@ -244,10 +244,21 @@ impl BlockFiles {
         self.data.read_into(bytemuck::bytes_of_mut(&mut chunk), chunk_offset)?;
         let read_receipts = |start, length| self.data.read_at(row.get_receipts_offset() + start, length);
         let read_entries = |start, length| self.read_payload(row, start, length);
-        Ok(ChunkContent {
+        let content = ChunkContent {
             receipts: self.read_extent(height, chunk.receipts, row.receipts_bytes, read_receipts)?,
             entries: self.read_extent(height, chunk.entries, row.payload_bytes, read_entries)?,
-        })
+        };
+        // A zeroed extent is a valid empty one, so only the row's count shows that it is damaged.
+        let remaining_count = row.receipt_count as usize - chunk_index * CHUNK_RECEIPTS;
+        let expected = [remaining_count, remaining_count - 1].map(|count| count.min(CHUNK_RECEIPTS));
+        let actual = [iter_receipts(&content.receipts).count(), Entries::new(&content.entries).count()];
+        if actual != expected {
+            let reason = format!(
+                "chunk {chunk_index} of block {height} has {actual:?} receipts and entries, expected {expected:?}"
+            );
+            return Err(StorageError::from_corruption(&self.data.reader.path, reason));
+        }
+        Ok(content)
     }
 
     /// Reads the receipts at `indexes`, which must be below the row's `receipt_count`, with their entries.
@@ -265,26 +276,20 @@ impl BlockFiles {
             let chunk_index = get_chunk_index(&indexes[0]);
             let content =
                 cache.get_or_read((height, chunk_index), || self.read_chunk(height, row, chunk_index))?;
-            let entries: Vec<_> = Entries::new(&content.entries).collect();
-            let mut remainder = content.receipts.as_slice();
-            let receipts: Vec<_> =
-                std::iter::from_fn(|| ReceiptView::decode_prefix(&mut remainder).ok()).collect();
-            for &index in indexes {
-                let offset_in_chunk = index as usize % CHUNK_RECEIPTS;
-                let receipt = receipts.get(offset_in_chunk).ok_or_else(|| {
-                    StorageError::from_corruption(
-                        &self.data.reader.path,
-                        format!("block {height} lacks receipt {index}"),
-                    )
-                })?;
-                records.push(TransactionRecord {
-                    block: row.get_position(height),
-                    index,
-                    entry: Bytes::copy_from_slice(entries.get(offset_in_chunk).copied().unwrap_or_default()),
-                    receipt: receipt.as_bytes().to_vec(),
-                });
-            }
+            // The block receipt, which is the last, has an empty entry.
+            let entries: Vec<_> = Entries::new(&content.entries).chain([&[][..]]).collect();
+            let receipts: Vec<_> = iter_receipts(&content.receipts).collect();
+            records.extend(indexes.iter().map(|&index| TransactionRecord {
+                block: row.get_position(height),
+                index,
+                entry: Bytes::copy_from_slice(entries[index as usize % CHUNK_RECEIPTS]),
+                receipt: receipts[index as usize % CHUNK_RECEIPTS].as_bytes().to_vec(),
+            }));
         }
         Ok(records)
     }
+}
+
+fn iter_receipts(mut bytes: &[u8]) -> impl Iterator<Item = ReceiptView<'_>> {
+    std::iter::from_fn(move || ReceiptView::decode_prefix(&mut bytes).ok())
 }

@@ -23,6 +23,8 @@ pub(super) const ALL_HEIGHTS: Range<u64> = 0..u64::MAX;
 #[derive(Default)]
 pub(crate) struct HealthCounters {
     pub detected_damage_count: AtomicU64,
+    /// The value of `detected_damage_count` when its time was last recorded.
+    recorded_damage_count: AtomicU64,
     pub repaired_block_count: AtomicU64,
     pub scrubbed_byte_count: AtomicU64,
     pub scrub_pass_count: AtomicU64,
@@ -165,6 +167,11 @@ impl History {
     /// Writes the known damage and, if it is given, the scrub's `next_height`, unless the file has them.
     pub(super) fn save_scrub_record(&self, next_height: Option<u64>) -> Result<()> {
         let mut saved = self.scrub_record.lock();
+        let counters = &self.context.counters;
+        let damage_count = counters.detected_damage_count.load(Ordering::Relaxed);
+        if counters.recorded_damage_count.swap(damage_count, Ordering::Relaxed) < damage_count {
+            self.context.directory.record_damage_time()?;
+        }
         let record = ScrubRecord {
             next_height: next_height.unwrap_or(saved.next_height),
             damaged_heights: self.list_damaged_heights(&ALL_HEIGHTS),

@@ -238,13 +238,21 @@ impl History {
         Ok(())
     }
 
+    /// Volumes grow with the heights that wait for an archive, so their number and their file descriptors are
+    /// logarithmic in the duration of its outage.
+    fn compute_max_volume_blocks(&self, height: u64) -> u64 {
+        let Some(retention_blocks) = self.config.history_retention_blocks else { return u64::MAX };
+        let first_stored_height =
+            self.volumes.read().first().map_or(height, |volume| volume.files.first_height);
+        let archived_height = self.archived_height.load(Ordering::Relaxed).max(first_stored_height);
+        retention_blocks.max(height.saturating_sub(archived_height)) / RETAINED_VOLUME_COUNT
+    }
+
     /// Returns the volume whose next height is `height`, creating one if there is none or it is full.
     fn prepare_volume(&self, height: u64, stop: &StopSignal) -> Result<Arc<Volume>> {
         if let Some(volume) = self.find_volume(height - 1) {
-            let max_block_count =
-                self.config.history_retention_blocks.map_or(u64::MAX, |count| count / RETAINED_VOLUME_COUNT);
             if volume.get_receipt_count() < MAX_VOLUME_RECEIPTS
-                && height - volume.files.first_height < max_block_count
+                && height - volume.files.first_height < self.compute_max_volume_blocks(height)
             {
                 return Ok(volume);
             }

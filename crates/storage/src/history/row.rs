@@ -44,9 +44,10 @@ impl Row {
     /// Decodes the `ROW_BYTES` of the row of `height`, which were read from `path`.
     pub fn decode(height: u64, bytes: &[u8], path: &Path) -> Result<Self> {
         let (body, checksum) = bytes.split_at(ROW_BYTES - 4);
-        let row = borsh::from_slice(body)
-            .ok()
-            .filter(|_| extend_checksum(height as u32, body).to_le_bytes() == checksum);
+        // At one height a zeroed row has a valid checksum, but every block has a receipt.
+        let row = borsh::from_slice(body).ok().filter(|row: &Self| {
+            row.receipt_count > 0 && extend_checksum(height as u32, body).to_le_bytes() == checksum
+        });
         row.ok_or_else(|| {
             StorageError::from_corruption(path, format!("the row of height {height} is invalid"))
         })

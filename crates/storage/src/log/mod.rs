@@ -252,6 +252,7 @@ impl BlockLog {
     /// Appends as many of `records` as fit in one batch, and returns their number.
     fn append_batch(&mut self, records: &[LogRecord]) -> Result<usize> {
         if self.segment.length >= self.segment_bytes {
+            self.segment.file.check_linked()?;
             self.start_segment()?;
         }
         let segment = &mut self.segment;
@@ -275,6 +276,7 @@ impl BlockLog {
         let zero_count = if batch_end > segment.file_length { ZERO_EXTENSION_BYTES } else { 0 };
         segment.file_length = segment.file_length.max(self.buffer.write_to(&segment.file, zero_count)?);
         segment.file.sync_data()?;
+        segment.file.check_linked()?;
         segment.length = batch_end;
         self.write_watermark()?;
         for (record, location) in records.iter().zip(&locations) {

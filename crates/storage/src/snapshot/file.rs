@@ -15,6 +15,7 @@ use crate::files::{NamedFile, check_version, encode};
 const MAGIC: [u8; 8] = *b"MESASNAP";
 const VERSION: u32 = 1;
 const HEADER_BYTES: usize = 188;
+pub(super) const FIRST_TABLE_OFFSET: u64 = (HEADER_BYTES + size_of::<Global>()) as u64;
 /// Page faults dominate the time to read a large table, so it is read in parts of at least this size in parallel.
 const MIN_PART_BYTES: usize = 32 << 20;
 const MAX_PART_COUNT: usize = 4;

@@ -2,5 +2,6 @@
 
 pub(crate) mod capture;
 pub(crate) mod file;
+pub(crate) mod genesis;
 pub(crate) mod schedule;
 pub(crate) mod sidecar;

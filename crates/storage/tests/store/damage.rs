@@ -199,3 +199,74 @@ fn deleting_a_file_in_use_stops_the_store() {
     std::fs::remove_file(&path).unwrap();
     assert_eq!(node.receive_event(), StorageEvent::Failed(StorageError::Deleted { path }));
 }
+
+#[test]
+fn zeroed_data_is_never_served_or_cached() {
+    let model = ChainModel::new(20, 3);
+    let path = write_directory(&model, 9);
+    let read_records = |store: &ChainStore| {
+        let locations = (1..=9).flat_map(|height| {
+            (0..model.get_block(height).receipts.len() as u32)
+                .map(move |index| ReceiptLocation { height, index })
+        });
+        locations.map(|location| store.read_record(location)).collect::<Vec<_>>()
+    };
+    let expected = read_records(&Node::start(path.path(), &model, build_config()).store);
+    let data_path = find_file(path.path(), "data");
+    // A chunk's two extents of 12 bytes directly precede the receipts.
+    let mut heights = (1..=9).filter(|height| model.get_block(*height).block.get_entry_count() > 0);
+    for zeroed in [0..24, 0..12, 12..24] {
+        let height = heights.next().unwrap();
+        let (mut bytes, receipts) =
+            (std::fs::read(&data_path).unwrap(), model.get_block(height).receipts.as_bytes());
+        let chunk_offset = bytes.windows(receipts.len()).position(|window| window == receipts).unwrap() - 24;
+        bytes[chunk_offset..][zeroed].fill(0);
+        std::fs::write(&data_path, bytes).unwrap();
+        let node = Node::start(path.path(), &model, build_config());
+        assert_eq!(
+            node.store.read_record(ReceiptLocation { height, index: 0 }),
+            Err(StorageError::HistoryUnavailable { first_height: height, last_height: height })
+        );
+        run_backfill(&node.store, &model);
+        assert_eq!(read_records(&node.store), expected);
+    }
+}
+
+#[test]
+fn the_time_of_damage_outlasts_its_repair_and_a_restart() {
+    let model = ChainModel::new(100, 3);
+    let path = write_directory(&model, SNAPSHOT_HEIGHT);
+    let start_node = || Node::start(path.path(), &model, build_config());
+    assert_eq!(start_node().directory.read_last_damage_time(), Ok(None));
+    std::fs::remove_file(find_file(path.path(), "data")).unwrap();
+    repair_and_check(&mut start_node(), &model);
+    assert!(start_node().directory.read_last_damage_time().unwrap().is_some());
+}
+
+#[test]
+fn a_log_that_is_deleted_or_replaced_accepts_no_record() {
+    for is_replaced in [false, true] {
+        let path = tempfile::tempdir().unwrap();
+        let (mut log, _) = BlockLog::open(&DataDirectory::open(path.path(), CHAIN_ID).unwrap(), 0).unwrap();
+        let (records, segment_path) = ([LogRecord::SafetyState("state".into())], find_file(path.path(), "0"));
+        log.append_records(&records).unwrap();
+        std::fs::remove_dir_all(path.path()).unwrap();
+        if is_replaced {
+            BlockLog::initialize(&DataDirectory::open(path.path(), CHAIN_ID).unwrap()).unwrap();
+        }
+        assert_eq!(log.append_records(&records), Err(StorageError::Deleted { path: segment_path }));
+    }
+}
+
+#[test]
+fn a_directory_belongs_to_its_first_owner() {
+    let path = tempfile::tempdir().unwrap();
+    let bind_owner = |owner| DataDirectory::open(path.path(), CHAIN_ID).unwrap().bind_owner(owner);
+    let [first, second] = [1, 11].map(|index| DirectoryOwner::Validator(mesa_types::ValidatorId(index)));
+    bind_owner(first).unwrap();
+    for owner in [second, DirectoryOwner::Archive] {
+        let message = bind_owner(owner).unwrap_err().to_string();
+        assert!(message.contains("belongs to validator-1, expected"), "{message}");
+    }
+    bind_owner(first).unwrap();
+}

@@ -272,3 +272,18 @@ fn pruning_keeps_the_retained_heights_and_does_not_backfill() {
     assert_history_matches(&node.store, &model, 136..=200);
     assert_eq!(node.store.list_backfill_heights(), []);
 }
+
+#[test]
+fn an_archive_outage_adds_few_volumes_and_they_are_pruned_after_it() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(420, 1));
+    let config =
+        StoreConfig { history_retention_blocks: Some(8), prunes_only_archived: true, ..build_config() };
+    let mut node = Node::start(path.path(), &model, config);
+    node.advance_to(&model, 400);
+    node.store.flush().unwrap();
+    let volume_count = std::fs::read_dir(path.path().join("history")).unwrap().count();
+    assert!((10..25).contains(&volume_count), "{volume_count} volumes");
+    node.store.set_archived_height(420);
+    node.advance_to(&model, 420);
+    wait_until(|| node.store.list_history_gaps().first().is_some_and(|gap| gap.end > 395));
+}

@@ -1,7 +1,8 @@
 //! Snapshot files, copy-on-write snapshots and their publication.
 
 use mesa_storage::*;
-use mesa_types::state::Account;
+use mesa_types::state::{Account, Wallet};
+use mesa_types::{AccountId, ChainId, WalletId};
 
 use crate::chain_model::*;
 
@@ -91,4 +92,31 @@ fn a_background_write_failure_stops_the_store() {
     node.advance_to(&model, 17);
     let StorageEvent::Failed(error) = node.receive_event() else { panic!("expected a failure") };
     assert_eq!(node.store.confirm_block(model.get_block(18).clone()), Err(error));
+}
+
+#[test]
+fn genesis_records_are_read_only_from_the_verified_bytes() {
+    let (directory, mut snapshot) = (tempfile::tempdir().unwrap(), ChainModel::new(0, 0).build_snapshot(0));
+    snapshot.tables.wallets = vec![Wallet { nonce: 7, ..Wallet::default() }];
+    snapshot.tables.accounts = (0..2000).map(|balance| Account { balance, ..Account::default() }).collect();
+    let path = directory.path().join("genesis.snapshot");
+    snapshot.write(&path).unwrap();
+    let open_snapshot = |header: &SnapshotHeader, verdict: std::result::Result<(), String>| {
+        GenesisSnapshot::open(&path, header, |file| {
+            std::io::copy(file, &mut std::io::sink()).unwrap();
+            verdict
+        })
+    };
+    assert!(open_snapshot(&SnapshotHeader { chain_id: ChainId::ZERO, ..snapshot.header }, Ok(())).is_err());
+    let rejected = open_snapshot(&snapshot.header, Err("wrong state hash".into())).unwrap();
+    assert!(rejected.read_nonce(WalletId(0)).unwrap_err().is_damage());
+
+    let genesis = open_snapshot(&snapshot.header, Ok(())).unwrap();
+    assert_eq!([0, 1].map(|index| genesis.read_nonce(WalletId(index))), [Ok(7), Ok(0)]);
+    for index in 0..=2000 {
+        assert_eq!(genesis.read_balance(AccountId(index)), Ok((index < 2000).then_some(index.into())));
+    }
+    std::fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    assert!(genesis.read_balance(AccountId(5)).unwrap_err().is_damage());
+    assert!(genesis.read_nonce(WalletId(0)).unwrap_err().is_damage());
 }

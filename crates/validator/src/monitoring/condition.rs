@@ -14,13 +14,13 @@ use serde::Serialize;
 use super::overload::{AdmissionSample, OverloadDetector};
 use crate::node::ValidatorNode;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Longer than the longest window timeout (W3), so that one dead leader is not a stall.
 const STALL_TIMEOUT_WINDOW_TIMEOUTS: u32 = 25;
 
 /// [`Readiness`], with the causes that only an operator needs to tell apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum State {
+#[allow(missing_docs, reason = "docs/operations.md describes each state")]
+pub enum State {
     Starting,
     Recovering,
     CatchingUp,
@@ -33,7 +33,7 @@ pub(super) enum State {
 }
 
 impl State {
-    pub const ALL: [Self; 9] = [
+    pub(super) const ALL: [Self; 9] = [
         Self::Starting,
         Self::Recovering,
         Self::CatchingUp,
@@ -45,7 +45,7 @@ impl State {
         Self::Repairing,
     ];
 
-    pub fn get_name(self) -> &'static str {
+    pub(super) fn get_name(self) -> &'static str {
         match self {
             Self::Starting => "starting",
             Self::Recovering => "recovering",
@@ -68,8 +68,10 @@ impl Serialize for State {
 
 /// The response of `/health/ready`.
 #[derive(Serialize)]
-pub(super) struct Condition {
+pub struct Condition {
+    /// What the node can do.
     pub state: State,
+    /// Why, for an operator.
     pub reason: String,
 }
 
@@ -175,21 +177,9 @@ impl ConditionTracker {
         }
         (slot, progress.1.elapsed())
     }
-
-    /// Runs until the runtime is dropped.
-    pub async fn report_changes(&self) {
-        let mut reported_state = None;
-        loop {
-            let condition = self.get_condition();
-            if reported_state.replace(condition.state) != Some(condition.state) {
-                report_condition(&condition);
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-    }
 }
 
-fn report_condition(Condition { state, reason }: &Condition) {
+pub(super) fn report_condition(Condition { state, reason }: &Condition) {
     let name = state.get_name();
     match state {
         // The consensus thread logs halts, because one may be shorter than `POLL_INTERVAL`.

@@ -8,13 +8,14 @@ use mesa_api::{ValidatorCondition, ValidatorFinding};
 use mesa_consensus::HaltReason;
 use mesa_network::Channel;
 use mesa_storage::ReadLevel;
+use mesa_types::Slot;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::{Metric, Registry};
 
-use super::Monitor;
 use super::condition::State;
+use super::{MetricSources, Monitor, MonitoredNode};
 
 const HALT_REASON_NAMES: [&str; 7] = [
     "executor_mismatch",
@@ -39,7 +40,7 @@ fn get_halt_reason_index(reason: &HaltReason) -> usize {
 }
 
 /// The values of one request.
-struct Scrape(Registry);
+pub struct Scrape(Registry);
 
 impl Scrape {
     fn add_gauge(&mut self, name: &str, help: &str, value: u64) {
@@ -48,6 +49,11 @@ impl Scrape {
 
     fn add_counter(&mut self, name: &str, help: &str, value: u64) {
         self.0.register(name, help, ConstCounter::new(value));
+    }
+
+    fn add_slots(&mut self, slots: impl IntoIterator<Item = (&'static str, Slot)>) {
+        let gauges = slots.into_iter().map(|(name, slot)| (name, ConstGauge::new(slot.0)));
+        self.add_family("slot", "The highest slot that has reached a level", "level", gauges);
     }
 
     fn add_family<M: Metric>(
@@ -73,20 +79,15 @@ fn build_time_counter(microseconds: u64) -> ConstCounter<f64> {
     ConstCounter::new(Duration::from_micros(microseconds).as_secs_f64())
 }
 
-pub(super) fn encode_metrics(monitor: &Monitor) -> String {
-    let mut scrape = Scrape(Registry::with_prefix("mesa"));
-    for collect in [
-        collect_process,
-        collect_consensus,
-        collect_guard,
-        collect_network,
-        collect_findings,
-        collect_storage,
-        collect_rpc,
-    ] {
-        collect(monitor, &mut scrape);
+pub(super) fn encode_metrics(node: &dyn MonitoredNode) -> String {
+    let (mut scrape, state) = (Scrape(Registry::with_prefix("mesa")), node.get_condition().state);
+    let states = State::ALL.map(|candidate| (candidate.get_name(), build_flag(candidate == state)));
+    scrape.add_family("state", "1 for the state that /health/ready reports", "state", states);
+    // A family's samples must be adjacent, and a validator continues the last one, `slot`.
+    for collect in [collect_process, collect_storage, collect_rpc, collect_positions] {
+        collect(node.get_sources(), &mut scrape);
     }
-    monitor.metrics.register_histograms(&mut scrape.0);
+    node.collect_metrics(&mut scrape);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &scrape.0).expect("writing to a String cannot fail");
     // The library repeats a family's HELP and TYPE for each sub-registry, which the format forbids.
@@ -94,8 +95,8 @@ pub(super) fn encode_metrics(monitor: &Monitor) -> String {
     text.split_inclusive('\n').filter(|line| !line.starts_with('#') || descriptors.insert(*line)).collect()
 }
 
-fn collect_process(monitor: &Monitor, scrape: &mut Scrape) {
-    let mesa_api::Status { node: status, rules_version, max_rules_version, .. } = monitor.server.get_status();
+fn collect_process(sources: &MetricSources, scrape: &mut Scrape) {
+    let mesa_api::Status { node: status, rules_version, max_rules_version, .. } = sources.server.get_status();
     scrape.add_gauge(
         "rules_version",
         "The rules version of the latest confirmed block",
@@ -106,22 +107,7 @@ fn collect_process(monitor: &Monitor, scrape: &mut Scrape) {
         "The highest rules version of this build",
         max_rules_version.into(),
     );
-    let labels = [
-        ("version", status.version),
-        ("chain_id", monitor.node.chain_id.to_string()),
-        ("validator", status.validator.to_string()),
-        ("signature_backend", mesa_crypto::get_backend_name().into()),
-    ];
-    scrape.0.register("validator", "The validator's identity and build", Info::new(labels));
-    let state = monitor.tracker.get_condition().state;
-    let states = State::ALL.map(|candidate| (candidate.get_name(), build_flag(candidate == state)));
-    scrape.add_family("state", "1 for the state that /health/ready reports", "state", states);
-
-    let pending_count = status.pending_transaction_count;
-    scrape.add_gauge("mempool_transactions", "Accepted transactions that await confirmation", pending_count);
-    scrape.add_gauge("mempool_capacity", "The limit on them", monitor.mempool_capacity as u64);
-
-    let start_time = monitor.start_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    let start_time = sources.start_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     scrape.add_gauge("process_start_time_seconds", "The Unix time of the start", start_time.as_secs());
     scrape.0.register("process_cpu_seconds", "User and system time", build_time_counter(status.cpu_time_us));
     scrape.add_gauge("process_resident_memory_bytes", "Resident memory", status.resident_memory_bytes);
@@ -133,10 +119,44 @@ fn collect_process(monitor: &Monitor, scrape: &mut Scrape) {
     }
 }
 
+fn collect_positions(sources: &MetricSources, scrape: &mut Scrape) {
+    let levels = [("confirmed", ReadLevel::Confirmed), ("finalized", ReadLevel::Finalized)];
+    let positions = levels.map(|(name, level)| (name, sources.store.get_position(level)));
+    let heights = positions.map(|(name, position)| (name, ConstGauge::new(position.height)));
+    scrape.add_family("height", "The highest block that has reached a level", "level", heights);
+    scrape.add_slots(positions.map(|(name, position)| (name, position.slot)));
+}
+
+pub(super) fn collect_validator(monitor: &Monitor, scrape: &mut Scrape) {
+    for collect in [collect_consensus, collect_guard, collect_network, collect_findings] {
+        collect(monitor, scrape);
+    }
+    monitor.metrics.register_histograms(&mut scrape.0);
+    let status = monitor.sources.server.get_status().node;
+    let labels = [
+        ("version", status.version),
+        ("chain_id", monitor.node.chain_id.to_string()),
+        ("validator", status.validator.to_string()),
+        ("signature_backend", mesa_crypto::get_backend_name().into()),
+    ];
+    scrape.0.register("validator", "The validator's identity and build", Info::new(labels));
+
+    let pending_count = status.pending_transaction_count;
+    scrape.add_gauge("mempool_transactions", "Accepted transactions that await confirmation", pending_count);
+    scrape.add_gauge("mempool_capacity", "The limit on them", monitor.mempool_capacity as u64);
+
+    let lag_count = monitor.node.archive_watch.get_archived_height().map_or(0, |height| {
+        monitor.node.store.get_position(ReadLevel::Finalized).height.saturating_sub(height)
+    });
+    scrape.add_gauge(
+        "archive_lag_blocks",
+        "Finalized blocks that a listed archive is not known to store",
+        lag_count,
+    );
+}
+
 fn collect_consensus(monitor: &Monitor, scrape: &mut Scrape) {
     let status = monitor.node.health.get_status();
-    let levels = [("confirmed", ReadLevel::Confirmed), ("finalized", ReadLevel::Finalized)];
-    let positions = levels.map(|(name, level)| (name, monitor.node.store.get_position(level)));
     let slots = [
         ("acked", status.last_acked_slot),
         ("certified", status.certified_slot),
@@ -144,11 +164,7 @@ fn collect_consensus(monitor: &Monitor, scrape: &mut Scrape) {
         ("voted", status.last_voted_slot.unwrap_or_default()),
         ("network_confirmed", status.network_confirmed_slot),
     ];
-    let slots = slots.into_iter().chain(positions.map(|(name, position)| (name, position.slot)));
-    let slots = slots.map(|(name, slot)| (name, ConstGauge::new(slot.0)));
-    scrape.add_family("slot", "The highest slot that has reached a level", "level", slots);
-    let heights = positions.map(|(name, position)| (name, ConstGauge::new(position.height)));
-    scrape.add_family("height", "The highest block that has reached a level", "level", heights);
+    scrape.add_slots(slots);
 
     let halt_index = status.halt.as_ref().map(get_halt_reason_index);
     let reasons = HALT_REASON_NAMES.into_iter().enumerate();
@@ -272,23 +288,15 @@ fn collect_findings(monitor: &Monitor, scrape: &mut Scrape) {
 }
 
 /// A value that cannot be read is left out, which Prometheus shows as a gap.
-fn collect_storage(monitor: &Monitor, scrape: &mut Scrape) {
-    let gaps = monitor.node.store.list_history_gaps();
+fn collect_storage(sources: &MetricSources, scrape: &mut Scrape) {
+    let gaps = sources.store.list_history_gaps();
     let missing_count = gaps.iter().map(|gap| gap.end - gap.start).sum();
     scrape.add_gauge(
         "history_missing_blocks",
         "Finalized blocks that are pruned or not backfilled",
         missing_count,
     );
-    let lag_count = monitor.node.archive_watch.get_archived_height().map_or(0, |height| {
-        monitor.node.store.get_position(ReadLevel::Finalized).height.saturating_sub(height)
-    });
-    scrape.add_gauge(
-        "archive_lag_blocks",
-        "Finalized blocks that a listed archive is not known to store",
-        lag_count,
-    );
-    let (health, file_system) = (monitor.node.store.get_health(), monitor.directory.get_file_system());
+    let (health, file_system) = (sources.store.get_health(), sources.directory.get_file_system());
     for (name, help, value) in [
         ("history_damaged_blocks", "Stored blocks that await repair", health.damaged_block_count),
         ("history_backfill_blocks", "Retained blocks that are not stored", health.missing_block_count),
@@ -310,14 +318,22 @@ fn collect_storage(monitor: &Monitor, scrape: &mut Scrape) {
     ] {
         scrape.add_counter(name, help, value);
     }
-    if let Ok(heights) = monitor.directory.list_snapshot_heights() {
+    if let Ok(time) = sources.directory.read_last_damage_time() {
+        let elapsed = time.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+        scrape.add_gauge(
+            "storage_last_damage_time_seconds",
+            "The Unix time at which damage was last found, or 0",
+            elapsed.unwrap_or_default().as_secs(),
+        );
+    }
+    if let Ok(heights) = sources.directory.list_snapshot_heights() {
         scrape.add_gauge(
             "snapshot_height",
             "The newest snapshot's height",
             heights.first().copied().unwrap_or(0),
         );
     }
-    if let Some(disk) = monitor.node.health.get_disk_status() {
+    if let Some(disk) = sources.server.get_status().node.disk {
         scrape.add_gauge("disk_size_bytes", "The data directory's file system", disk.size_bytes);
         scrape.add_gauge("disk_available_bytes", "Its free space", disk.available_bytes);
         let growth = disk.growth_bytes_per_second.unwrap_or(0);
@@ -325,11 +341,11 @@ fn collect_storage(monitor: &Monitor, scrape: &mut Scrape) {
     }
 }
 
-fn collect_rpc(monitor: &Monitor, scrape: &mut Scrape) {
-    let statistics = monitor.server.get_statistics();
+fn collect_rpc(sources: &MetricSources, scrape: &mut Scrape) {
+    let statistics = sources.server.get_statistics();
     scrape.add_gauge("rpc_connections", "Open connections", statistics.connection_count);
     scrape.add_gauge("rpc_max_connections", "The limit on them", statistics.max_connections);
-    let is_stale = monitor.server.get_staleness().is_some();
+    let is_stale = sources.server.get_staleness().is_some();
     scrape.add_gauge("rpc_stale", "1 while reads are marked as stale or withheld", is_stale.into());
     let resources = statistics.resources.map(|entry| (entry.resource.get_name(), entry));
     let used = resources.map(|(name, entry)| (name, ConstGauge::new(entry.used)));

@@ -10,27 +10,33 @@ use axum::routing::get;
 use axum::{Json, Router};
 
 use super::condition::State;
-use super::{Monitor, exporter, status_page};
+use super::{Monitor, MonitoredNode, exporter, status_page};
 
 /// The consensus thread publishes its status 10 times a second, unless a full queue blocks it.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
 const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub(super) fn build_routes(monitor: Arc<Monitor>) -> Router {
+pub(super) fn build_routes(node: Arc<dyn MonitoredNode>) -> Router {
     Router::new()
         .route("/metrics", get(export_metrics))
-        .route("/health/live", get(check_liveness))
         .route("/health/ready", get(check_readiness))
         .route("/health/serving", get(check_serving))
+        .with_state(node.clone())
+        .merge(node.build_routes())
+}
+
+pub(super) fn build_validator_routes(monitor: Arc<Monitor>) -> Router {
+    Router::new()
+        .route("/health/live", get(check_liveness))
         .route("/evidence", get(list_evidence))
         .route("/evidence/{name}", get(read_evidence))
         .merge(status_page::build_routes())
         .with_state(monitor)
 }
 
-async fn export_metrics(Shared(monitor): Shared<Arc<Monitor>>) -> Response {
+async fn export_metrics(Shared(node): Shared<Arc<dyn MonitoredNode>>) -> Response {
     // Some values come from the file system, and the runtime's threads also serve clients.
-    match tokio::task::spawn_blocking(move || exporter::encode_metrics(&monitor)).await {
+    match tokio::task::spawn_blocking(move || exporter::encode_metrics(&*node)).await {
         Ok(text) => ([(header::CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }
@@ -65,13 +71,13 @@ async fn check_liveness(Shared(monitor): Shared<Arc<Monitor>>) -> impl IntoRespo
     (select_status_code(is_live), Json(body))
 }
 
-async fn check_readiness(Shared(monitor): Shared<Arc<Monitor>>) -> impl IntoResponse {
-    let condition = monitor.tracker.get_condition();
+async fn check_readiness(Shared(node): Shared<Arc<dyn MonitoredNode>>) -> impl IntoResponse {
+    let condition = node.get_condition();
     (select_status_code(condition.state == State::Ready), Json(condition))
 }
 
 /// History that no validator has any more must not take them all out of a load balancer.
-async fn check_serving(Shared(monitor): Shared<Arc<Monitor>>) -> impl IntoResponse {
-    let condition = monitor.tracker.get_condition();
+async fn check_serving(Shared(node): Shared<Arc<dyn MonitoredNode>>) -> impl IntoResponse {
+    let condition = node.get_condition();
     (select_status_code(matches!(condition.state, State::Ready | State::Repairing)), Json(condition))
 }

@@ -86,7 +86,7 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
 }
 
 fn find_latest_incident(monitor: &Monitor) -> Option<String> {
-    let entries = std::fs::read_dir(monitor.directory.get_path().join("incidents")).ok()?.flatten();
+    let entries = std::fs::read_dir(monitor.sources.directory.get_path().join("incidents")).ok()?.flatten();
     let latest =
         entries.max_by_key(|entry| entry.metadata().and_then(|metadata| metadata.modified()).ok())?;
     Some(latest.path().display().to_string())
@@ -113,6 +113,6 @@ async fn answer_lookup(
         }
     };
     let request = json!({"jsonrpc": "2.0", "id": 0, "method": method, "params": params}).to_string();
-    let response = monitor.server.handle_message(request.as_bytes()).await.unwrap_or_default();
+    let response = monitor.sources.server.handle_message(request.as_bytes()).await.unwrap_or_default();
     ([(header::CONTENT_TYPE, "application/json")], response).into_response()
 }

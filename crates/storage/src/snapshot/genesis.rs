@@ -1,0 +1,111 @@
+//! Reads single records of the genesis snapshot, which has the balances and nonces that precede all history.
+
+use std::io::{self, Read};
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use bytemuck::Pod;
+use mesa_types::state::{Account, Wallet};
+use mesa_types::{AccountId, WalletId};
+
+use super::file::FIRST_TABLE_OFFSET;
+use crate::checksum::{compute_checksum, extend_checksum};
+use crate::error::{IoContext, Result, StorageError};
+use crate::files::NamedFile;
+use crate::{DirectReader, Snapshot, SnapshotHeader};
+
+const PAGE_BYTES: u64 = 16 << 10;
+const TABLE_LENGTH_BYTES: u64 = size_of::<u32>() as u64;
+
+/// The file has no checksums, so they are computed while it is verified, and each read is compared with them.
+pub struct GenesisSnapshot {
+    file: NamedFile,
+    length: u64,
+    page_checksums: Arc<OnceLock<Result<Vec<u32>>>>,
+}
+
+/// Computes the checksum of each page that is read through it.
+struct ChecksumReader {
+    reader: DirectReader,
+    offset: u64,
+    page_checksums: Vec<u32>,
+}
+
+impl Read for ChecksumReader {
+    fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        let max_length = output.len().min((PAGE_BYTES - self.offset % PAGE_BYTES) as usize);
+        let length = self.reader.read(&mut output[..max_length])?;
+        let page_index = (self.offset / PAGE_BYTES) as usize;
+        self.page_checksums.resize(page_index + 1, 0);
+        self.page_checksums[page_index] = extend_checksum(self.page_checksums[page_index], &output[..length]);
+        self.offset += length as u64;
+        Ok(length)
+    }
+}
+
+impl GenesisSnapshot {
+    /// Fails unless the file at `path` has the `expected` header and its whole length. `verify` reads and judges all
+    /// of it on another thread, and reads of records wait for that.
+    pub fn open(
+        path: &Path,
+        expected: &SnapshotHeader,
+        verify: impl FnOnce(&mut dyn Read) -> Result<(), String> + Send + 'static,
+    ) -> Result<Self> {
+        let (file, actual) = (NamedFile::open(path)?, SnapshotHeader::read(path)?);
+        if actual != *expected {
+            let reason = format!(
+                "it is not the genesis snapshot of chain {}; its header has chain {} and height {}",
+                expected.chain_id, actual.chain_id, actual.height
+            );
+            return Err(StorageError::from_corruption(path, reason));
+        }
+        let snapshot = Self { file, length: Snapshot::check_length(path)?, page_checksums: Arc::default() };
+        let mut reader =
+            ChecksumReader { reader: DirectReader::open(path)?, offset: 0, page_checksums: Vec::new() };
+        let page_checksums = snapshot.page_checksums.clone();
+        let verify_file = move || {
+            let verdict = verify(&mut reader)
+                .map_err(|reason| StorageError::from_corruption(&reader.reader.file.path, reason))
+                .inspect_err(|error| tracing::error!(%error, "replace the genesis snapshot and restart"));
+            page_checksums.get_or_init(|| verdict.map(|()| reader.page_checksums));
+        };
+        std::thread::Builder::new()
+            .name("storage-genesis".into())
+            .spawn(verify_file)
+            .add_context("verify", path)?;
+        Ok(snapshot)
+    }
+
+    /// Returns `None` if `account` was opened later.
+    pub fn read_balance(&self, account: AccountId) -> Result<Option<u64>> {
+        let wallet_bytes =
+            u64::from(self.read_value::<u32>(FIRST_TABLE_OFFSET)?) * size_of::<Wallet>() as u64;
+        let table_offset = FIRST_TABLE_OFFSET + TABLE_LENGTH_BYTES + wallet_bytes;
+        Ok(self.read_record::<Account>(table_offset, account.0)?.map(|record| record.balance))
+    }
+
+    /// Returns the first nonce of `wallet` on this chain, which is 0 if it was opened later.
+    pub fn read_nonce(&self, wallet: WalletId) -> Result<u64> {
+        Ok(self.read_record::<Wallet>(FIRST_TABLE_OFFSET, wallet.0)?.map_or(0, |record| record.nonce))
+    }
+
+    fn read_record<R: Pod>(&self, table_offset: u64, index: u32) -> Result<Option<R>> {
+        let offset = table_offset + TABLE_LENGTH_BYTES + u64::from(index) * size_of::<R>() as u64;
+        (index < self.read_value(table_offset)?).then(|| self.read_value(offset)).transpose()
+    }
+
+    fn read_value<R: Pod>(&self, offset: u64) -> Result<R> {
+        let page_checksums = self.page_checksums.wait().as_ref().map_err(Clone::clone)?;
+        let start = offset - offset % PAGE_BYTES;
+        let end = (offset + size_of::<R>() as u64).next_multiple_of(PAGE_BYTES).min(self.length);
+        let mut bytes = vec![0; (end - start) as usize];
+        self.file.read_into(&mut bytes, start)?;
+        for (page, index) in bytes.chunks(PAGE_BYTES as usize).zip((start / PAGE_BYTES) as usize..) {
+            if page_checksums.get(index) != Some(&compute_checksum(page)) {
+                let reason = format!("page {index} has changed since it was verified");
+                return Err(StorageError::from_corruption(&self.file.path, reason));
+            }
+        }
+        Ok(bytemuck::pod_read_unaligned(&bytes[(offset - start) as usize..][..size_of::<R>()]))
+    }
+}
