@@ -1,4 +1,4 @@
-//! Prints `docs/execution-vectors-2.json`: two scripted blocks, then short random ones, each kept only if it covers a new case.
+//! Prints `docs/execution-vectors-N.json` for the rules version N in its argument: two scripted blocks, then short random ones, each kept only if it covers a new case.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +7,6 @@ use mesa_differential::{
     configure_vector_genesis, get_account,
 };
 use mesa_executor::Strategy;
-use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::{
     Code, Event, ExecutedBlock, Funding, Instruction, MarketId, Quote, ReceiptView, SelfTrade, ShortList,
     Side, TimeInForce, Transaction,
@@ -88,7 +87,10 @@ fn list_scripted_blocks(min_fee: u64) -> [Vec<Instruction>; 2] {
 fn main() {
     let mut pair =
         ExecutorPair::new(Chain::new(VECTOR_WALLET_COUNT, configure_vector_genesis), Signing::Real);
-    pair.chain.rules_version = LATEST_RULES_VERSION;
+    pair.chain.rules_version = std::env::args()
+        .nth(1)
+        .and_then(|version| version.parse().ok())
+        .expect("the argument is the rules version");
     let snapshot = hex::encode(pair.chain.encode_snapshot());
     let (mut random, mut covered, mut blocks) = (StdRng::seed_from_u64(0), BTreeSet::new(), Vec::new());
     let mut scripted_blocks = list_scripted_blocks(pair.chain.tables.global.min_fee).into_iter();

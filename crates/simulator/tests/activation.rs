@@ -22,10 +22,10 @@ fn run_and_get_version(simulation: &mut Simulation, duration_ms: u64) -> u8 {
 fn a_new_network_activates_at_once() {
     for validator_count in [1, 4, 40] {
         let mut simulation = Simulation::new(Scenario::new(1, validator_count));
-        assert_eq!(run_and_get_version(&mut simulation, 150), 2, "{validator_count} validators");
+        assert_eq!(run_and_get_version(&mut simulation, 150), 3, "{validator_count} validators");
     }
     let mut simulation = Simulation::new(Scenario { uses_overlay: true, ..Scenario::new(1, 25) });
-    assert_eq!(run_and_get_version(&mut simulation, 600), 2);
+    assert_eq!(run_and_get_version(&mut simulation, 600), 3);
 }
 
 #[test]
@@ -43,9 +43,9 @@ fn a_rolling_upgrade_activates_when_no_live_validator_lacks_the_version() {
                 1,
                 "before upgrading validator {validator}"
             );
-            simulation.inject_fault(Fault::InstallBuild(vec![validator], 2)).unwrap();
+            simulation.inject_fault(Fault::InstallBuild(vec![validator], 3)).unwrap();
         }
-        assert_eq!(run_and_get_version(&mut simulation, 3_000), 2);
+        assert_eq!(run_and_get_version(&mut simulation, 3_000), 3);
         simulation.check_liveness().unwrap();
     }
 }
@@ -60,10 +60,10 @@ fn an_old_build_halts_after_the_grace_period_and_resumes_on_a_new_one() {
         };
         let mut simulation = Simulation::new(with_old_builds(scenario, [2]));
         assert_eq!(run_and_get_version(&mut simulation, 1_900), 1);
-        assert_eq!(run_and_get_version(&mut simulation, 3_000), 2);
-        let expected = Some(HaltReason::UnsupportedRulesVersion { certified: 2, supported: 1 });
+        assert_eq!(run_and_get_version(&mut simulation, 3_000), 3);
+        let expected = Some(HaltReason::UnsupportedRulesVersion { certified: 3, supported: 1 });
         let headers = simulation.list_confirmed_headers();
-        let first = *headers.iter().find(|header| header.rules_version == 2).unwrap();
+        let first = *headers.iter().find(|header| header.rules_version == 3).unwrap();
         for _ in 0..2 {
             let status = simulation.get_status(2).unwrap();
             assert_eq!(status.halt, expected);
@@ -74,7 +74,7 @@ fn an_old_build_halts_after_the_grace_period_and_resumes_on_a_new_one() {
             simulation.inject_fault(Fault::InstallBuild(vec![2], 1)).unwrap();
             simulation.run_for(from_millis(300)).unwrap();
         }
-        simulation.inject_fault(Fault::InstallBuild(vec![2], 2)).unwrap();
+        simulation.inject_fault(Fault::InstallBuild(vec![2], 3)).unwrap();
         simulation.check_liveness().unwrap();
     }
 }
@@ -85,7 +85,7 @@ fn a_dead_old_build_does_not_delay_activation() {
     let mut simulation = Simulation::new(with_old_builds(scenario, [2]));
     assert_eq!(run_and_get_version(&mut simulation, 500), 1);
     simulation.inject_fault(Fault::Kill(vec![2])).unwrap();
-    assert_eq!(run_and_get_version(&mut simulation, 4_500), 2);
+    assert_eq!(run_and_get_version(&mut simulation, 4_500), 3);
 }
 
 #[test]
@@ -122,12 +122,12 @@ fn upgrades_during_random_faults_keep_every_property() {
         let end = scenario.faults.iter().map(|(time, _)| *time).max().unwrap_or_default();
         for (step, validator) in (1..).zip(&validators) {
             let time = end / 2 + end * step / (2 * validators.len() as u32 + 1);
-            scenario.faults.push((time, Fault::InstallBuild(vec![*validator], 2)));
+            scenario.faults.push((time, Fault::InstallBuild(vec![*validator], 3)));
         }
         let mut simulation = Simulation::new(scenario);
         simulation.run_to_completion().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         let versions = simulation.list_confirmed_headers().iter().map(|header| header.rules_version);
-        (versions.clone().min(), versions.max()) == (Some(1), Some(2))
+        (versions.clone().min(), versions.max()) == (Some(1), Some(3))
     };
     assert!((0..100).into_par_iter().filter(|seed| run_seed(*seed)).count() >= 50);
 }

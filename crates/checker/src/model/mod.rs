@@ -20,7 +20,7 @@ pub use self::market::OrderBook;
 use crate::history::Header;
 
 /// The highest rules version that the model implements.
-pub const MAX_MODEL_RULES_VERSION: u8 = 2;
+pub const MAX_MODEL_RULES_VERSION: u8 = 3;
 
 /// A failure code and the index of the failing leg or quote.
 struct Failure(Code, u16);

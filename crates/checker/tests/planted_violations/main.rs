@@ -267,7 +267,7 @@ define_violation_tests! {
     }
     rules_version: {
         version_that_falls => |history| history.set_rules_version(1, 1),
-        unknown_version => |history| history.set_rules_version(1, 3),
+        unknown_version => |history| history.set_rules_version(1, 4),
         wrong_version_in_status => |history| history.find_value("getStatus", |_| true)["rulesVersion"] = json!(1),
     }
     block_times: {
