@@ -128,14 +128,21 @@ fn build_confirmation(slot: Slot, result: &BlockResult, root: &BlockResult) -> C
     }
 }
 
+fn read_cpu_time(thread_path: &Path) -> Option<Duration> {
+    let statistics = std::fs::read_to_string(thread_path.join("schedstat")).ok()?;
+    statistics.split(' ').next()?.parse().ok().map(Duration::from_nanos)
+}
+
+fn print_cpu_time(name: &str, time: Duration, transaction_count: u64) {
+    println!("{name:28} {} ns of CPU per transaction", time.as_nanos() as u64 / transaction_count.max(1));
+}
+
 /// Returns the CPU time of each storage thread.
 fn read_thread_times() -> BTreeMap<String, Duration> {
     let read_thread = |path: &Path| {
         let name =
             std::fs::read_to_string(path.join("comm")).ok().filter(|name| name.starts_with("storage-"))?;
-        let nanoseconds =
-            std::fs::read_to_string(path.join("schedstat")).ok()?.split(' ').next()?.parse().ok()?;
-        Some((name.trim().to_owned(), Duration::from_nanos(nanoseconds)))
+        Some((name.trim().to_owned(), read_cpu_time(path)?))
     };
     let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
     threads.filter_map(|thread| read_thread(&thread.path())).collect()
@@ -212,12 +219,13 @@ fn run_writer(
     });
     let (mut block_appends, mut state_appends, mut commits): (Samples, Samples, Samples) = Default::default();
     let (start, mut ids) = (Instant::now(), Vec::new());
+    let start_cpu_time = read_cpu_time(Path::new("/proc/thread-self"));
     let state = LogRecord::SafetyState(vec![1; 2500].into());
     for (executed, confirmation) in blocks {
         let (block, height) = (&executed.block, executed.block.get_header().height);
         std::thread::sleep((BLOCK_INTERVAL * height as u32).saturating_sub(start.elapsed()));
-        let proposal =
-            LogRecord::Proposal { block_id: block.get_id(), height, bytes: block.get_payload().clone() };
+        let (prefix, payload) = (vec![1; 2000], block.get_payload().clone());
+        let proposal = LogRecord::ProposalParts { block_id: block.get_id(), height, prefix, payload };
         block_appends.record_sample(|| log.append_records(&[proposal, state.clone()]))?;
         state_appends.record_sample(|| log.append_records(std::slice::from_ref(&state)))?;
         ids.extend(
@@ -235,6 +243,9 @@ fn run_writer(
         }
     }
     println!("{} transactions in {:.1?}", rate * seconds, start.elapsed());
+    if let Some((start, end)) = start_cpu_time.zip(read_cpu_time(Path::new("/proc/thread-self"))) {
+        print_cpu_time("log and commit", end - start, rate * seconds);
+    }
     block_appends.print_summary("append of a block");
     state_appends.print_summary("append of a safety state");
     commits.print_summary("confirm and finalize");
@@ -378,7 +389,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         ids
     })?;
     for (name, time) in read_thread_times() {
-        println!("{name:28} {} ns of CPU per transaction", time.as_nanos() as u64 / (rate * seconds).max(1));
+        print_cpu_time(&name, time, rate * seconds);
     }
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));

@@ -16,11 +16,13 @@ pub(crate) const WRITE_PIECE_BYTES: usize = 512 << 10;
 /// A large file is freed by this many bytes per `REMOVAL_STEP_INTERVAL`.
 const REMOVAL_STEP_BYTES: u64 = 8 << 20;
 const REMOVAL_STEP_INTERVAL: Duration = Duration::from_millis(8);
+/// That of the signature workers. At a lower priority, no snapshot ends while they use every core.
+const BACKGROUND_NICE_INCREMENT: i32 = 10;
 
 /// Tells background threads to stop, and why.
 #[derive(Default)]
 pub(crate) struct StopSignal {
-    /// Read without a lock, because a thread at idle priority could hold one while the committer waits.
+    /// Read without a lock, because a thread at low priority could hold one while the committer waits.
     reason: OnceLock<StorageError>,
     sleep_lock: Mutex<()>,
     condition: Condvar,
@@ -137,37 +139,20 @@ fn get_unreferenced_length(_file: &File) -> Option<u64> {
     None
 }
 
-/// Runs `job` on a thread called `name` that gets a core only when no other thread needs it. Such a thread can wait
-/// for seconds on a busy machine, so `job` must take no lock that another thread waits for.
-pub(crate) fn run_at_idle_priority<T: Send>(
-    name: &str,
-    job: impl FnOnce() -> T + Send,
-) -> std::io::Result<T> {
+/// Runs `job` on a thread called `name` that yields to consensus. It can wait for a core, so `job` must take no lock
+/// that another thread waits for.
+pub(crate) fn run_at_low_priority<T: Send>(name: &str, job: impl FnOnce() -> T + Send) -> std::io::Result<T> {
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().name(name.to_owned()).spawn_scoped(scope, || {
-            enter_idle_class();
+            // Only Linux has a nice value per thread. A failure keeps the priority.
+            if cfg!(target_os = "linux") {
+                let _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT);
+            }
             job()
         })?;
         thread.join().map_err(|_| std::io::Error::other(format!("the {name} thread panicked")))
     })
 }
-
-/// Unlike a nice value, `SCHED_IDLE` lets any waking thread take the core at once.
-#[allow(unsafe_code, reason = "neither the standard library nor rustix has sched_setscheduler")]
-fn enter_idle_class() {
-    #[cfg(target_os = "linux")]
-    // SAFETY: all zeros are a valid `sched_param`, which the call only reads. A failure keeps the priority.
-    unsafe {
-        libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed());
-        // The idle class would otherwise imply the idle I/O class, which a busy log can starve.
-        libc::syscall(libc::SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0, LOWEST_BEST_EFFORT_IOPRIO);
-    }
-}
-
-#[cfg(target_os = "linux")]
-const IOPRIO_WHO_PROCESS: libc::c_int = 1;
-#[cfg(target_os = "linux")]
-const LOWEST_BEST_EFFORT_IOPRIO: libc::c_int = 2 << 13 | 7;
 
 #[cfg(test)]
 mod tests {
@@ -193,13 +178,10 @@ mod tests {
 
     #[cfg(target_os = "linux")]
     #[test]
-    fn an_idle_priority_job_leaves_the_callers_policy_unchanged() {
-        let read_policy = || {
-            let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
-            status.rsplit(") ").next().unwrap().split(' ').nth(38).unwrap().parse::<i32>().unwrap()
-        };
-        let policy = read_policy();
-        assert_eq!(run_at_idle_priority("job", read_policy).unwrap(), libc::SCHED_IDLE);
-        assert_eq!(read_policy(), policy);
+    fn a_low_priority_job_leaves_the_callers_priority_unchanged() {
+        let read_nice_value = || rustix::process::nice(0).unwrap();
+        let nice_value = read_nice_value();
+        assert_eq!(run_at_low_priority("job", read_nice_value).unwrap(), (nice_value + 10).min(19));
+        assert_eq!(read_nice_value(), nice_value);
     }
 }

@@ -68,7 +68,7 @@ pub type SnapshotVerifier = Box<dyn Fn(&Path) -> Result<(), String> + Send + Syn
 
 /// The callbacks of a [`crate::ChainStore`]. They run on its background threads.
 pub struct StoreHooks {
-    /// Runs at idle priority before a snapshot is published.
+    /// Runs at low priority before a snapshot is published.
     pub verify_snapshot: SnapshotVerifier,
     /// Must not block or call the store.
     pub handle_event: Box<dyn Fn(StorageEvent) + Send + Sync>,

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 
-use crate::background::{PacedWriter, StopSignal, run_at_idle_priority};
+use crate::background::{PacedWriter, StopSignal, run_at_low_priority};
 use crate::chain::{Chain, ChainEntry};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, NamedFile};
@@ -190,7 +190,7 @@ impl Shared {
         capture.write(&self.base, &mut writer)?;
         writer.finish()?;
         file.sync_data()?;
-        let verdict = run_at_idle_priority("storage-verify", || (self.hooks.verify_snapshot)(&file.path));
+        let verdict = run_at_low_priority("storage-verify", || (self.hooks.verify_snapshot)(&file.path));
         let height = capture.header.height;
         if let Err(reason) = verdict.add_context("verify", &file.path)? {
             return Ok(StorageEvent::SnapshotRejected { height, reason });

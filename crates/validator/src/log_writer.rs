@@ -18,10 +18,11 @@ pub(crate) const QUEUE_CAPACITY: usize = 256;
 
 fn encode_entry(entry: LogEntry) -> LogRecord {
     match entry {
-        LogEntry::Proposal(proposal) => LogRecord::Proposal {
+        LogEntry::Proposal(proposal) => LogRecord::ProposalParts {
             block_id: proposal.block.get_id(),
             height: proposal.block.get_header().height,
-            bytes: proposal.encode(),
+            prefix: proposal.encode_prefix(),
+            payload: proposal.block.get_payload().clone(),
         },
         LogEntry::Confirmation { height, confirmation } => LogRecord::Confirmation { height, confirmation },
         LogEntry::SafetyState(state) => LogRecord::SafetyState(state.encode().into()),
@@ -39,7 +40,7 @@ pub(crate) fn read_entry(records: &mut LogReplay, chain_id: &ChainId) -> anyhow:
             LogRecord::Confirmation { height, confirmation } => {
                 LogEntry::Confirmation { height, confirmation }
             }
-            LogRecord::SafetyState(_) => continue,
+            LogRecord::SafetyState(_) | LogRecord::ProposalParts { .. } => continue,
         }));
     }
     Ok(None)

@@ -128,24 +128,53 @@ impl Run {
         stop: &StopSignal,
     ) -> Result<Self> {
         let heights = runs[0].info.heights.start..runs[runs.len() - 1].info.heights.end;
-        let mut cursors = runs.iter().map(|run| Cursor::open_sequential(run)).collect::<Result<Vec<_>>>()?;
-        let mut positions = vec![0; runs.len()];
-        let mut heads = cursors.iter_mut().map(|cursor| cursor.get_entry(0)).collect::<Result<Vec<_>>>()?;
+        let open_input = |run| {
+            Ok(MergeInput { cursor: Cursor::open_sequential(run)?, page_index: 0, entries: Vec::new() })
+        };
+        let mut inputs = runs.iter().map(|run| open_input(run)).collect::<Result<Vec<_>>>()?;
+        let (mut batch, mut position) = (Vec::new(), 0);
         Self::write(directory, heights, bytes_per_second, stop, || {
-            let (index, entry) =
-                heads.iter().copied().enumerate().min_by_key(|head| head.1).unwrap_or((0, PADDING));
-            if entry == PADDING {
-                return Ok(None);
+            if position >= batch.len() {
+                merge_next_batch(&mut inputs, &mut batch)?;
+                position = 0;
             }
-            positions[index] += 1;
-            heads[index] = cursors[index].get_entry(positions[index])?;
-            Ok(Some(entry))
+            position += 1;
+            Ok(batch.get(position - 1).copied())
         })
     }
 
     pub fn open_cursor(&self) -> Cursor<'_> {
         Cursor { run: self, pages: Vec::new(), sequential_reader: None }
     }
+}
+
+/// One run of a merge, with the entries that are read but not merged yet.
+struct MergeInput<'a> {
+    cursor: Cursor<'a>,
+    /// The next leaf page.
+    page_index: u64,
+    entries: Vec<u64>,
+}
+
+/// Replaces `batch` by the lowest remaining entries of `inputs`, ascending. It is empty only after the last.
+#[inline(never)]
+fn merge_next_batch(inputs: &mut [MergeInput<'_>], batch: &mut Vec<u64>) -> Result<()> {
+    for MergeInput { cursor, page_index, entries } in inputs.iter_mut() {
+        let unread_count = cursor.run.info.entry_count.saturating_sub(*page_index * PAGE_ENTRIES as u64);
+        if entries.len() < PAGE_ENTRIES && unread_count > 0 {
+            entries.extend(&cursor.get_page(0, *page_index)?[..PAGE_ENTRIES.min(unread_count as usize)]);
+            *page_index += 1;
+        }
+    }
+    batch.clear();
+    if let Some(bound) = inputs.iter().filter_map(|input| input.entries.last().copied()).min() {
+        for MergeInput { entries, .. } in inputs {
+            batch.extend(entries.drain(..entries.partition_point(|entry| *entry <= bound)));
+        }
+    }
+    // The stable sort finds the sorted parts and merges them without branches.
+    batch.sort();
+    Ok(())
 }
 
 struct PageWriter<'a> {

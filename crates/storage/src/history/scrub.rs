@@ -10,7 +10,7 @@ use super::height_set::intersect_ranges;
 use super::run::Cursor;
 use super::volume::Volume;
 use crate::Snapshot;
-use crate::background::run_at_idle_priority;
+use crate::background::run_at_low_priority;
 use crate::error::{IoContext, Result, StorageError};
 use crate::workers::Shared;
 
@@ -183,7 +183,7 @@ impl<'a> Scrub<'a> {
                 if self.snapshot_heights.contains(&height) {
                     let verify = || (self.shared.hooks.verify_snapshot)(&stored.path);
                     let verdict =
-                        run_at_idle_priority("storage-verify", verify).add_context("verify", &stored.path)?;
+                        run_at_low_priority("storage-verify", verify).add_context("verify", &stored.path)?;
                     verdict.map_err(|reason| StorageError::from_corruption(&stored.path, reason))?;
                     self.count_bytes(byte_count, true)?;
                 }

@@ -17,13 +17,14 @@ use super::memory::MemoryIndex;
 use super::row::Row;
 use super::run::Run;
 use super::sort::sort_entries;
-use crate::background::{StopSignal, remove_file_gradually, run_at_idle_priority};
-use crate::error::{IoContext, Result, StorageError};
+use crate::background::{StopSignal, remove_file_gradually};
+use crate::error::{Result, StorageError};
 use crate::files::{self, Metadata, TEMPORARY_SUFFIX};
 use crate::{ReceiptLocation, TransactionRecord};
 
 const MERGE_RUN_COUNT: usize = 8;
-const MERGE_BYTES_PER_SECOND: u64 = 64 << 20;
+/// At 500,000 tx/s, the three levels of merges write 60 MB/s.
+const MERGE_BYTES_PER_SECOND: u64 = 128 << 20;
 const FLUSH_BYTES_PER_SECOND: u64 = 256 << 20;
 
 pub(super) struct WriterState {
@@ -219,8 +220,7 @@ impl Volume {
         });
         let Some((_, index)) = candidates.min() else { return Ok(false) };
         let range = index..index + MERGE_RUN_COUNT;
-        let merge_runs = || Run::merge_runs(&self.path, &runs[range.clone()], MERGE_BYTES_PER_SECOND, stop);
-        match run_at_idle_priority("storage-merge", merge_runs).add_context("merge runs in", &self.path)? {
+        match Run::merge_runs(&self.path, &runs[range.clone()], MERGE_BYTES_PER_SECOND, stop) {
             Ok(merged) => {
                 drop(runs);
                 self.replace_runs(range, vec![Arc::new(merged)]).map(|()| true)

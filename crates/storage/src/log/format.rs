@@ -7,7 +7,7 @@ use bytes::Bytes;
 use mesa_types::{BlockId, ChainId, Confirmation};
 
 use super::{LogRecord, StoredSafetyState};
-use crate::checksum::{compute_checksum, extend_checksum};
+use crate::checksum::compute_checksum;
 use crate::direct_io::AppendBuffer;
 use crate::error::Result;
 use crate::files::{self, Metadata};
@@ -152,9 +152,13 @@ impl<'a> BatchEncoder<'a> {
     pub fn push_record(&mut self, record: &LogRecord) {
         match record {
             LogRecord::Proposal { block_id, height, bytes } => {
-                self.push_parts(RecordPrefix::Proposal { height: *height, block_id: *block_id }, bytes)
+                self.push_parts(RecordPrefix::Proposal { height: *height, block_id: *block_id }, &[bytes])
             }
-            LogRecord::SafetyState(bytes) => self.push_parts(RecordPrefix::SafetyState, bytes),
+            LogRecord::ProposalParts { block_id, height, prefix, payload } => self.push_parts(
+                RecordPrefix::Proposal { height: *height, block_id: *block_id },
+                &[prefix, payload],
+            ),
+            LogRecord::SafetyState(bytes) => self.push_parts(RecordPrefix::SafetyState, &[bytes]),
             LogRecord::Confirmation { height, confirmation } => {
                 let confirmation = Box::new(confirmation.clone());
                 self.push_parts(RecordPrefix::Confirmation { height: *height, confirmation }, &[])
@@ -165,17 +169,21 @@ impl<'a> BatchEncoder<'a> {
     pub fn push_safety_state(&mut self, state: &StoredSafetyState) {
         match state {
             StoredSafetyState::Genesis => self.push_parts(RecordPrefix::GenesisState, &[]),
-            StoredSafetyState::Intact(bytes) => self.push_parts(RecordPrefix::SafetyState, bytes),
+            StoredSafetyState::Intact(bytes) => self.push_parts(RecordPrefix::SafetyState, &[bytes]),
             StoredSafetyState::Lost { reason } => {
                 self.push_parts(RecordPrefix::LostState { reason: reason.clone() }, &[])
             }
         }
     }
 
-    fn push_parts(&mut self, prefix: RecordPrefix, bytes: &[u8]) {
-        let prefix = files::encode(&prefix);
-        let frame = [(prefix.len() + bytes.len()) as u32, extend_checksum(compute_checksum(&prefix), bytes)];
-        [bytemuck::bytes_of(&frame), &prefix, bytes].into_iter().for_each(|part| self.buffer.push(part));
+    fn push_parts(&mut self, prefix: RecordPrefix, parts: &[&[u8]]) {
+        let offset = self.buffer.get_offset();
+        [&[0; FRAME_BYTES][..], &files::encode(&prefix)]
+            .iter()
+            .chain(parts)
+            .for_each(|part| self.buffer.push(part));
+        let (frame, body) = self.buffer.get_pushed_bytes(offset).split_at_mut(FRAME_BYTES);
+        frame.copy_from_slice(bytemuck::bytes_of(&[body.len() as u32, compute_checksum(body)]));
     }
 
     /// Frames the batch and pads it to whole sectors.

@@ -36,6 +36,8 @@ const ZERO_EXTENSION_BYTES: usize = 32 << 10;
 pub enum LogRecord {
     /// An encoded proposal. If `bytes` ends with the block's payload, history refers to it instead of copying it.
     Proposal { block_id: BlockId, height: u64, bytes: Bytes },
+    /// Is stored and read as the `Proposal` of `prefix || payload`, which saves the caller a copy of the block.
+    ProposalParts { block_id: BlockId, height: u64, prefix: Vec<u8>, payload: Bytes },
     /// The encoded state of the signer. The latest one wins.
     SafetyState(Bytes),
     /// A confirmation of the block at `height`.
@@ -45,7 +47,9 @@ pub enum LogRecord {
 impl LogRecord {
     fn get_height(&self) -> u64 {
         match self {
-            Self::Proposal { height, .. } | Self::Confirmation { height, .. } => *height,
+            Self::Proposal { height, .. }
+            | Self::ProposalParts { height, .. }
+            | Self::Confirmation { height, .. } => *height,
             Self::SafetyState(_) => 0,
         }
     }

@@ -127,7 +127,9 @@ impl LogReader {
     }
 
     pub(super) fn add_record(&self, record: &LogRecord, location: RecordLocation) {
-        if let LogRecord::Proposal { block_id, height, .. } = record {
+        if let LogRecord::Proposal { block_id, height, .. }
+        | LogRecord::ProposalParts { block_id, height, .. } = record
+        {
             let mut index = self.index.lock();
             index.locations.insert(*block_id, location);
             index.heights.insert((*height, *block_id));

@@ -245,8 +245,12 @@ impl Node {
         for height in self.store.get_position(ReadLevel::Confirmed).height + 1..=last_height {
             let executed = model.get_block(height);
             if !height.is_multiple_of(7) {
-                let (block_id, bytes) = (executed.block.get_id(), model.build_proposal(height));
-                self.log.append_records(&[LogRecord::Proposal { block_id, height, bytes }]).unwrap();
+                let (block_id, payload) = (executed.block.get_id(), executed.block.get_payload().clone());
+                let record = match height % 2 {
+                    0 => LogRecord::Proposal { block_id, height, bytes: model.build_proposal(height) },
+                    _ => LogRecord::ProposalParts { block_id, height, prefix: b"prefix".into(), payload },
+                };
+                self.log.append_records(&[record]).unwrap();
             }
             self.store.confirm_block(executed.clone()).unwrap();
             if let Some(confirmation) = model.build_confirmation(height) {
