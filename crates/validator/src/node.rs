@@ -8,7 +8,7 @@ use futures_util::future::BoxFuture;
 use mesa_api::NodeStatus;
 use mesa_guard::Guard;
 use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, RpcConfig, Unavailable};
-use mesa_storage::{ChainStore, ReadLevel, Snapshot};
+use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
 use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, ChainId, Slot, TransactionId, ValidatorId, WalletId};
 use tokio::sync::{Semaphore, oneshot};
@@ -54,7 +54,7 @@ pub(crate) struct ValidatorNode {
     pub chain_id: ChainId,
     pub validator: ValidatorId,
     pub store: Arc<ChainStore>,
-    pub genesis_snapshot_path: std::path::PathBuf,
+    pub genesis_snapshot: GenesisSnapshot,
     pub mempool: MempoolHandle,
     pub execution: Execution,
     pub served_check: crate::served_check::ServedCheck,
@@ -103,13 +103,11 @@ impl Node for ValidatorNode {
     }
 
     fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>> {
-        let record = Snapshot::read_account(&self.genesis_snapshot_path, self.chain_id, account)?;
-        Ok(record.map(|record| record.balance))
+        self.genesis_snapshot.read_balance(account)
     }
 
     fn read_genesis_nonce(&self, wallet: WalletId) -> mesa_storage::Result<u64> {
-        let record = Snapshot::read_wallet(&self.genesis_snapshot_path, self.chain_id, wallet)?;
-        Ok(record.map_or(0, |record| record.nonce))
+        self.genesis_snapshot.read_nonce(wallet)
     }
 
     fn check_readable(&self) -> Result<(), Unavailable> {

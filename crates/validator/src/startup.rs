@@ -94,7 +94,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         inbox: inbox.clone(),
         router: router.clone(),
         read_barriers: Arc::new(ReadBarriers::new(inbox.clone(), metrics.clone())),
-        genesis_snapshot_path: config.genesis_snapshot_file.clone(),
+        genesis_snapshot: crate::restore::open_genesis_snapshot(&settings)?,
         archive_watch: ArchiveWatch::new(&config.tuning),
         proof_permits: Arc::new(Semaphore::new(MAX_QUEUED_PROOFS)),
     });

@@ -7,7 +7,7 @@ use bytemuck::Pod;
 use mesa_types::state::{
     Account, Asset, Global, Hold, Market, MarketTables, Order, Seat, StateTables, Wallet,
 };
-use mesa_types::{AccountId, BlockId, BlockResult, ChainId, Genesis, Hash, Slot, WalletId};
+use mesa_types::{BlockId, BlockResult, ChainId, Genesis, Hash, Slot};
 
 use crate::error::{Result, StorageError};
 use crate::files::{NamedFile, check_version, encode};
@@ -100,36 +100,10 @@ impl Snapshot {
         Ok(Self { header, tables })
     }
 
-    /// Reads only `wallet` from the snapshot of `chain_id` at `path`.
-    pub fn read_wallet(path: &Path, chain_id: ChainId, wallet: WalletId) -> Result<Option<Wallet>> {
-        Self::open_tables(path, chain_id)?.read_indexed_record(wallet.0)
-    }
-
-    /// Reads only `account` from the snapshot of `chain_id` at `path`.
-    pub fn read_account(path: &Path, chain_id: ChainId, account: AccountId) -> Result<Option<Account>> {
-        let mut reader = Self::open_tables(path, chain_id)?;
-        reader.skip_table::<Wallet>()?;
-        reader.read_indexed_record(account.0)
-    }
-
-    /// Returns a reader at the first table.
-    fn open_tables(path: &Path, chain_id: ChainId) -> Result<SnapshotReader> {
-        let mut reader = SnapshotReader::open(path)?;
-        let actual = reader.read_header()?.chain_id;
-        if actual != chain_id {
-            return Err(StorageError::from_corruption(
-                path,
-                format!("its chain is {actual}, expected {chain_id}"),
-            ));
-        }
-        reader.offset += size_of::<Global>() as u64;
-        Ok(reader)
-    }
-
     /// Checks that the file at `path` has the length that its table lengths imply, and returns that.
     pub(crate) fn check_length(path: &Path) -> Result<u64> {
         let mut reader = SnapshotReader::open(path)?;
-        reader.offset = (HEADER_BYTES + size_of::<Global>()) as u64;
+        reader.offset = FIRST_TABLE_OFFSET;
         reader.skip_table::<Wallet>()?;
         reader.skip_table::<Account>()?;
         reader.skip_table::<Asset>()?;
@@ -195,15 +169,6 @@ impl SnapshotReader {
         }
         check_version(&self.file.path, VERSION, version)?;
         Ok(header)
-    }
-
-    /// Reads the record at `index` of the next table, if it has one.
-    fn read_indexed_record<R: Pod>(mut self, index: u32) -> Result<Option<R>> {
-        if index >= self.read_records::<u32>(1)?[0] {
-            return Ok(None);
-        }
-        self.offset += u64::from(index) * size_of::<R>() as u64;
-        Ok(self.read_records(1)?.pop())
     }
 
     fn check_end(&self) -> Result<()> {
