@@ -201,3 +201,21 @@ async def test_cancelled_waits_lose_no_notification(cluster: Cluster) -> None:
                 async with asyncio.timeout(0.002):
                     heights.append((await anext(updates)).context.height)
         assert heights == list(range(heights[0], heights[0] + 200))
+
+
+async def test_cancellation_does_not_release_a_blocked_payment(cluster: Cluster) -> None:
+    async with await Client.connect(cluster.addresses, ClientOptions(transaction_lifetime=3)) as client:
+        wallet = await Wallet.open(client, cluster.read_key("alice"))
+        _, blocked = await wallet.sign_instructions([PAYMENT, PAYMENT])
+        await client.call_method("submit", {"transactions": [blocked.encoding]}, models.Response[object])
+        assert not (await wallet.cancel_transaction(blocked)).is_applied
+        gap_receipt = await client.get_verified_nonce_receipt(wallet.id, blocked.nonce - 1)
+        assert gap_receipt.context.slot > blocked.expiry_slot
+        assert (await client.get_balance(BOB_EUR)).value.balance == INITIAL_BALANCE
+
+
+async def test_submission_passes_an_address_that_accepts_no_transactions(cluster: Cluster) -> None:
+    error = {"code": -32601, "message": "this is an archive", "data": {"name": "method_not_found"}}
+    async with open_wallet(cluster, 2) as (wallet, proxies):
+        proxies[0].alterations["submitAndWait"] = lambda value: value[0].update(status="refused", error=error)
+        assert is_applied(await wallet.execute_instruction(PAYMENT, "confirmed"))

@@ -1,5 +1,10 @@
 //! Signs and submits one wallet's transactions.
 
+mod reservation;
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::encoding::Base64;
 use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 use mesa_api::methods::{GetWallet, Submit};
@@ -10,20 +15,26 @@ use mesa_types::{
     AccountId, AssetId, Envelope, Instruction, Resource, ShortList, Slot, TransactionBody, WalletId,
 };
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use crate::checks::require_equal;
+use self::reservation::{BATCH_LIFETIME, build_marker};
+use crate::failover::RETRY_DELAY;
 use crate::nonces::NonceTracker;
 use crate::submission::Submission;
 use crate::{Client, ClientError, Outcome, SignedTransaction};
 
 /// No asset has an id from here on.
 const FIRST_SALT: u32 = 1 << 16;
+const CONCURRENT_PROOFS: usize = 32;
 
 /// Declares a read of a random asset that cannot exist. Two processes that sign the same payment with the same nonce
 /// then get different ids, so that they cannot both take one execution for their own.
 pub fn add_salt(body: &mut TransactionBody) {
-    let salt = Resource::Asset(AssetId(rand::random_range(FIRST_SALT..=u32::MAX)));
-    body.reads = ShortList::try_from_iter(body.reads.iter().copied().chain([salt]))
+    add_read(body, Resource::Asset(AssetId(rand::random_range(FIRST_SALT..=u32::MAX))));
+}
+
+fn add_read(body: &mut TransactionBody, resource: Resource) {
+    body.reads = ShortList::try_from_iter(body.reads.iter().copied().chain([resource]))
         .expect("an instruction requires at most one read");
 }
 
@@ -111,14 +122,40 @@ impl Wallet {
         &self,
         instructions: impl IntoIterator<Item = Instruction>,
     ) -> Result<Vec<SignedTransaction>, ClientError> {
-        let expiry_slot = self.estimate_expiry_slot().await?;
-        let instructions: Vec<_> = instructions.into_iter().collect();
+        let lifetime = self.client.get_options().transaction_lifetime;
+        self.sign_consecutively(instructions.into_iter().collect(), lifetime, None).await
+    }
+
+    /// Like [`Self::sign_instructions`] for up to 2,048 `transfers`, of which the first reserves the nonces of the
+    /// others. Start at the nonce from [`Client::wait_until_unreserved`], or after a batch that applied wholly, and
+    /// send the others only once the first is proven to have applied. No two such batches then interleave.
+    pub async fn sign_batch(
+        &self,
+        transfers: Vec<Instruction>,
+    ) -> Result<Vec<SignedTransaction>, ClientError> {
+        let count = transfers.len();
+        if count > MAX_BATCH_TRANSACTIONS {
+            let message = format!("transfers has {count} items, expected at most {MAX_BATCH_TRANSACTIONS}");
+            return Err(ClientError::InvalidInput(message));
+        }
+        self.sign_consecutively(transfers, BATCH_LIFETIME, (count > 1).then(|| build_marker(count - 1))).await
+    }
+
+    async fn sign_consecutively(
+        &self,
+        instructions: Vec<Instruction>,
+        lifetime: Duration,
+        mut first_marker: Option<Resource>,
+    ) -> Result<Vec<SignedTransaction>, ClientError> {
+        let expiry_slot = self.client.estimate_slot_after(lifetime).await?;
         let nonces: Vec<_> = {
             let mut tracker = self.nonces.lock();
             instructions.iter().map(|_| tracker.assign_nonce()).collect()
         };
-        let pairs = nonces.into_iter().zip(instructions);
-        Ok(pairs.map(|(nonce, instruction)| self.sign_instruction(nonce, expiry_slot, instruction)).collect())
+        let sign_pair = |(nonce, instruction)| {
+            self.sign_instruction(nonce, expiry_slot, instruction, first_marker.take())
+        };
+        Ok(nonces.into_iter().zip(instructions).map(sign_pair).collect())
     }
 
     /// Submits this wallet's `transactions` for the first time and waits for their outcomes at `commitment`.
@@ -146,32 +183,72 @@ impl Wallet {
         transaction: &SignedTransaction,
         commitment: Commitment,
     ) -> Result<Resolution, ClientError> {
-        self.check_sender(transaction)?;
-        let outcome =
-            self.resubmit_transactions(std::slice::from_ref(transaction), commitment).await?.remove(0);
-        let Outcome::Executed(record) = outcome else {
-            return self.cancel_transaction(transaction, commitment).await;
-        };
-        let options = ReadOptions::from(commitment).with_min_slot(record.slot);
-        let proven = self.client.get_verified_receipt(transaction.id, options).await?;
-        require_equal("the receipt", &record.receipt, &proven.value)?;
-        Ok(Resolution::Executed(proven))
+        Ok(self.resolve_transactions(std::slice::from_ref(transaction), commitment).await?.remove(0))
     }
 
     /// Like [`Self::resolve_transaction`], but sends only the `noop`. A copy of `transaction` that a validator holds
-    /// may still execute first.
+    /// may still execute first. If an earlier nonce is missing, this waits for the expiry slot, because filling
+    /// the gap would release that copy.
     pub async fn cancel_transaction(
         &self,
         transaction: &SignedTransaction,
         commitment: Commitment,
     ) -> Result<Resolution, ClientError> {
-        self.check_sender(transaction)?;
-        let proven = self.prove_nonces(&[transaction.envelope.nonce], commitment).await?.remove(0);
-        Ok(if proven.value.id == transaction.id {
-            Resolution::Executed(proven)
-        } else {
-            Resolution::Superseded(proven)
-        })
+        Ok(self.cancel_transactions(std::slice::from_ref(transaction), commitment).await?.remove(0))
+    }
+
+    /// Like [`Self::resolve_transaction`] for `transactions` in nonce order.
+    pub async fn resolve_transactions(
+        &self,
+        transactions: &[SignedTransaction],
+        commitment: Commitment,
+    ) -> Result<Vec<Resolution>, ClientError> {
+        transactions.iter().try_for_each(|transaction| self.check_sender(transaction))?;
+        let chain_nonce = self.refresh_nonce().await?.value;
+        let consumed_count =
+            transactions.partition_point(|transaction| transaction.envelope.nonce < chain_nonce);
+        self.resubmit_transactions(&transactions[consumed_count..], commitment).await?;
+        self.prove_transactions(transactions, commitment).await
+    }
+
+    /// Like [`Self::cancel_transaction`] for `transactions` in nonce order.
+    pub async fn cancel_transactions(
+        &self,
+        transactions: &[SignedTransaction],
+        commitment: Commitment,
+    ) -> Result<Vec<Resolution>, ClientError> {
+        transactions.iter().try_for_each(|transaction| self.check_sender(transaction))?;
+        let deadline = Instant::now() + self.client.get_options().outcome_timeout;
+        loop {
+            let Response { context, value: chain_nonce } = self.refresh_nonce().await?;
+            let Some(blocked) = transactions.iter().find(|SignedTransaction { envelope, .. }| {
+                envelope.nonce > chain_nonce && envelope.expiry_slot > context.slot
+            }) else {
+                return self.prove_transactions(transactions, commitment).await;
+            };
+            if Instant::now() >= deadline {
+                let last_status = format!("waiting for nonce {chain_nonce}");
+                return Err(ClientError::OutcomeUnknown { id: blocked.id, last_status });
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn prove_transactions(
+        &self,
+        transactions: &[SignedTransaction],
+        commitment: Commitment,
+    ) -> Result<Vec<Resolution>, ClientError> {
+        let nonces: Vec<_> = transactions.iter().map(|transaction| transaction.envelope.nonce).collect();
+        let receipts = self.prove_nonces(&nonces, commitment).await?;
+        let resolutions = receipts.into_iter().zip(transactions).map(|(proven, transaction)| {
+            if proven.value.id == transaction.id {
+                Resolution::Executed(proven)
+            } else {
+                Resolution::Superseded(proven)
+            }
+        });
+        Ok(resolutions.collect())
     }
 
     fn check_sender(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
@@ -197,20 +274,22 @@ impl Wallet {
         commitment: Commitment,
     ) -> Result<Vec<Response<Receipt>>, ClientError> {
         let expiry_slot = self.estimate_expiry_slot().await?;
+        let chain_nonce = self.refresh_nonce().await?.value;
         let noops: Vec<_> = nonces
             .iter()
-            .map(|nonce| self.sign_instruction(*nonce, expiry_slot, Instruction::Noop))
+            .filter(|nonce| **nonce >= chain_nonce)
+            .map(|nonce| self.sign_instruction(*nonce, expiry_slot, Instruction::Noop, None))
             .collect();
         for outcome in self.submit_transactions(&noops, commitment).await? {
             if let Outcome::Refused(error) = outcome {
                 return Err(ClientError::Rpc(error));
             }
         }
-        let mut receipts = Vec::new();
-        for nonce in nonces {
-            receipts.push(self.client.get_verified_nonce_receipt(self.id, *nonce, commitment.into()).await?);
-        }
-        Ok(receipts)
+        // The nonces are consumed up to this slot, which may not have reached `commitment` yet.
+        let options = ReadOptions::from(commitment).with_min_slot(self.refresh_nonce().await?.context.slot);
+        let proofs = futures_util::stream::iter(nonces.to_vec())
+            .map(|nonce| self.client.get_verified_nonce_receipt(self.id, nonce, options));
+        proofs.buffered(CONCURRENT_PROOFS).try_collect().await
     }
 
     async fn run_submission(
@@ -256,16 +335,19 @@ impl Wallet {
         tracker.release_nonce(nonce, true);
     }
 
-    async fn refresh_nonce(&self) -> Result<(), ClientError> {
-        let info = self.client.read(&GetWallet { wallet: self.id }, ReadOptions::CONFIRMED).await?.value;
-        self.observe_chain_nonce(info.nonce);
-        Ok(())
+    /// Returns the wallet's confirmed nonce.
+    async fn refresh_nonce(&self) -> Result<Response<u64>, ClientError> {
+        let Response { context, value } =
+            self.client.read(&GetWallet { wallet: self.id }, ReadOptions::CONFIRMED).await?;
+        self.observe_chain_nonce(value.nonce);
+        Ok(Response { context, value: value.nonce })
     }
 
     async fn fill_gaps(&self, first_missing: u64) -> Result<(), ClientError> {
         let expiry_slot = self.estimate_expiry_slot().await?;
         let gaps: Vec<_> = self.nonces.lock().list_gaps(first_missing).take(MAX_BATCH_TRANSACTIONS).collect();
-        let sign_noop = |nonce| Base64(self.sign_instruction(nonce, expiry_slot, Instruction::Noop).bytes);
+        let sign_noop =
+            |nonce| Base64(self.sign_instruction(nonce, expiry_slot, Instruction::Noop, None).bytes);
         let transactions: Vec<_> = gaps.into_iter().map(sign_noop).collect();
         if !transactions.is_empty() {
             self.client.call(&Submit { transactions }).await?;
@@ -277,7 +359,13 @@ impl Wallet {
         self.client.estimate_slot_after(self.client.get_options().transaction_lifetime).await
     }
 
-    fn sign_instruction(&self, nonce: u64, expiry_slot: Slot, instruction: Instruction) -> SignedTransaction {
+    fn sign_instruction(
+        &self,
+        nonce: u64,
+        expiry_slot: Slot,
+        instruction: Instruction,
+        marker: Option<Resource>,
+    ) -> SignedTransaction {
         let genesis = self.client.get_genesis();
         let envelope = Envelope {
             wallet: self.id,
@@ -291,6 +379,9 @@ impl Wallet {
         let mut body = TransactionBody::new(envelope, ShortList::default(), instruction);
         if needs_salt {
             add_salt(&mut body);
+        }
+        if let Some(marker) = marker {
+            add_read(&mut body, marker);
         }
         body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, genesis.min_fee);
         let envelope = body.envelope;

@@ -78,6 +78,9 @@ class Endpoints:
                     return connection
                 return self.add_connection(index, await self.open_socket(index))
 
+    def get_count(self) -> int:
+        return len(self._addresses)
+
     def fail_over(self, failed_index: int) -> None:
         """Makes the validator after `failed_index` active, unless another call already has."""
         if self.active_index == failed_index:

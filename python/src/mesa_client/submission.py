@@ -111,6 +111,7 @@ class Submission:
         # If some validator may hold a transaction, a refusal is no outcome.
         self._may_be_held = [not is_first] * len(transactions)
         self._last_status = "not sent"
+        self._attempt_count = 0
         self._outcomes: dict[int, Outcome] = {}
 
     def poll_outcomes(self) -> list[Outcome] | None:
@@ -129,6 +130,7 @@ class Submission:
 
     async def run_attempt(self) -> tuple[list[tuple[int, Outcome]], list[int]]:
         """Sends one batch to the active validator. Returns the nonces that ended, and those that it lacks."""
+        self._attempt_count += 1
         batch, byte_count = [], 0
         for index in self._open_indexes[:MAX_BATCH_TRANSACTIONS]:
             byte_count += len(self._transactions[index].encoding)
@@ -209,6 +211,9 @@ class Submission:
                     "nonce_conflict",
                     "nonce_too_far_ahead",
                 )
+                # An archive refuses with `method_not_found`, and a later address may be a validator.
+                if error.data.name == "method_not_found":
+                    is_temporary = self._attempt_count < self._endpoints.get_count()
                 if is_permanent or not (is_temporary or self._may_be_held[index]):
                     self._outcomes[index] = status
             case _:

@@ -1,17 +1,19 @@
 """Signs and submits one wallet's transactions."""
 
+import asyncio
 import contextlib
 import itertools
+import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import Self
 
 from .client import Client
-from .errors import MesaError, RpcError
+from .errors import MesaError, OutcomeUnknownError, RpcError
+from .failover import RETRY_DELAY_SECONDS
 from .instructions import Instruction, noop
 from .keys import SigningKey
 from .models import Commitment, Executed, Receipt, Refused, Response, Superseded, WalletInfo
-from .record_checks import require_equal
 from .submission import MAX_BATCH_TRANSACTIONS, Outcome, Submission
 from .transactions import SignedTransaction, TransactionBody, generate_salt
 
@@ -102,20 +104,29 @@ class Wallet:
         It sends the transaction again and, if that has expired, consumes its nonce with a `noop`.
         """
         self._check_sender(transaction)
-        (outcome,) = await self.resubmit_transactions([transaction], commitment)
-        if not isinstance(outcome, Executed):
-            return await self.cancel_transaction(transaction, commitment)
-        proven = await self.client.get_verified_receipt(
-            transaction.id, commitment=commitment, min_context_slot=outcome.slot
-        )
-        require_equal("the receipt", outcome.receipt, proven.value)
-        return Resolution(transaction.id, proven.value)
+        if (await self._refresh_nonce()).value.nonce <= transaction.nonce:
+            await self.resubmit_transactions([transaction], commitment)
+        return Resolution(transaction.id, (await self.prove_nonces([transaction.nonce], commitment))[0])
 
     async def cancel_transaction(
         self, transaction: SignedTransaction, commitment: Commitment = "finalized"
     ) -> Resolution:
-        """Like `resolve_transaction`, but sends only the `noop`. The transaction may still execute first."""
+        """Like `resolve_transaction`, but sends only the `noop`. The transaction may still execute first.
+
+        If an earlier nonce is missing, this waits for the expiry slot, because filling the gap would release
+        the transaction.
+        """
         self._check_sender(transaction)
+        deadline = time.monotonic() + self.client.endpoints.options.outcome_timeout
+        while True:
+            state = await self._refresh_nonce()
+            if transaction.nonce <= state.value.nonce or transaction.expiry_slot <= state.context.slot:
+                break
+            if time.monotonic() >= deadline:
+                raise OutcomeUnknownError(
+                    [transaction], transaction.id, f"waiting for nonce {state.value.nonce}"
+                )
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
         return Resolution(transaction.id, (await self.prove_nonces([transaction.nonce], commitment))[0])
 
     def _check_sender(self, transaction: SignedTransaction) -> None:
@@ -127,14 +138,25 @@ class Wallet:
     ) -> list[Receipt]:
         """Consumes each unconsumed nonce with a `noop`, and returns the proven receipt that consumed each."""
         expiry_slot = await self._estimate_expiry_slot()
-        noops = [self._sign_instruction(nonce, expiry_slot, _NOOP) for nonce in nonces]
+        chain_nonce = (await self._refresh_nonce()).value.nonce
+        noops = [
+            self._sign_instruction(nonce, expiry_slot, _NOOP) for nonce in nonces if nonce >= chain_nonce
+        ]
         for outcome in await self.submit_transactions(noops, commitment):
             if isinstance(outcome, Refused):
                 raise RpcError(outcome.error)
+        # The nonces are consumed up to this slot, which may not have reached `commitment` yet.
+        slot = (await self._refresh_nonce()).context.slot
+        prove_nonce = self.client.get_verified_nonce_receipt
         return [
-            (await self.client.get_verified_nonce_receipt(self.id, nonce, commitment=commitment)).value
+            (await prove_nonce(self.id, nonce, commitment=commitment, min_context_slot=slot)).value
             for nonce in nonces
         ]
+
+    async def _refresh_nonce(self) -> Response[WalletInfo]:
+        state = await self.client.get_wallet(self.id, commitment="confirmed")
+        self._observe_chain_nonce(state.value.nonce)
+        return state
 
     async def _run_submission(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_first: bool
@@ -160,9 +182,7 @@ class Wallet:
         if any(isinstance(outcome, Superseded) for outcome in outcomes):
             # Another process uses this wallet. If the read fails, the next outcome repeats it.
             with contextlib.suppress(MesaError):
-                self._observe_chain_nonce(
-                    (await self.client.get_wallet(self.id, commitment="confirmed")).value.nonce
-                )
+                await self._refresh_nonce()
         return outcomes
 
     def _release_nonce(self, nonce: int, outcome: Outcome) -> None:

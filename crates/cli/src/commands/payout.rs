@@ -1,27 +1,25 @@
 //! `mesa payout`: pays the rows of a CSV file. Interrupted, copied or run again, it pays each row once.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use mesa_api::methods::{GetSlot, GetWallet};
-use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, WalletInfo};
-use mesa_client::{Outcome, SignedTransaction};
-use mesa_types::{AssetId, Code, Instruction, Leg, WalletId};
+use mesa_api::{Commitment, ErrorCode, ReadOptions, WalletInfo};
+use mesa_client::Outcome;
+use mesa_types::{AssetId, Instruction, Leg, WalletId};
 
 use crate::output::OutputFormat;
 use crate::payout::DecimalSeparator;
-use crate::payout::earlier_payments::{
-    EarlierPayment, Transfer, find_earlier_payments, report_earlier_payments,
-};
-use crate::payout::journal::{Attempt, Ending, Journal, RowKey};
+use crate::payout::earlier_payments::{Transfer, find_earlier_payments, report_earlier_payments};
 use crate::payout::results::{Summary, count_rows, format_summary, write_results};
 use crate::payout::sheet::{Payment, Row, SheetOptions, parse_sheet, report_line_errors};
 use crate::user::account_history::parse_time;
 use crate::user::catalog::describe_missing_account;
 use crate::user::execution::{Sender, SignerArguments, parse_reference};
+use crate::user::journal::{Action, Contents, DuplicateOptions, Ending, Entry, Journal, Record, RowKey};
 use crate::user::network::NetworkArguments;
 use crate::user::run_future;
 
@@ -37,9 +35,12 @@ pub struct Arguments {
     /// Check the file, the recipients and the funds, and pay nothing.
     #[arg(long)]
     dry_run: bool,
-    /// Confirm that rows which equal earlier payments in the ledger are new payments.
-    #[arg(long, conflicts_with_all = ["skip_paid", "since"])]
-    pay_again: bool,
+    /// The payout's identity. Runs with one id continue one payout. The default is the file's absolute path.
+    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    id: Option<String>,
+    /// Confirm that the rows on these lines, or all rows, are new payments although the ledger has equal ones.
+    #[arg(long, value_name = "LINE", num_args = 0..=1, require_equals = true, value_delimiter = ',')]
+    pay_again: Option<Vec<u64>>,
     /// Count the rows that equal earlier payments in the ledger as paid, and pay only the others.
     #[arg(long)]
     skip_paid: bool,
@@ -70,7 +71,7 @@ fn parse_encoding(label: &str) -> Result<&'static encoding_rs::Encoding, &'stati
 struct Plan<'a> {
     transfers: Vec<Transfer<'a>>,
     /// The rows that `--skip-paid` counts as paid.
-    skipped: Vec<(&'a RowKey, EarlierPayment)>,
+    skipped: Vec<Entry>,
     /// The payer's nonce in the state that was searched for earlier payments.
     first_nonce: u64,
 }
@@ -87,35 +88,39 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         let text =
             read_text(&arguments).with_context(|| format!("cannot read {}", arguments.file.display()))?;
         let payout = Payout::new(arguments.signer.open_sender(&arguments.network).await?, &text, &arguments)?;
-        // A link shares the journal of its target.
+        // A link shares the identity and the result file of its target.
         let path =
             if arguments.file.is_symlink() { arguments.file.canonicalize()? } else { arguments.file.clone() };
-        let (journal_path, result_path) =
-            (path.with_added_extension("journal"), path.with_extension("result.csv"));
-        ensure!(
-            journal_path.exists() || !result_path.exists(),
-            "{} exists without {}, so rows may be paid already; restore the journal, or remove the result file to check the rows against the ledger",
-            result_path.display(),
-            journal_path.display()
-        );
+        let result_path = path.with_extension("result.csv");
+        let mut journal = payout.open_journal(&path, &result_path)?;
+        let (options, mut summary) = (payout.merge_options(journal.get_contents())?, Summary::default());
+        payout.check_rows(journal.get_contents(), &options)?;
         if arguments.dry_run {
-            let summary = payout.simulate_run(&journal_path).await?;
+            let plan = payout.plan_transfers(journal.get_contents(), &options, &mut summary).await?;
+            count_rows(&payout.rows, &journal.get_contents().index_rows(), &mut summary);
+            summary.unpaid -= plan.skipped.len();
+            summary.already_paid += plan.skipped.len();
             return output.print_result(&summary, || {
                 format!("Dry run: nothing was paid\n{}", format_summary(&summary))
             });
         }
-        let mut journal = payout.open_journal(&journal_path)?;
-        let mut summary = Summary::default();
-        let result = payout.pay_rows(&mut journal, &mut summary).await;
-        if journal.get_attempts().is_empty() {
+        journal.mark_pending(&payout.sender.state)?;
+        let result = payout.pay_rows(&mut journal, options, &mut summary).await;
+        let attempts = journal.get_contents().index_rows();
+        if attempts.is_empty() {
+            journal.mark_reported(&payout.sender.state);
             return result;
         }
-        count_rows(&payout.rows, journal.get_attempts(), &mut summary);
-        write_results(&payout.rows, &payout.sender.catalog, journal.get_attempts(), &result_path)?;
+        count_rows(&payout.rows, &attempts, &mut summary);
+        write_results(&payout.rows, &payout.sender.catalog, &attempts, &result_path)?;
         summary.result_file = Some(result_path.to_string_lossy().into_owned());
         output.print_result(&summary, || format_summary(&summary))?;
-        result.context("the payout stopped; run the same command again to continue")?;
         let remaining_count = summary.unpaid + summary.unresolved;
+        if result.is_ok() && remaining_count == 0 {
+            journal.append_record(Record::Completed)?;
+        }
+        journal.mark_reported(&payout.sender.state);
+        result.context("the payout stopped; run the same command again to continue")?;
         ensure!(
             remaining_count == 0,
             "{remaining_count} rows are not paid; see the result file, then run the same command again"
@@ -128,7 +133,7 @@ fn read_text(arguments: &Arguments) -> anyhow::Result<String> {
     let metadata = arguments.file.metadata()?;
     ensure!(
         metadata.is_file(),
-        "it is not a regular file; save it first, because its journal is kept beside it"
+        "it is not a regular file; save it first, because its path identifies the payout"
     );
     ensure!(
         metadata.len() <= MAX_FILE_BYTES,
@@ -165,58 +170,89 @@ impl<'a> Payout<'a> {
             (line, RowKey { payment, occurrence })
         };
         let rows: Vec<_> = rows.into_iter().map(identify_row).collect();
-        if let Some((line, _)) = rows.iter().find(|(_, row)| row.occurrence > 0) {
-            ensure!(
-                arguments.pay_again
-                    || counts.len() == 1
-                    || counts.values().any(|repeat_count| *repeat_count == 0),
-                "every row is repeated, first on line {line}, so the file may hold the list twice; remove the copy, or pass --pay-again"
-            );
-            eprintln!(
-                "warning: {} rows repeat an earlier row, first on line {line}; each is a payment",
-                rows.len() - counts.len()
-            );
-        }
         Ok(Self { arguments, sender, rows })
     }
 
-    /// Refuses a file whose paid rows have changed, because an edited row would count as a new payment.
-    fn open_journal(&self, path: &Path) -> anyhow::Result<Journal> {
-        let journal = Journal::open(
-            path,
-            self.sender.get_client().get_genesis().chain_id,
-            self.sender.wallet.get_id(),
-        )?;
-        let rows: HashSet<_> = self.rows.iter().map(|(_, row)| row).collect();
-        if let Some((row, _)) = journal
-            .get_attempts()
-            .iter()
-            .find(|(row, attempt)| attempt.may_have_paid() && !rows.contains(row))
-        {
-            let Payment { wallet, asset, amount, reference } = &row.payment;
-            bail!(
-                "an earlier run sent {} to wallet {wallet} with reference {reference:?}, and the file no longer has that row; \
-                 restore the row, or give a new payout a new file name",
-                self.sender.catalog.format_funds(*asset, *amount)
-            );
+    fn open_journal(&self, path: &Path, result_path: &Path) -> anyhow::Result<Journal> {
+        let (state, payer) = (&self.sender.state, self.sender.wallet.get_id());
+        if let Some(id) = &self.arguments.id {
+            return state.open_payout(payer, id);
         }
+        let mut journal = state.open_payout(payer, &path.canonicalize()?.to_string_lossy())?;
+        if journal.get_contents().attempts.is_empty() {
+            journal.import_payout_journal(&path.with_added_extension("journal"), payer)?;
+        }
+        ensure!(
+            !journal.get_contents().attempts.is_empty() || !result_path.exists(),
+            "{} exists, but the state directory has no journal of this file for wallet {payer}, so rows may be paid already; \
+             use the --key and --state-dir of that run, or remove the result file to check the rows against the ledger",
+            result_path.display()
+        );
         Ok(journal)
     }
 
-    async fn simulate_run(&self, journal_path: &Path) -> anyhow::Result<Summary> {
-        let mut attempts = if journal_path.exists() {
-            self.open_journal(journal_path)?.into_attempts()
-        } else {
-            HashMap::new()
+    /// Adds this run's options to those of the payout's earlier runs.
+    fn merge_options(&self, contents: &Contents) -> anyhow::Result<DuplicateOptions> {
+        let (Arguments { pay_again, skip_paid, since, .. }, mut options) =
+            (self.arguments, contents.options.clone().unwrap_or_default());
+        // Rows that are added to a completed payout must not be skipped on an earlier run's word.
+        options.skip_paid = *skip_paid || options.skip_paid && !contents.is_complete;
+        options.since_ms = since.or(options.since_ms);
+        let Some(lines) = pay_again else { return Ok(options) };
+        let find_row = |line: &u64| {
+            let index = self.rows.binary_search_by_key(line, |row| row.0).ok();
+            index
+                .map(|index| &self.rows[index])
+                .with_context(|| format!("--pay-again names line {line}, which has no row"))
         };
-        let mut summary = Summary::default();
-        for (row, EarlierPayment { transaction, slot, .. }) in
-            self.plan_transfers(&attempts, &mut summary).await?.skipped
-        {
-            attempts.insert(row.clone(), Attempt { transaction, ending: Some(Ending::Paid { slot }) });
+        let rows = match &lines[..] {
+            [] => self.rows.iter().collect(),
+            lines => lines.iter().map(find_row).collect::<anyhow::Result<Vec<_>>>()?,
+        };
+        let attempts = contents.index_rows();
+        let is_sent = |row: &RowKey| attempts.get(row).is_some_and(|attempt| attempt.may_have_applied());
+        let is_unfinished_import = contents.options.is_none()
+            && !(contents.list_unresolved().is_empty() && self.rows.iter().all(|(_, row)| is_sent(row)));
+        for (line, row) in rows {
+            let is_resumed = !options.confirmed_rows.insert(row.clone()) && !contents.is_complete;
+            ensure!(
+                is_resumed || is_unfinished_import || !is_sent(row),
+                "--pay-again covers line {line}, which this payout has already sent, so this run paid nothing; \
+                 give a new payout a new --id, or name only unpaid lines"
+            );
         }
-        count_rows(&self.rows, &attempts, &mut summary);
-        Ok(summary)
+        Ok(options)
+    }
+
+    /// Refuses a file that holds its list twice, or whose paid rows have changed: an edited row is a new payment.
+    fn check_rows(&self, contents: &Contents, options: &DuplicateOptions) -> anyhow::Result<()> {
+        if let Some((line, _)) = self.rows.iter().find(|(_, row)| row.occurrence > 0) {
+            let [distinct_count, repeated_count] = [0, 1]
+                .map(|occurrence| self.rows.iter().filter(|(_, row)| row.occurrence == occurrence).count());
+            let is_confirmed =
+                |(_, row): &(u64, RowKey)| row.occurrence == 0 || options.confirmed_rows.contains(row);
+            ensure!(
+                distinct_count == 1 || repeated_count < distinct_count || self.rows.iter().all(is_confirmed),
+                "every row is repeated, first on line {line}, so the file may hold the list twice; remove the copy, or pass --pay-again"
+            );
+            let copy_count = self.rows.len() - distinct_count;
+            eprintln!(
+                "warning: {copy_count} rows repeat an earlier row, first on line {line}; each is a payment"
+            );
+        }
+        let mut attempts = contents.index_rows();
+        for (_, row) in &self.rows {
+            attempts.remove(row);
+        }
+        if let Some((row, _)) = attempts.iter().find(|(_, attempt)| attempt.may_have_applied()) {
+            let Payment { wallet, asset, amount, reference } = &row.payment;
+            bail!(
+                "an earlier run sent {} to wallet {wallet} with reference {reference:?}, and the file no longer has that row; \
+                 restore the row, or give a new payout a new --id",
+                self.sender.catalog.format_funds(*asset, *amount)
+            );
+        }
+        Ok(())
     }
 
     async fn read_wallets(
@@ -240,17 +276,21 @@ impl<'a> Payout<'a> {
     /// Returns the transfer of each unpaid row, after checking every recipient, the ledger and the payer's funds.
     async fn plan_transfers(
         &self,
-        attempts: &HashMap<RowKey, Attempt>,
+        contents: &Contents,
+        options: &DuplicateOptions,
         summary: &mut Summary,
     ) -> anyhow::Result<Plan<'_>> {
         let (catalog, payer) = (&self.sender.catalog, self.sender.wallet.get_id());
-        let unpaid: Vec<_> = self
+        let attempts = contents.index_rows();
+        let is_unpaid = |row: &RowKey| !attempts.get(row).is_some_and(|attempt| attempt.may_have_applied());
+        // A confirmed row keeps its earlier payment after it is paid, so that a resumed run matches as the first did.
+        let rows: Vec<_> = self
             .rows
             .iter()
-            .filter(|(_, row)| !attempts.get(row).is_some_and(Attempt::may_have_paid))
+            .filter(|(_, row)| is_unpaid(row) || options.confirmed_rows.contains(row))
             .collect();
         let wallets = self
-            .read_wallets(unpaid.iter().map(|(_, row)| row.payment.wallet).chain([payer]).collect())
+            .read_wallets(rows.iter().map(|(_, row)| row.payment.wallet).chain([payer]).collect())
             .await?;
         let find_account = |wallet, asset| {
             let info =
@@ -259,7 +299,7 @@ impl<'a> Payout<'a> {
             info.find_account(asset.id).with_context(|| describe_missing_account(wallet, asset))
         };
         let (mut transfers, mut errors) = (Vec::new(), Vec::new());
-        for &(line, ref row) in unpaid {
+        for &(line, ref row) in rows {
             let Payment { wallet, asset, amount, .. } = row.payment;
             match find_account(payer, asset)
                 .and_then(|from| Ok(Leg { from: from.id, to: find_account(wallet, asset)?.id, amount }))
@@ -269,7 +309,7 @@ impl<'a> Payout<'a> {
             }
         }
         report_line_errors(&errors)?;
-        let plan = self.check_ledger(transfers, attempts).await?;
+        let plan = self.check_ledger(transfers, is_unpaid, contents, options).await?;
         let (transfers, mut totals) = (&plan.transfers, BTreeMap::<AssetId, i128>::new());
         for Transfer { row, leg, .. } in transfers {
             *totals.entry(row.payment.asset).or_default() += i128::from(leg.amount);
@@ -295,124 +335,116 @@ impl<'a> Payout<'a> {
     async fn check_ledger<'rows>(
         &self,
         transfers: Vec<Transfer<'rows>>,
-        attempts: &HashMap<RowKey, Attempt>,
+        is_unpaid: impl Fn(&RowKey) -> bool,
+        contents: &Contents,
+        options: &DuplicateOptions,
     ) -> anyhow::Result<Plan<'rows>> {
-        let (client, Arguments { pay_again, skip_paid, since, .. }) =
-            (self.sender.get_client(), self.arguments);
-        // The quorum round excludes the state of a halted or lagging validator.
-        let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
-        let method = GetWallet { wallet: self.sender.wallet.get_id() };
-        let payer = client.read(&method, ReadOptions::CONFIRMED.with_min_slot(slot)).await?;
+        let payer = self.sender.get_client().wait_until_unreserved(self.sender.wallet.get_id()).await;
+        let payer = payer.context("cannot tell whether another payout of this wallet is running")?;
         let mut plan = Plan { transfers: Vec::new(), skipped: Vec::new(), first_nonce: payer.value.nonce };
-        if *pay_again {
-            plan.transfers = transfers;
-        } else {
-            let journaled_ids = attempts.values().map(|attempt| attempt.transaction.id).collect();
-            let matches = find_earlier_payments(client, &payer, &transfers, &journaled_ids, *since).await.context(
+        let is_confirmed = |transfer: &Transfer<'_>| options.confirmed_rows.contains(transfer.row);
+        let mut matches = Vec::new();
+        if !transfers.iter().all(is_confirmed) {
+            let journaled_ids = contents.attempts.iter().map(|attempt| attempt.transaction.id).collect();
+            matches = find_earlier_payments(&self.sender, &payer, &transfers, &journaled_ids, options.since_ms).await.context(
                 "cannot search the ledger for earlier payments; limit the search with --since, or pass --pay-again",
             )?;
-            let mut conflicts = Vec::new();
-            for (transfer, found) in transfers.iter().zip(matches) {
-                match found {
-                    Some(payment) if *skip_paid && payment.reference == transfer.row.payment.reference => {
-                        plan.skipped.push((transfer.row, payment))
-                    }
-                    Some(payment) => conflicts.push((transfer.line, payment)),
-                    None => plan.transfers.push(*transfer),
-                }
-            }
-            report_earlier_payments(&conflicts, transfers.len())?;
         }
-        // Concurrent runs of one list, in any row order, then sign the same row for each nonce, and only one applies.
+        matches.resize_with(transfers.len(), || None);
+        let mut conflicts = Vec::new();
+        for (transfer, found) in transfers.iter().zip(matches).filter(|(transfer, _)| is_unpaid(transfer.row))
+        {
+            match found.filter(|_| !is_confirmed(transfer)) {
+                Some(payment) if options.skip_paid && payment.reference == transfer.row.payment.reference => {
+                    let (row, ending) =
+                        (Some(transfer.row.clone()), Some(Ending::Applied { slot: payment.slot }));
+                    plan.skipped.push(Entry { transaction: payment.transaction, row, ending })
+                }
+                Some(payment) => conflicts.push((transfer.line, payment)),
+                None => plan.transfers.push(*transfer),
+            }
+        }
+        report_earlier_payments(&conflicts, conflicts.len() + plan.skipped.len() + plan.transfers.len())?;
         plan.transfers.sort_by_key(|transfer| &transfer.row.payment);
         Ok(plan)
     }
 
-    /// Resubmits the transactions that an interrupted run left without an outcome, until the chain ends each.
-    async fn resolve_attempts(&self, journal: &mut Journal) -> anyhow::Result<()> {
-        let attempts = self.rows.iter().filter_map(|(_, row)| Some((row, journal.get_attempts().get(row)?)));
-        let mut open_attempts: Vec<_> = attempts.filter(|(_, attempt)| attempt.ending.is_none()).collect();
-        open_attempts.sort_by_key(|(_, attempt)| attempt.transaction.envelope.nonce);
-        let (rows, transactions): (Vec<_>, Vec<_>) =
-            open_attempts.into_iter().map(|(row, attempt)| (row, attempt.transaction.clone())).unzip();
-        if !rows.is_empty() {
-            eprintln!("Resolving {} transactions of an earlier run", rows.len());
-            let outcomes =
-                self.sender.wallet.resubmit_transactions(&transactions, Commitment::Confirmed).await?;
-            self.record_outcomes(journal, &rows, &transactions, &outcomes).await?;
+    /// Signs, journals and sends `batch`, whose first row reserves the nonces of the others.
+    async fn pay_batch(
+        &self,
+        journal: &mut Journal,
+        batch: &[Transfer<'_>],
+        expected_nonce: u64,
+        summary: &mut Summary,
+    ) -> anyhow::Result<()> {
+        let wallet = &self.sender.wallet;
+        let build_transfer = |&Transfer { row, leg, .. }: &Transfer<'_>| Instruction::Transfer {
+            leg,
+            reference: parse_reference(&row.payment.reference).expect("the sheet's references are valid"),
+        };
+        let transactions = wallet.sign_batch(batch.iter().map(build_transfer).collect()).await?;
+        let nonce = transactions[0].envelope.nonce;
+        ensure!(
+            nonce == expected_nonce,
+            "the wallet's nonce is {nonce}, expected {expected_nonce}; another process uses it"
+        );
+        let entries =
+            transactions.iter().zip(batch).map(|(signed, transfer)| Entry::new(signed, Some(transfer.row)));
+        journal.append_record(Record::Signed(entries.collect()))?;
+        let (head, tail) = transactions.split_at(1);
+        let mut outcomes = wallet.submit_transactions(head, Commitment::Confirmed).await?;
+        if let Some(record) = outcomes[0].get_applied() {
+            let (id, options) = (head[0].id, ReadOptions::CONFIRMED.with_min_slot(record.slot));
+            let proven = wallet.get_client().get_verified_receipt(id, options).await?.value;
+            ensure!(
+                proven == record.receipt,
+                "the validator's record of transaction {id} differs from the proven one"
+            );
+            outcomes.extend(wallet.submit_transactions(tail, Commitment::Confirmed).await?);
+        }
+        let records: Vec<_> = outcomes.iter().filter_map(Outcome::get_applied).collect();
+        let endings = records.iter().map(|record| (record.receipt.id, Ending::Applied { slot: record.slot }));
+        journal.append_record(Record::Ended(endings.collect()))?;
+        summary.paid += records.len();
+        // Later rows would fail for the same cause, and each failure costs a fee.
+        if let Some(outcome) = outcomes.iter().find(|outcome| outcome.get_applied().is_none()) {
+            let result = journal.resolve_transactions(wallet, Action::Cancel, Commitment::Confirmed).await;
+            result.with_context(|| format!("cannot prove that a payment is {outcome}"))?;
+            bail!("a payment did not apply: {outcome}");
         }
         Ok(())
     }
 
-    /// Journals the applied transactions, then proves how each other one ended.
-    async fn record_outcomes(
+    async fn pay_rows(
         &self,
         journal: &mut Journal,
-        rows: &[&RowKey],
-        transactions: &[SignedTransaction],
-        outcomes: &[Outcome],
+        options: DuplicateOptions,
+        summary: &mut Summary,
     ) -> anyhow::Result<()> {
-        let get_paid_ending =
-            |index: usize| Some((rows[index], Ending::Paid { slot: outcomes[index].get_applied()?.slot }));
-        journal.record_endings((0..rows.len()).filter_map(get_paid_ending))?;
-        let indexes: Vec<_> =
-            (0..rows.len()).filter(|index| outcomes[*index].get_applied().is_none()).collect();
-        let Some(&first_index) = indexes.first() else { return Ok(()) };
-        let nonces: Vec<_> = indexes.iter().map(|index| transactions[*index].envelope.nonce).collect();
-        let receipts = self.sender.wallet.prove_nonces(&nonces, Commitment::Confirmed).await;
-        let receipts =
-            receipts.with_context(|| format!("cannot prove that a payment is {}", outcomes[first_index]))?;
-        journal.record_endings(indexes.into_iter().zip(receipts).map(
-            |(index, Response { context, value })| {
-                let ending = match (value.id == transactions[index].id, value.code) {
-                    (true, Code::Applied) => Ending::Paid { slot: context.slot },
-                    _ => Ending::Unpaid { cause: outcomes[index].to_string() },
-                };
-                (rows[index], ending)
-            },
-        ))
-    }
-
-    async fn pay_rows(&self, journal: &mut Journal, summary: &mut Summary) -> anyhow::Result<()> {
-        self.resolve_attempts(journal).await?;
+        let Sender { wallet, state, .. } = &self.sender;
+        state.end_interrupted(wallet).await?;
+        journal.resolve_transactions(wallet, Action::Resend, Commitment::Confirmed).await?;
         let Plan { transfers, skipped, first_nonce } =
-            self.plan_transfers(journal.get_attempts(), summary).await?;
-        let (rows, transactions): (Vec<_>, Vec<_>) =
-            skipped.iter().map(|(row, payment)| (*row, payment.transaction.clone())).unzip();
-        journal.record_transactions(&rows, &transactions)?;
-        journal.record_endings(
-            skipped.iter().map(|(row, payment)| (*row, Ending::Paid { slot: payment.slot })),
-        )?;
-        let (wallet, progress) = (&self.sender.wallet, start_progress_bar("Paying", transfers.len()));
+            self.plan_transfers(journal.get_contents(), &options, summary).await?;
+        if Some(&options) != journal.get_contents().options.as_ref() {
+            journal.append_record(Record::Options(options))?;
+        }
+        if !skipped.is_empty() {
+            journal.append_record(Record::Signed(skipped))?;
+        }
+        let progress = start_progress_bar("Paying", transfers.len());
         wallet.observe_chain_nonce(first_nonce);
         for (batch, expected_nonce) in transfers.chunks(BATCH_ROWS).zip((first_nonce..).step_by(BATCH_ROWS)) {
-            let build_transfer = |&Transfer { row, leg, .. }: &Transfer<'_>| Instruction::Transfer {
-                leg,
-                reference: parse_reference(&row.payment.reference).expect("the sheet's references are valid"),
-            };
-            let rows: Vec<_> = batch.iter().map(|transfer| transfer.row).collect();
-            let transactions = wallet.sign_instructions(batch.iter().map(build_transfer)).await?;
-            let nonce = transactions[0].envelope.nonce;
-            ensure!(
-                nonce == expected_nonce,
-                "the wallet's nonce is {nonce}, expected {expected_nonce}; another process uses it"
-            );
-            journal.record_transactions(&rows, &transactions)?;
-            let outcomes = wallet.submit_transactions(&transactions, Commitment::Confirmed).await?;
-            summary.paid += outcomes.iter().filter_map(Outcome::get_applied).count();
-            self.record_outcomes(journal, &rows, &transactions, &outcomes).await?;
-            // Later rows would fail for the same cause, and each failure costs a fee.
-            if let Some(outcome) = outcomes.iter().find(|outcome| outcome.get_applied().is_none()) {
-                bail!("a payment did not apply: {outcome}");
-            }
+            self.pay_batch(journal, batch, expected_nonce, summary).await?;
             progress.inc(batch.len() as u64);
         }
         progress.finish_and_clear();
-        let paid_slots = journal.get_attempts().values().filter_map(|attempt| match attempt.ending {
-            Some(Ending::Paid { slot }) => Some(slot),
+        let paid_slots = journal.get_contents().attempts.iter().filter_map(|attempt| match attempt.ending {
+            Some(Ending::Applied { slot }) => Some(slot),
             _ => None,
         });
         if let Some(slot) = paid_slots.max() {
+            state.write_last_slot(wallet.get_id(), slot);
             let options = ReadOptions::from(self.sender.commitment).with_min_slot(slot);
             wallet
                 .get_client()

@@ -1,13 +1,15 @@
 //! `mesa resolve`: drives interrupted transactions to a proven end.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use mesa_api::methods::GetTransactionByNonce;
 use mesa_api::{Receipt, Response};
 use mesa_client::Resolution;
 use mesa_types::{Code, Slot, TransactionId};
 
 use crate::output::OutputFormat;
-use crate::user::execution::SignerArguments;
+use crate::user::execution::{Sender, SignerArguments};
 use crate::user::format::format_name;
+use crate::user::journal::{Action, Journal};
 use crate::user::network::NetworkArguments;
 use crate::user::run_future;
 
@@ -27,25 +29,28 @@ pub struct Arguments {
 #[derive(serde::Serialize)]
 struct Report {
     id: TransactionId,
-    /// `applied`, `failed` or `superseded`.
+    /// `applied`, `failed`, `superseded`, or `discarded` if it was never sent or was lost in a restore.
     status: &'static str,
-    slot: Slot,
+    slot: Option<Slot>,
     /// The proven receipt of the transaction that consumed the nonce.
-    receipt: Receipt,
+    receipt: Option<Receipt>,
 }
 
 impl Report {
-    fn new(id: TransactionId, resolution: Resolution) -> Self {
-        let (status, Response { context, value: receipt }) = match resolution {
-            Resolution::Executed(proven) if proven.value.code == Code::Applied => ("applied", proven),
-            Resolution::Executed(proven) => ("failed", proven),
-            Resolution::Superseded(proven) => ("superseded", proven),
+    fn new((id, resolution): (TransactionId, Option<Resolution>)) -> Self {
+        let (status, Response { context, value }) = match resolution {
+            Some(Resolution::Executed(proven)) if proven.value.code == Code::Applied => ("applied", proven),
+            Some(Resolution::Executed(proven)) => ("failed", proven),
+            Some(Resolution::Superseded(proven)) => ("superseded", proven),
+            None => return Self { id, status: "discarded", slot: None, receipt: None },
         };
-        Self { id, status, slot: context.slot, receipt }
+        Self { id, status, slot: Some(context.slot), receipt: Some(value) }
     }
 
     fn format_text(&self) -> String {
-        let Self { id, status, slot, receipt } = self;
+        let Self { id, status, slot: Some(slot), receipt: Some(receipt) } = self else {
+            return format!("Transaction {} will never apply: it did not reach this chain", self.id);
+        };
         match *status {
             "applied" => format!("Transaction {id} applied in slot {slot}"),
             "failed" => format!(
@@ -60,41 +65,82 @@ impl Report {
     }
 }
 
+/// Reports a transaction that no interrupted command sent.
+async fn resolve_unjournaled(
+    sender: &Sender,
+    id: TransactionId,
+    action: Action,
+) -> anyhow::Result<Resolution> {
+    if let Some(transaction) = sender.state.find_transaction(id)? {
+        let (actual, expected) = (transaction.envelope.wallet, sender.wallet.get_id());
+        ensure!(
+            actual == expected,
+            "the sender of transaction {id} is wallet {actual}, expected wallet {expected}"
+        );
+        ensure!(action == Action::Cancel, "the command that sent transaction {id} is still running");
+        return Ok(sender.wallet.cancel_transaction(&transaction, sender.commitment).await?);
+    }
+    let proven = sender.get_client().get_verified_receipt(id, sender.commitment.into()).await;
+    proven.map(Resolution::Executed).with_context(|| {
+        format!("transaction {id} has no record in the state directory and no proven receipt; run this where it was sent")
+    })
+}
+
+/// Reports the transactions that `journal` sent before a restore as discarded, if the restored state lacks them.
+async fn resolve_before_restore(sender: &Sender, journal: &Journal) -> anyhow::Result<Vec<Report>> {
+    let attempts = &journal.get_contents().attempts;
+    let nonce = attempts.iter().map(|attempt| attempt.transaction.envelope.nonce).min().unwrap_or(0);
+    // The lookup fails if the nonce was consumed before this chain's genesis.
+    sender.get_client().call(&GetTransactionByNonce { wallet: sender.wallet.get_id(), nonce }).await?;
+    Ok(attempts.iter().map(|attempt| Report::new((attempt.transaction.id, None))).collect())
+}
+
 pub fn run(Arguments { id, cancel, signer, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
         let sender = signer.open_sender(&network).await?;
-        let (wallet, commitment, mut reports) = (&sender.wallet, sender.commitment, Vec::new());
-        let transactions = match id.map(|id| sender.sent.find_transaction(id)).transpose()? {
-            Some(transaction) => Vec::from_iter(transaction),
-            None => sender.sent.list_interrupted(wallet.get_id())?,
-        };
-        if let Some(id) = id.filter(|_| transactions.is_empty()) {
-            let proven = sender.get_client().get_verified_receipt(id, commitment.into()).await;
-            let proven = proven.with_context(|| {
-                format!("transaction {id} has no record in the state directory and no proven receipt; run this where it was sent")
-            })?;
-            reports.push(Report::new(id, Resolution::Executed(proven)));
+        let (Sender { wallet, state, commitment, .. }, mut reports) = (&sender, Vec::new());
+        let action = if cancel { Action::Cancel } else { Action::Resend };
+        let (mut locks, mut resolved_journals) = (Vec::new(), Vec::new());
+        for directory in [state].into_iter().chain(state.predecessor.as_deref()) {
+            let (lock, journals) = directory.open_interrupted(wallet.get_id())?;
+            locks.push(lock);
+            for mut journal in journals {
+                if id.is_some_and(|id| {
+                    journal.get_contents().list_unresolved().iter().all(|found| found.id != id)
+                }) {
+                    continue;
+                }
+                let path = journal.get_path().display().to_string();
+                eprintln!("Resolving {path}");
+                if directory.chain_id == state.chain_id {
+                    let results = journal.resolve_transactions(wallet, action, *commitment).await.with_context(|| {
+                        format!("{path} is unresolved; do not pay again, and repeat this command, with an archive in --rpc if history is pruned")
+                    })?;
+                    reports.extend(results.into_iter().map(Report::new));
+                } else {
+                    reports.extend(resolve_before_restore(&sender, &journal).await.with_context(|| {
+                        format!("{path} may have applied before the restore; repeat this command with the old chain's archive as --rpc, or look it up there and remove that file")
+                    })?);
+                }
+                resolved_journals.push(journal);
+            }
         }
-        for transaction in &transactions {
-            eprintln!("Resolving transaction {}", transaction.id);
-            let resolution = if cancel {
-                wallet.cancel_transaction(transaction, commitment).await
-            } else {
-                wallet.resolve_transaction(transaction, commitment).await
-            };
-            let resolution = resolution.with_context(|| {
-                format!(
-                    "transaction {} is unresolved; do not pay again, and repeat this command",
-                    transaction.id
-                )
-            })?;
-            reports.push(Report::new(transaction.id, resolution));
+        if let Some(id) = id.filter(|_| reports.is_empty()) {
+            reports.push(Report::new((id, Some(resolve_unjournaled(&sender, id, action).await?))));
         }
-        output.print_result(&reports, || match &reports[..] {
-            [] => format!("Wallet {} has no interrupted transaction in the state directory", wallet.get_id()),
-            reports => reports.iter().map(Report::format_text).collect::<Vec<_>>().join("\n"),
+        let payout_ids =
+            resolved_journals.iter().filter_map(|journal| journal.get_contents().payout_id.as_ref());
+        let payout_lines =
+            payout_ids.map(|id| format!("Payout {id} was interrupted; run it again to pay its other rows"));
+        let lines: Vec<_> = reports.iter().map(Report::format_text).chain(payout_lines).collect();
+        output.print_result(&reports, || match &lines[..] {
+            [] => format!(
+                "Wallet {} has no interrupted transaction or payout in the state directory",
+                wallet.get_id()
+            ),
+            lines => lines.join("\n"),
         })?;
-        transactions.iter().for_each(|transaction| sender.sent.remove_record(transaction.id));
+        resolved_journals.into_iter().for_each(|journal| journal.mark_reported(state));
         Ok(())
     })
 }

@@ -12,7 +12,7 @@ use mesa_api::methods::{GetSlot, GetWallet};
 use mesa_client::{Client, SignedTransaction};
 use mesa_types::transaction::Authorization;
 use mesa_types::{
-    AssetId, ChainId, Envelope, Instruction, Leg, PublicKey, Reference, ShortList, Signature,
+    AssetId, ChainId, Envelope, Instruction, Leg, PublicKey, Reference, ShortList, Signature, Transaction,
     TransactionBody, TransactionId, WalletId,
 };
 use serde::{Deserialize, Serialize};
@@ -195,11 +195,13 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
             Command::Submit { files, commitment } => {
                 let transaction = combine_signatures(&client, &files)?;
                 let catalog = Catalog::read(&client).await?;
-                let sent = network.open_sent_transactions(&client)?;
+                let state = network.open_state_directory(&client)?;
+                let instruction = Transaction::decode(&transaction.bytes)?.body.instruction;
+                state.check_repetition(transaction.envelope.wallet, &instruction, Some(transaction.id))?;
                 let report =
-                    ExecutionReport::submit_transaction(&client, &sent, transaction, commitment.into())
+                    ExecutionReport::submit_transaction(&client, &state, transaction, commitment.into())
                         .await?;
-                return report.print_outcome(&client, &catalog, &sent, output).await;
+                return report.print_outcome(&client, &catalog, &state, output).await;
             }
         };
         let (object, text) = Settlement::read(&path, &client)?.describe_terms(&client).await?;

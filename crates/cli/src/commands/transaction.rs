@@ -91,8 +91,7 @@ async fn find_record(
     id: TransactionId,
     output: OutputFormat,
 ) -> anyhow::Result<TransactionRecord> {
-    let (method, sent) =
-        (GetTransaction { id }, network.open_sent_transactions(client)?.find_transaction(id)?);
+    let (method, sent) = (GetTransaction { id }, network.open_state_directory(client)?.find_transaction(id)?);
     let remedy = format!("do not pay again until `mesa resolve {id}` has ended it");
     let look_up = async {
         if let Some(record) = client.read(&method, ReadOptions::CONFIRMED).await?.value {

@@ -176,5 +176,5 @@ async fn open_wallet(sender: &Sender, new_key: &NewKeyArguments, output: OutputF
                 .with_context(|| format!("opened wallet {wallet}, but cannot record it"))?;
         }
     }
-    report.print_outcome(sender.get_client(), &sender.catalog, &sender.sent, output).await
+    report.print_outcome(sender.get_client(), &sender.catalog, &sender.state, output).await
 }

@@ -6,11 +6,11 @@ use std::path::Path;
 
 use mesa_types::{Slot, TransactionId, WalletId};
 
-use super::journal::{Attempt, Ending, RowKey};
 use crate::user::PendingFile;
 use crate::user::amount::format_amount;
 use crate::user::catalog::Catalog;
 use crate::user::format::{BYTE_ORDER_MARK, escape_for_spreadsheet};
+use crate::user::journal::{Attempt, Ending, RowKey};
 
 #[derive(Default, serde::Serialize)]
 pub struct Summary {
@@ -56,12 +56,12 @@ pub fn format_summary(summary: &Summary) -> String {
 }
 
 /// Adds the state of each of `rows` to `summary`, whose `paid` is already set.
-pub fn count_rows(rows: &[(u64, RowKey)], attempts: &HashMap<RowKey, Attempt>, summary: &mut Summary) {
+pub fn count_rows(rows: &[(u64, RowKey)], attempts: &HashMap<&RowKey, &Attempt>, summary: &mut Summary) {
     for (_, row) in rows {
         match attempts.get(row).map(|attempt| &attempt.ending) {
-            Some(Some(Ending::Paid { .. })) => summary.already_paid += 1,
+            Some(Some(Ending::Applied { .. })) => summary.already_paid += 1,
             Some(None) => summary.unresolved += 1,
-            Some(Some(Ending::Unpaid { .. })) | None => summary.unpaid += 1,
+            Some(Some(Ending::Unapplied { .. })) | None => summary.unpaid += 1,
         }
     }
     summary.row_count = rows.len();
@@ -72,7 +72,7 @@ pub fn count_rows(rows: &[(u64, RowKey)], attempts: &HashMap<RowKey, Attempt>, s
 pub fn write_results(
     rows: &[(u64, RowKey)],
     catalog: &Catalog,
-    attempts: &HashMap<RowKey, Attempt>,
+    attempts: &HashMap<&RowKey, &Attempt>,
     path: &Path,
 ) -> anyhow::Result<()> {
     let mut file = PendingFile::create(path)?;
@@ -81,8 +81,10 @@ pub fn write_results(
     for &(line, ref row) in rows {
         let (attempt, asset) = (attempts.get(row), catalog.get_asset(row.payment.asset)?);
         let (status, detail, slot) = match attempt {
-            Some(Attempt { ending: Some(Ending::Paid { slot }), .. }) => ("paid", "", Some(*slot)),
-            Some(Attempt { ending: Some(Ending::Unpaid { cause }), .. }) => ("unpaid", cause.as_str(), None),
+            Some(Attempt { ending: Some(Ending::Applied { slot }), .. }) => ("paid", "", Some(*slot)),
+            Some(Attempt { ending: Some(Ending::Unapplied { cause }), .. }) => {
+                ("unpaid", cause.as_str(), None)
+            }
             Some(_) => ("unresolved", "", None),
             None => ("unpaid", "not sent", None),
         };

@@ -4,19 +4,22 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use mesa_api::methods::GetSlot;
 use mesa_api::{AssetInfo, Commitment, EventInfo, ReadOptions, TransactionRecord, WalletAddress};
 use mesa_client::{Client, Outcome, SignedTransaction, Wallet};
-use mesa_types::{AccountId, Code, Instruction, Reference, Transaction, TransactionId, WalletId};
+use mesa_types::{AccountId, Code, Instruction, Reference, TransactionId, WalletId};
 
 use super::catalog::{Catalog, find_account};
 use super::format::format_events;
+use super::journal::{Journal, StateDirectory};
 use super::keys::{WalletArgument, read_wallet_key};
 use super::network::{CommitmentArgument, NetworkArguments};
-use super::sent_transactions::{RecordLock, SentTransactions};
 use crate::output::OutputFormat;
 
 /// The longest wait for the proof against which a reported receipt is checked.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(3);
+/// The longest wait for a lagging validator to reach the wallet's last transaction.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct SignerArguments {
@@ -33,7 +36,7 @@ pub struct Sender {
     pub wallet: Wallet,
     pub catalog: Catalog,
     pub commitment: Commitment,
-    pub sent: SentTransactions,
+    pub state: StateDirectory,
 }
 
 impl SignerArguments {
@@ -41,8 +44,14 @@ impl SignerArguments {
         let (id, key) = read_wallet_key(&self.key)?;
         let client = network.connect_client().await?;
         let catalog = Catalog::read(&client).await?;
+        let state = network.open_state_directory(&client)?;
+        if let Some(slot) = state.read_last_slot(id) {
+            // After a timeout the nonce may be stale, and the transaction is then superseded without an effect.
+            let options = ReadOptions::CONFIRMED.with_min_slot(slot);
+            tokio::time::timeout(CATCH_UP_TIMEOUT, client.read(&GetSlot {}, options)).await.ok();
+        }
         Ok(Sender {
-            sent: network.open_sent_transactions(&client)?,
+            state,
             wallet: Wallet::open(client, id, key).await?,
             catalog,
             commitment: self.commitment.into(),
@@ -66,7 +75,7 @@ pub struct ExecutionReport {
     #[serde(skip)]
     outcome: Outcome,
     #[serde(skip)]
-    _record_lock: RecordLock,
+    journal: Journal,
 }
 
 pub fn get_outcome_name(outcome: &Outcome) -> &'static str {
@@ -118,51 +127,25 @@ pub async fn check_against_proof(client: &Client, record: &TransactionRecord) ->
     Ok(())
 }
 
-/// Refuses to repeat the instruction of an interrupted command, because both transactions could apply.
-fn check_interrupted_transactions(
-    sent: &SentTransactions,
-    transaction: &SignedTransaction,
-) -> anyhow::Result<()> {
-    let instruction = Transaction::decode(&transaction.bytes)?.body.instruction;
-    // Repeating these changes nothing, and a cancellation must never be delayed.
-    let is_idempotent = matches!(
-        instruction,
-        Instruction::CancelOrder { .. }
-            | Instruction::ReplaceQuotes { .. }
-            | Instruction::ScheduleCancel { .. }
-    );
-    for earlier in sent
-        .list_interrupted(transaction.envelope.wallet)?
-        .iter()
-        .filter(|earlier| earlier.id != transaction.id)
-    {
-        let message = format!(
-            "the command that sent transaction {0} was interrupted; `mesa resolve {0}` ends it",
-            earlier.id
-        );
-        let is_repeated = Transaction::decode(&earlier.bytes)?.body.instruction == instruction;
-        ensure!(!is_repeated || is_idempotent, "nothing was sent, because this could pay twice: {message}");
-        eprintln!("warning: {message}");
-    }
-    Ok(())
-}
-
 impl ExecutionReport {
     /// Records `transaction` durably, submits it and times both commitments.
     pub async fn submit_transaction(
         client: &Client,
-        sent: &SentTransactions,
+        state: &StateDirectory,
         transaction: SignedTransaction,
         commitment: Commitment,
     ) -> anyhow::Result<Self> {
-        check_interrupted_transactions(sent, &transaction)?;
-        let (id, is_retry) = (transaction.id, sent.find_transaction(transaction.id)?.is_some());
-        let record_lock = sent.write_record(&transaction)?;
+        let (id, wallet) = (transaction.id, transaction.envelope.wallet);
+        let (journal, is_retry) = state.record_transaction(&transaction).context("nothing was sent")?;
         eprintln!("Submitting transaction {id}");
-        let report = Self::wait_for_outcome(client, transaction, commitment, is_retry, record_lock).await;
-        report.with_context(|| {
+        let report = Self::wait_for_outcome(client, transaction, commitment, is_retry, journal).await;
+        let report = report.with_context(|| {
             format!("the transaction is unresolved; do not pay again, and run `mesa resolve {id}`")
-        })
+        })?;
+        if let Some(record) = &report.record {
+            state.write_last_slot(wallet, record.slot);
+        }
+        Ok(report)
     }
 
     async fn wait_for_outcome(
@@ -170,7 +153,7 @@ impl ExecutionReport {
         transaction: SignedTransaction,
         commitment: Commitment,
         is_retry: bool,
-        record_lock: RecordLock,
+        journal: Journal,
     ) -> anyhow::Result<Self> {
         let (id, transactions) = (transaction.id, [transaction]);
         let start = Instant::now();
@@ -214,7 +197,7 @@ impl ExecutionReport {
             record,
             error,
             outcome,
-            _record_lock: record_lock,
+            journal,
         })
     }
 
@@ -225,10 +208,10 @@ impl ExecutionReport {
 
     /// Prints the report, and fails unless the transaction applied.
     pub async fn print_outcome(
-        &self,
+        self,
         client: &Client,
         catalog: &Catalog,
-        sent: &SentTransactions,
+        state: &StateDirectory,
         output: OutputFormat,
     ) -> anyhow::Result<()> {
         let mut text = format!("Transaction {} {}", self.id, self.status);
@@ -239,8 +222,8 @@ impl ExecutionReport {
             // The transaction has ended, so a failed read must not make the command look failed.
             text += &format_events(client, catalog, record).await.unwrap_or_default();
         }
-        output.print_result(self, || text)?;
-        sent.remove_record(self.id);
+        output.print_result(&self, || text)?;
+        self.journal.mark_reported(state);
         match &self.record {
             Some(record) if record.receipt.code == Code::Applied => {
                 match Code::from_number(record.receipt.index) {
@@ -281,8 +264,19 @@ impl Sender {
     }
 
     pub async fn submit_instruction(&self, instruction: Instruction) -> anyhow::Result<ExecutionReport> {
+        // Repeating these changes nothing, and a cancellation must never be delayed.
+        if !matches!(
+            instruction,
+            Instruction::CancelOrder { .. }
+                | Instruction::ReplaceQuotes { .. }
+                | Instruction::ScheduleCancel { .. }
+        ) {
+            self.state.check_repetition(self.wallet.get_id(), &instruction, None)?;
+            self.state.end_interrupted(&self.wallet).await?;
+        }
         let transaction = self.wallet.sign_instructions([instruction]).await?.remove(0);
-        ExecutionReport::submit_transaction(self.get_client(), &self.sent, transaction, self.commitment).await
+        ExecutionReport::submit_transaction(self.get_client(), &self.state, transaction, self.commitment)
+            .await
     }
 
     /// Submits `instruction`, prints the report, and fails unless it applied.
@@ -293,7 +287,7 @@ impl Sender {
     ) -> anyhow::Result<()> {
         self.submit_instruction(instruction)
             .await?
-            .print_outcome(self.get_client(), &self.catalog, &self.sent, output)
+            .print_outcome(self.get_client(), &self.catalog, &self.state, output)
             .await
     }
 }

@@ -5,12 +5,12 @@ pub mod amount;
 pub mod catalog;
 pub mod execution;
 pub mod format;
+pub mod journal;
 pub mod keys;
 pub mod network;
 mod pending_file;
 pub mod postings;
 pub mod reconciliation;
-pub mod sent_transactions;
 
 pub use pending_file::PendingFile;
 

@@ -7,7 +7,7 @@ use mesa_api::{Commitment, DEFAULT_RPC_ADDRESS};
 use mesa_client::{Client, ClientError, ClientOptions};
 use mesa_types::{ChainId, Genesis};
 
-use super::sent_transactions::SentTransactions;
+use super::journal::StateDirectory;
 
 /// The data directory of `mesa cluster`.
 pub const LOCAL_DIRECTORY: &str = "mesa-data";
@@ -24,7 +24,7 @@ pub struct NetworkArguments {
     /// Like --chain-id, from a genesis.json.
     #[arg(long, global = true, value_name = "FILE")]
     genesis: Option<PathBuf>,
-    /// Where each transaction is recorded until its end is known [default: ~/.local/state/mesa].
+    /// Where transactions and payouts are journaled [default: ~/.local/state/mesa].
     #[arg(long = "state-dir", global = true, env = "MESA_STATE_DIR", value_name = "DIR")]
     state_directory: Option<PathBuf>,
 }
@@ -51,16 +51,21 @@ fn read_chain_id(path: &Path) -> anyhow::Result<ChainId> {
     Ok(read_genesis().with_context(|| format!("cannot read {}", path.display()))?.compute_chain_id())
 }
 
+fn parse_predecessor(genesis: &Genesis) -> Option<ChainId> {
+    genesis.name.rsplit_once(" of chain ")?.1.split_once(" with result ")?.0.parse().ok()
+}
+
 impl NetworkArguments {
     fn get_chain_id(&self) -> anyhow::Result<Option<ChainId>> {
         Ok(self.genesis.as_deref().map(read_chain_id).transpose()?.or(self.chain_id))
     }
 
-    pub fn open_sent_transactions(&self, client: &Client) -> anyhow::Result<SentTransactions> {
+    pub fn open_state_directory(&self, client: &Client) -> anyhow::Result<StateDirectory> {
         let directory =
             self.state_directory.clone().or_else(|| Some(std::env::home_dir()?.join(".local/state/mesa")));
         let directory = directory.context("the user has no home directory; set --state-dir")?;
-        Ok(SentTransactions::new(&std::path::absolute(directory)?, client.get_genesis().chain_id))
+        let predecessor = parse_predecessor(&client.get_genesis().genesis);
+        StateDirectory::open(&std::path::absolute(directory)?, client.get_genesis().chain_id, predecessor)
     }
 
     pub async fn connect_client(&self) -> anyhow::Result<Client> {

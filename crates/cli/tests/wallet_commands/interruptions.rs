@@ -10,11 +10,11 @@ use crate::shell::Shell;
 
 const TRANSFER: &str = "transfer --key alice --to bob --amount 5 --asset EUR";
 
-/// Kills a transfer whose submission is lost, and returns its transaction id.
-fn interrupt_transfer(shell: &Shell) -> String {
+/// Kills a command whose submission is lost, and returns its transaction id.
+fn interrupt_command(shell: &Shell, arguments: &str) -> String {
     let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
     proxy.set_faults(Faults { dropped_method: Some("submitAndWait"), ..Faults::default() });
-    let mut command = shell.build_command(&format!("{TRANSFER} --rpc {}", proxy.address));
+    let mut command = shell.build_command(&format!("{arguments} --rpc {}", proxy.address));
     let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
     let line = BufReader::new(child.stderr.take().unwrap()).lines().next().unwrap().unwrap();
     child.kill().unwrap();
@@ -25,7 +25,7 @@ fn interrupt_transfer(shell: &Shell) -> String {
 #[test]
 fn interrupted_transfer_blocks_its_repetition_until_it_is_resolved() {
     let shell = Shell::start(1);
-    let id = interrupt_transfer(&shell);
+    let id = interrupt_command(&shell, TRANSFER);
     shell.assert_failure(&format!("transaction {id}"), "can still apply");
     shell.assert_failure(&format!("transaction {id} --state-dir other"), "it may still apply");
     shell.assert_failure(TRANSFER, &format!("`mesa resolve {id}`"));
@@ -35,9 +35,9 @@ fn interrupted_transfer_blocks_its_repetition_until_it_is_resolved() {
     assert_eq!(shell.run_json("resolve --key alice"), Value::Array(Vec::new()));
     assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
 
-    let id = interrupt_transfer(&shell);
+    let id = interrupt_command(&shell, TRANSFER);
     assert!(shell.run_text("resolve --key alice --cancel").contains(&format!("{id} will never apply")));
-    let id = interrupt_transfer(&shell);
+    let id = interrupt_command(&shell, TRANSFER);
     shell.run_text("transfer --key alice --to carol --amount 1");
     shell.assert_failure(&format!("transaction {id}"), "will never apply: superseded");
     assert_eq!(shell.run_json(&format!("resolve {id} --key alice"))[0]["status"], "superseded");
@@ -50,9 +50,64 @@ fn interrupted_transfer_blocks_its_repetition_until_it_is_resolved() {
 }
 
 #[test]
+fn every_signing_command_applies_once_after_an_interruption() {
+    let shell = Shell::start(1);
+    for name in ["dave", "trade", "next"] {
+        shell.run_text(&format!("keygen {name}.json"));
+    }
+    shell.run_text("settle create deal.json --leg operator,bob,1,USD");
+    shell.run_text("settle sign deal.json --key operator --yes");
+    for _ in 0..2 {
+        shell.run_text("hold place --key bob --to operator --amount 1 --expires-in 1h");
+    }
+    let commands = [
+        "settle submit deal.json",
+        "transfer --to bob --amount 1",
+        "hold place --to bob --amount 1 --expires-in 1h",
+        "hold capture --from bob --id 0",
+        "hold void --from bob --id 1",
+        "order deposit --amount 100 --asset ACME",
+        "order place --side sell --quantity 1 --price 10",
+        "order place --side sell --quantity 1 --price 11 --id 1",
+        "order cancel --id 1",
+        "order replace --ask 1@12",
+        "order schedule-cancel --after 1h",
+        "order withdraw --amount 1 --asset ACME",
+        "asset create GOLD --decimals 0",
+        "wallet open-account GOLD",
+        "asset mint --asset GOLD --amount 5",
+        "asset burn --asset GOLD --amount 1",
+        "market create GOLD/USD --lot-size 1 --tick-size 0.05",
+        "wallet open --new-key dave.json",
+        "wallet set-trade-key --new-key trade.json",
+        "wallet revoke-trade-key",
+        "wallet rotate-key --new-key next.json",
+    ];
+    for command in commands {
+        let key_option = if command.starts_with("settle") { "" } else { "--key operator" };
+        let arguments = format!("{command} {key_option}");
+        let id = interrupt_command(&shell, &arguments);
+        let expected_status = if command.contains("cancel") || command.contains("replace") {
+            shell.run_text(&arguments);
+            "superseded"
+        } else {
+            // Submitting a settlement again sends the same transaction.
+            if !key_option.is_empty() {
+                shell.assert_failure(&arguments, &format!("`mesa resolve {id}`"));
+            }
+            "applied"
+        };
+        let reports = shell.run_json("resolve --key operator --commitment confirmed");
+        assert_eq!([&reports[0]["id"], &reports[0]["status"]], [&*id, expected_status], "{command}");
+    }
+    shell.run_text("transfer --key next.json --to bob --amount 1");
+    assert_eq!(shell.run_json("wallet show 0")["nonce"], commands.len() + 1);
+}
+
+#[test]
 fn lookup_without_a_quorum_does_not_report_an_absence() {
     let mut shell = Shell::start(4);
-    let id = interrupt_transfer(&shell);
+    let id = interrupt_command(&shell, TRANSFER);
     (2..4).for_each(|index| shell.cluster.kill_validator(index).unwrap());
     let rpc = &shell.cluster.list_rpc_addresses()[0];
     shell.assert_failure(

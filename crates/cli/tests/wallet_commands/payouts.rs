@@ -7,7 +7,43 @@ use mesa_api::encoding::Base64;
 use mesa_types::{AccountId, Envelope, Instruction, Leg, Slot, TransactionBody, WalletId};
 use serde_json::json;
 
+use crate::proxy::{Faults, Proxy};
 use crate::shell::Shell;
+
+fn write_list(shell: &Shell, name: &str, rows: &[&str]) {
+    shell.write_file(name, format!("wallet,amount,asset,reference\n{}\n", rows.join("\n")));
+}
+
+fn count_journaled_batches(shell: &Shell) -> usize {
+    let chain_id = shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    let entries = std::fs::read_dir(shell.directory.path().join(format!("state/{chain_id}")));
+    let count_batches = |entry: std::fs::DirEntry| {
+        let text = std::fs::read_to_string(entry.path()).unwrap_or_default();
+        text.split_inclusive('\n')
+            .filter(|line| line.starts_with("{\"signed\"") && line.ends_with('\n'))
+            .count()
+    };
+    entries.into_iter().flatten().flatten().map(count_batches).sum()
+}
+
+/// Kills a payout of alice that has journaled a batch, before or after its first row applies.
+fn interrupt_payout(shell: &Shell, arguments: &str, applies_first_row: bool) {
+    let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
+    let dropped_method = Some(if applies_first_row { "getReceiptProof" } else { "submitAndWait" });
+    proxy.set_faults(Faults { dropped_method, ..Faults::default() });
+    let read_progress =
+        || (count_journaled_batches(shell), shell.run_json("wallet show alice")["nonce"].as_u64().unwrap());
+    let ((batch_count, nonce), deadline) = (read_progress(), Instant::now() + Duration::from_secs(120));
+    let mut child = shell
+        .build_command(&format!("payout {arguments} --key alice --rpc {}", proxy.address))
+        .spawn()
+        .unwrap();
+    while read_progress() != (batch_count + 1, nonce + u64::from(applies_first_row)) {
+        assert!(Instant::now() < deadline, "the payout made no progress");
+    }
+    child.kill().unwrap();
+    child.wait().unwrap();
+}
 
 #[test]
 fn payout_pays_each_row_once_through_kills_and_a_failover() {
@@ -16,8 +52,8 @@ fn payout_pays_each_row_once_through_kills_and_a_failover() {
     let rows: String = (0..ROW_COUNT).map(|index| format!("2,0.01,EUR,row {index}\n")).collect();
     shell.write_file("pay.csv", format!("wallet,amount,asset,reference\n{rows}"));
     for kill_count in 0..3 {
-        let count_signed = |shell: &Shell| shell.read_file("pay.csv.journal").matches("{\"signed\"").count();
-        let (initial_count, deadline) = (count_signed(&shell), Instant::now() + Duration::from_secs(120));
+        let (initial_count, deadline) =
+            (count_journaled_batches(&shell), Instant::now() + Duration::from_secs(120));
         let mut child = shell
             .build_command("payout pay.csv --key alice")
             .stdout(Stdio::null())
@@ -25,7 +61,7 @@ fn payout_pays_each_row_once_through_kills_and_a_failover() {
             .spawn()
             .unwrap();
         // Kills the command once it has journaled another batch, which may or may not have been sent.
-        while count_signed(&shell) == initial_count && child.try_wait().unwrap().is_none() {
+        while count_journaled_batches(&shell) == initial_count && child.try_wait().unwrap().is_none() {
             assert!(Instant::now() < deadline, "the payout made no progress");
             std::thread::sleep(Duration::from_millis(1 + 10 * kill_count));
         }
@@ -68,9 +104,9 @@ fn payout_recognizes_paid_rows_in_a_resaved_file_and_refuses_edits() {
     shell.write_file("pay.csv", resaved.replace(";7", ";8"));
     shell.assert_failure(pay, "an earlier run sent 7.00 EUR to wallet 2");
     shell.write_file("pay.csv", resaved);
-    shell.assert_failure("payout pay.csv --key carol", "its payer is wallet 1");
+    shell.assert_failure("payout pay.csv --key carol", "no journal of this file for wallet 3");
     shell.assert_failure("payout pay.result.csv --key alice", "result file");
-    std::fs::remove_file(shell.directory.path().join("pay.csv.journal")).unwrap();
+    std::fs::remove_dir_all(shell.directory.path().join("state")).unwrap();
     shell.assert_failure(pay, "rows may be paid already");
     assert_eq!(shell.read_balance("bob", "EUR"), "1001259.50");
 }
@@ -138,10 +174,12 @@ fn ledger_stops_a_paid_list_however_it_is_reached() {
     shell.assert_failure("payout longer.csv --key alice", "already shows 2 of the 4 unpaid rows");
     let summary = shell.run_json("payout longer.csv --key alice --skip-paid");
     assert_eq!((&summary["paid"], &summary["already_paid"]), (&json!(2), &json!(2)));
-    assert_eq!(shell.run_json("payout hard.csv --key alice --since 2999-01-01 --dry-run")["unpaid"], 2);
-    for expected_count in [2, 0] {
-        assert_eq!(shell.run_json("payout copy.csv --key alice --pay-again")["paid"], expected_count);
-    }
+    shell.assert_failure(
+        "payout hard.csv --key alice --since 2999-01-01",
+        "--since is after the latest block",
+    );
+    assert_eq!(shell.run_json("payout copy.csv --key alice --pay-again")["paid"], 2);
+    shell.assert_failure("payout copy.csv --key alice --pay-again", "which this payout has already sent");
     assert_eq!(shell.read_balance("bob", "EUR"), "1000315.00");
 }
 
@@ -162,4 +200,65 @@ fn concurrent_runs_of_one_list_in_different_orders_pay_it_once() {
     });
     shell.run_text("payout first.csv --key alice --skip-paid");
     assert_eq!(shell.read_balance("bob", "EUR"), "1000030.00");
+}
+
+#[test]
+fn payout_on_another_machine_waits_for_the_reserved_nonces() {
+    let shell = Shell::start(1);
+    write_list(&shell, "first.csv", &["2,1,EUR,a", "2,20,EUR,b", "2,300,EUR,shared"]);
+    write_list(&shell, "second.csv", &["2,300,EUR,shared"]);
+    interrupt_payout(&shell, "first.csv --skip-paid", true);
+    let mut command = shell.build_command("payout second.csv --key alice --skip-paid --state-dir other");
+    let mut child = command.stdout(Stdio::null()).spawn().unwrap();
+    // Without the reservation, the shared row would now take nonce 1, and then apply again with nonce 2.
+    std::thread::sleep(Duration::from_secs(1));
+    shell.run_text("payout first.csv --key alice");
+    assert!(child.wait().unwrap().success());
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000321.00");
+}
+
+#[test]
+fn interrupted_payout_is_ended_by_resolve_or_by_the_next_command() {
+    let shell = Shell::start(1);
+    write_list(&shell, "first.csv", &["2,1,EUR,a", "2,20,EUR,b"]);
+    interrupt_payout(&shell, "first.csv", true);
+    shell.assert_failure(
+        "transfer --key alice --to 2 --amount 20 --asset EUR --reference b",
+        "could pay twice",
+    );
+    assert_eq!(shell.run_json("resolve --key alice")[1]["status"], "applied");
+    assert_eq!(shell.run_json("resolve --key alice"), json!([]));
+    assert_eq!(shell.run_json("payout first.csv --key alice")["already_paid"], 2);
+
+    write_list(&shell, "second.csv", &["2,300,EUR,c", "2,4000,EUR,d", "2,50000,EUR,shared"]);
+    write_list(&shell, "third.csv", &["2,50000,EUR,shared"]);
+    interrupt_payout(&shell, "second.csv", false);
+    assert_eq!(shell.run_json("payout third.csv --key alice")["paid"], 1);
+    // The first list, one noop for the whole second list, and the third list.
+    assert_eq!(shell.run_json("wallet show alice")["nonce"], 4);
+    shell.assert_failure("payout second.csv --key alice", "already shows 1 of the 3 unpaid rows");
+    assert_eq!(shell.run_json("payout second.csv --key alice --skip-paid")["paid"], 2);
+    assert_eq!(shell.read_balance("bob", "EUR"), "1054321.00");
+}
+
+#[test]
+fn resumed_payout_keeps_its_identity_and_the_rows_that_it_pays_again() {
+    let shell = Shell::start(1);
+    write_list(&shell, "pay.csv", &["2,1,EUR,wage", "2,20,EUR,wage", "2,300,EUR,wage"]);
+    shell.run_text("payout pay.csv --key alice");
+    shell.assert_failure("payout pay.csv --key alice --pay-again", "give a new payout a new --id");
+    interrupt_payout(&shell, "pay.csv --id february --pay-again", false);
+    assert_eq!(shell.run_json("resolve --key alice --cancel")[2]["status"], "discarded");
+    assert_eq!(shell.run_json("payout pay.csv --key alice --id february --skip-paid")["paid"], 3);
+
+    let march = "payout pay.csv --key alice --id march";
+    shell.assert_failure(&format!("{march} --pay-again=1"), "line 1, which has no row");
+    shell.assert_failure(&format!("{march} --pay-again=2,4"), "line 3: paid at");
+    assert_eq!(shell.run_json(&format!("{march} --pay-again=2,4 --skip-paid"))["paid"], 2);
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000943.00");
+
+    for date in ["2027-1-11", "2027-11-1"] {
+        write_list(&shell, date, &[&format!("3,9,EUR,Rent {date}")]);
+        assert_eq!(shell.run_json(&format!("payout {date} --key alice"))["paid"], 1);
+    }
 }

@@ -1,0 +1,173 @@
+//! Finds and locks the journals of one chain. Each is named `WALLET.ID.pending` or `WALLET.ID.ended`.
+
+use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use mesa_client::SignedTransaction;
+use mesa_types::{ChainId, Hash, Slot, TransactionId, WalletId};
+
+use super::{Contents, ENDED_EXTENSION, Entry, Journal, PENDING_EXTENSION, Record};
+
+/// One chain's part of the state directory.
+pub struct StateDirectory {
+    path: PathBuf,
+    pub chain_id: ChainId,
+    /// That of the chain from whose archive this one was restored.
+    pub predecessor: Option<Box<Self>>,
+}
+
+/// Maps a missing file to `None`.
+pub(super) fn allow_missing<T>(result: std::io::Result<T>) -> std::io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Opens and locks `path`, unless its command is running or has removed it.
+pub(super) fn lock_if_idle(path: &Path) -> anyhow::Result<Option<File>> {
+    let lock_file = || {
+        let Some(file) = allow_missing(File::options().read(true).append(true).open(path))? else {
+            return Ok(None);
+        };
+        match file.try_lock() {
+            // A command removes or renames its file before it releases the lock.
+            Ok(()) => Ok(path.try_exists()?.then_some(file)),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    };
+    lock_file().with_context(|| format!("cannot lock {}", path.display()))
+}
+
+fn create_file(path: &Path) -> anyhow::Result<File> {
+    let file = File::options().read(true).append(true).create(true).open(path);
+    file.with_context(|| format!("cannot write {}; set --state-dir", path.display()))
+}
+
+impl StateDirectory {
+    pub fn open(root: &Path, chain_id: ChainId, predecessor: Option<ChainId>) -> anyhow::Result<Self> {
+        let predecessor = predecessor.map(|id| Self::open(root, id, None).map(Box::new)).transpose()?;
+        let state = Self { path: root.join(chain_id.to_string()), chain_id, predecessor };
+        state.migrate_transaction_records()?;
+        Ok(state)
+    }
+
+    pub(super) fn list_files(&self, prefix: &str, extension: &str) -> anyhow::Result<Vec<PathBuf>> {
+        let entries = allow_missing(std::fs::read_dir(&self.path))
+            .with_context(|| format!("cannot read {}; set --state-dir", self.path.display()))?;
+        let mut paths = Vec::new();
+        for entry in entries.into_iter().flatten() {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(prefix)
+                && entry.path().extension() == Some(extension.as_ref())
+            {
+                paths.push(entry.path());
+            }
+        }
+        Ok(paths)
+    }
+
+    /// Creates the file `name` if needed, and waits for its lock.
+    fn lock_file(&self, name: &str) -> anyhow::Result<File> {
+        let create_directory = || {
+            let missing_count = self.path.ancestors().position(Path::exists).unwrap_or(0);
+            std::fs::create_dir_all(&self.path)?;
+            self.path
+                .ancestors()
+                .skip(1)
+                .take(missing_count)
+                .try_for_each(|parent| File::open(parent)?.sync_all())
+        };
+        create_directory()
+            .with_context(|| format!("cannot create {}; set --state-dir", self.path.display()))?;
+        let file = create_file(&self.path.join(name))?;
+        file.lock()?;
+        Ok(file)
+    }
+
+    /// Excludes other processes that rename or migrate journals.
+    pub(super) fn lock_names(&self) -> anyhow::Result<File> {
+        self.lock_file("names.lock")
+    }
+
+    /// Makes a command's one `transaction` durable. Also returns whether an earlier command may have sent it.
+    pub fn record_transaction(&self, transaction: &SignedTransaction) -> anyhow::Result<(Journal, bool)> {
+        let name = format!("{}.{}.{PENDING_EXTENSION}", transaction.envelope.wallet, transaction.id);
+        let mut journal = Journal::load(self.path.join(&name), self.lock_file(&name)?, self.chain_id)?;
+        let is_retry = !journal.contents.attempts.is_empty();
+        if !is_retry {
+            journal.append_record(Record::Signed(vec![Entry::new(transaction, None)]))?;
+        }
+        Ok((journal, is_retry))
+    }
+
+    fn get_payout_paths(&self, payer: WalletId, id: &str) -> [PathBuf; 2] {
+        let hash = Hash::digest(&[id.as_bytes()]);
+        [PENDING_EXTENSION, ENDED_EXTENSION]
+            .map(|extension| self.path.join(format!("{payer}.{hash}.{extension}")))
+    }
+
+    /// Opens or creates the journal of the payout `id`.
+    pub fn open_payout(&self, payer: WalletId, id: &str) -> anyhow::Result<Journal> {
+        if let Some(predecessor) = &self.predecessor {
+            ensure!(
+                !predecessor.get_payout_paths(payer, id).iter().any(|path| path.exists()),
+                "payout {id} began on chain {}, from which this chain was restored; look its rows up on that chain's archive, \
+                 and pay the missing ones under a new --id",
+                predecessor.chain_id
+            );
+        }
+        let _locks = (self.lock_file(&format!("{payer}.lock"))?, self.lock_names()?);
+        let [pending_path, ended_path] = self.get_payout_paths(payer, id);
+        let path = if pending_path.try_exists()? { pending_path } else { ended_path };
+        create_file(&path)?;
+        let file = lock_if_idle(&path)?.with_context(|| format!("payout {id} is already running"))?;
+        let mut journal = Journal::load(path, file, self.chain_id)?;
+        journal.contents.payout_id = Some(id.to_owned());
+        Ok(journal)
+    }
+
+    /// Opens the journals of the interrupted commands of `wallet`, by nonce. The returned lock makes other commands
+    /// wait instead of taking these journals for those of running commands, so drop it last.
+    pub fn open_interrupted(&self, wallet: WalletId) -> anyhow::Result<(File, Vec<Journal>)> {
+        let (lock, mut journals) = (self.lock_file(&format!("{wallet}.lock"))?, Vec::new());
+        for path in self.list_files(&format!("{wallet}."), PENDING_EXTENSION)? {
+            if let Some(file) = lock_if_idle(&path)? {
+                journals.push(Journal::load(path, file, self.chain_id)?);
+            }
+        }
+        journals.retain(|journal| !journal.contents.attempts.is_empty());
+        journals
+            .sort_by_cached_key(|journal| Some(journal.contents.list_unresolved().first()?.envelope.nonce));
+        Ok((lock, journals))
+    }
+
+    /// Finds an unresolved transaction of a running or interrupted command.
+    pub fn find_transaction(&self, id: TransactionId) -> anyhow::Result<Option<SignedTransaction>> {
+        for path in self.list_files("", PENDING_EXTENSION)? {
+            let read_contents =
+                || Contents::parse(&allow_missing(std::fs::read(&path))?.unwrap_or_default(), &self.chain_id);
+            let contents = read_contents().with_context(|| format!("cannot read {}", path.display()))?;
+            if let Some(transaction) = contents.list_unresolved().into_iter().find(|found| found.id == id) {
+                return Ok(Some(transaction));
+            }
+        }
+        Ok(None)
+    }
+
+    fn get_slot_path(&self, wallet: WalletId) -> PathBuf {
+        self.path.join(format!("{wallet}.slot-v1"))
+    }
+
+    /// Returns the slot of the last transaction that a command executed for `wallet`. It is a hint, and may be lost.
+    pub fn read_last_slot(&self, wallet: WalletId) -> Option<Slot> {
+        std::fs::read_to_string(self.get_slot_path(wallet)).ok()?.parse().ok().map(Slot)
+    }
+
+    pub fn write_last_slot(&self, wallet: WalletId, slot: Slot) {
+        std::fs::write(self.get_slot_path(wallet), slot.0.to_string()).ok();
+    }
+}

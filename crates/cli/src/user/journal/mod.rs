@@ -1,0 +1,191 @@
+//! The write-ahead record of a command: one JSON object per line, in the state directory.
+//!
+//! A transaction is durable here before any validator sees it, and counts as unapplied only by a proof. So no
+//! interruption and no faulty validator can cause a second payment.
+
+mod directory;
+mod migration;
+mod records;
+mod resolution;
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+pub use directory::StateDirectory;
+use mesa_client::SignedTransaction;
+use mesa_types::{ChainId, TransactionId};
+pub use records::{DuplicateOptions, Ending, Entry, Record, RowKey};
+pub use resolution::Action;
+
+const JOURNAL_VERSION: u32 = 2;
+/// The extension of a journal until its command has reported how each transaction ended.
+const PENDING_EXTENSION: &str = "pending";
+/// The extension of a payout's journal at other times.
+const ENDED_EXTENSION: &str = "ended";
+
+/// A journaled transaction.
+pub struct Attempt {
+    pub transaction: SignedTransaction,
+    pub row: Option<RowKey>,
+    /// `None` while the outcome is unknown.
+    pub ending: Option<Ending>,
+}
+
+impl Attempt {
+    pub fn may_have_applied(&self) -> bool {
+        !matches!(self.ending, Some(Ending::Unapplied { .. }))
+    }
+}
+
+/// The result of replaying a journal.
+#[derive(Default)]
+pub struct Contents {
+    pub payout_id: Option<String>,
+    /// Version 1 did not record them.
+    pub options: Option<DuplicateOptions>,
+    /// Whether the payout's last run reported every row as paid.
+    pub is_complete: bool,
+    /// In the order of signing.
+    pub attempts: Vec<Attempt>,
+    attempt_indexes: HashMap<TransactionId, usize>,
+    /// The length of the complete lines.
+    byte_count: usize,
+}
+
+impl Contents {
+    fn parse(bytes: &[u8], chain_id: &ChainId) -> anyhow::Result<Self> {
+        let mut contents = Self::default();
+        for (index, line) in iter_complete_lines(bytes).enumerate() {
+            let mut replay_line = || {
+                let record = serde_json::from_slice(line)?;
+                ensure!((index == 0) == matches!(record, Record::Header { .. }), "it is out of order");
+                contents.byte_count += line.len();
+                contents.apply_record(record, chain_id)
+            };
+            replay_line().with_context(|| format!("line {} is invalid", index + 1))?;
+        }
+        Ok(contents)
+    }
+
+    fn apply_record(&mut self, record: Record, chain_id: &ChainId) -> anyhow::Result<()> {
+        self.is_complete = matches!(record, Record::Completed);
+        match record {
+            Record::Header { version: JOURNAL_VERSION, payout_id } => self.payout_id = payout_id,
+            Record::Header { version, .. } => bail!("version is {version}, expected {JOURNAL_VERSION}"),
+            Record::Options(options) => self.options = Some(options),
+            Record::Signed(entries) => {
+                for Entry { transaction, row, ending } in entries {
+                    let transaction = SignedTransaction::decode(chain_id, transaction.0)?;
+                    self.attempt_indexes.insert(transaction.id, self.attempts.len());
+                    self.attempts.push(Attempt { transaction, row, ending });
+                }
+            }
+            Record::Ended(endings) => {
+                for (id, ending) in endings {
+                    let index =
+                        self.attempt_indexes.get(&id).context("a transaction ends before it is signed")?;
+                    self.attempts[*index].ending = Some(ending);
+                }
+            }
+            Record::Completed => {}
+        }
+        Ok(())
+    }
+
+    /// Returns the latest attempt of each payout row.
+    pub fn index_rows(&self) -> HashMap<&RowKey, &Attempt> {
+        self.attempts.iter().filter_map(|attempt| Some((attempt.row.as_ref()?, attempt))).collect()
+    }
+
+    /// Lists what remains to be resolved: a command's one transaction, or a payout's transactions without an ending.
+    pub fn list_unresolved(&self) -> Vec<SignedTransaction> {
+        let attempts =
+            self.attempts.iter().filter(|attempt| attempt.ending.is_none() || attempt.row.is_none());
+        attempts.map(|attempt| attempt.transaction.clone()).collect()
+    }
+}
+
+/// Omits a torn last line. It was never synced, so its transactions were never sent.
+fn iter_complete_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    bytes.split_inclusive(|byte| *byte == b'\n').filter(|line| line.ends_with(b"\n"))
+}
+
+/// An open journal. Its lock tells other processes that its command is running.
+pub struct Journal {
+    path: PathBuf,
+    file: File,
+    chain_id: ChainId,
+    contents: Contents,
+}
+
+impl Journal {
+    /// Replays the locked `file`.
+    fn load(path: PathBuf, mut file: File, chain_id: ChainId) -> anyhow::Result<Self> {
+        let mut read_contents = || {
+            let mut bytes = Vec::new();
+            file.read_to_end(&mut bytes)?;
+            let contents = Contents::parse(&bytes, &chain_id)?;
+            file.set_len(contents.byte_count as u64)?;
+            // The writer may have died between its write and its sync.
+            file.sync_all()?;
+            sync_parent(&path)?;
+            anyhow::Ok(contents)
+        };
+        let contents = read_contents().with_context(|| format!("cannot use journal {}", path.display()))?;
+        Ok(Self { path, file, chain_id, contents })
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn get_contents(&self) -> &Contents {
+        &self.contents
+    }
+
+    /// Makes `record` durable, wholly or not at all. Its transactions may be sent once this returns.
+    pub fn append_record(&mut self, record: Record) -> anyhow::Result<()> {
+        let header = (self.contents.byte_count == 0)
+            .then(|| Record::Header { version: JOURNAL_VERSION, payout_id: self.contents.payout_id.clone() });
+        let mut bytes = Vec::new();
+        for record in header.iter().chain([&record]) {
+            serde_json::to_writer(&mut bytes, record)?;
+            bytes.push(b'\n');
+        }
+        let result = self.file.write_all(&bytes).and_then(|()| self.file.sync_data());
+        result.with_context(|| format!("cannot write {}", self.path.display()))?;
+        self.contents.byte_count += bytes.len();
+        self.contents.apply_record(record, &self.chain_id)
+    }
+
+    fn set_extension(&mut self, extension: &str, state: &StateDirectory) -> anyhow::Result<()> {
+        let (_lock, path) = (state.lock_names()?, self.path.with_extension(extension));
+        std::fs::rename(&self.path, &path)?;
+        self.path = path;
+        sync_parent(&self.path)
+    }
+
+    /// Makes a payout count as interrupted if its process ends before [`Self::mark_reported`].
+    pub fn mark_pending(&mut self, state: &StateDirectory) -> anyhow::Result<()> {
+        self.set_extension(PENDING_EXTENSION, state)
+    }
+
+    /// Records that the user has been told the outcomes. A failure costs only a `mesa resolve`.
+    pub fn mark_reported(mut self, state: &StateDirectory) {
+        if self.contents.payout_id.is_none() || self.contents.attempts.is_empty() {
+            std::fs::remove_file(&self.path).ok();
+        } else if self.contents.list_unresolved().is_empty() {
+            self.set_extension(ENDED_EXTENSION, state).ok();
+        }
+    }
+}
+
+fn sync_parent(path: &Path) -> anyhow::Result<()> {
+    Ok(File::open(path.parent().context("it has no directory")?)?.sync_all()?)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,130 @@
+//! Drives journaled transactions to a proven end, and keeps new ones from repeating or overtaking them.
+
+use anyhow::{Context, ensure};
+use mesa_api::methods::GetWallet;
+use mesa_api::{Commitment, ReadOptions};
+use mesa_client::{Resolution, SignedTransaction, Wallet};
+use mesa_types::{Code, Instruction, Slot, Transaction, TransactionId, WalletId};
+
+use super::{Ending, Journal, Record, StateDirectory};
+use crate::user::format::format_name;
+
+/// What to do with a transaction that can still apply.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Action {
+    Resend,
+    Cancel,
+}
+
+impl From<Option<&Resolution>> for Ending {
+    fn from(resolution: Option<&Resolution>) -> Self {
+        let cause = match resolution {
+            Some(Resolution::Executed(proven)) if proven.value.code == Code::Applied => {
+                return Self::Applied { slot: proven.context.slot };
+            }
+            Some(Resolution::Executed(proven)) => format!("failed with {}", format_name(&proven.value.code)),
+            Some(Resolution::Superseded(_)) => "superseded by another transaction with the same nonce".into(),
+            None => "not sent".into(),
+        };
+        Self::Unapplied { cause }
+    }
+}
+
+/// Clears the fields that differ between two runs of one command.
+fn clear_generated_fields(mut instruction: Instruction) -> Instruction {
+    match &mut instruction {
+        Instruction::PlaceHold { expiry_slot, .. } => *expiry_slot = Slot(0),
+        Instruction::PlaceOrder { quote, .. } => quote.client_order_id = 0,
+        _ => {}
+    }
+    instruction
+}
+
+impl Journal {
+    /// Proves and records how each unresolved transaction ended. The rest of a batch whose first transaction did not
+    /// apply was never sent, and has no resolution.
+    pub async fn resolve_transactions(
+        &mut self,
+        wallet: &Wallet,
+        action: Action,
+        commitment: Commitment,
+    ) -> anyhow::Result<Vec<(TransactionId, Option<Resolution>)>> {
+        let transactions = self.contents.list_unresolved();
+        let Some(first) = transactions.first() else { return Ok(Vec::new()) };
+        let end_transactions = async |transactions: &[SignedTransaction]| match action {
+            Action::Resend => wallet.resolve_transactions(transactions, commitment).await,
+            Action::Cancel => wallet.cancel_transactions(transactions, commitment).await,
+        };
+        let (head, tail) =
+            transactions.split_at(if first.get_reserved_count() > 0 { 1 } else { transactions.len() });
+        let mut resolutions = end_transactions(head).await?;
+        if !tail.is_empty() && matches!(resolutions.first().into(), Ending::Applied { .. }) {
+            resolutions.extend(end_transactions(tail).await?);
+        }
+        let mut resolutions = resolutions.into_iter();
+        let results: Vec<_> =
+            transactions.iter().map(|transaction| (transaction.id, resolutions.next())).collect();
+        let endings = results.iter().map(|(id, resolution)| (*id, resolution.as_ref().into()));
+        self.append_record(Record::Ended(endings.collect()))?;
+        Ok(results)
+    }
+
+    /// Names the interrupted command and its remedy.
+    pub fn describe_interruption(&self) -> String {
+        match &self.contents.payout_id {
+            Some(id) => format!("payout {id} was interrupted; run it again, or end it with `mesa resolve`"),
+            None => format!(
+                "the command that sent transaction {0} was interrupted; `mesa resolve {0}` shows how it ended",
+                self.contents.attempts[0].transaction.id
+            ),
+        }
+    }
+}
+
+impl StateDirectory {
+    /// Refuses `instruction` if an interrupted command of `wallet` may have applied it, on this chain or before a
+    /// restore. `own_id` is the transaction that holds it, if it is signed already.
+    pub fn check_repetition(
+        &self,
+        wallet: WalletId,
+        instruction: &Instruction,
+        own_id: Option<TransactionId>,
+    ) -> anyhow::Result<()> {
+        if let Some(predecessor) = &self.predecessor {
+            predecessor.check_repetition(wallet, instruction, own_id)?;
+        }
+        let instruction = clear_generated_fields(instruction.clone());
+        let (_lock, journals) = self.open_interrupted(wallet)?;
+        for journal in journals {
+            for attempt in journal.contents.attempts.iter().filter(|attempt| attempt.may_have_applied()) {
+                let earlier = Transaction::decode(&attempt.transaction.bytes)?.body.instruction;
+                ensure!(
+                    Some(attempt.transaction.id) == own_id || clear_generated_fields(earlier) != instruction,
+                    "nothing was sent, because this could pay twice: {}",
+                    journal.describe_interruption()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Cancels the transactions of the wallet's interrupted commands that can still apply.
+    pub async fn end_interrupted(&self, wallet: &Wallet) -> anyhow::Result<()> {
+        let (_lock, journals) = self.open_interrupted(wallet.get_id())?;
+        for mut journal in journals {
+            let method = GetWallet { wallet: wallet.get_id() };
+            let state = wallet.get_client().read(&method, ReadOptions::CONFIRMED).await?;
+            wallet.observe_chain_nonce(state.value.nonce);
+            let can_apply = |SignedTransaction { envelope, .. }: &SignedTransaction| {
+                envelope.nonce >= state.value.nonce && envelope.expiry_slot > state.context.slot
+            };
+            eprintln!("warning: {}", journal.describe_interruption());
+            if journal.contents.list_unresolved().iter().any(can_apply) {
+                let result =
+                    journal.resolve_transactions(wallet, Action::Cancel, Commitment::Confirmed).await;
+                result.context("nothing new was sent, because an interrupted transaction can still apply")?;
+            }
+        }
+        Ok(())
+    }
+}

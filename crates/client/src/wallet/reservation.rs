@@ -1,0 +1,90 @@
+//! Keeps the batches of transfers that several machines send from one wallet from interleaving.
+//!
+//! A batch's first transfer reserves the nonces of the others until their common expiry slot, and the others are sent
+//! only once a proof shows that it applied. A batch starts only at a nonce that is not reserved, so its sender knows
+//! every transfer of another batch that can precede it.
+
+use std::time::Duration;
+
+use mesa_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_PAGE_ITEMS};
+use mesa_api::methods::{GetHistory, GetSlot, GetWallet};
+use mesa_api::{ReadOptions, Response, WalletInfo};
+use mesa_types::{Code, Resource, Transaction, WalletId};
+
+use crate::failover::RETRY_DELAY;
+use crate::{Client, ClientError, SignedTransaction};
+
+/// No wallet has an id from here on. A declared read of this id plus `n` reserves `n` nonces.
+const MARKER_BASE: u32 = 1 << 31;
+/// The lifetime of every batch.
+pub(crate) const BATCH_LIFETIME: Duration = Duration::from_secs(30);
+
+pub(crate) fn build_marker(reserved_count: usize) -> Resource {
+    Resource::Wallet(WalletId(MARKER_BASE + reserved_count as u32))
+}
+
+impl SignedTransaction {
+    /// Returns how many of the following nonces the transaction reserves for its batch.
+    pub fn get_reserved_count(&self) -> u64 {
+        let Ok(transaction) = Transaction::decode(&self.bytes) else { return 0 };
+        let count = transaction.body.reads.iter().find_map(|resource| match resource {
+            Resource::Wallet(wallet) => wallet.0.checked_sub(MARKER_BASE),
+            _ => None,
+        });
+        count.unwrap_or(0).into()
+    }
+}
+
+impl Client {
+    /// Returns a current state of `wallet` whose next nonce no batch has reserved. See [`crate::Wallet::sign_batch`].
+    pub async fn wait_until_unreserved(&self, wallet: WalletId) -> Result<Response<WalletInfo>, ClientError> {
+        loop {
+            // The quorum round excludes the state of a halted or lagging validator.
+            let slot = self.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
+            let state = self.read(&GetWallet { wallet }, ReadOptions::CONFIRMED.with_min_slot(slot)).await?;
+            if !self.is_next_nonce_reserved(&state).await? {
+                return Ok(state);
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn is_next_nonce_reserved(&self, state: &Response<WalletInfo>) -> Result<bool, ClientError> {
+        let Response { context, value: wallet } = state;
+        // A block takes at least one slot. The factor covers the error of an estimated expiry slot.
+        let block_count = 2 * BATCH_LIFETIME.as_millis() as u64 / self.get_genesis().genesis.slot_duration_ms;
+        for account in wallet.accounts.iter().filter(|_| wallet.nonce > 0) {
+            let mut request = GetHistory {
+                account: account.id,
+                min_height: Some(context.height.saturating_sub(block_count).max(1)),
+                max_height: Some(context.height),
+                oldest_first: false,
+                cursor: None,
+                limit: Some(MAX_PAGE_ITEMS as u32),
+            };
+            'pages: loop {
+                let page =
+                    self.read(&request, ReadOptions::CONFIRMED.with_min_slot(context.slot)).await?.value;
+                for record in page.items.into_iter().filter(|record| record.wallet == Some(wallet.id)) {
+                    let transaction =
+                        SignedTransaction::decode(&self.get_genesis().chain_id, record.transaction.0)?;
+                    let distance = wallet.nonce.saturating_sub(transaction.envelope.nonce);
+                    if distance >= MAX_BATCH_TRANSACTIONS as u64 {
+                        break 'pages;
+                    }
+                    if record.receipt.code == Code::Applied
+                        && transaction.envelope.expiry_slot > context.slot
+                        && transaction.get_reserved_count() >= distance
+                    {
+                        return Ok(true);
+                    }
+                }
+                request.cursor = page.next_cursor;
+                if request.cursor.is_none() {
+                    break;
+                }
+            }
+        }
+        Ok(false)
+    }
+}
