@@ -12,7 +12,9 @@ mod schedule;
 mod scheduler_tests;
 mod sort;
 mod tasks;
+mod verdict_cache;
 
 pub use executor::{ExecutionReport, Executor};
-pub use prepare::PreparedBlock;
+pub use prepare::{PreparedBlock, SignatureFilter};
 pub use schedule::{Strategy, count_execution_threads};
+pub use verdict_cache::VerdictCache;

@@ -8,12 +8,12 @@ use mesa_crypto::{
 };
 use mesa_ledger::{Entry, WriteSet, prefetch_following_bytes, prefetch_for_write};
 use mesa_types::block::FIRST_RULES_VERSION;
-use mesa_types::transaction::Authorization;
-use mesa_types::{Block, ChainId, SigningDomain, Transaction, TransactionId};
+use mesa_types::{Block, ChainId, Transaction, TransactionId};
 use parking_lot::Mutex;
 
 use crate::accesses::AccessList;
 use crate::schedule::{Schedule, Strategy, plan_block};
+use crate::verdict_cache::{VerdictCache, select_checks};
 
 /// Each batch has a fixed cost of about 100 us. Past the maximum, the cost per signature falls by 3% at most.
 const MIN_BATCH_ENTRIES: usize = 192;
@@ -23,11 +23,19 @@ const PREFETCH_DISTANCE: usize = 8;
 /// A smaller block is prepared on the calling thread.
 const MIN_POOLED_ENTRIES: usize = 48;
 
+/// The signatures that a block need not verify. The default verifies all.
+#[derive(Clone, Copy, Default)]
+pub struct SignatureFilter<'a> {
+    /// A signature that is not assigned counts as valid.
+    pub assignment: Option<&'a SignatureAssignment>,
+    /// A signature in the cache is valid.
+    pub cache: Option<&'a VerdictCache>,
+}
+
 /// Selects the signatures to verify, and verifies them.
 #[derive(Clone, Copy)]
 struct Verifier<'a> {
-    /// `None` selects every signature. The others count as valid.
-    assignment: Option<&'a SignatureAssignment>,
+    filter: SignatureFilter<'a>,
     verify: &'a (dyn Fn(&[SignatureCheck], VerdictScope) -> Vec<bool> + Sync),
 }
 
@@ -40,6 +48,10 @@ pub struct PreparedBlock {
     /// `None` if the block runs serially.
     pub(crate) schedule: Option<Schedule>,
     has_invalid_signature: bool,
+    /// The signatures that were found in the cache.
+    pub hit_count: usize,
+    /// The signatures that were passed to the verifier.
+    pub miss_count: usize,
 }
 
 /// Consecutive entries, with everything that one worker computes while they are in its cache.
@@ -50,6 +62,8 @@ struct Batch {
     has_invalid_signature: bool,
     /// Whether the last entry has an invalid signature that rejects all later entries.
     ends_block: bool,
+    hit_count: usize,
+    miss_count: usize,
 }
 
 impl PreparedBlock {
@@ -59,7 +73,7 @@ impl PreparedBlock {
             chain_id,
             block,
             strategy,
-            Verifier { assignment: None, verify: &verify_signatures_in_scope },
+            Verifier { filter: SignatureFilter::default(), verify: &verify_signatures_in_scope },
         )
     }
 
@@ -72,7 +86,12 @@ impl PreparedBlock {
         verify: impl Fn(&[SignatureCheck]) -> Vec<bool> + Sync,
     ) -> Self {
         let verify = &|checks: &[SignatureCheck], _| verify(checks);
-        Self::prepare_block(chain_id, block, strategy, Verifier { assignment: None, verify })
+        Self::prepare_block(
+            chain_id,
+            block,
+            strategy,
+            Verifier { filter: SignatureFilter::default(), verify },
+        )
     }
 
     fn prepare_block(chain_id: &ChainId, block: Block, strategy: Strategy, verifier: Verifier) -> Self {
@@ -93,17 +112,17 @@ impl PreparedBlock {
     }
 
     /// Like [`Self::new`], but it only queues batches for `thread_count` threads on `scope`. The worker that ends
-    /// last calls `finish`. With `assignment`, a signature that is not assigned counts as valid.
+    /// last calls `finish`.
     pub fn spawn_batches<'scope>(
         scope: &rayon::Scope<'scope>,
         chain_id: &'scope ChainId,
         block: &'scope Block,
         strategy: Strategy,
-        assignment: Option<&'scope SignatureAssignment>,
+        filter: SignatureFilter<'scope>,
         thread_count: usize,
         finish: impl FnOnce(Self) + Send + 'scope,
     ) {
-        let verifier = Verifier { assignment, verify: &verify_signatures_in_scope };
+        let verifier = Verifier { filter, verify: &verify_signatures_in_scope };
         Self::spawn_with_verifier(scope, chain_id, block, strategy, thread_count, verifier, finish);
     }
 
@@ -149,10 +168,20 @@ impl PreparedBlock {
 
     fn from_batches(block: &Block, batches: Vec<Batch>, strategy: Strategy) -> Self {
         let has_invalid_signature = batches.iter().any(|batch| batch.has_invalid_signature);
+        let hit_count = batches.iter().map(|batch| batch.hit_count).sum();
+        let miss_count = batches.iter().map(|batch| batch.miss_count).sum();
         let (batches, access_lists): (_, Vec<_>) =
             batches.into_iter().map(|batch| (batch.entries, batch.accesses)).unzip();
         let (write_set, schedule) = plan_block(&access_lists, strategy);
-        Self { block: block.clone(), batches, write_set, schedule, has_invalid_signature }
+        Self {
+            block: block.clone(),
+            batches,
+            write_set,
+            schedule,
+            has_invalid_signature,
+            hit_count,
+            miss_count,
+        }
     }
 
     /// Returns the block.
@@ -183,7 +212,7 @@ impl Batch {
         block: &Block,
         first_index: usize,
         max_entry_count: usize,
-        Verifier { assignment, verify }: Verifier,
+        Verifier { filter: SignatureFilter { assignment, cache }, verify }: Verifier,
     ) -> Self {
         let rules_version = block.get_header().rules_version;
         let mut entries = Vec::<Entry>::with_capacity(max_entry_count);
@@ -213,14 +242,14 @@ impl Batch {
             signed_entries.iter().zip(hash_keyed_inputs(&chain_id.0, &bodies))
         {
             entries[*index].id = TransactionId(id.0);
-            for &Authorization { public_key, signature } in *authorizations {
-                if assignment.is_none_or(|assignment| assignment.is_assigned(&public_key)) {
-                    let domain = SigningDomain::Transaction;
-                    checks.push(SignatureCheck { public_key, signature, domain, digest: id.0 });
-                    entry_indices.push(*index);
-                }
-            }
+            checks.extend(select_checks(authorizations, id.0, assignment));
+            entry_indices.resize(checks.len(), *index);
         }
+        let selected_count = checks.len();
+        if let Some(cache) = cache {
+            cache.remove_verified(&mut checks, &mut entry_indices);
+        }
+        let (hit_count, miss_count) = (selected_count - checks.len(), checks.len());
         // The signature checks evict the entries from the cache, so this comes first.
         let mut accesses = AccessList::new(&entries);
         let scope =
@@ -244,6 +273,6 @@ impl Batch {
             invalid_indices.into_iter().for_each(|index| entries[index].reject_signature());
             accesses = AccessList::new(&entries);
         }
-        Self { entries, accesses, has_invalid_signature, ends_block }
+        Self { entries, accesses, has_invalid_signature, ends_block, hit_count, miss_count }
     }
 }

@@ -1,12 +1,17 @@
-//! Decides in which blocks this validator verifies only its assigned signatures (`docs/guard.md`).
+//! Decides when this validator verifies only its assigned signatures (`docs/guard.md`).
 //!
 //! The decision is local, because verifying more signatures is always safe.
+
+use std::time::{Duration, Instant};
 
 use mesa_types::transaction::Authorization;
 use mesa_types::{Block, BlockId, Transaction};
 
-/// A block of the reference load has about 800 signatures, and both libraries verify all of them.
+/// The reference load has about 800 signatures per 16 ms, and both verifiers check all of them.
 pub const DEFAULT_MIN_DIVIDED_SIGNATURES: usize = 2_000;
+/// The arrival rate is measured over this many intervals of 16 ms.
+const INTERVALS_PER_WINDOW: usize = 16;
+const RATE_WINDOW: Duration = Duration::from_millis(16 * INTERVALS_PER_WINDOW as u64);
 
 /// The settings of [`Guard::divide_signature_checks`](crate::Guard::divide_signature_checks).
 #[derive(Clone, Debug)]
@@ -15,11 +20,34 @@ pub struct DivisionConfig {
     pub stakes: Vec<u64>,
     /// This validator's index in `stakes`.
     pub validator_index: usize,
-    /// A block with fewer signatures is verified completely.
+    /// The checks are divided while this many transactions arrive per 16 ms. While none arrives, as in a replay,
+    /// they are divided in a block with this many signatures.
     pub min_signature_count: usize,
     /// A block that this validator vetoed before its restart. It is verified completely, so that the halt ends only
-    /// if both libraries now agree on it.
+    /// if both verifiers now agree on it.
     pub vetoed_block_id: Option<BlockId>,
+}
+
+/// Counts the entries that arrived in the current window and in the one before it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ArrivalRate {
+    window_start_time: Option<Instant>,
+    entry_count: usize,
+    previous_entry_count: usize,
+}
+
+impl ArrivalRate {
+    pub(crate) fn record_entries(&mut self, entry_count: usize, now: Instant) {
+        if self.window_start_time.is_none_or(|time| now >= time + RATE_WINDOW) {
+            let previous_entry_count = if self.is_idle(now) { 0 } else { self.entry_count };
+            *self = Self { window_start_time: Some(now), entry_count: 0, previous_entry_count };
+        }
+        self.entry_count += entry_count;
+    }
+
+    fn is_idle(&self, now: Instant) -> bool {
+        self.window_start_time.is_none_or(|time| now >= time + 2 * RATE_WINDOW)
+    }
 }
 
 /// Each executor's assignment, computed by its own code.
@@ -40,16 +68,59 @@ impl Division {
         }
     }
 
-    pub(crate) fn applies_to(&self, block: &Block) -> bool {
+    pub(crate) fn is_vetoed(&self, block: &Block) -> bool {
+        self.vetoed_block_id == Some(block.get_id())
+    }
+
+    pub(crate) fn applies_at(&self, rate: ArrivalRate, now: Instant) -> bool {
+        let entry_count = rate.entry_count.max(rate.previous_entry_count);
+        !rate.is_idle(now) && entry_count.div_ceil(INTERVALS_PER_WINDOW) >= self.min_signature_count
+    }
+
+    pub(crate) fn applies_to(&self, block: &Block, rate: ArrivalRate, now: Instant) -> bool {
+        if !rate.is_idle(now) {
+            return self.applies_at(rate, now);
+        }
         let count_signatures = || {
             let transactions = block.iter_entries().filter_map(|entry| Transaction::decode(entry).ok());
             transactions.map(|transaction| transaction.authorizations.len()).sum::<usize>()
         };
         // The bounds avoid decoding, except for few entries with many signers.
         let max_signature_count = block.get_payload().len() / size_of::<Authorization>();
-        self.vetoed_block_id != Some(block.get_id())
-            && max_signature_count >= self.min_signature_count
+        max_signature_count >= self.min_signature_count
             && (block.get_entry_count() >= self.min_signature_count
                 || count_signatures() >= self.min_signature_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_differential::Chain;
+
+    use super::*;
+
+    #[test]
+    fn the_arrival_rate_decides_and_the_block_size_only_without_arrivals() {
+        let division = Division::new(&DivisionConfig {
+            stakes: vec![1; 40],
+            validator_index: 0,
+            min_signature_count: DEFAULT_MIN_DIVIDED_SIGNATURES,
+            vetoed_block_id: None,
+        });
+        let blocks = [100, 5_000].map(|count| Chain::new(1, |_| {}).build_block(&vec![vec![0; 150]; count]));
+        let (mut rate, mut now) = (ArrivalRate::default(), Instant::now());
+        for (entries_per_ms, is_divided) in [(50, false), (120, false), (130, true), (500, true), (50, false)]
+        {
+            for elapsed_ms in 0..1_000 {
+                now += Duration::from_millis(1);
+                rate.record_entries(entries_per_ms, now);
+                let actual = blocks.each_ref().map(|block| division.applies_to(block, rate, now));
+                assert!(elapsed_ms < 512 || actual == [is_divided; 2], "{entries_per_ms} entries per ms");
+            }
+        }
+        assert_eq!(
+            blocks.map(|block| division.applies_to(&block, rate, now + 2 * RATE_WINDOW)),
+            [false, true]
+        );
     }
 }

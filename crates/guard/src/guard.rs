@@ -10,6 +10,7 @@ use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, Block, BlockId, ChainId};
 use parking_lot::Mutex;
 
+use crate::arrival::ArrivalVerifier;
 use crate::division::{Division, DivisionConfig};
 use crate::engine::Engine;
 use crate::executors::{Executors, MAX_BLOCKS_IN_PIPELINE};
@@ -27,6 +28,7 @@ pub struct Guard {
     /// `None` only while dropping.
     commands: Option<Sender<Command>>,
     status: Arc<Mutex<GuardStatus>>,
+    arrival: ArrivalVerifier,
     is_stopping: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -51,8 +53,13 @@ impl Guard {
         );
         let (commands, command_receiver) = bounded(COMMAND_CAPACITY);
         let (requests, request_receiver) = bounded(MAX_BLOCKS_IN_PIPELINE);
-        let mut guard =
-            Self { commands: Some(commands), status, is_stopping: is_stopping.clone(), threads: Vec::new() };
+        let mut guard = Self {
+            commands: Some(commands),
+            status,
+            arrival: verifier.arrival.clone(),
+            is_stopping: is_stopping.clone(),
+            threads: Vec::new(),
+        };
         // If a thread fails to start, this is dropped before `guard`, which ends the threads that `guard` joins.
         let pipeline = Pipeline::new(engine, verifier.clone(), config.strategy, requests);
         for _ in 0..VERIFIER_THREAD_COUNT {
@@ -73,6 +80,11 @@ impl Guard {
     /// Executes `block`, whose parent was submitted earlier, on any fork. Repeating it repeats the event.
     pub fn execute_block(&self, block: Block) -> Result<(), CommandError> {
         self.send_command(Command::Execute((block, Instant::now())))
+    }
+
+    /// Returns the handle that verifies transactions before their block exists.
+    pub fn get_arrival_verifier(&self) -> ArrivalVerifier {
+        self.arrival.clone()
     }
 
     /// Drops the undo of `block_id` and its ancestors, and the blocks that do not rise above it.
@@ -103,10 +115,12 @@ impl Guard {
         self.send_command(Command::Control(Control::SetAuditObserver(observe_audit)))
     }
 
-    /// Makes each executor verify only its assigned signatures in later large blocks. Re-runs still verify all.
+    /// Makes each executor verify only its assigned signatures under a high load. Re-runs still verify all.
     /// Panics if `config.validator_index` is not an index of `config.stakes`.
     pub fn divide_signature_checks(&self, config: &DivisionConfig) -> Result<(), CommandError> {
-        self.send_command(Command::Control(Control::DivideSignatures(Division::new(config))))
+        let division = Arc::new(Division::new(config));
+        self.arrival.set_division(division.clone());
+        self.send_command(Command::Control(Control::DivideSignatures(division)))
     }
 
     /// Ends the serial mode that a tie-break began.

@@ -7,6 +7,7 @@
 //! `guard` is the handle, `pipeline` owns the queued and running commands, `engine` owns the agreed blocks and the
 //! decisions, and `executors` owns both states. Each uses only those after it.
 
+mod arrival;
 mod comparison;
 mod division;
 mod engine;
@@ -20,6 +21,7 @@ mod pipeline;
 mod status;
 mod verification;
 
+pub use arrival::ArrivalVerifier;
 pub use division::{DEFAULT_MIN_DIVIDED_SIGNATURES, DivisionConfig};
 #[cfg(feature = "fault-injection")]
 pub use fault::{Fault, FaultKind, OutputFault, UnknownFault};

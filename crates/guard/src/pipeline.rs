@@ -33,7 +33,7 @@ pub(crate) struct ProofRequest {
 pub(crate) enum Control {
     Recheck(BlockId),
     EnableParallel,
-    DivideSignatures(Division),
+    DivideSignatures(Arc<Division>),
     SetAuditObserver(AuditObserver),
     #[cfg(feature = "fault-injection")]
     InjectFault(crate::fault::Fault),
@@ -197,7 +197,7 @@ impl Pipeline {
                 engine.run_operation(|engine| engine.recheck_block(block_id))
             }
             Command::Control(Control::EnableParallel) => engine.enable_parallel(),
-            Command::Control(Control::DivideSignatures(division)) => self.division = Some(Arc::new(division)),
+            Command::Control(Control::DivideSignatures(division)) => self.division = Some(division),
             Command::Control(Control::SetAuditObserver(observer)) => engine.set_audit_observer(observer),
             #[cfg(feature = "fault-injection")]
             Command::Control(Control::InjectFault(fault)) => engine.inject_fault(fault),

@@ -20,8 +20,14 @@ pub struct GuardStatus {
     pub parallel_block_count: u64,
     /// Their entries.
     pub transaction_count: u64,
-    /// Blocks of which each library verified only its assigned signatures.
+    /// Blocks of which each verifier verified only its assigned signatures.
     pub divided_block_count: u64,
+    /// Signatures of blocks that the primary had verified on arrival.
+    pub cached_signature_count: u64,
+    /// Signatures that the primary verified with their block.
+    pub uncached_signature_count: u64,
+    /// Batches that were not verified on arrival because the queue was full.
+    pub dropped_batch_count: u64,
     /// Blocks on which the executors disagreed or an invariant failed.
     pub veto_count: u64,
     /// Blocks re-run because another validator dissented.

@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use mesa_auditor::{BlockChecker, BlockError, CheckedBlock};
-use mesa_executor::{PreparedBlock, Strategy};
+use mesa_executor::{PreparedBlock, SignatureFilter, Strategy};
 use mesa_types::{Block, ChainId};
 use parking_lot::Mutex;
 
+use crate::arrival::{ArrivalVerifier, VerdictCaches};
 use crate::division::Division;
 use crate::status::GuardStatus;
 
@@ -37,12 +38,23 @@ pub(crate) struct VerificationRequest {
     block: Block,
     strategy: Strategy,
     division: Option<Arc<Division>>,
+    /// Whether both executors verify every signature, without their caches.
+    is_rerun: bool,
     prepared: Sender<Prepared>,
     checked: Sender<Checked>,
 }
 
+#[derive(Clone, Copy)]
+struct StageInput<'a> {
+    block: &'a Block,
+    strategy: Strategy,
+    caches: Option<&'a VerdictCaches>,
+    start_time: Instant,
+}
+
 #[derive(Clone)]
 pub(crate) struct Verifier {
+    pub(crate) arrival: ArrivalVerifier,
     pub(crate) chain_id: ChainId,
     checker: BlockChecker,
     status: Arc<Mutex<GuardStatus>>,
@@ -56,6 +68,7 @@ pub(crate) struct Verifier {
 impl Verifier {
     pub(crate) fn new(chain_id: ChainId, checker: BlockChecker, status: Arc<Mutex<GuardStatus>>) -> Self {
         Self {
+            arrival: ArrivalVerifier::new(chain_id, checker, status.clone()),
             chain_id,
             checker,
             status,
@@ -82,6 +95,7 @@ impl Verifier {
                 block: block.clone(),
                 strategy,
                 division,
+                is_rerun: false,
                 prepared: prepared_sender,
                 checked: checked_sender,
             },
@@ -92,11 +106,11 @@ impl Verifier {
     /// Verifies every signature of `block` for both executors, and returns when both have finished.
     pub(crate) fn verify_block(&self, block: Block, strategy: Strategy) -> Verification {
         let (request, verification) = self.create_request(block, strategy, None, Instant::now());
-        self.run_request(request);
+        self.run_request(VerificationRequest { is_rerun: true, ..request });
         verification
     }
 
-    /// Whether the auditor's library rejects any signature of `block`, assigned or not.
+    /// Whether the auditor's verifier rejects any signature of `block`, assigned or not.
     pub(crate) fn has_auditor_rejection(&self, block: &Block) -> bool {
         let (header, thread_count) = (block.get_header().encode(), rayon::current_num_threads());
         has_invalid_signature(&self.checker.check_block_on_threads(
@@ -108,50 +122,58 @@ impl Verifier {
 
     /// Runs both stateless stages. Their results are dropped if the block will not be executed.
     pub(crate) fn run_request(&self, request: VerificationRequest) {
-        let VerificationRequest { block, strategy, division, prepared, checked } = request;
-        let start_time = Instant::now();
+        let VerificationRequest { block, strategy, division, is_rerun, prepared, checked } = request;
+        let (block, start_time) = (&block, Instant::now());
+        let is_rerun = is_rerun || division.as_ref().is_some_and(|division| division.is_vetoed(block));
+        let division = (division.as_deref())
+            .filter(|division| !is_rerun && division.applies_to(block, self.arrival.get_rate(), start_time));
+        let caches = (!is_rerun).then(|| self.arrival.as_caches());
+        let claimed_batches = if is_rerun { Default::default() } else { self.arrival.claim_batches(block) };
         let send_prepared = |result| drop(prepared.send(result));
-        let send_checked = |result| drop(checked.send(result));
-        let division = division.filter(|division| division.applies_to(&block));
-        match division.and_then(|division| self.verify_assigned(&block, strategy, &division, start_time)) {
+        let send_checked = |result: Checked| {
+            if has_invalid_signature(&result.0) {
+                self.arrival.requeue_batches(claimed_batches);
+            }
+            drop(checked.send(result));
+        };
+        let input = StageInput { block, strategy, caches, start_time };
+        match division.and_then(|division| self.verify_assigned(input, division)) {
             Some((prepared, checked)) => {
                 self.status.lock().divided_block_count += 1;
                 send_checked(checked);
                 send_prepared(prepared);
             }
-            None => self.run_stages(&block, strategy, None, start_time, send_prepared, send_checked),
+            None => self.run_stages(input, None, send_prepared, send_checked),
         }
         self.request_count.fetch_sub(1, Ordering::Relaxed);
     }
 
-    /// Returns `None` if either library rejects a signature, which the other may have skipped. That is why neither
+    /// Returns `None` if either verifier rejects a signature, which the other may have skipped. That is why neither
     /// executor gets its result before both stages have ended.
-    fn verify_assigned(
-        &self,
-        block: &Block,
-        strategy: Strategy,
-        division: &Division,
-        start_time: Instant,
-    ) -> Option<(Prepared, Checked)> {
+    fn verify_assigned(&self, input: StageInput, division: &Division) -> Option<(Prepared, Checked)> {
         let (mut prepared, mut checked) = (None, None);
         let (store_prepared, store_checked) =
             (|result| prepared = Some(result), |result| checked = Some(result));
-        self.run_stages(block, strategy, Some(division), start_time, store_prepared, store_checked);
+        self.run_stages(input, Some(division), store_prepared, store_checked);
         let (prepared, checked) = prepared.zip(checked).expect("`run_stages` passes on both results");
         let has_primary_rejection = prepared.0.has_invalid_signature();
         #[cfg(feature = "fault-injection")]
         let has_primary_rejection = has_primary_rejection
-            && self.first_forged_slot.lock().is_none_or(|slot| block.get_header().slot < slot);
+            && self.first_forged_slot.lock().is_none_or(|slot| input.block.get_header().slot < slot);
         (!has_primary_rejection && !has_invalid_signature(&checked.0)).then_some((prepared, checked))
+    }
+
+    fn count_signatures(&self, prepared: &PreparedBlock) {
+        let mut status = self.status.lock();
+        status.cached_signature_count += prepared.hit_count as u64;
+        status.uncached_signature_count += prepared.miss_count as u64;
     }
 
     /// Passes on each stage's result as soon as it exists, and returns after both.
     fn run_stages(
         &self,
-        block: &Block,
-        strategy: Strategy,
+        StageInput { block, strategy, caches, start_time }: StageInput,
         division: Option<&Division>,
-        start_time: Instant,
         handle_prepared: impl FnOnce(Prepared) + Send,
         handle_checked: impl FnOnce(Checked),
     ) {
@@ -166,16 +188,26 @@ impl Verifier {
                 &self.chain_id,
                 block,
                 strategy,
-                division.map(|division| &division.primary),
+                SignatureFilter {
+                    assignment: division.map(|division| &division.primary),
+                    cache: caches.map(|caches| &caches.primary),
+                },
                 thread_count,
-                move |prepared| handle_prepared((prepared, start_time.elapsed())),
+                move |prepared| {
+                    self.count_signatures(&prepared);
+                    handle_prepared((prepared, start_time.elapsed()))
+                },
             );
             let (header, payload) = (block.get_header().encode(), block.get_payload());
-            let checked = match division {
-                Some(Division { auditor, .. }) => {
-                    self.checker.check_assigned_signatures(&header, payload, thread_count, auditor)
-                }
-                None => self.checker.check_block_on_threads(&header, payload, thread_count),
+            let checked = match (caches, division.map(|division| &division.auditor)) {
+                (Some(caches), assignment) => self.checker.check_block_with_cache(
+                    &header,
+                    payload,
+                    thread_count,
+                    assignment,
+                    &caches.auditor,
+                ),
+                (None, _) => self.checker.check_block_on_threads(&header, payload, thread_count),
             };
             handle_checked((checked, start_time.elapsed()));
         });

@@ -60,7 +60,7 @@ fn assert_coverage(stakes: &[u64]) -> Vec<Vec<Roles>> {
 }
 
 #[test]
-fn every_quorum_has_an_honest_verifier_of_each_library_for_all_small_stake_tables() {
+fn every_quorum_has_an_honest_user_of_each_verifier_for_all_small_stake_tables() {
     const STAKES: [u64; 4] = [1, 2, 3, 7];
     for validator_count in 1..=6 {
         for table_index in 0..STAKES.len().pow(validator_count) {
@@ -89,7 +89,7 @@ fn every_quorum_has_an_honest_verifier_of_each_library_for_all_small_stake_table
 }
 
 #[test]
-fn each_library_has_a_quorum_for_equal_and_random_stakes() {
+fn each_verifier_has_a_quorum_for_equal_and_random_stakes() {
     let mut generator = StdRng::seed_from_u64(0);
     for validator_count in (1..=100).chain([257, 1000]) {
         assert_coverage(&vec![1; validator_count]);
@@ -100,7 +100,7 @@ fn each_library_has_a_quorum_for_equal_and_random_stakes() {
 }
 
 #[test]
-fn every_key_prefix_has_27_of_40_verifiers_per_library() {
+fn every_key_prefix_has_27_of_40_validators_per_verifier() {
     let (roles_by_pivot, get_roles) = (assert_coverage(&[5; 40]), build_assignment(&[5; 40]));
     for prefix in 0..=u16::MAX {
         let roles = get_roles(&build_key(prefix));
@@ -110,7 +110,7 @@ fn every_key_prefix_has_27_of_40_verifiers_per_library() {
 }
 
 /// Appends a block of `entry_count` transactions. If `is_forged`, the last has an invalid signature.
-fn append_noops(chain: &mut Chain, entry_count: usize, is_forged: bool) -> ExecutedBlock {
+pub fn append_noops(chain: &mut Chain, entry_count: usize, is_forged: bool) -> ExecutedBlock {
     let wallets = (1..entry_count as u32).map(|index| index % 12).chain([FORGED_WALLET]);
     let mut entries = chain.sign_all(Signing::Real, wallets.map(|wallet| (wallet, Instruction::Noop)));
     let last_entry = entries.last_mut().unwrap();
@@ -119,13 +119,13 @@ fn append_noops(chain: &mut Chain, entry_count: usize, is_forged: bool) -> Execu
 }
 
 /// Returns the settings of the first of 40 equal validators that has `roles` for the forged signature.
-fn find_config(roles: Roles, min_signature_count: usize) -> DivisionConfig {
+pub fn find_config(roles: Roles, min_signature_count: usize) -> DivisionConfig {
     let all_roles = build_assignment(&[1; 40])(&get_key(FORGED_WALLET as usize));
     let validator_index = all_roles.iter().position(|candidate| *candidate == roles).unwrap();
     DivisionConfig { stakes: vec![1; 40], validator_index, min_signature_count, vetoed_block_id: None }
 }
 
-fn start_guard(chain: &Chain, config: &DivisionConfig) -> TestGuard {
+pub fn start_guard(chain: &Chain, config: &DivisionConfig) -> TestGuard {
     let test = TestGuard::start(chain);
     test.guard.divide_signature_checks(config).unwrap();
     assert!(test.take_events().is_empty());
@@ -143,7 +143,7 @@ fn only_blocks_from_the_threshold_are_divided() {
 }
 
 #[test]
-fn a_signature_that_one_library_rejects_is_given_to_the_other() {
+fn a_signature_that_one_verifier_rejects_is_given_to_the_other() {
     for roles in [[true, false], [false, true], [true, true]] {
         for entry_count in [5, 900] {
             let mut chain = build_genesis();
@@ -195,7 +195,7 @@ mod forged_signature {
         assert!(matches!(events, [GuardEvent::Veto { .. }, GuardEvent::Halted(_)]), "events are {events:?}");
     }
 
-    /// The primary's library accepts the forgery on all 40 validators.
+    /// The primary's verifier accepts the forgery on all 40 validators.
     #[test]
     fn thirteen_liars_cannot_complete_a_quorum_for_a_forged_signature() {
         const LIAR_COUNT: usize = 13;
@@ -207,6 +207,14 @@ mod forged_signature {
             let config =
                 DivisionConfig { validator_index, ..find_config([true; 2], DEFAULT_MIN_DIVIDED_SIGNATURES) };
             let test = start_with_faults(&genesis, &config, &["forged-signature"]);
+            // Half of the validators verify on arrival, at a rate above their threshold.
+            if validator_index % 2 == 0 {
+                test.guard
+                    .divide_signature_checks(&DivisionConfig { min_signature_count: 1, ..config })
+                    .unwrap();
+                assert!(test.take_events().is_empty());
+                test.guard.get_arrival_verifier().verify_ahead(expected.block.get_payload().clone(), || {});
+            }
             let mut events = test.execute_block(&expected);
             if let [GuardEvent::Executed(actual)] = &events[..] {
                 assert_ne!(actual.result, expected.result);
@@ -232,6 +240,17 @@ mod forged_signature {
                 &start_with_faults(&genesis, &config, &["forged-signature"]).execute_block(&expected),
             );
         }
+    }
+
+    #[test]
+    fn a_signature_that_was_skipped_on_arrival_is_verified_in_an_undivided_block() {
+        let genesis = build_genesis();
+        let expected = append_noops(&mut genesis.clone(), 100, true);
+        let test = start_with_faults(&genesis, &find_config([true, false], 1), &["forged-signature"]);
+        test.guard.get_arrival_verifier().verify_ahead(expected.block.get_payload().clone(), || {});
+        test.guard.divide_signature_checks(&find_config([true, false], usize::MAX)).unwrap();
+        assert!(test.take_events().is_empty());
+        assert_halts(&test.execute_block(&expected));
     }
 
     #[test]

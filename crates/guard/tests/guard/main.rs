@@ -1,5 +1,6 @@
 //! Tests of the guard through its public interface.
 
+mod arrival;
 mod division;
 #[cfg(feature = "fault-injection")]
 mod faults;

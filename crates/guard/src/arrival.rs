@@ -1,0 +1,216 @@
+//! Verifies signatures when their batch arrives, before their block exists (`docs/guard.md`).
+//!
+//! Batches are pooled into groups, and each executor verifies a group into its own cache. This module only decides
+//! when a signature is verified: a block verifies whatever its executor's cache lacks.
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use mesa_auditor::BlockChecker;
+use mesa_types::block::Entries;
+use mesa_types::{Block, ChainId};
+use parking_lot::{Condvar, Mutex};
+
+use crate::division::{ArrivalRate, Division};
+use crate::status::GuardStatus;
+
+/// About 1,000 transfers. A larger group saves under 10% per signature, and occupies a worker for longer.
+const GROUP_BYTES: usize = 160 << 10;
+/// A smaller group starts only this long after the previous one, because each has a fixed cost of about 200 us.
+const GROUP_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_QUEUED_BYTES: usize = 8 << 20;
+const MAX_QUEUED_BATCHES: usize = 2048;
+
+/// The last bytes of an entry, which belong to its signature. A collision can cost time, but changes no verdict.
+type Fingerprint = [u8; 8];
+
+/// Queues batches for verification. No method waits for a signature check.
+#[derive(Clone)]
+pub struct ArrivalVerifier(Arc<Shared>);
+
+pub(crate) struct VerdictCaches {
+    pub(crate) primary: mesa_executor::VerdictCache,
+    pub(crate) auditor: mesa_auditor::VerdictCache,
+}
+
+struct Shared {
+    chain_id: ChainId,
+    checker: BlockChecker,
+    caches: VerdictCaches,
+    status: Arc<Mutex<GuardStatus>>,
+    queue: Mutex<Queue>,
+    group_finished: Condvar,
+}
+
+#[derive(Default)]
+struct Queue {
+    batches: VecDeque<Batch>,
+    byte_count: usize,
+    running: Vec<Arc<Group>>,
+    last_start_time: Option<Instant>,
+    division: Option<Arc<Division>>,
+    rate: ArrivalRate,
+}
+
+pub(crate) struct Batch {
+    entries: Bytes,
+    /// Those of the first and the last entry.
+    fingerprints: [Fingerprint; 2],
+    /// Whether its block had an invalid signature. It then waits for no further batch.
+    is_suspect: bool,
+    report_invalid: Box<dyn Fn() + Send + Sync>,
+}
+
+struct Group {
+    batches: Vec<Batch>,
+    division: Option<Arc<Division>>,
+    /// The batches that the executor which finished first has rejected.
+    invalid_indices: Mutex<Option<Vec<usize>>>,
+}
+
+impl ArrivalVerifier {
+    pub(crate) fn new(chain_id: ChainId, checker: BlockChecker, status: Arc<Mutex<GuardStatus>>) -> Self {
+        let caches = VerdictCaches { primary: Default::default(), auditor: Default::default() };
+        let (queue, group_finished) = Default::default();
+        Self(Arc::new(Shared { chain_id, checker, caches, status, queue, group_finished }))
+    }
+
+    /// Queues `entries`, which has the framing of a payload. Returns false if the queue is full: the block then
+    /// verifies them. `report_invalid` runs at most once, on a worker, if either executor rejects the batch.
+    pub fn verify_ahead(&self, entries: Bytes, report_invalid: impl Fn() + Send + Sync + 'static) -> bool {
+        let mut iterator = Entries::new(&entries);
+        let Some(first) = iterator.next() else { return true };
+        let (entry_count, last) = iterator.fold((1, first), |(count, _), entry| (count + 1, entry));
+        let fingerprints = [first, last].map(get_fingerprint);
+        let queue = &mut *self.0.queue.lock();
+        queue.rate.record_entries(entry_count, Instant::now());
+        self.push_batch(
+            queue,
+            Batch { entries, fingerprints, is_suspect: false, report_invalid: Box::new(report_invalid) },
+        )
+    }
+
+    pub(crate) fn set_division(&self, division: Arc<Division>) {
+        self.0.queue.lock().division = Some(division);
+    }
+
+    pub(crate) fn get_rate(&self) -> ArrivalRate {
+        self.0.queue.lock().rate
+    }
+
+    pub(crate) fn as_caches(&self) -> &VerdictCaches {
+        &self.0.caches
+    }
+
+    /// Removes the queued batches of `block` and waits for its running ones, so that none is verified twice.
+    /// The caller is not a worker of the pool.
+    pub(crate) fn claim_batches(&self, block: &Block) -> VecDeque<Batch> {
+        let mut outstanding = HashSet::<_, foldhash::fast::RandomState>::default();
+        {
+            let queue = self.0.queue.lock();
+            let batches = queue.batches.iter().chain(queue.running.iter().flat_map(|group| &group.batches));
+            outstanding.extend(batches.flat_map(|batch| batch.fingerprints));
+        }
+        if outstanding.is_empty() {
+            return VecDeque::new();
+        }
+        let fingerprints = block.iter_entries().map(get_fingerprint);
+        let included: HashSet<_> =
+            fingerprints.filter(|fingerprint| outstanding.contains(fingerprint)).collect();
+        let is_included =
+            |batch: &Batch| batch.fingerprints.iter().any(|fingerprint| included.contains(fingerprint));
+
+        let mut queue = self.0.queue.lock();
+        let claimed: VecDeque<_>;
+        (claimed, queue.batches) = queue.batches.drain(..).partition(is_included);
+        queue.byte_count -= claimed.iter().map(|batch| batch.entries.len()).sum::<usize>();
+        let mut awaited = queue.running.clone();
+        awaited.retain(|group| group.batches.iter().any(is_included));
+        for group in &awaited {
+            let is_running = |queue: &mut Queue| queue.running.iter().any(|other| Arc::ptr_eq(other, group));
+            self.0.group_finished.wait_while(&mut queue, is_running);
+        }
+        claimed
+    }
+
+    /// Queues the claimed batches of a block with an invalid signature again, so that the invalid one is reported.
+    pub(crate) fn requeue_batches(&self, batches: VecDeque<Batch>) {
+        let queue = &mut *self.0.queue.lock();
+        for batch in batches {
+            self.push_batch(queue, Batch { is_suspect: true, ..batch });
+        }
+    }
+
+    fn push_batch(&self, queue: &mut Queue, batch: Batch) -> bool {
+        let byte_count = queue.byte_count + batch.entries.len();
+        let has_capacity = byte_count <= MAX_QUEUED_BYTES && queue.batches.len() < MAX_QUEUED_BATCHES;
+        if has_capacity {
+            queue.byte_count = byte_count;
+            queue.batches.push_back(batch);
+        } else {
+            self.0.status.lock().dropped_batch_count += 1;
+        }
+        self.start_groups(queue);
+        has_capacity
+    }
+
+    /// There is no timer: a batch that stays queued starts with a later one, or its block claims it.
+    fn start_groups(&self, queue: &mut Queue) {
+        // A group has two jobs. A quarter of the workers stays free, so the jobs of a block never queue behind them.
+        let max_running_count = (rayon::current_num_threads() * 3 / 8).max(1);
+        while !queue.batches.is_empty()
+            && queue.running.len() < max_running_count
+            && (queue.byte_count >= GROUP_BYTES
+                || queue.batches.iter().any(|batch| batch.is_suspect)
+                || queue.last_start_time.is_none_or(|time| time.elapsed() >= GROUP_INTERVAL))
+        {
+            let (mut batches, mut byte_count, now) = (Vec::new(), 0, Instant::now());
+            while let Some(batch) = queue.batches.pop_front_if(|_| byte_count < GROUP_BYTES) {
+                byte_count += batch.entries.len();
+                batches.push(batch);
+            }
+            (queue.byte_count, queue.last_start_time) = (queue.byte_count - byte_count, Some(now));
+            let division = queue.division.clone().filter(|division| division.applies_at(queue.rate, now));
+            let group = Arc::new(Group { batches, division, invalid_indices: Mutex::default() });
+            self.spawn_job(&group, |shared, batches, division| {
+                let assignment = division.map(|division| &division.primary);
+                shared.caches.primary.verify_batches(&shared.chain_id, batches, assignment)
+            });
+            self.spawn_job(&group, |shared, batches, division| {
+                let assignment = division.map(|division| &division.auditor);
+                shared.checker.verify_batches(batches, assignment, &shared.caches.auditor)
+            });
+            queue.running.push(group);
+        }
+    }
+
+    fn spawn_job(
+        &self,
+        group: &Arc<Group>,
+        verify_batches: impl FnOnce(&Shared, &[&[u8]], Option<&Division>) -> Vec<usize> + Send + 'static,
+    ) {
+        let (verifier, group) = (self.clone(), group.clone());
+        rayon::spawn(move || {
+            let batches = Vec::from_iter(group.batches.iter().map(|batch| &batch.entries[..]));
+            let invalid_indices = verify_batches(&verifier.0, &batches, group.division.as_deref());
+            let other_indices = group.invalid_indices.lock().replace(invalid_indices.clone());
+            if let Some(other_indices) = other_indices {
+                verifier.finish_group(&group, invalid_indices.into_iter().chain(other_indices).collect());
+            }
+        });
+    }
+
+    fn finish_group(&self, group: &Arc<Group>, invalid_indices: HashSet<usize>) {
+        invalid_indices.into_iter().for_each(|index| (group.batches[index].report_invalid)());
+        let queue = &mut *self.0.queue.lock();
+        queue.running.retain(|other| !Arc::ptr_eq(other, group));
+        self.0.group_finished.notify_all();
+        self.start_groups(queue);
+    }
+}
+
+fn get_fingerprint(entry: &[u8]) -> Fingerprint {
+    entry.last_chunk().copied().unwrap_or_default()
+}
