@@ -47,6 +47,19 @@ define_objects! {
         /// The file system of the data directory.
         #[serde(default)]
         pub disk: Option<DiskStatus>,
+        /// Present while the build's highest rules version is not active.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub rules_upgrade: Option<RulesUpgrade>,
+    }
+
+    /// The progress toward the activation of `maxRulesVersion`.
+    pub struct RulesUpgrade {
+        /// The validators whose operators have approved it.
+        pub approved_by: Vec<ValidatorId>,
+        /// Their share of the stake, rounded down. The activation needs over 2/3.
+        pub approved_stake_percent: u8,
+        /// The direct peers that have not announced a build that supports it.
+        pub outdated: Vec<ValidatorId>,
     }
 
     /// One condition of one validator.

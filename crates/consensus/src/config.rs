@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
+use mesa_types::block::{FIRST_RULES_VERSION, MAX_SUPPORTED_RULES_VERSION};
 use mesa_types::{BlockHeader, BlockId, ChainId, Genesis, Hash, Slot, ValidatorId};
 
 use crate::safety_state::SafetyState;
@@ -102,8 +102,10 @@ pub struct Config {
     pub nonce_seed: u64,
     /// The highest rules version that the executors implement.
     pub supported_rules_version: u8,
-    /// How long a quorum that supports a new rules version waits for the live validators that do not (U3).
-    pub activation_grace: Duration,
+    /// The highest rules version that the operator has approved (U1).
+    pub approved_rules_version: u8,
+    /// The version of a new chain's first block, which needs no approval.
+    pub initial_rules_version: u8,
     /// The peers that are asked for missing blocks. With an overlay, list the direct neighbors.
     pub repair_peers: Vec<ValidatorId>,
     /// With an overlay, the neighbors: only they see our signatures, so only they can reveal a stale disk. A start
@@ -133,7 +135,8 @@ impl Config {
             validator,
             nonce_seed,
             supported_rules_version: MAX_SUPPORTED_RULES_VERSION,
-            activation_grace: Duration::from_secs(3_600),
+            approved_rules_version: FIRST_RULES_VERSION,
+            initial_rules_version: MAX_SUPPORTED_RULES_VERSION,
             repair_peers: protocol.stakes.iter_validators().filter(|peer| *peer != validator).collect(),
             uses_early_timeouts: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
             restart_peers: None,

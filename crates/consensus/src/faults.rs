@@ -25,6 +25,8 @@ pub struct Faults {
     pub withhold_blocks: bool,
     /// As leader, send the next leader another version of the window's last block.
     pub split_last_block: bool,
+    /// As leader, raise the rules version without any approval.
+    pub raise_rules_version: bool,
     /// Rules that are not enforced.
     pub removed_rules: Vec<SafetyRule>,
 }

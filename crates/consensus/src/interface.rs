@@ -38,6 +38,8 @@ pub enum Input {
     TieBreakFailed { block_id: BlockId },
     /// Any other fault, such as a failed invariant scan. Only an operator ends this halt.
     Halt { description: String },
+    /// Replaces [`Config::approved_rules_version`](crate::Config::approved_rules_version).
+    RulesApproved { rules_version: u8 },
     /// Starts a read barrier. `request` must increase; the barrier also covers every lower request.
     ReadBarrier { request: u64 },
     /// Blocks below `first_stored_height` were pruned, or those from it were backfilled.
@@ -213,10 +215,27 @@ pub struct Status {
     pub is_catching_up: bool,
     /// Why the validator is halted, if it is.
     pub halt: Option<HaltReason>,
+    /// The rules versions.
+    pub rules: RulesStatus,
     /// Totals since this start.
     pub counters: Counters,
     /// The sizes of the core's buffers.
     pub usage: MemoryUsage,
+}
+
+/// The active rules version, and the progress toward this build's highest one. The lists are empty once that is active.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RulesStatus {
+    /// The version of the confirmed chain.
+    pub active_version: u8,
+    /// The highest version that a peer has announced as supported, or 0.
+    pub announced_version: u8,
+    /// The validators that have approved this build's highest version.
+    pub approvers: Vec<ValidatorId>,
+    /// Their share of the stake, rounded down.
+    pub approved_stake_percent: u8,
+    /// The direct peers that have not announced a build with that version.
+    pub outdated_peers: Vec<ValidatorId>,
 }
 
 /// Event totals.

@@ -38,7 +38,7 @@ pub use config::{Config, MAX_FULL_MESH_VALIDATORS, Protocol, Restore, RestoreErr
 pub use faults::{Faults, UnknownFault};
 pub use interface::{
     BlockTemplate, Counters, DecidedBlock, Input, LeaderView, MemoryUsage, Output, ReadTiming, RecoveryPhase,
-    Status,
+    RulesStatus, Status,
 };
 pub use mesa_crypto::SignatureShare;
 pub use message::{

@@ -20,6 +20,13 @@ const SOCKET_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum AdminRequest {
     /// Leaves the serial mode that a tie-break entered.
     EnableParallel,
+    /// Approves the activation of a rules version. The active version withdraws an approval.
+    ApproveRules {
+        /// The highest version that may be activated.
+        version: u8,
+        /// Whether to approve although a peer has not announced a build with this build's highest version.
+        allows_outdated: bool,
+    },
     /// Activates a fault.
     #[cfg(feature = "fault-injection")]
     InjectFault {

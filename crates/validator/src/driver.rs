@@ -23,6 +23,7 @@ use crate::metrics::{Metrics, Stage};
 use crate::read_barrier::ReadBarriers;
 use crate::receipt_exchange::ReceiptHandle;
 use crate::routing::Router;
+use crate::rules_approval::log_rules_changes;
 use crate::state_sync::SyncHandle;
 
 /// The longest time for which the published status may be out of date.
@@ -65,6 +66,7 @@ impl Driver {
     pub fn run(mut self) -> anyhow::Result<()> {
         let mut events = VecDeque::new();
         let mut next_status = Instant::now();
+        let mut logged_rules = Default::default();
         loop {
             self.replay_stored_records()?;
             self.replica.handle_deadline(self.start.elapsed());
@@ -73,7 +75,9 @@ impl Driver {
             }
             let core = self.replica.get_core();
             if Instant::now() >= next_status {
-                self.health.update_status(core.get_status());
+                let status = core.get_status();
+                log_rules_changes(&mut logged_rules, &status.rules);
+                self.health.update_status(status);
                 self.health.update_slow_leaders(core.list_late_validators(), core.list_demoted_validators());
                 next_status = Instant::now() + STATUS_INTERVAL;
             }

@@ -31,6 +31,7 @@ use crate::read_barrier::ReadBarriers;
 use crate::receipt_exchange::{ReceiptHandle, ReceiptService};
 use crate::restore::{RestoredState, restore_state};
 use crate::routing::{Receivers, Router};
+use crate::rules_approval::{RulesApproval, read_approved_version};
 use crate::served_check::{ServedCheck, run_pending_rebuild};
 use crate::state_sync::{StateSync, SyncHandle};
 use crate::threads::{Supervisor, install_panic_hook, start_worker_pool};
@@ -79,8 +80,10 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let (router, transport) =
         Router::start(config, &identity, protocol.clone(), topology, authenticator.clone(), receivers)?;
     let tuning = ConsensusTuning::default();
-    let core_config =
+    let mut core_config =
         build_core_config(protocol.clone(), slot_duration, validator, rand::random(), topology, &tuning);
+    core_config.approved_rules_version = read_approved_version(&config.data_directory)?;
+    let approval = RulesApproval { data_directory: config.data_directory.clone(), inbox: inbox.clone() };
     let core = Core::new(core_config, authenticator, restore, Duration::ZERO)?;
     let node = Arc::new(ValidatorNode {
         chain_id,
@@ -194,7 +197,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     supervisor.spawn_thread("mempool", || mempool_service.run())?;
     supervisor.spawn_thread("consensus", || driver.run())?;
     serve_admin_requests(&config.get_admin_socket_path(), move |request| {
-        handle_admin_request(&node, request)
+        handle_admin_request(&node, &approval, request)
     })?;
     tracing::info!(rpc = %config.rpc_listen, "started");
 
@@ -222,8 +225,15 @@ fn start_client_services(config: &Config, server: &RpcServer, monitor: Monitor) 
     Ok(runtime)
 }
 
-fn handle_admin_request(node: &ValidatorNode, request: AdminRequest) -> anyhow::Result<()> {
+fn handle_admin_request(
+    node: &ValidatorNode,
+    approval: &RulesApproval,
+    request: AdminRequest,
+) -> anyhow::Result<()> {
     match request {
+        AdminRequest::ApproveRules { version, allows_outdated } => {
+            approval.approve_version(version, allows_outdated, &node.health.get_status().rules)
+        }
         AdminRequest::EnableParallel => Ok(node.execution.guard.enable_parallel()?),
         #[cfg(feature = "fault-injection")]
         AdminRequest::InjectFault { kind, slot, repeat_interval_transactions } => {

@@ -1,7 +1,8 @@
 //! Assembles the status that RPC and monitoring report.
 
-use mesa_api::{AuditorState, Lockout, NetworkCounters, NodeStatus, Readiness};
+use mesa_api::{AuditorState, Lockout, NetworkCounters, NodeStatus, Readiness, RulesUpgrade};
 use mesa_guard::GuardStatus;
+use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::node::ValidatorNode;
@@ -45,6 +46,11 @@ pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
         vetoes: node.health.list_vetoes(),
         pending_transaction_count: node.mempool.outbox.lock().get_occupancy() as u64,
         findings: node.health.list_findings(),
+        rules_upgrade: (consensus.rules.active_version < MAX_SUPPORTED_RULES_VERSION).then(|| RulesUpgrade {
+            approved_by: consensus.rules.approvers.clone(),
+            approved_stake_percent: consensus.rules.approved_stake_percent,
+            outdated: consensus.rules.outdated_peers.clone(),
+        }),
         disk: node.health.get_disk_status(),
         network: NetworkCounters {
             connected_peer_count: network.connected_peer_count as u64,

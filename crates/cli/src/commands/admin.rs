@@ -20,6 +20,14 @@ pub struct Arguments {
 enum Operation {
     /// Leave the serial mode that a tie-break entered.
     EnableParallel,
+    /// Approve a rules version. It activates, irreversibly, once over 2/3 of the stake has approved it.
+    ApproveRules {
+        /// The version. Name the active version to withdraw an approval.
+        version: u8,
+        /// Approve although some validators' builds lack the version. They stop at the activation.
+        #[arg(long)]
+        allow_outdated: bool,
+    },
     /// Activate a fault.
     #[cfg(feature = "fault-injection")]
     InjectFault {
@@ -37,6 +45,9 @@ enum Operation {
 pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let request = match arguments.operation {
         Operation::EnableParallel => AdminRequest::EnableParallel,
+        Operation::ApproveRules { version, allow_outdated } => {
+            AdminRequest::ApproveRules { version, allows_outdated: allow_outdated }
+        }
         #[cfg(feature = "fault-injection")]
         Operation::InjectFault { kind, slot, repeat_interval_transactions } => {
             AdminRequest::InjectFault { kind, slot, repeat_interval_transactions }

@@ -27,6 +27,19 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn format_rules(status: &Status) -> String {
+    let active = format!("version {} is active", status.rules_version);
+    let Some(upgrade) = &status.node.rules_upgrade else { return active };
+    let [approvers, outdated] = [&upgrade.approved_by, &upgrade.outdated].map(|validators| {
+        let indexes: Vec<_> = validators.iter().map(ToString::to_string).collect();
+        if indexes.is_empty() { "none".into() } else { indexes.join(", ") }
+    });
+    format!(
+        "{active}; version {} is approved by {}% of stake (validators: {approvers}; outdated builds: {outdated})",
+        status.max_rules_version, upgrade.approved_stake_percent
+    )
+}
+
 fn format_status(status: &Status) -> String {
     let node = &status.node;
     let mut rows = vec![
@@ -38,6 +51,7 @@ fn format_status(status: &Status) -> String {
         ("Current slot", format!("{}, led by validator {}", node.current_slot, node.leader)),
         ("Confirmed", format!("slot {}, height {}", status.confirmed_slot, status.confirmed_height)),
         ("Finalized", format!("slot {}, height {}", status.finalized_slot, status.finalized_height)),
+        ("Rules", format_rules(status)),
         ("Tower", format!("{} votes", node.tower.len())),
         ("Auditor", format!("{}, {} vetoes", format_name(&node.auditor), node.vetoes.len())),
         (

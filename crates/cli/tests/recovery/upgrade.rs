@@ -9,6 +9,7 @@ use mesa_client::api::methods::GetRawBlocks;
 use mesa_testnet::{LocalCluster, TestNetwork};
 use mesa_types::block::{FIRST_RULES_VERSION, LATEST_RULES_VERSION};
 use mesa_types::{Code, ReceiptList};
+use mesa_validator::admin::{AdminRequest, send_admin_request};
 
 use crate::support::*;
 
@@ -44,6 +45,18 @@ fn blocks_of_version_1_replay_and_pass_the_audit_after_the_activation() {
     copy_directory(&fixture.join("data"), &cluster.get_config(0).data_directory);
     let mut network = PaymentCluster::resume(cluster, Vec::new());
     network.wait_for_blocks(0, 1);
+    assert_eq!(network.cluster.fetch_status(0).unwrap().rules_version, FIRST_RULES_VERSION);
+    let socket_path = network.cluster.get_config(0).get_admin_socket_path();
+    let approve_version = |version| {
+        send_admin_request(&socket_path, &AdminRequest::ApproveRules { version, allows_outdated: false })
+    };
+    assert!(approve_version(LATEST_RULES_VERSION + 1).is_err());
+    approve_version(LATEST_RULES_VERSION).unwrap();
+    let is_active = (0..1_000).any(|_| {
+        network.wait_for_blocks(0, 1);
+        network.cluster.fetch_status(0).unwrap().rules_version == LATEST_RULES_VERSION
+    });
+    assert!(is_active, "the approved version was not activated");
     network.confirm_payments(0);
     network.cluster.kill_validator(0).unwrap();
     network.cluster.restart_validator(0).unwrap();

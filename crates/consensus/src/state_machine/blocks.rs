@@ -188,6 +188,7 @@ impl Core {
     }
 
     pub(super) fn link_own_proposal(&mut self, proposal: Proposal) {
+        self.record_own_version(proposal.block.get_header());
         self.link_proposal(proposal, self.get_draft_time());
     }
 

@@ -158,12 +158,8 @@ impl Core {
         let scheduled_at =
             if self.now - due_at < self.protocol.slot_duration / 2 { due_at } else { self.now };
         let (template, proofs) = self.build_template(slot, parent);
-        let raises_version = template.rules_version > parent.rules_version;
         if is_first_slot(slot) && !self.certificates.is_certified(parent) {
             self.leader.early_parent = Some((parent.slot, parent.id, parent.leader));
-        }
-        if raises_version {
-            self.upgrade.support.restart_grace_period();
         }
         let BlockTemplate { parent_id, confirmed_id, .. } = template;
         self.leader.last_draft =

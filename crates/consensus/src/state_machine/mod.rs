@@ -109,7 +109,7 @@ impl Core {
             certificates: certificates::Certificates::new(tree.get_base()),
             delayed_proposals: Default::default(),
             pacing: Pacing::new(&protocol),
-            upgrade: Default::default(),
+            upgrade: upgrade::Upgrade::new(&config),
             disputes: Default::default(),
             execution: execution::Execution::new(tree.get_base()),
             leader: leader::Leader::new(&state),
@@ -160,6 +160,7 @@ impl Core {
             Input::TieBreakResolved { block_id, result_hash } => self.handle_tie_break(block_id, result_hash),
             Input::TieBreakFailed { block_id } => self.handle_failed_tie_break(block_id),
             Input::Halt { description } => self.enter_halt(crate::HaltReason::Local { description }),
+            Input::RulesApproved { rules_version } => self.upgrade.set_approval(&self.config, rules_version),
             Input::ReadBarrier { request } => self.enqueue_read_request(request),
             Input::StoredRangeChanged { first_stored_height } => {
                 self.repair.first_stored_height = first_stored_height
@@ -230,6 +231,7 @@ impl Core {
             recovery: self.recovery.phase,
             is_catching_up: self.catch_up.is_active() || self.is_backlogged(),
             halt: self.state.halt.clone(),
+            rules: self.get_rules_status(),
             counters,
             usage,
         }
@@ -253,7 +255,9 @@ impl Core {
             Message::BlockRequest(block_id) => self.serve_block(from, block_id),
             Message::RangeRequest(request) => self.serve_range(from, request),
             Message::RangeReply(reply) => match Announcement::from_reply(&reply) {
-                Some(announcement) => self.upgrade.support.record_announcement(from, announcement, self.now),
+                Some(announcement) => {
+                    self.upgrade.announcements.record_announcement(&self.config, from, announcement, self.now)
+                }
                 None => self.handle_range_reply(from, reply),
             },
             Message::RestartRequest { nonce } => self.serve_restart_request(from, nonce),

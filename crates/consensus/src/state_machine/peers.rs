@@ -156,14 +156,6 @@ impl Core {
         offenders.into_iter().flatten().for_each(|peer| self.charge_waste(peer, Waste::InvalidProof));
     }
 
-    /// Whether `peer` has sent a message recently. An overlay hides most messages, so there any since our start counts.
-    pub(super) fn is_live(&self, peer: ValidatorId) -> bool {
-        let max_silence = self.protocol.window_timeout * DEAD_PEER_TIMEOUTS;
-        let last_heard_at = self.peers.records.get(&peer).and_then(|record| record.last_heard_at);
-        last_heard_at
-            .is_some_and(|time| self.config.restart_peers.is_some() || self.now - time <= max_silence)
-    }
-
     /// Sends a block from memory, unless `to` has exceeded its serving rate.
     pub(super) fn serve_proposal(&mut self, to: ValidatorId, proposal: Proposal) {
         let block_time = self.protocol.slot_duration * SERVING_SLOTS_PER_BLOCK;

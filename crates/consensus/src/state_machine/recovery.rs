@@ -67,7 +67,7 @@ impl Recovery {
 
 impl Core {
     pub(super) fn serve_restart_request(&mut self, from: ValidatorId, nonce: u64) {
-        self.upgrade.support.forget_peer(from);
+        self.upgrade.announcements.forget_peer(from);
         self.announce_support(&[from]);
         if self.state.is_recovering {
             return; // R3

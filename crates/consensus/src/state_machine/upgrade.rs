@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use mesa_types::{Slot, ValidatorId};
+use mesa_types::{BlockHeader, Slot, ValidatorId};
 
 use super::Core;
-use crate::activation::{Announcement, Support};
+use crate::activation::{Announcement, Announcements};
+use crate::config::Config;
+use crate::interface::RulesStatus;
 use crate::safety_state::HaltReason;
 use crate::tree::Node;
 use crate::window::{Window, is_first_slot};
@@ -15,12 +17,32 @@ const ANNOUNCEMENT_INTERVAL_TIMEOUTS: u32 = 5;
 const POLLED_WINDOW_INTERVAL: u64 = 16;
 /// The announcements leave this many windows before that leader's.
 const POLL_LEAD_WINDOWS: u64 = 3;
+/// A leader waits this many window timeouts before its second raise, and twice as long before each further one. Validators
+/// that announce an approval and then refuse their ACKs therefore waste ever fewer windows.
+const RAISE_RETRY_TIMEOUTS: u32 = 50;
+const MAX_RAISE_RETRY_DOUBLINGS: u32 = 6;
 
 #[derive(Clone, Default)]
 pub(super) struct Upgrade {
-    pub support: Support,
+    pub announcements: Announcements,
+    approved_version: u8,
     next_announcement_at: Duration,
     last_polled_window: Window,
+    raise_count: u32,
+    next_raise_at: Duration,
+}
+
+impl Upgrade {
+    pub fn new(config: &Config) -> Self {
+        let mut upgrade = Self::default();
+        upgrade.set_approval(config, config.approved_rules_version);
+        upgrade
+    }
+
+    pub fn set_approval(&mut self, config: &Config, rules_version: u8) {
+        self.approved_version = rules_version.min(config.supported_rules_version);
+        (self.next_announcement_at, self.next_raise_at) = Default::default();
+    }
 }
 
 impl Core {
@@ -32,18 +54,60 @@ impl Core {
         self.tree.get_confirmed_tip().rules_version < self.config.supported_rules_version
     }
 
-    /// Whether a live direct peer has not announced our version.
-    fn has_outdated_peer(&self) -> bool {
-        let is_outdated =
-            |peer| !self.upgrade.support.has_announced(peer, self.config.supported_rules_version);
-        self.config.repair_peers.iter().any(|peer| is_outdated(*peer) && self.is_live(*peer))
+    /// U1. By A2 and A3, we have acked `parent` or it is certified, so its version needs no further approval.
+    pub(super) fn is_version_permitted(&self, node: &Node, parent: &Node) -> bool {
+        let is_approved = node.rules_version <= self.upgrade.approved_version && is_first_slot(node.slot);
+        self.is_supported(node) && (node.rules_version <= self.get_inherited_version(parent) || is_approved)
+    }
+
+    /// Returns the version of a child of `parent` that raises nothing.
+    fn get_inherited_version(&self, parent: &Node) -> u8 {
+        match parent.height {
+            0 => self.config.initial_rules_version.min(self.config.supported_rules_version),
+            _ => parent.rules_version,
+        }
+    }
+
+    /// Lists the validators that have approved `rules_version`, including this one.
+    fn list_approvers(&self, rules_version: u8) -> Vec<ValidatorId> {
+        let announcements = self.upgrade.announcements.iter_current(self.now);
+        let mut approvers: Vec<_> = announcements
+            .map(|(validator, announcement)| (validator, announcement.approved_version))
+            .chain([(self.config.validator, self.upgrade.approved_version)])
+            .filter_map(|(validator, version)| (version >= rules_version).then_some(validator))
+            .collect();
+        approvers.sort_unstable();
+        approvers
+    }
+
+    pub(super) fn get_rules_status(&self) -> RulesStatus {
+        let (announcements, stakes) = (&self.upgrade.announcements, &self.protocol.stakes);
+        let versions =
+            announcements.iter_current(self.now).map(|(_, announcement)| announcement.supported_version);
+        let tip = self.tree.get_confirmed_tip();
+        let mut status = RulesStatus {
+            active_version: self.get_inherited_version(tip),
+            announced_version: versions.max().unwrap_or(0),
+            ..RulesStatus::default()
+        };
+        let version = self.config.supported_rules_version;
+        if status.active_version < version {
+            status.approvers = self.list_approvers(version);
+            let stake = u128::from(stakes.sum_stake(status.approvers.iter().copied()));
+            status.approved_stake_percent = (stake * 100 / u128::from(stakes.get_total_stake())) as u8;
+            let peers = self.config.repair_peers.iter().copied();
+            status.outdated_peers = peers.filter(|peer| !announcements.has_support(*peer, version)).collect();
+        }
+        status
     }
 
     /// U2.
     pub(super) fn announce_support(&mut self, recipients: &[ValidatorId]) {
         if self.awaits_activation() {
-            let rules_version = self.config.supported_rules_version;
-            let announcement = Announcement { rules_version, has_outdated_peer: self.has_outdated_peer() };
+            let announcement = Announcement {
+                supported_version: self.config.supported_rules_version,
+                approved_version: self.upgrade.approved_version,
+            };
             recipients.iter().for_each(|to| self.outputs.send_message(*to, announcement.to_message()));
         }
     }
@@ -57,13 +121,12 @@ impl Core {
         if self.upgrade.next_announcement_at <= self.now {
             self.upgrade.next_announcement_at =
                 self.now + self.protocol.window_timeout * ANNOUNCEMENT_INTERVAL_TIMEOUTS;
-            self.upgrade.support.update_grace_period(&config, self.now);
             self.announce_support(&config.repair_peers);
         }
         let polled_window = self.state.get_window() + POLL_LEAD_WINDOWS;
         if polled_window % POLLED_WINDOW_INTERVAL == POLL_LEAD_WINDOWS + 2
             && std::mem::replace(&mut self.upgrade.last_polled_window, polled_window) != polled_window
-            && self.upgrade.support.has_local_support(&config, 1)
+            && self.upgrade.approved_version > self.tree.get_confirmed_tip().rules_version
         {
             let leader = self.predict_leader(polled_window);
             if self.is_peer(leader) && !config.repair_peers.contains(&leader) {
@@ -75,10 +138,29 @@ impl Core {
 
     /// Returns the version of our block at `slot` (U3).
     pub(super) fn choose_rules_version(&self, slot: Slot, parent: &Node) -> u8 {
-        let raises = is_first_slot(slot)
-            && parent.rules_version < self.config.supported_rules_version
-            && self.upgrade.support.permits_activation(&self.config, self.has_outdated_peer(), self.now);
-        if raises { self.config.supported_rules_version } else { parent.rules_version }
+        if self.faults.is_active(|faults| faults.raise_rules_version) {
+            return self.config.supported_rules_version;
+        }
+        let (inherited, stakes) = (self.get_inherited_version(parent), &self.protocol.stakes);
+        if !is_first_slot(slot) || self.now < self.upgrade.next_raise_at {
+            return inherited;
+        }
+        (inherited..=self.config.supported_rules_version)
+            .rev()
+            .take_while(|version| *version > inherited)
+            .find(|version| stakes.is_quorum(stakes.sum_stake(self.list_approvers(*version).into_iter())))
+            .unwrap_or(inherited)
+    }
+
+    /// Postpones our next raise if our own block with `header` is one (U3).
+    pub(super) fn record_own_version(&mut self, header: &BlockHeader) {
+        let parent = self.tree.get(header.parent_id);
+        if parent.is_some_and(|parent| header.rules_version > self.get_inherited_version(parent)) {
+            let timeout_count =
+                RAISE_RETRY_TIMEOUTS << self.upgrade.raise_count.min(MAX_RAISE_RETRY_DOUBLINGS);
+            self.upgrade.next_raise_at = self.now + self.protocol.window_timeout * timeout_count;
+            self.upgrade.raise_count += 1;
+        }
     }
 
     /// U4.

@@ -68,7 +68,7 @@ impl Core {
         // Without A1, nothing else would keep a block from being acked forever.
         let is_justified = violations.is_empty() || (!node.is_acked && self.faults.permits(violations));
         is_justified
-            && self.is_supported(node)
+            && self.is_version_permitted(node, parent)
             && self.is_confirmed_ancestor_proven(node, parent)
             && self.is_lockout_respected(node)
     }
