@@ -87,7 +87,7 @@ impl Protocol {
         }
         let confirmed_index = headers.iter().position(|header| header.parent_id == base.confirmed_id);
         let has_root = confirmed_index.is_some_and(|index| (headers.len() - index) as u64 > self.tower_depth);
-        !has_root || oldest.slot > self.schedule.get_first_relevant_slot(base.slot)
+        !has_root || self.schedule.needs_parent(oldest.slot, base.slot)
     }
 }
 

@@ -13,6 +13,8 @@ mod aggregator;
 mod authenticator;
 mod budget;
 mod config;
+#[cfg(feature = "fault-injection")]
+mod derivation;
 mod faults;
 mod interface;
 mod lockout;
@@ -34,6 +36,8 @@ pub mod window;
 pub use activation::Announcement;
 pub use authenticator::{Authenticator, CommitteeAuthenticator};
 pub use config::{Config, MAX_FULL_MESH_VALIDATORS, Protocol, Restore, RestoreError, TOWER_DEPTH};
+#[cfg(feature = "fault-injection")]
+pub use derivation::Derivation;
 #[cfg(feature = "fault-injection")]
 pub use faults::{Faults, UnknownFault};
 pub use interface::{

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
 use mesa_types::{BlockId, ChainId, Slot};
 
 use crate::authenticator::Authenticator;
@@ -145,7 +146,11 @@ impl RestartPlan {
         for (index, point) in points.iter().enumerate() {
             let is_uncertified =
                 |proposal: &&Proposal| proposal.block.get_header().slot > certificate.get_slot();
-            let uncertified: Vec<_> = point.acked_chain.iter().filter(is_uncertified).collect();
+            let is_supported = |proposal: &&Proposal| {
+                proposal.block.get_header().rules_version <= MAX_SUPPORTED_RULES_VERSION
+            };
+            let uncertified: Vec<_> =
+                point.acked_chain.iter().filter(is_uncertified).take_while(is_supported).collect();
             let (Some(first), Some(last)) = (uncertified.first(), uncertified.last()) else { continue };
             if !extends_confirmed_blocks(verifier, first, certificate, point) {
                 continue;

@@ -18,6 +18,17 @@ use crate::window::{Window, get_next_slot, get_window, is_first_slot};
 const MAX_LOADED_DEPTH: u64 = 32;
 const RETAINED_ANCESTORS: u64 = 32;
 
+/// Why a block cannot join the tree.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum LinkError {
+    #[error("its parent is not an unfinalized block or the last finalized one")]
+    MissingParent,
+    #[error("its leader is validator {actual}, expected validator {expected} (rule B1)")]
+    WrongLeader { expected: ValidatorId, actual: ValidatorId },
+    #[error("it breaks rule {0}")]
+    BrokenRule(&'static str),
+}
+
 /// A block whose ancestors are all known.
 #[derive(Clone, Debug)]
 pub(crate) struct Node {
@@ -234,26 +245,30 @@ impl BlockTree {
 
     /// Adds `proposal`, whose signature is valid and whose parent is in the tree, if it obeys B1 to B4.
     /// Whether its `confirmed` ancestor really is confirmed is left to the ACK rule.
-    pub fn insert(&mut self, proposal: Proposal, received_at: Duration) -> Option<&mut Node> {
+    pub fn insert(&mut self, proposal: Proposal, received_at: Duration) -> Result<&mut Node, LinkError> {
         let header = *proposal.block.get_header();
-        let parent = self.get(header.parent_id)?;
+        let parent = self.get(header.parent_id).ok_or(LinkError::MissingParent)?;
         let (follows_parent, leader) = if is_first_slot(header.slot) {
             (header.slot > parent.slot, self.get_leader(get_window(header.slot), parent))
         } else {
             (header.slot == get_next_slot(parent.slot), parent.leader)
         };
-        if !follows_parent || header.height != parent.height + 1 || proposal.leader != leader {
-            return None; // B1
+        if !follows_parent || header.height != parent.height + 1 {
+            return Err(LinkError::BrokenRule("B1"));
+        }
+        if proposal.leader != leader {
+            return Err(LinkError::WrongLeader { expected: leader, actual: proposal.leader });
         }
         if header.rules_version < parent.rules_version {
-            return None; // U1
+            return Err(LinkError::BrokenRule("U1"));
         }
         let mut candidates =
             self.iter_entries(parent).take_while(|(height, ..)| *height >= parent.confirmed_height);
-        let (confirmed_height, ..) = candidates.find(|(.., id)| *id == header.confirmed_id)?; // B2
+        let (confirmed_height, ..) =
+            candidates.find(|(.., id)| *id == header.confirmed_id).ok_or(LinkError::BrokenRule("B2"))?;
         drop(candidates);
         if proposal.block.get_payload().len() > self.get_payload_limit(header.height, confirmed_height) {
-            return None;
+            return Err(LinkError::BrokenRule("B3 or B4"));
         }
         let ancestor_slots = self.iter_entries(parent).map(|(_, slot, _)| slot);
         let reputation =
@@ -275,7 +290,7 @@ impl BlockTree {
             is_viable: parent.is_viable && parent.height >= self.get_confirmed_tip().height,
             reputation,
         };
-        Some(self.add_node(node))
+        Ok(self.add_node(node))
     }
 
     /// Returns the payload limit of a block (B3, B4).
@@ -327,9 +342,10 @@ impl BlockTree {
         };
         let obsolete: Vec<_> = self.nodes.values().filter(is_obsolete).map(|node| node.id).collect();
         obsolete.into_iter().for_each(|id| self.remove_node(id));
-        let first_slot = self.protocol.schedule.get_first_relevant_slot(self.get_base().slot);
-        let root_height = self.get_root_height(self.get_base());
-        while self.confirmed_first_height < root_height && self.confirmed_chain[0].0 < first_slot {
+        let (base_slot, root_height) = (self.get_base().slot, self.get_root_height(self.get_base()));
+        while self.confirmed_first_height < root_height
+            && !self.protocol.schedule.needs_parent(self.confirmed_chain[1].0, base_slot)
+        {
             self.confirmed_chain.pop_front();
             self.confirmed_first_height += 1;
         }

@@ -65,6 +65,13 @@ fn a_false_acked_block_does_not_displace_an_honest_survivors() {
         vec![harness.sign_block(&unknown_parent, 0)],
         vec![acked.clone(), sign_as_other_leader(&harness, &false_child)],
         vec![sign_as_other_leader(&harness, &acked)],
+        vec![
+            acked.clone(),
+            harness.sign_block(
+                &BlockTemplate { rules_version: 255, ..harness.build_template(6, Some(&acked)) },
+                0,
+            ),
+        ],
     ];
     for (index, acked_chain) in false_chains.into_iter().enumerate() {
         let points = [RestartPoint { acked_chain, ..honest.clone() }, honest.clone()];
@@ -132,4 +139,26 @@ fn a_late_reply_that_proves_a_stale_disk_stops_signing() {
         let second = harness.sign_block(&harness.build_template(5, Some(&first)), 0);
         assert_eq!(has_ack(&harness.receive_proposal(&second)), !is_stale);
     }
+}
+
+#[test]
+fn a_restart_candidate_of_an_unsupported_version_is_not_acked() {
+    let mut harness = Harness::start(SignatureScheme::Ed25519, 4);
+    let certified = harness.sign_block(&harness.build_template(4, None), 0);
+    let template = BlockTemplate { rules_version: 255, ..harness.build_template(5, Some(&certified)) };
+    let candidate = harness.sign_block(&template, 0);
+    let point = RestartPoint {
+        certificate: harness.build_certificate(&certified),
+        timeout_certificate: None,
+        acked_chain: vec![candidate.clone()],
+    };
+    let point = RestartPoint::decode(&harness.protocol.get_chain_id(), &point.encode()).unwrap();
+    let plan = RestartPlan::new(&harness.protocol, &harness.build_authenticator(0), &[point]).unwrap();
+    let state = plan.build_state(&harness.protocol.get_chain_id(), None);
+    harness.core = harness.restore_state(Restore::from_genesis(&harness.protocol, Some(state))).unwrap();
+    harness.handle_input(Input::StoredProposal(candidate.clone()));
+    harness.handle_input(Input::ReplayFinished);
+    (1..4).for_each(|peer| harness.reply_to_restart(peer));
+    let is_acked = has_ack(&harness.receive_proposal(&certified));
+    assert!(!is_acked, "a block of rules_version 255 was acked, expected a supported version (U1)");
 }

@@ -122,6 +122,7 @@ impl Simulation {
             disk.install_snapshot(store.capture_snapshot(&self.protocol), first_stored_height);
             let first_stored_height = disk.first_stored_height;
             running.queue.push_local(Event::Input(Input::StoredRangeChanged { first_stored_height }));
+            self.check_derivation(index)?;
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use mesa_consensus::{HaltReason, RecoveryPhase};
 use mesa_simulator::{BehaviorKind, Costs, Fault, Scenario, Simulation, from_millis};
+use rayon::prelude::*;
 
 /// Applies each fault, and then runs for the given number of milliseconds.
 fn run_steps(simulation: &mut Simulation, steps: impl IntoIterator<Item = (Fault, u64)>) {
@@ -197,4 +198,47 @@ fn dissent_that_only_collectors_received_reaches_every_validator() {
             assert!(recheck_count >= 1, "validator {index} re-ran nothing at offset {offset_ms} ms");
         }
     }
+}
+
+fn run_until_window(simulation: &mut Simulation, window: u64) {
+    while simulation.get_status(0).is_none_or(|status| status.window < window) {
+        simulation.run_for(from_millis(4)).unwrap();
+    }
+}
+
+#[test]
+fn a_restart_derives_the_same_schedule_after_an_epoch_without_blocks() {
+    const EPOCH_LENGTH: u64 = 128;
+    let scenario =
+        Scenario { epoch_length_windows: EPOCH_LENGTH, has_clients: false, ..Scenario::new(1, 16) };
+    // This leader's first window of epoch 3 follows the first finalized block of that epoch.
+    let (missed_window, leader) = (3 * EPOCH_LENGTH + 11..)
+        .zip(scenario.list_leaders(3 * EPOCH_LENGTH + 11..))
+        .find(|(_, leader)| *leader != 0)
+        .unwrap();
+    let validators = scenario.list_validators();
+    let count_blocks_after_restart = |(has_outage, restart_window): (bool, u64)| {
+        let mut simulation = Simulation::new(scenario.clone());
+        run_until_window(&mut simulation, EPOCH_LENGTH - 2);
+        simulation.inject_fault(Fault::DropBlocks(has_outage)).unwrap();
+        run_until_window(&mut simulation, 2 * EPOCH_LENGTH + 17);
+        simulation.inject_fault(Fault::DropBlocks(false)).unwrap();
+        run_until_window(&mut simulation, missed_window - 1);
+        simulation.inject_fault(Fault::Partition(vec![leader])).unwrap();
+        run_until_window(&mut simulation, missed_window + 1);
+        simulation.inject_fault(Fault::HealNetwork).unwrap();
+        run_until_window(&mut simulation, restart_window);
+        simulation.inject_fault(Fault::Kill(validators.clone())).unwrap();
+        simulation.inject_fault(Fault::Start(validators.clone())).unwrap();
+        let height = simulation.list_confirmed_headers().len();
+        simulation.run_for(from_millis(60_000)).unwrap();
+        simulation.list_confirmed_headers().len() - height
+    };
+    let (next_window, _) = (missed_window + 8..)
+        .zip(scenario.list_leaders(missed_window + 8..))
+        .find(|(_, other)| *other == leader)
+        .unwrap();
+    let cases = [(false, next_window + 4), (true, next_window + 4)];
+    let block_counts: Vec<_> = cases.into_par_iter().map(count_blocks_after_restart).collect();
+    assert!(!block_counts.contains(&0), "block_counts is {block_counts:?}, expected no 0");
 }

@@ -46,6 +46,12 @@ impl Schedule {
         get_first_slot(self.get_epoch(slot).saturating_sub(2) * self.epoch_length)
     }
 
+    /// Whether the schedule above `base_slot` reads the parent of the block at `slot`, which bounds the missed windows
+    /// before that block. A running validator and a snapshot retain ancestors by this one condition.
+    pub fn needs_parent(&self, slot: Slot, base_slot: Slot) -> bool {
+        slot > self.get_first_relevant_slot(base_slot)
+    }
+
     pub fn get_base_leader(&self, window: Window) -> ValidatorId {
         self.rotation[(window % self.rotation.len() as u64) as usize]
     }

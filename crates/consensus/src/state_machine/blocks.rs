@@ -9,6 +9,7 @@ use super::Core;
 use crate::budget::{Service, Waste};
 use crate::interface::Output;
 use crate::message::Proposal;
+use crate::tree::LinkError;
 use crate::window::get_window;
 
 const MAX_ORPHANS: usize = 64;
@@ -91,17 +92,33 @@ impl Core {
         }
     }
 
+    /// An invalid block is logged, but halts nothing: an export may have put it into the log (R4).
     pub(super) fn handle_stored_proposal(&mut self, proposal: Proposal) {
+        let (block_id, slot) = (proposal.block.get_id(), proposal.block.get_header().slot);
         if !self.authenticate_proposal(self.config.validator, &proposal) {
+            if slot > self.tree.get_base().slot && self.tree.get(block_id).is_none() {
+                tracing::error!(%block_id, %slot, "a stored block is ignored: its signature is invalid");
+            }
             return;
         }
         // A halted validator reads its whole log without executing it, so it must not keep all of it.
-        let is_backlogged = self.is_backlogged();
-        match (!is_backlogged).then(|| self.tree.insert(proposal.clone(), Duration::ZERO)).flatten() {
-            // The log does not say which blocks we promised to serve.
-            Some(node) => node.is_acked = true,
-            None => self.retain_restart_proposal(proposal),
+        if !self.is_backlogged() {
+            match self.tree.insert(proposal.clone(), Duration::ZERO) {
+                Ok(node) => {
+                    // The log does not say which blocks we promised to serve.
+                    node.is_acked = true;
+                    return;
+                }
+                Err(error @ LinkError::MissingParent) => {
+                    tracing::info!(%block_id, %slot, "a stored block is not replayed: {error}")
+                }
+                Err(error) => {
+                    self.counters.invalid_block_count += 1;
+                    tracing::error!(%block_id, %slot, "a stored block is ignored: {error}");
+                }
+            }
         }
+        self.retain_restart_proposal(proposal);
     }
 
     /// Returns whether the block is new and signed by the validator that it names. The attached proofs, which cost
@@ -196,7 +213,7 @@ impl Core {
         if self.tree.get(proposal.block.get_id()).is_some() {
             return;
         }
-        if self.tree.insert(proposal.clone(), received_at).is_some() {
+        if self.tree.insert(proposal.clone(), received_at).is_ok() {
             self.pacing.record_payload(proposal.leader, proposal.block.get_payload().len());
             self.outputs.push(Output::StoreProposal(proposal));
         } else {

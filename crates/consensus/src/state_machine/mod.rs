@@ -237,6 +237,12 @@ impl Core {
         }
     }
 
+    /// Returns what the validator has derived from its last finalized block.
+    #[cfg(feature = "fault-injection")]
+    pub fn get_derivation(&self) -> crate::Derivation {
+        crate::Derivation::from_tree(&self.protocol, &self.tree)
+    }
+
     /// Replaces the validator's misbehavior.
     #[cfg(feature = "fault-injection")]
     pub fn set_faults(&mut self, faults: Faults) {

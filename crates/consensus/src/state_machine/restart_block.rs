@@ -3,6 +3,9 @@
 //! When 2/3 of stake loses its disks, every certificate of a confirmed block may be gone while a survivor still holds
 //! the block. All validators therefore ack the plan's highest valid candidate before they sign any TIMEOUT, so that
 //! the restarted chain extends it. The plan has verified signatures and A3; B1 to B4 need the tree.
+//!
+//! Every validator must choose the same candidate, so the choice reads neither approvals (U1) nor the confirmations
+//! that a validator happens to hold (B2). Every later block extends the candidate, which makes its `confirmed` true.
 
 use std::time::Duration;
 
@@ -57,8 +60,9 @@ impl Core {
         }) {
             let proposal = self.restart.unlinked.remove(index);
             let block_id = proposal.block.get_id();
-            if let Some(node) = self.tree.insert(proposal, self.now) {
-                node.is_acked = true;
+            match self.tree.insert(proposal, self.now) {
+                Ok(node) => node.is_acked = true,
+                Err(error) => tracing::warn!(%block_id, "a block of an export is ignored: {error}"),
             }
             // Another export may hold the same block with the signature of the right leader.
             let has_copy = self.restart.unlinked.iter().any(|other| other.block.get_id() == block_id);
@@ -74,7 +78,7 @@ impl Core {
     pub(super) fn ack_restart_block(&mut self, ack: Ack) -> Option<Duration> {
         let node = self.tree.get(ack.block_id)?;
         self.tree.get(self.state.highest_certificate.get_block_id())?;
-        if !self.is_lockout_respected(node) {
+        if !self.is_lockout_respected(node) || !self.is_supported(node) {
             self.state.restart_blocks.0.pop();
             return None;
         }

@@ -1,0 +1,39 @@
+//! What a finalized chain implies for its next blocks, so that a test can compare a running validator with a restored one.
+
+use std::sync::Arc;
+
+use mesa_types::ValidatorId;
+
+use crate::config::{Protocol, Restore};
+use crate::tree::BlockTree;
+use crate::window::{get_first_slot, get_window};
+
+/// The rules and the schedule that follow a finalized block.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Derivation {
+    rules_version: u8,
+    confirmed_height: u64,
+    /// From the block's own window to the end of the next epoch.
+    leaders: Vec<ValidatorId>,
+}
+
+impl Derivation {
+    /// Derives them as a validator that starts from the valid `restore` does.
+    pub fn from_restore(protocol: &Arc<Protocol>, restore: &Restore) -> Self {
+        Self::from_tree(protocol, &BlockTree::new(protocol.clone(), restore))
+    }
+
+    pub(crate) fn from_tree(protocol: &Protocol, tree: &BlockTree) -> Self {
+        let (base, schedule) = (tree.get_base(), &protocol.schedule);
+        let later_leaders = (get_window(base.slot) + 1..)
+            .take_while(|window| {
+                schedule.get_epoch(get_first_slot(*window)) <= schedule.get_epoch(base.slot) + 1
+            })
+            .map(|window| tree.get_leader(window, base));
+        Self {
+            rules_version: base.rules_version,
+            confirmed_height: base.confirmed_height,
+            leaders: std::iter::once(base.leader).chain(later_leaders).collect(),
+        }
+    }
+}
