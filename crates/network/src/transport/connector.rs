@@ -2,11 +2,13 @@
 //!
 //! After the TLS handshake each side sends
 //! `"MESA" || wire_version:u16 || chain_id:32 || process_id:u64`. The process id is random, and tells a
-//! duplicate connection from one to a restarted peer or to a second process with the same key.
+//! duplicate connection from one to a restarted peer or to a second process with the same key. The accepting side
+//! answers such a second process with `"BUSY"` instead of `"MESA"`, and closes the connection.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -28,6 +30,7 @@ use super::{TransportConfig, TransportError, WIRE_VERSION};
 
 const HELLO_BYTES: usize = 46;
 const MAGIC: [u8; 4] = *b"MESA";
+const KEY_IN_USE_MAGIC: [u8; 4] = *b"BUSY";
 /// Beyond this many unfinished inbound handshakes, the oldest is aborted.
 const MAX_INBOUND_HANDSHAKES: usize = 256;
 const LISTEN_BACKLOG: i32 = 1_024;
@@ -52,6 +55,12 @@ enum HandshakeError {
     WrongValidator { expected: ValidatorId, actual: ValidatorId },
     #[error("peer has this validator's own key")]
     OwnKey,
+    #[error("a second process has the key of validator {0}, whose first process is still connected")]
+    SecondProcess(ValidatorId),
+    #[error(
+        "another process with this validator's key is connected to the peer; stop one of the two processes"
+    )]
+    KeyInUse,
     #[error("handshake timed out")]
     Timeout(#[from] tokio::time::error::Elapsed),
     #[error(transparent)]
@@ -61,7 +70,15 @@ enum HandshakeError {
 }
 
 impl Hello {
+    async fn write_hello(&self, stream: &mut TlsStream<TcpStream>) -> io::Result<()> {
+        stream.write_all(&borsh::to_vec(self)?).await?;
+        stream.flush().await
+    }
+
     fn check_peer(&self, peer_hello: &Self) -> Result<(), HandshakeError> {
+        if peer_hello.magic == KEY_IN_USE_MAGIC {
+            return Err(HandshakeError::KeyInUse);
+        }
         if (peer_hello.magic, peer_hello.wire_version) != (self.magic, self.wire_version) {
             return Err(HandshakeError::WireVersion(peer_hello.wire_version));
         }
@@ -149,11 +166,22 @@ impl Handshaker {
         if let Some(expected) = dialed_peer.filter(|expected| *expected != peer) {
             return Err(HandshakeError::WrongValidator { expected, actual: peer });
         }
-        stream.write_all(&borsh::to_vec(&self.hello)?).await?;
-        stream.flush().await?;
+        if dialed_peer.is_some() {
+            self.hello.write_hello(&mut stream).await?;
+        }
         let mut hello_bytes = [0; HELLO_BYTES];
         stream.read_exact(&mut hello_bytes).await?;
         let peer_hello: Hello = borsh::from_slice(&hello_bytes)?;
+        if dialed_peer.is_none() {
+            let SharedState { connected_flags, process_ids, .. } = &*self.shared;
+            if connected_flags[peer.to_index()].load(Relaxed)
+                && process_ids[peer.to_index()].load(Relaxed) != peer_hello.process_id
+            {
+                Hello { magic: KEY_IN_USE_MAGIC, ..self.hello }.write_hello(&mut stream).await?;
+                return Err(HandshakeError::SecondProcess(peer));
+            }
+            self.hello.write_hello(&mut stream).await?;
+        }
         self.hello.check_peer(&peer_hello)?;
 
         let (socket, session): (_, rustls::Connection) = match stream {

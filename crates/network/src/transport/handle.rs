@@ -69,13 +69,16 @@ pub struct SharedState {
     pub own_id: ValidatorId,
     pub mailboxes: Vec<Mailbox>,
     pub connected_flags: Vec<AtomicBool>,
+    /// The process id of each peer whose flag is set.
+    pub process_ids: Vec<AtomicU64>,
     pub counters: Counters,
 }
 
 impl SharedState {
     pub fn new(own_id: ValidatorId, validator_count: usize, mailboxes: Vec<Mailbox>) -> Self {
         let connected_flags = (0..validator_count).map(|_| AtomicBool::new(false)).collect();
-        Self { own_id, mailboxes, connected_flags, counters: Counters::default() }
+        let process_ids = (0..validator_count).map(|_| AtomicU64::new(0)).collect();
+        Self { own_id, mailboxes, connected_flags, process_ids, counters: Counters::default() }
     }
 
     /// Returns the index of the I/O thread that owns `peer`.

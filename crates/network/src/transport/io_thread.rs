@@ -225,6 +225,11 @@ impl IoThread {
     fn adopt_connection(&mut self, id: ValidatorId, connection: Box<Connection>) {
         let peer = self.peers.entry(id).or_default();
         peer.is_dialing &= !connection.is_outbound();
+        // Two handshakes can pass the connector's check at once, and a dial is not checked there.
+        if peer.has_other_process(connection.process_id) {
+            return;
+        }
+        self.shared.process_ids[id.to_index()].store(connection.process_id, Relaxed);
         let index = peer.add_connection(connection, self.shared.own_id < id, self.idle_timeout / 2);
         if let Some(connection) = &mut peer.connections[index] {
             let token = Token(id.to_index() * MAX_CONNECTIONS + index);

@@ -8,7 +8,7 @@ use super::Channel;
 use super::connection::Connection;
 use super::framing::SendQueue;
 
-/// Allows for two processes with one key, each with a superseded connection. The oldest is closed first.
+/// One preferred connection, and superseded ones. The oldest is closed first.
 pub const MAX_CONNECTIONS: usize = 4;
 /// A validator that is not a neighbor gets no heartbeats once no frame has been exchanged with it for this long.
 const UNUSED_PEER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -59,8 +59,13 @@ pub struct Peer {
 }
 
 impl Peer {
-    fn iter_preferred(&mut self) -> impl Iterator<Item = &mut Connection> {
-        self.connections.iter_mut().flatten().map(Box::as_mut).filter(|connection| !connection.is_superseded)
+    fn get_preferred(&mut self) -> Option<&mut Connection> {
+        self.connections.iter_mut().flatten().map(Box::as_mut).find(|connection| !connection.is_superseded)
+    }
+
+    /// Whether the peer's key is in use by a connected process other than `process_id`.
+    pub fn has_other_process(&mut self, process_id: u64) -> bool {
+        self.get_preferred().is_some_and(|connection| connection.process_id != process_id)
     }
 
     /// Whether a connection accepts new frames.
@@ -81,13 +86,13 @@ impl Peer {
             && self.last_dial_time.is_none_or(|time| now - time >= interval)
     }
 
-    /// Queues `frame` for every process that has the peer's key, and returns the number of dropped frames.
+    /// Queues `frame`, and returns the number of dropped frames.
     pub fn queue_frame(&mut self, channel: Channel, frame: &Bytes, now: Instant) -> u64 {
         self.last_frame_time = Some(now);
-        if !self.is_connected() {
-            return self.backlog.push(channel, frame.clone());
+        match self.get_preferred() {
+            Some(connection) => connection.queue.push(channel, frame.clone()),
+            None => self.backlog.push(channel, frame.clone()),
         }
-        self.iter_preferred().map(|connection| connection.queue.push(channel, frame.clone())).sum()
     }
 
     /// Stores `connection` and returns its index.
@@ -102,7 +107,7 @@ impl Peer {
         crossing_interval: Duration,
     ) -> usize {
         connection.queue = std::mem::take(&mut self.backlog);
-        if let Some(older) = self.iter_preferred().find(|older| older.process_id == connection.process_id) {
+        if let Some(older) = self.get_preferred() {
             let have_crossed = older.is_outbound() != connection.is_outbound()
                 && connection.open_time - older.open_time < crossing_interval;
             if have_crossed && older.is_outbound() == is_own_id_lower {

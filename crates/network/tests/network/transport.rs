@@ -137,17 +137,23 @@ fn restarted_peer_reconnects() {
 }
 
 #[test]
-fn two_processes_with_one_key_are_both_served() {
-    let configs = build_configs(2);
-    let second_process = Node::start((configs[1].0.clone(), bind_listener()));
-    let nodes: Vec<_> = configs.into_iter().map(Node::start).collect();
-    for process in [&nodes[1], &second_process] {
-        process.send_text(0, "request");
-        nodes[0].expect_text(1, "request");
-    }
-    nodes[0].send_text(1, "reply");
-    nodes[1].expect_text(0, "reply");
-    second_process.expect_text(0, "reply");
+fn a_second_process_with_one_key_is_refused_until_the_first_stops() {
+    let mut configs = build_configs(2);
+    let second_config = configs[1].0.clone();
+    let (first_process, peer) = (Node::start(configs.pop().unwrap()), Node::start(configs.pop().unwrap()));
+    first_process.send_text(0, "first");
+    peer.expect_text(1, "first");
+    let second_process = Node::start((second_config, bind_listener()));
+    second_process.send_text(0, "refused");
+    wait_until(|| second_process.handle.get_statistics().handshakes_failed >= 2);
+    wait_until(|| second_process.handle.get_statistics().frames_dropped == 1);
+    assert!(!second_process.handle.is_connected(ValidatorId(0)));
+    peer.send_text(1, "reply");
+    first_process.expect_text(0, "reply");
+    drop(first_process);
+    wait_until(|| second_process.handle.is_connected(ValidatorId(0)));
+    second_process.send_text(0, "second");
+    peer.expect_text(1, "second");
 }
 
 #[test]
