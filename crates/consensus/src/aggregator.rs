@@ -8,6 +8,7 @@ use mesa_types::{QuorumSignature, ValidatorId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::authenticator::Authenticator;
+use crate::budget::Work;
 use crate::config::Protocol;
 use crate::stake::Tally;
 use crate::statement::{PartialSignature, Signed, Statement};
@@ -38,6 +39,18 @@ struct Entry {
     claimed: Tally,
 }
 
+/// The senders of the parts that were verified alone, and of those among them that then belonged to a quorum. A batch
+/// that forms a quorum would be refunded at once, so it is not listed.
+#[derive(Clone, Default)]
+pub(crate) struct Settlement {
+    pub charges: Vec<(ValidatorId, Work)>,
+    pub refunds: Vec<(ValidatorId, Work)>,
+}
+
+fn measure_work(signature: &PartialSignature, is_valid: bool) -> Work {
+    Work::default().add_verification(signature.iter_signers().count(), is_valid)
+}
+
 /// Signatures of one type of statement.
 #[derive(Clone)]
 pub(crate) struct SignatureAggregator<S> {
@@ -51,8 +64,7 @@ pub(crate) struct SignatureAggregator<S> {
     /// Senders of an invalid part. Their parts are verified on arrival, so they invalidate no further batch.
     suspects: FxHashSet<ValidatorId>,
     invalid_count: u64,
-    /// The senders of the invalid parts that were found since the last [`SignatureAggregator::take_offenders`].
-    offenders: Vec<ValidatorId>,
+    settlement: Settlement,
 }
 
 impl<S: Statement> SignatureAggregator<S> {
@@ -66,7 +78,7 @@ impl<S: Statement> SignatureAggregator<S> {
             arrivals: FxHashMap::default(),
             suspects: FxHashSet::default(),
             invalid_count: 0,
-            offenders: Vec::new(),
+            settlement: Settlement::default(),
         }
     }
 
@@ -84,10 +96,12 @@ impl<S: Statement> SignatureAggregator<S> {
             return None;
         }
         let is_suspect = self.suspects.contains(&sender);
-        if !self.is_well_formed(&signature)
-            || (is_suspect && self.build_verifier(&statement).verify_sum(&[&signature]).is_none())
-        {
-            self.record_invalid_part(sender);
+        let is_valid = self.is_well_formed(&signature)
+            && (!is_suspect || self.build_verifier(&statement).verify_sum(&[&signature]).is_some());
+        if is_suspect || !is_valid {
+            self.record_verdict(sender, measure_work(&signature, is_valid), is_valid);
+        }
+        if !is_valid {
             return None;
         }
         if previous_stake.is_none() {
@@ -145,8 +159,26 @@ impl<S: Statement> SignatureAggregator<S> {
         }
     }
 
+    /// Adds to `signers` the validators that really signed a selected statement at `position`. A statement that claims
+    /// no further signer is not verified.
+    pub fn extend_verified_signers(
+        &mut self,
+        position: u64,
+        is_selected: impl Fn(&S) -> bool,
+        signers: &mut BTreeSet<ValidatorId>,
+    ) {
+        let statements: Vec<S> =
+            self.iter_claims(position).map(|(statement, _)| *statement).filter(is_selected).collect();
+        for statement in statements {
+            let entry = self.get_entry(&statement);
+            if entry.is_some_and(|entry| entry.claimed.iter().any(|signer| !signers.contains(&signer))) {
+                signers.extend(self.list_verified_signers(&statement));
+            }
+        }
+    }
+
     /// Verifies every part of `statement`, and returns the validators that really signed it.
-    pub fn list_verified_signers(&mut self, statement: &S) -> Vec<ValidatorId> {
+    fn list_verified_signers(&mut self, statement: &S) -> Vec<ValidatorId> {
         let parts = self.get_entry(statement).into_iter().flat_map(|entry| &entry.parts);
         let unverified: Vec<_> = parts.filter(|(_, part)| !part.is_verified).map(|(key, _)| *key).collect();
         for key in unverified {
@@ -167,6 +199,11 @@ impl<S: Statement> SignatureAggregator<S> {
 
     /// Stops collecting `statement`, whose quorum is known.
     pub fn complete_statement(&mut self, statement: S) {
+        let parts = self.get_entry(&statement).into_iter().flat_map(|entry| &entry.parts);
+        let verified = parts.filter(|(_, part)| part.is_verified);
+        let refunds: Vec<_> =
+            verified.map(|(key, part)| (key.sender, measure_work(&part.signature, true))).collect();
+        self.settlement.refunds.extend(refunds);
         self.remove_entry(&statement);
         self.completed.insert(statement);
         if self.completed.len() > MAX_COMPLETED_STATEMENTS {
@@ -193,19 +230,17 @@ impl<S: Statement> SignatureAggregator<S> {
         self.invalid_count
     }
 
-    pub fn is_suspect(&self, sender: ValidatorId) -> bool {
-        self.suspects.contains(&sender)
+    /// Returns the charges and refunds since the last call.
+    pub fn take_settlement(&mut self) -> Settlement {
+        std::mem::take(&mut self.settlement)
     }
 
-    /// Returns the sender of each invalid part that was found since the last call.
-    pub fn take_offenders(&mut self) -> Vec<ValidatorId> {
-        std::mem::take(&mut self.offenders)
-    }
-
-    fn record_invalid_part(&mut self, sender: ValidatorId) {
-        self.invalid_count += 1;
-        self.suspects.insert(sender);
-        self.offenders.push(sender);
+    fn record_verdict(&mut self, sender: ValidatorId, work: Work, is_valid: bool) {
+        self.settlement.charges.push((sender, work));
+        if !is_valid {
+            self.invalid_count += 1;
+            self.suspects.insert(sender);
+        }
     }
 
     fn get_entry(&self, statement: &S) -> Option<&Entry> {
@@ -293,10 +328,13 @@ impl<S: Statement> SignatureAggregator<S> {
         let mut verdicts = Vec::new();
         let aggregate = self.build_verifier(statement).verify_or_bisect(&parts, &mut verdicts);
         for (key, is_valid) in verdicts {
-            if is_valid {
-                self.get_entry_mut(statement)?.parts.get_mut(&key)?.is_verified = true;
-            } else {
-                self.record_invalid_part(key.sender);
+            let part = self.get_entry_mut(statement)?.parts.get_mut(&key)?;
+            // A bisection may reach a part again, for which its sender is not responsible.
+            if !std::mem::replace(&mut part.is_verified, is_valid) {
+                let work = measure_work(&part.signature, is_valid);
+                self.record_verdict(key.sender, work, is_valid);
+            }
+            if !is_valid {
                 self.remove_part(statement, key);
             }
         }

@@ -1,60 +1,74 @@
-//! Bounds the verification time that one peer can waste.
+//! The accounting rule: every signature verification is charged to the peer that sent the signature, and refunded when
+//! it yields a certificate or a block of the tree. An account with too much debt admits no input.
 
 use std::time::Duration;
 
 use crate::config::Protocol;
 
-/// Verification that gave us nothing.
+/// The fixed cost of a verification, in multiples of the cost per signer.
+const BASE_COST: u32 = 5;
+
+/// A peer has one account per kind of input, so that what it relays for a Byzantine validator cannot displace its own.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Waste {
-    /// An invalid signature that an honest sender would have verified.
-    Forgery,
-    /// An invalid proof attached to a proposal, or an invalid share. An honest peer may relay those unverified.
-    InvalidProof,
-    /// A correctly signed proposal that did not join the tree.
-    UnlinkedProposal,
-    /// A share that was verified alone because its sender has sent an invalid one.
-    SuspectShare,
-}
-
-/// What a peer's remaining budget still pays for. Each level includes the lower ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Service {
-    Nothing,
-    Messages,
+pub(crate) enum Account {
+    /// Leaders' signatures.
     Proposals,
-    /// The proofs attached to proposals, and a suspect's shares.
+    /// The proofs attached to proposals.
     Proofs,
+    /// The signatures of ACKs, votes, TIMEOUTs and vetoes.
+    Shares,
+    /// The certificates in messages.
+    Messages,
 }
 
-/// A token bucket that is counted in time: the debt falls by one second per second.
-///
-/// Each kind of waste is incurred only at its own [`Service`] level, and only a forgery costs enough to lose the next
-/// one. A Byzantine leader therefore cannot make us drop the blocks or messages of an honest peer that serves its proofs.
+/// Completed verifications.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct VerificationBudget {
-    repaid_at: Duration,
+pub(crate) struct Work {
+    cost: u32,
+    has_invalid_signature: bool,
 }
 
-impl VerificationBudget {
-    pub fn charge_waste(&mut self, protocol: &Protocol, waste: Waste, now: Duration) {
-        let timeout = protocol.window_timeout;
-        let cost = match waste {
-            Waste::Forgery => timeout * 5,
-            Waste::InvalidProof => timeout / 2,
-            Waste::UnlinkedProposal => (protocol.slot_duration / 2).min(timeout / 8),
-            Waste::SuspectShare => (protocol.slot_duration / 8).min(timeout / 8),
-        };
-        self.repaid_at = self.repaid_at.max(now) + cost;
+impl Work {
+    /// Adds the verification of one signature or aggregate.
+    pub fn add_verification(self, signer_count: usize, is_valid: bool) -> Self {
+        Self {
+            cost: self.cost.saturating_add(BASE_COST + signer_count as u32),
+            has_invalid_signature: self.has_invalid_signature || !is_valid,
+        }
     }
 
-    pub fn get_service(&self, protocol: &Protocol, now: Duration) -> Service {
-        let (debt, timeout) = (self.repaid_at.saturating_sub(now), protocol.window_timeout);
-        match debt {
-            _ if debt <= timeout => Service::Proofs,
-            _ if debt <= timeout * 3 => Service::Proposals,
-            _ if debt <= timeout * 4 => Service::Messages,
-            _ => Service::Nothing,
+    /// One valid signature costs half a slot. An invalid one costs less where an honest peer relays it unverified.
+    fn compute_debt(self, protocol: &Protocol, account: Account) -> Duration {
+        let timeout = protocol.window_timeout;
+        match (self.has_invalid_signature, account) {
+            (false, _) => (protocol.slot_duration / 2 * self.cost / (BASE_COST + 1)).min(timeout / 2),
+            (true, Account::Proofs | Account::Shares) => timeout / 2,
+            (true, Account::Proposals | Account::Messages) => timeout * 5,
+        }
+    }
+}
+
+/// One peer's accounts. Each is a token bucket that is counted in time: its debt falls by one second per second.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Budget {
+    repaid_at: [Duration; 4],
+}
+
+impl Budget {
+    pub fn admits_input(&self, protocol: &Protocol, account: Account, now: Duration) -> bool {
+        self.repaid_at[account as usize] <= now + protocol.window_timeout
+    }
+
+    pub fn charge_work(&mut self, protocol: &Protocol, account: Account, work: Work, now: Duration) {
+        let repaid_at = &mut self.repaid_at[account as usize];
+        *repaid_at = now.max(*repaid_at) + work.compute_debt(protocol, account);
+    }
+
+    /// Reverses [`Budget::charge_work`], unless `work` found an invalid signature.
+    pub fn refund_work(&mut self, protocol: &Protocol, account: Account, work: Work) {
+        if !work.has_invalid_signature {
+            let repaid_at = &mut self.repaid_at[account as usize];
+            *repaid_at = repaid_at.saturating_sub(work.compute_debt(protocol, account));
         }
     }
 }

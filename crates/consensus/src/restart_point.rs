@@ -133,7 +133,7 @@ impl RestartPlan {
         authenticator: &dyn Authenticator,
         points: &[RestartPoint],
     ) -> Result<Self, (usize, RestartError)> {
-        let verifier = Verifier { protocol, authenticator };
+        let verifier = Verifier { protocol, authenticator, meter: &Default::default() };
         for (index, point) in points.iter().enumerate() {
             point.verify_signatures(verifier).map_err(|error| (index, error))?;
         }

@@ -1,8 +1,11 @@
 //! Verifies the signatures and the stake of certificates.
 
+use std::cell::Cell;
+
 use mesa_types::{QuorumSignature, Slot};
 
 use crate::authenticator::Authenticator;
+use crate::budget::Work;
 use crate::config::Protocol;
 use crate::message::Proposal;
 use crate::stake::Tally;
@@ -13,20 +16,30 @@ use crate::statement::{BlockCertificate, Statement, Timeout, TimeoutCertificate}
 pub(crate) struct Verifier<'a> {
     pub protocol: &'a Protocol,
     pub authenticator: &'a dyn Authenticator,
+    /// Accumulates every verification.
+    pub meter: &'a Cell<Work>,
 }
 
 impl Verifier<'_> {
     /// Whether every signer of `aggregate` signed `statement`.
     pub fn verify_aggregate<S: Statement>(&self, statement: &S, aggregate: &QuorumSignature) -> bool {
         let digest = statement.compute_digest(&self.protocol.chain_id);
-        self.authenticator.verify_aggregate(S::DOMAIN, &digest, aggregate)
+        let is_valid = self.authenticator.verify_aggregate(S::DOMAIN, &digest, aggregate);
+        self.record_verification(aggregate.signers.iter().count(), is_valid)
+    }
+
+    fn record_verification(&self, signer_count: usize, is_valid: bool) -> bool {
+        self.meter.set(self.meter.get().add_verification(signer_count, is_valid));
+        is_valid
     }
 
     /// Whether the signers of `aggregate` are a quorum, and each signed `statement`.
     pub fn verify_quorum<S: Statement>(&self, statement: &S, aggregate: &QuorumSignature) -> bool {
         let stakes = &self.protocol.stakes;
-        stakes.is_quorum(stakes.sum_stake(aggregate.signers.iter()))
-            && self.verify_aggregate(statement, aggregate)
+        if !stakes.is_quorum(stakes.sum_stake(aggregate.signers.iter())) {
+            return self.record_verification(0, false);
+        }
+        self.verify_aggregate(statement, aggregate)
     }
 
     pub fn verify_certificate(&self, certificate: &BlockCertificate) -> bool {
@@ -61,6 +74,7 @@ impl Verifier<'_> {
 
     /// Whether `proposal.leader` signed the block. B1 decides whether that validator leads the window.
     pub fn verify_proposal(&self, proposal: &Proposal) -> bool {
-        self.authenticator.verify_proposal(proposal.leader, proposal.block.get_id(), &proposal.signature)
+        let Proposal { block, leader, signature, .. } = proposal;
+        self.record_verification(1, self.authenticator.verify_proposal(*leader, block.get_id(), signature))
     }
 }

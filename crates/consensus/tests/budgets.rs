@@ -9,6 +9,7 @@ use mesa_consensus::*;
 use mesa_types::{BlockId, Hash, SignatureScheme, Slot, ValidatorId};
 
 const INPUTS_PER_MILLISECOND: u64 = 4;
+const INPUT_COUNT: u32 = 2_000;
 
 fn start() -> Harness {
     Harness::start(SignatureScheme::Ed25519, 7)
@@ -131,4 +132,46 @@ fn a_refuted_vetoer_causes_one_rerun_however_many_blocks_it_vetoes() {
         });
         assert_eq!(rechecks.collect::<Vec<_>>(), expected_indexes);
     }
+}
+
+#[test]
+fn copies_of_a_requested_invalid_block_exhaust_the_budget() {
+    let mut harness = Harness::start(SignatureScheme::Ed25519, 40);
+    let invalid = harness.sign_block(&BlockTemplate { height: 9, ..harness.build_template(4, None) }, 0);
+    harness.receive_proposal(&harness.sign_block(&harness.build_template(5, Some(&invalid)), 0));
+    harness.advance_time(20);
+    (0..INPUT_COUNT).for_each(|_| drop(harness.receive_proposal(&invalid)));
+    let counters = harness.core.get_status().counters;
+    assert!(counters.over_budget_count > 0, "over_budget_count is 0 after {INPUT_COUNT} verified copies");
+}
+
+#[test]
+fn vetoes_of_an_uncertified_block_exhaust_the_budget() {
+    let mut harness = Harness::start(SignatureScheme::Ed25519, 40);
+    let proposal = harness.sign_block(&harness.build_template(4, None), 0);
+    harness.receive_proposal(&proposal);
+    let sign_veto = |index| {
+        let veto =
+            Veto { slot: Slot(4), block_id: proposal.block.get_id(), auditor_result_hash: Hash([index; 32]) };
+        Message::Veto(harness.sign_statement(1, veto))
+    };
+    let vetoes: Vec<_> = (0..129).map(sign_veto).collect();
+    for veto in vetoes.iter().cycle().take(INPUT_COUNT as usize) {
+        harness.receive_message(1, veto.clone());
+    }
+    let counters = harness.core.get_status().counters;
+    assert!(counters.over_budget_count > 0, "over_budget_count is 0 after {INPUT_COUNT} verified vetoes");
+}
+
+#[test]
+fn a_burst_of_useful_blocks_and_certificates_is_refunded() {
+    let (mut harness, mut parent) = (start(), None);
+    for slot in 4..60 {
+        let proposal = harness.sign_block(&harness.build_template(slot, parent.as_ref()), 0);
+        harness.receive_proposal(&proposal);
+        harness.receive_message(1, Message::Certificate(harness.build_certificate(&proposal)));
+        parent = Some(proposal);
+    }
+    let status = harness.core.get_status();
+    assert_eq!((status.last_acked_slot, status.counters.over_budget_count), (Slot(59), 0));
 }

@@ -1,4 +1,4 @@
-//! The queue of the consensus thread, with its limits per peer.
+//! The queue of the consensus thread, which serves peers round-robin.
 
 use std::collections::VecDeque;
 
@@ -9,21 +9,46 @@ use rustc_hash::FxHashMap;
 use crate::Event;
 
 /// The inputs that one peer may have queued. Further ones are dropped, which consensus treats as message loss.
-const MAX_INPUTS_PER_PEER: u32 = 2_048;
+const MAX_INPUTS_PER_PEER: usize = 2_048;
+/// The inputs of one peer in one batch. The others wait for later batches, so they delay no other peer.
+const MAX_BATCH_INPUTS_PER_PEER: usize = 32;
 /// The block payload bytes that one peer may have queued.
 const MAX_PAYLOAD_BYTES_PER_PEER: usize = 64 << 20;
 
-#[derive(Clone, Copy, Default)]
-struct PeerUsage {
-    input_count: u32,
+#[derive(Default)]
+struct PeerQueue {
+    /// The peer's inputs in the next batch.
+    batch_input_count: usize,
+    backlog: VecDeque<Input>,
+    /// The payloads in the next batch and in `backlog`.
     payload_bytes: usize,
+    batch_payload_bytes: usize,
+}
+
+fn count_payload_bytes(input: &Input) -> usize {
+    if let Input::Proposal { proposal, .. } = input { proposal.block.get_payload().len() } else { 0 }
+}
+
+impl PeerQueue {
+    /// Moves the oldest inputs of `backlog` into `batch`, up to the peer's share of it.
+    fn fill_batch(&mut self, batch: &mut VecDeque<Event>) {
+        while self.batch_input_count < MAX_BATCH_INPUTS_PER_PEER
+            && let Some(input) = self.backlog.pop_front()
+        {
+            self.batch_input_count += 1;
+            self.batch_payload_bytes += count_payload_bytes(&input);
+            batch.push_back(Event::Input(input));
+        }
+    }
 }
 
 /// Peers' inputs are bounded here, and each local event answers one effect of the replica.
 #[derive(Default)]
 pub struct EventQueue {
+    /// The next batch, in arrival order.
     events: VecDeque<Event>,
-    usage: FxHashMap<ValidatorId, PeerUsage>,
+    /// The peers with inputs in `events`.
+    peers: FxHashMap<ValidatorId, PeerQueue>,
     /// Whether a queued event needs the consensus thread now.
     is_urgent: bool,
     read_frame_count: usize,
@@ -40,21 +65,19 @@ impl EventQueue {
     /// Queues the inputs of one frame from `peer`, up to its limits.
     pub fn push_from_peer(&mut self, peer: ValidatorId, inputs: impl IntoIterator<Item = Input>) {
         self.read_frame_count += 1;
-        let usage = self.usage.entry(peer).or_default();
-        for input in inputs {
-            if usage.input_count >= MAX_INPUTS_PER_PEER {
-                break;
+        let queue = self.peers.entry(peer).or_default();
+        for input in
+            inputs.into_iter().take(MAX_INPUTS_PER_PEER - queue.batch_input_count - queue.backlog.len())
+        {
+            let payload_bytes = count_payload_bytes(&input);
+            if payload_bytes > 0 && queue.payload_bytes >= MAX_PAYLOAD_BYTES_PER_PEER {
+                continue;
             }
-            if let Input::Proposal { proposal, .. } = &input {
-                if usage.payload_bytes >= MAX_PAYLOAD_BYTES_PER_PEER {
-                    continue;
-                }
-                usage.payload_bytes += proposal.block.get_payload().len();
-            }
-            usage.input_count += 1;
+            queue.payload_bytes += payload_bytes;
             self.is_urgent |= !matches!(&input, Input::Message { message, .. } if message.is_read_message());
-            self.events.push_back(Event::Input(input));
+            queue.backlog.push_back(input);
         }
+        queue.fill_batch(&mut self.events);
     }
 
     /// Lets `frame_count` frames with only read messages wait for the next pass. Call it with
@@ -68,11 +91,16 @@ impl EventQueue {
         self.is_urgent || self.read_frame_count > self.max_deferred_read_frames
     }
 
-    /// Moves every event into the empty `batch`.
+    /// Moves every local event, and each peer's oldest inputs, into the empty `batch`.
     pub fn take_batch(&mut self, batch: &mut VecDeque<Event>) {
         std::mem::swap(batch, &mut self.events);
-        self.usage.clear();
-        (self.is_urgent, self.read_frame_count) = (false, 0);
+        self.peers.retain(|_, queue| {
+            queue.payload_bytes -= std::mem::take(&mut queue.batch_payload_bytes);
+            queue.batch_input_count = 0;
+            queue.fill_batch(&mut self.events);
+            queue.batch_input_count > 0
+        });
+        (self.is_urgent, self.read_frame_count) = (!self.events.is_empty(), 0);
     }
 }
 
@@ -107,13 +135,18 @@ mod tests {
     }
 
     #[test]
-    fn peer_at_its_limit_displaces_no_other_peer() {
+    fn peer_at_its_limit_neither_displaces_nor_delays_another_peer() {
         let queue = &mut EventQueue::default();
         for nonce in 0..3_000 {
             push_message(queue, 1, Message::RestartRequest { nonce });
         }
         push_message(queue, 2, Message::RestartRequest { nonce: 0 });
-        assert_eq!(count_batch(queue), MAX_INPUTS_PER_PEER as usize + 1);
+        assert_eq!(count_batch(queue), MAX_BATCH_INPUTS_PER_PEER + 1);
+        for _ in 1..MAX_INPUTS_PER_PEER / MAX_BATCH_INPUTS_PER_PEER {
+            assert!(queue.needs_wake_up());
+            assert_eq!(count_batch(queue), MAX_BATCH_INPUTS_PER_PEER);
+        }
+        assert!(!queue.needs_wake_up());
         push_message(queue, 1, Message::RestartRequest { nonce: 0 });
         assert_eq!(count_batch(queue), 1);
     }

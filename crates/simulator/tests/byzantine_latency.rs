@@ -69,3 +69,37 @@ fn thirteen_validators_with_every_behavior_among_them_keep_p99_under_the_window_
     let latency = simulation.measure_latency(from_millis(EPOCH_DURATION_MS)).unwrap();
     assert!(latency.p99 <= from_millis(200), "{latency:.0?}");
 }
+
+#[test]
+fn copies_of_a_requested_block_are_charged_to_their_sender() {
+    let measure_flood = |sends_orphan| {
+        let byzantine = vec![(7, BehaviorKind::RequestedBlockFlood { sends_orphan })];
+        let mut simulation = Simulation::new(Scenario::new_reference(1, byzantine));
+        simulation.run_for(from_millis(6_000)).unwrap();
+        let block_count = simulation.list_confirmed_headers().len();
+        println!("sends_orphan {sends_orphan}: {block_count} blocks in 6 s");
+        block_count
+    };
+    let (control_count, block_count) = rayon::join(|| measure_flood(false), || measure_flood(true));
+    assert!(
+        block_count * 10 >= control_count * 9,
+        "block_count is {block_count}, expected about {control_count}"
+    );
+}
+
+#[test]
+fn a_refuted_dissenter_causes_one_rerun() {
+    let count_reruns = |kind| {
+        let mut simulation = Simulation::new(Scenario::new_reference(1, vec![(7, kind)]));
+        simulation.run_for(from_millis(2_000)).unwrap();
+        let latency = simulation.measure_latency(from_millis(8_000)).unwrap();
+        let rerun_count = simulation.get_status(0).unwrap().counters.recheck_count;
+        println!("{kind:?}: {rerun_count} re-runs in 10 s, {latency:.0?}");
+        rerun_count
+    };
+    let counts = rayon::join(
+        || count_reruns(BehaviorKind::DeepWrongVeto),
+        || count_reruns(BehaviorKind::EvictedWrongVeto),
+    );
+    assert_eq!(counts, (1, 1));
+}

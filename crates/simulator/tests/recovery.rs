@@ -242,3 +242,38 @@ fn a_restart_derives_the_same_schedule_after_an_epoch_without_blocks() {
     let block_counts: Vec<_> = cases.into_par_iter().map(count_blocks_after_restart).collect();
     assert!(!block_counts.contains(&0), "block_counts is {block_counts:?}, expected no 0");
 }
+
+#[test]
+fn a_restarted_validator_catches_up_despite_padded_range_replies() {
+    let measure_catch_up = |server_count: usize| {
+        let list_server = |index| (1 + index * 39 / server_count, BehaviorKind::PaddedRangeServer);
+        let byzantine = (0..server_count).map(list_server).collect();
+        let mut simulation = Simulation::new(Scenario {
+            byzantine,
+            has_clients: false,
+            max_block_bytes: 4 << 20,
+            ..Scenario::new(7, 40)
+        });
+        simulation.run_for(from_millis(800)).unwrap();
+        simulation.inject_fault(Fault::Kill(vec![0])).unwrap();
+        simulation.run_for(from_millis(3_000)).unwrap();
+        simulation.inject_fault(Fault::Start(vec![0])).unwrap();
+        let get_lag = |simulation: &Simulation| {
+            simulation.list_confirmed_headers().len() as u64
+                - simulation.get_status(0).unwrap().confirmed_height
+        };
+        let mut elapsed = Duration::ZERO;
+        while get_lag(&simulation) > 2
+            && simulation.get_report().state_sync_count == 0
+            && elapsed.as_secs() < 30
+        {
+            simulation.run_for(from_millis(100)).unwrap();
+            elapsed += from_millis(100);
+        }
+        let (lag, sync_count) = (get_lag(&simulation), simulation.get_report().state_sync_count);
+        println!("{server_count} padding servers: lag {lag} after {elapsed:?}, {sync_count} state syncs");
+        elapsed
+    };
+    let durations: Vec<_> = [0, 4, 13].into_par_iter().map(measure_catch_up).collect();
+    assert!(durations.iter().all(|duration| *duration <= from_millis(2_000)), "{durations:?}");
+}

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use mesa_types::{BlockId, Slot, ValidatorId};
+use mesa_types::{BlockId, ValidatorId};
 use rustc_hash::FxHashMap;
 
 use super::Core;
-use crate::budget::{Service, Waste};
+use crate::budget::{Account, Work};
 use crate::interface::Output;
 use crate::message::Proposal;
 use crate::tree::LinkError;
@@ -23,6 +23,8 @@ const RETAINED_WINDOWS: u64 = 4;
 struct Orphan {
     proposal: Proposal,
     received_at: Duration,
+    /// The sender and its charge, which is refunded when the block joins the tree.
+    charge: (ValidatorId, Work),
 }
 
 /// Signed proposals that lack a parent, are ahead of our window, or arrived during an execution backlog.
@@ -73,23 +75,23 @@ impl Core {
             return;
         };
         let block_id = proposal.block.get_id();
-        let is_requested = self.repair.is_fetching(block_id);
-        if !self.admit_input(from, if is_requested { Service::Messages } else { Service::Proposals }) {
-            return;
-        }
         let is_duplicate = self
             .orphans
             .iter()
             .any(|orphan| orphan.block.get_id() == block_id && orphan.leader == proposal.leader);
         if is_duplicate {
             self.apply_proofs(from, &proposal);
-        } else if self.authenticate_proposal(from, &proposal) {
-            self.orphans.insert(Orphan { proposal, received_at: self.now });
+        } else if let Some(work) = self.admit_proposal(from, &proposal) {
+            self.orphans.insert(Orphan { proposal, received_at: self.now, charge: (from, work) });
             self.link_orphans();
-            if self.tree.get(block_id).is_none() && !is_requested {
-                self.charge_waste(from, Waste::UnlinkedProposal);
-            }
         }
+    }
+
+    /// Returns the charge to `from` if its budget admits the proposal, and the block is new and correctly signed.
+    fn admit_proposal(&mut self, from: ValidatorId, proposal: &Proposal) -> Option<Work> {
+        let (is_new, work) =
+            self.run_charged(from, Account::Proposals, |core| core.authenticate_proposal(from, proposal))?;
+        is_new.then_some(work)
     }
 
     /// An invalid block is logged, but halts nothing: an export may have put it into the log (R4).
@@ -130,7 +132,6 @@ impl Core {
         let is_new = self.tree.get(proposal.block.get_id()).is_none();
         if is_new && !self.get_verifier().verify_proposal(proposal) {
             self.counters.invalid_signature_count += 1;
-            self.charge_waste(from, Waste::Forgery);
             return false;
         }
         if is_new {
@@ -142,16 +143,14 @@ impl Core {
 
     /// Applies the proofs of `proposal`. They are outside its signature, so an honest peer may serve invalid ones.
     fn apply_proofs(&mut self, from: ValidatorId, Proposal { proofs, .. }: &Proposal) {
-        if !self.admit_input(from, Service::Proofs) {
-            return;
-        }
-        let invalid_count = self.counters.invalid_signature_count;
-        proofs.confirmation.iter().for_each(|confirmation| self.apply_confirmation(confirmation));
-        proofs.certificate.iter().for_each(|certificate| self.apply_certificate(certificate));
-        proofs.timeout_certificate.iter().for_each(|certificate| self.apply_timeout_certificate(certificate));
-        if self.counters.invalid_signature_count > invalid_count {
-            self.charge_waste(from, Waste::InvalidProof);
-        }
+        self.verify_certificates(from, Account::Proofs, |core| {
+            proofs.confirmation.iter().for_each(|confirmation| core.apply_confirmation(confirmation));
+            proofs.certificate.iter().for_each(|certificate| core.apply_certificate(certificate));
+            proofs
+                .timeout_certificate
+                .iter()
+                .for_each(|certificate| core.apply_timeout_certificate(certificate));
+        });
     }
 
     /// Moves every admissible orphan into the tree.
@@ -164,8 +163,10 @@ impl Core {
         while let Some(index) =
             self.orphans.entries.iter().position(|orphan| self.is_admissible(&orphan.proposal))
         {
-            let Orphan { proposal, received_at } = self.orphans.entries.remove(index);
-            self.link_proposal(proposal, received_at);
+            let Orphan { proposal, received_at, charge: (from, work) } = self.orphans.entries.remove(index);
+            if self.link_proposal(proposal, received_at) {
+                self.refund_work(from, Account::Proposals, work);
+            }
         }
     }
 
@@ -183,23 +184,27 @@ impl Core {
         ];
         let mut required =
             required_tips.into_iter().flatten().flat_map(|tip_id| self.orphans.iter_chain(tip_id));
-        (is_recent && self.count_blocks_in(header.slot) < MAX_UNREQUESTED_PER_SLOT)
+        (is_recent && self.count_siblings(proposal) < MAX_UNREQUESTED_PER_SLOT)
             || required.any(|ancestor| ancestor.block.get_id() == id)
     }
 
-    fn count_blocks_in(&self, slot: Slot) -> usize {
-        self.tree.iter_from(slot).take_while(|node| node.slot == slot).count()
+    /// Counts the blocks with the slot and the leader of `proposal`. On another fork the slot may have another leader.
+    fn count_siblings(&self, proposal: &Proposal) -> usize {
+        let slot = proposal.block.get_header().slot;
+        let nodes = self.tree.iter_from(slot).take_while(|node| node.slot == slot);
+        nodes.filter(|node| node.leader == proposal.leader).count()
     }
 
     /// Links a block that catch-up fetched, and returns whether the tree now covers it.
     pub(super) fn link_fetched_proposal(&mut self, from: ValidatorId, proposal: Proposal) -> bool {
         let (id, header) = (proposal.block.get_id(), *proposal.block.get_header());
-        if self.authenticate_proposal(from, &proposal)
+        if let Some(work) = self.admit_proposal(from, &proposal)
             && get_window(header.slot) <= self.state.get_window() + 1
-            && self.count_blocks_in(header.slot) < MAX_FETCHED_PER_SLOT
+            && self.count_siblings(&proposal) < MAX_FETCHED_PER_SLOT
             && self.tree.get(header.parent_id).is_some()
+            && self.link_proposal(proposal, self.now)
         {
-            self.link_proposal(proposal, self.now);
+            self.refund_work(from, Account::Proposals, work);
         }
         header.height <= self.tree.get_base().height || self.tree.get(id).is_some()
     }
@@ -209,15 +214,18 @@ impl Core {
         self.link_proposal(proposal, self.get_draft_time());
     }
 
-    fn link_proposal(&mut self, proposal: Proposal, received_at: Duration) {
+    /// Returns whether the block is new and valid.
+    fn link_proposal(&mut self, proposal: Proposal, received_at: Duration) -> bool {
         if self.tree.get(proposal.block.get_id()).is_some() {
-            return;
+            return false;
         }
         if self.tree.insert(proposal.clone(), received_at).is_ok() {
             self.pacing.record_payload(proposal.leader, proposal.block.get_payload().len());
             self.outputs.push(Output::StoreProposal(proposal));
+            true
         } else {
             self.counters.invalid_block_count += 1;
+            false
         }
     }
 

@@ -32,13 +32,25 @@ struct Chunk {
     heights: Range<u64>,
     received: BTreeMap<u64, Proposal>,
     requested_at: Duration,
-    /// The payload bytes that `peer` has sent.
-    byte_count: u32,
+    /// The payload bytes from `peer` that have joined the tree.
+    linked_byte_count: u32,
 }
 
 impl Chunk {
+    fn new(peer: ValidatorId, heights: Range<u64>, requested_at: Duration) -> Self {
+        let (requested_height, received) = (heights.start, BTreeMap::new());
+        Self { peer, requested_height, heights, received, requested_at, linked_byte_count: 0 }
+    }
+
     fn find_missing_height(&self) -> Option<u64> {
         self.heights.clone().find(|height| !self.received.contains_key(height))
+    }
+
+    /// Returns the payload bytes below the first missing height. Only those are validated without a further block.
+    fn count_contiguous_bytes(&self) -> u32 {
+        let proposals = self.heights.clone().map_while(|height| self.received.get(&height));
+        self.linked_byte_count
+            + proposals.map(|proposal| proposal.block.get_payload().len() as u32).sum::<u32>()
     }
 }
 
@@ -90,7 +102,6 @@ impl CatchUp {
         let height = proposal.block.get_header().height;
         match self.chunks.iter_mut().find(|chunk| chunk.peer == from && chunk.heights.contains(&height)) {
             Some(chunk) if !chunk.received.contains_key(&height) => {
-                chunk.byte_count += proposal.block.get_payload().len() as u32;
                 chunk.received.insert(height, proposal);
                 if chunk.find_missing_height().is_none() {
                     self.last_chunk_duration = Some(now - chunk.requested_at);
@@ -107,16 +118,13 @@ impl Core {
         self.link_chunks();
         for index in 0..self.catch_up.chunks.len() {
             let chunk = &self.catch_up.chunks[index];
-            if let Some(height) =
-                chunk.find_missing_height().filter(|_| self.compute_chunk_deadline(chunk) <= self.now)
-            {
-                let (failed_peer, end_height) = (chunk.peer, chunk.heights.end);
+            if chunk.find_missing_height().is_some() && self.compute_chunk_deadline(chunk) <= self.now {
+                let (failed_peer, heights) = (chunk.peer, chunk.heights.clone());
                 self.avoid_repair_peer(failed_peer);
                 self.catch_up.expiry_count += u32::from(index == 0);
-                let peer = self.request_range(height..end_height)?;
-                let chunk = &mut self.catch_up.chunks[index];
-                (chunk.peer, chunk.requested_height, chunk.requested_at, chunk.byte_count) =
-                    (peer, height, self.now, 0);
+                // Its unvalidated blocks are dropped, so that the next peer is not blamed for them.
+                let peer = self.request_range(heights.clone())?;
+                self.catch_up.chunks[index] = Chunk::new(peer, heights, self.now);
             }
         }
         let anchor_height = self.get_anchor().height;
@@ -133,17 +141,9 @@ impl Core {
         {
             let heights = next_height..next_height + MAX_RANGE_BLOCKS;
             let peer = self.request_range(heights.clone())?;
-            let (requested_height, received) = (next_height, BTreeMap::new());
             next_height = heights.end;
             self.catch_up.next_height = Some(next_height);
-            self.catch_up.chunks.push_back(Chunk {
-                peer,
-                requested_height,
-                heights,
-                received,
-                requested_at: self.now,
-                byte_count: 0,
-            });
+            self.catch_up.chunks.push_back(Chunk::new(peer, heights, self.now));
         }
         let waiting = self.catch_up.chunks.iter().filter(|chunk| chunk.find_missing_height().is_some());
         let retry_at = Some(self.catch_up.retry_at).filter(|time| *time > self.now);
@@ -153,8 +153,9 @@ impl Core {
     /// Returns when another peer is asked for the rest of `chunk`. The deadline covers the whole chunk, so a peer cannot
     /// hold it by sending one block at a time.
     fn compute_chunk_deadline(&self, chunk: &Chunk) -> Duration {
-        let limit = self.protocol.window_timeout + TRANSFER_TIME_PER_BYTE * chunk.byte_count;
-        let floor = self.protocol.window_timeout / 4 + TRANSFER_TIME_PER_BYTE * chunk.byte_count / 4;
+        let transfer_time = TRANSFER_TIME_PER_BYTE * chunk.count_contiguous_bytes();
+        let limit = self.protocol.window_timeout + transfer_time;
+        let floor = self.protocol.window_timeout / 4 + transfer_time / 4;
         let timeout = self
             .catch_up
             .last_chunk_duration
@@ -183,6 +184,7 @@ impl Core {
             }
             let Some(proposal) = chunk.received.remove(&chunk.heights.start) else { return };
             chunk.heights.start += 1;
+            chunk.linked_byte_count += proposal.block.get_payload().len() as u32;
             let (peer, is_new) = (chunk.peer, self.tree.get(proposal.block.get_id()).is_none());
             let certificate_count = self.certificates.obtained_count;
             if !self.link_fetched_proposal(peer, proposal) {

@@ -160,7 +160,6 @@ impl Core {
 
     fn record_confirmation(&mut self, confirmation: Confirmation) {
         let Vote { slot, block_id, .. } = confirmation.vote;
-        self.certificates.obtained_count += 1;
         self.votes.complete_statement(confirmation.vote);
         if self.is_new_certificate(slot, block_id) {
             self.record_certificate(Arc::new(BlockCertificate::Votes(confirmation.clone())));
@@ -175,6 +174,9 @@ impl Core {
                 pending.remove(&key);
             }
         }
+        // One that was evicted at once can be sent again, so it earns no refund.
+        self.certificates.obtained_count +=
+            u64::from(self.certificates.pending_confirmations.contains_key(&(slot, block_id)));
         if slot > self.certificates.highest_confirmed_slot {
             self.certificates.highest_confirmed_slot = slot;
             self.timer.reset_backoff();

@@ -1,6 +1,6 @@
 //! Halts (H1) and disputed results (H2).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use mesa_types::{BlockId, Hash, ValidatorId};
@@ -19,9 +19,16 @@ use crate::window::Window;
 const IGNORED_DISSENT_WINDOWS: u64 = 100_000;
 
 #[derive(Clone, Default)]
+struct Dispute {
+    is_requested: bool,
+    /// The validators that pay for the re-run if it refutes them. They could evict their dissent from an aggregator.
+    dissenters: BTreeSet<ValidatorId>,
+}
+
+#[derive(Clone, Default)]
 pub(super) struct Disputes {
-    /// Blocks that hold finalization, and whether their re-run has been requested.
-    open: BTreeMap<BlockId, bool>,
+    /// The blocks that hold finalization until their re-run.
+    open: BTreeMap<BlockId, Dispute>,
     /// Validators whose dissent was shown to be false, and the window from which it counts again.
     ignored_until: FxHashMap<ValidatorId, Window>,
     /// Our veto, and when to resend it.
@@ -117,7 +124,7 @@ impl Core {
     /// One re-run settles a block for all dissenters (H2).
     pub(super) fn handle_tie_break(&mut self, block_id: BlockId, result_hash: Hash) {
         let answers_execute = self.state.halt == Some(HaltReason::ExecutorMismatch { block_id });
-        self.disputes.open.remove(&block_id);
+        let dispute = self.disputes.open.remove(&block_id).unwrap_or_default();
         if let Some(node) = self.tree.get_mut(block_id) {
             node.is_rechecked = true;
         }
@@ -128,14 +135,17 @@ impl Core {
         }
         if self.state.halt.is_none() {
             let until = self.state.get_window() + IGNORED_DISSENT_WINDOWS;
-            for (dissenter, claimed_hash) in self.list_verified_dissent(block_id) {
-                if claimed_hash != result_hash {
-                    self.disputes.ignored_until.insert(dissenter, until);
-                }
+            for dissenter in self.list_verified_dissenters(block_id).union(&dispute.dissenters) {
+                self.disputes.ignored_until.insert(*dissenter, until);
             }
             let mut open = std::mem::take(&mut self.disputes.open);
-            open.retain(|id, is_requested| {
-                *is_requested || self.tree.get(*id).is_some_and(|node| self.has_counted_dissenter(node))
+            open.retain(|id, dispute| {
+                if !dispute.is_requested
+                    && self.tree.get(*id).is_some_and(|node| self.has_counted_dissenter(node))
+                {
+                    dispute.dissenters.extend(self.list_verified_dissenters(*id));
+                }
+                dispute.is_requested || dispute.dissenters.iter().any(|dissenter| self.is_counted(*dissenter))
             });
             self.disputes.open = open;
         }
@@ -157,11 +167,10 @@ impl Core {
         let Some(local_hash) = node.result_hash else { return };
         let (slot, is_rechecked) = (node.slot, node.is_rechecked);
         let is_certified = self.certificates.is_certified(node) || self.tree.is_confirmed(node);
-        if self.has_effective_dissent(node, local_hash) {
-            self.list_verified_dissent(block_id);
-        } else {
+        if !self.has_effective_dissent(node, local_hash) {
             return;
         }
+        let dissenters = self.list_verified_dissenters(block_id);
         if self
             .protocol
             .stakes
@@ -172,7 +181,7 @@ impl Core {
         let has_dissent =
             self.tree.get(block_id).is_some_and(|node| self.has_effective_dissent(node, local_hash));
         if has_dissent && is_certified && !is_rechecked {
-            self.disputes.open.entry(block_id).or_default();
+            self.disputes.open.entry(block_id).or_default().dissenters.extend(dissenters);
         }
     }
 
@@ -203,34 +212,29 @@ impl Core {
         let vetoes = self.vetoes.iter_claims(node.slot.0);
         let vetoes = vetoes.filter(|(veto, _)| differs(veto.block_id, veto.auditor_result_hash));
         let claims = votes.map(|(_, signers)| signers).chain(vetoes.map(|(_, signers)| signers));
-        let window = self.state.get_window();
-        claims
-            .flat_map(Tally::iter)
-            .any(|dissenter| self.disputes.ignored_until.get(&dissenter).is_none_or(|until| *until <= window))
+        claims.flat_map(Tally::iter).any(|dissenter| self.is_counted(dissenter))
     }
 
-    /// Drops forged dissent for `block_id`, and returns each real dissenter with the result that it claims.
-    fn list_verified_dissent(&mut self, block_id: BlockId) -> Vec<(ValidatorId, Hash)> {
-        let Some(node) = self.tree.get(block_id) else { return Vec::new() };
-        let votes = self.votes.iter_claims(node.slot.0).map(|(vote, _)| *vote);
-        let votes: Vec<_> = votes
-            .filter(|vote| vote.block_id == block_id && Some(vote.result_hash) != node.result_hash)
-            .collect();
-        let vetoes = self.vetoes.iter_claims(node.slot.0).map(|(veto, _)| *veto);
-        let vetoes: Vec<_> = vetoes
-            .filter(|veto| veto.block_id == block_id && Some(veto.auditor_result_hash) != node.result_hash)
-            .collect();
-        let mut dissent = Vec::new();
-        for vote in votes {
-            dissent.extend(
-                self.votes.list_verified_signers(&vote).into_iter().map(|signer| (signer, vote.result_hash)),
-            );
-        }
-        for veto in vetoes {
-            let signers = self.vetoes.list_verified_signers(&veto);
-            dissent.extend(signers.into_iter().map(|signer| (signer, veto.auditor_result_hash)));
-        }
-        dissent
+    fn is_counted(&self, dissenter: ValidatorId) -> bool {
+        self.disputes.ignored_until.get(&dissenter).is_none_or(|until| *until <= self.state.get_window())
+    }
+
+    /// Drops forged dissent for `block_id`, and returns the real dissenters. One valid signature per dissenter suffices.
+    fn list_verified_dissenters(&mut self, block_id: BlockId) -> BTreeSet<ValidatorId> {
+        let mut dissenters = BTreeSet::new();
+        let Some(&Node { slot, result_hash, .. }) = self.tree.get(block_id) else { return dissenters };
+        let differs = |id, hash| id == block_id && Some(hash) != result_hash;
+        self.votes.extend_verified_signers(
+            slot.0,
+            |vote| differs(vote.block_id, vote.result_hash),
+            &mut dissenters,
+        );
+        self.vetoes.extend_verified_signers(
+            slot.0,
+            |veto| differs(veto.block_id, veto.auditor_result_hash),
+            &mut dissenters,
+        );
+        dissenters
     }
 
     /// Whether an ancestor of `node` at or below `height` awaits its re-run.
@@ -247,9 +251,10 @@ impl Core {
         open.retain(|id, _| self.tree.get(*id).is_some_and(|node| node.is_viable));
         let scheduled =
             open.keys().filter_map(|id| self.tree.get(*id)).filter(|node| self.is_scheduled(node));
-        let next = scheduled.min_by_key(|node| (!open[&node.id], node.height)).map(|node| node.id);
-        if let Some(block_id) = next.filter(|id| !open[id] && self.state.halt.is_none()) {
-            open.insert(block_id, true);
+        let next =
+            scheduled.min_by_key(|node| (!open[&node.id].is_requested, node.height)).map(|node| node.id);
+        if let Some(block_id) = next.filter(|id| !open[id].is_requested && self.state.halt.is_none()) {
+            open.entry(block_id).or_default().is_requested = true;
             self.counters.recheck_count += 1;
             self.outputs.push(Output::Recheck(block_id));
         }

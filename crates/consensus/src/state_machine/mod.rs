@@ -22,6 +22,7 @@ mod timeouts;
 mod upgrade;
 mod voting;
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ use mesa_types::{Slot, ValidatorId, Vote};
 use crate::activation::Announcement;
 use crate::aggregator::SignatureAggregator;
 use crate::authenticator::Authenticator;
+use crate::budget::Work;
 use crate::config::{Config, Protocol, Restore, RestoreError};
 use crate::faults::Faults;
 use crate::interface::{Counters, Input, MemoryUsage, Output, Status};
@@ -54,6 +56,8 @@ pub struct Core {
     now: Duration,
     timers: TimerTable,
     counters: Counters,
+    /// The verifications of the input that is being charged.
+    meter: Cell<Work>,
 
     state: SafetyState,
     tree: BlockTree,
@@ -101,6 +105,7 @@ impl Core {
             now,
             timers: TimerTable::default(),
             counters: Counters::default(),
+            meter: Cell::default(),
             acks: SignatureAggregator::new(protocol.clone(), authenticator.clone()),
             votes: SignatureAggregator::new(protocol.clone(), authenticator.clone()),
             timeouts: SignatureAggregator::new(protocol.clone(), authenticator.clone()),
@@ -172,7 +177,7 @@ impl Core {
         if always_runs_rules || self.summarize_progress() != progress {
             self.run_rules();
         }
-        self.charge_invalid_shares();
+        self.settle_shares();
     }
 
     /// Returns the next command or notification. Execute them in order.
@@ -275,7 +280,7 @@ impl Core {
     }
 
     fn get_verifier(&self) -> Verifier<'_> {
-        Verifier { protocol: &self.protocol, authenticator: self.authenticator.as_ref() }
+        Verifier { protocol: &self.protocol, authenticator: self.authenticator.as_ref(), meter: &self.meter }
     }
 
     fn is_peer(&self, validator: ValidatorId) -> bool {

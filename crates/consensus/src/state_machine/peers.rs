@@ -6,7 +6,8 @@ use mesa_types::ValidatorId;
 use rustc_hash::FxHashMap;
 
 use super::Core;
-use crate::budget::{Service, VerificationBudget, Waste};
+use crate::aggregator::Settlement;
+use crate::budget::{Account, Budget, Work};
 use crate::config::Config;
 use crate::interface::Output;
 use crate::message::{Message, Proposal, SignedHistory};
@@ -30,7 +31,7 @@ struct Peer {
     /// The range requests that it has failed since it last served a useful block. They expire at `avoided_until`.
     failure_count: u32,
     avoided_until: Duration,
-    budget: VerificationBudget,
+    budget: Budget,
     /// When the blocks that we sent it from memory are paid for, at the serving rate.
     served_until: Duration,
 }
@@ -108,52 +109,88 @@ impl Core {
         tip.reputation.list_demoted(&self.protocol, tip.slot)
     }
 
-    /// Applies a peer's message, if its verification budget pays for it.
+    /// Applies a peer's message, if its budget admits it.
     pub(super) fn handle_peer_message(&mut self, from: ValidatorId, message: Message) {
-        let is_verified_alone = match &message {
-            Message::Ack(_) => self.acks.is_suspect(from),
-            Message::Vote(_) => self.votes.is_suspect(from),
-            Message::Timeout(..) => self.timeouts.is_suspect(from),
-            Message::Veto(_) => self.vetoes.is_suspect(from),
-            _ => false,
-        };
-        if !self.admit_input(from, if is_verified_alone { Service::Proofs } else { Service::Messages }) {
+        let is_share =
+            matches!(message, Message::Ack(_) | Message::Vote(_) | Message::Timeout(..) | Message::Veto(_));
+        if is_share && !self.admit_input(from, Account::Shares) {
             return;
         }
-        let invalid_count = self.counters.invalid_signature_count;
-        self.record_message(from, &message);
-        self.handle_message(from, message);
-        if self.counters.invalid_signature_count > invalid_count {
-            self.charge_waste(from, Waste::Forgery);
-        } else if is_verified_alone {
-            self.charge_waste(from, Waste::SuspectShare);
+        self.verify_certificates(from, Account::Messages, |core| {
+            core.record_message(from, &message);
+            core.handle_message(from, message);
+        });
+    }
+
+    /// Like [`Core::run_charged`], with a refund if `handler` obtains a certificate.
+    pub(super) fn verify_certificates(
+        &mut self,
+        peer: ValidatorId,
+        account: Account,
+        handler: impl FnOnce(&mut Self),
+    ) {
+        let certificate_count = self.certificates.obtained_count;
+        if let Some(((), work)) = self.run_charged(peer, account, handler)
+            && self.certificates.obtained_count > certificate_count
+        {
+            self.refund_work(peer, account, work);
         }
     }
 
-    /// Whether the budget of `peer` pays for `service`. A refusal is counted.
-    pub(super) fn admit_input(&mut self, peer: ValidatorId, service: Service) -> bool {
+    /// Runs `handler` if `account` admits an input, and charges it the verifications that `handler` makes.
+    pub(super) fn run_charged<T>(
+        &mut self,
+        peer: ValidatorId,
+        account: Account,
+        handler: impl FnOnce(&mut Self) -> T,
+    ) -> Option<(T, Work)> {
+        if !self.admit_input(peer, account) {
+            return None;
+        }
+        let outer_work = self.meter.take();
+        let result = handler(self);
+        let work = self.meter.replace(outer_work);
+        self.charge_work(peer, account, work);
+        Some((result, work))
+    }
+
+    fn admit_input(&mut self, peer: ValidatorId, account: Account) -> bool {
         let record = self.peers.records.get(&peer);
         let is_admitted =
-            record.is_none_or(|record| record.budget.get_service(&self.protocol, self.now) >= service);
+            record.is_none_or(|record| record.budget.admits_input(&self.protocol, account, self.now));
         self.counters.over_budget_count += u64::from(!is_admitted);
         is_admitted
     }
 
-    pub(super) fn charge_waste(&mut self, peer: ValidatorId, waste: Waste) {
+    fn charge_work(&mut self, peer: ValidatorId, account: Account, work: Work) {
         if peer != self.config.validator {
-            self.peers.records.entry(peer).or_default().budget.charge_waste(&self.protocol, waste, self.now);
+            self.peers.records.entry(peer).or_default().budget.charge_work(
+                &self.protocol,
+                account,
+                work,
+                self.now,
+            );
         }
     }
 
-    /// Charges the senders of the invalid shares that batch verification has found.
-    pub(super) fn charge_invalid_shares(&mut self) {
-        let offenders = [
-            self.acks.take_offenders(),
-            self.votes.take_offenders(),
-            self.timeouts.take_offenders(),
-            self.vetoes.take_offenders(),
+    pub(super) fn refund_work(&mut self, peer: ValidatorId, account: Account, work: Work) {
+        if let Some(record) = self.peers.records.get_mut(&peer) {
+            record.budget.refund_work(&self.protocol, account, work);
+        }
+    }
+
+    /// Charges and refunds the senders of shares, which are verified later than they arrive.
+    pub(super) fn settle_shares(&mut self) {
+        let settlements = [
+            self.acks.take_settlement(),
+            self.votes.take_settlement(),
+            self.timeouts.take_settlement(),
+            self.vetoes.take_settlement(),
         ];
-        offenders.into_iter().flatten().for_each(|peer| self.charge_waste(peer, Waste::InvalidProof));
+        for Settlement { charges, refunds } in settlements {
+            charges.into_iter().for_each(|(peer, work)| self.charge_work(peer, Account::Shares, work));
+            refunds.into_iter().for_each(|(peer, work)| self.refund_work(peer, Account::Shares, work));
+        }
     }
 
     /// Sends a block from memory, unless `to` has exceeded its serving rate.

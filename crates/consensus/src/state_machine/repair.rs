@@ -46,11 +46,6 @@ impl Repair {
     pub fn has_fetch(&self) -> bool {
         self.fetch.is_some()
     }
-
-    /// Whether `block_id` is the block that is being fetched by id.
-    pub fn is_fetching(&self, block_id: BlockId) -> bool {
-        self.fetch.is_some_and(|fetch| fetch.block_id == block_id && fetch.attempt_count > 0)
-    }
 }
 
 impl Core {
