@@ -35,7 +35,7 @@ pub fn get_account(wallet: u32, asset: u32) -> AccountId {
 /// How transactions are signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Signing {
-    /// Ed25519, verified by both libraries.
+    /// Ed25519, verified by both verifiers.
     Real,
     /// No cryptography: a signature counts as valid if its last byte is 0.
     Simulated,

@@ -20,7 +20,7 @@ pub struct Scenario {
     pub profile: Profile,
     /// The number of executed blocks, abandoned ones included.
     pub block_count: usize,
-    /// Blocks below this height have rules version 1, and the others have the latest one.
+    /// Blocks below this height have rules version 1. Version 2 follows, and then the latest one.
     pub activation_height: u64,
     /// Changes the genesis of [`Chain::new`].
     pub configure_genesis: fn(&mut StateTables),
@@ -39,8 +39,11 @@ impl Scenario {
         let mut ancestors = vec![genesis];
         let mut code_counts = CodeCounts::new();
         for _ in 0..block_count {
-            let is_active = pair.chain.height + 1 >= activation_height;
-            pair.chain.rules_version = if is_active { LATEST_RULES_VERSION } else { FIRST_RULES_VERSION };
+            pair.chain.rules_version = match (pair.chain.height + 1).checked_sub(activation_height) {
+                None => FIRST_RULES_VERSION,
+                Some(age) if age < block_count as u64 / 8 => 2,
+                Some(_) => LATEST_RULES_VERSION,
+            };
             let entry_count = random.next_u32() as usize % (profile.max_entry_count + 1);
             let entries = Generator::new(random, profile, &pair.chain).generate_entries(entry_count);
             let strategy = [Strategy::Parallel, Strategy::Serial, Strategy::Parallel, Strategy::Auto];

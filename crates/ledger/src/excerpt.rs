@@ -26,7 +26,8 @@ impl State {
             });
         }
         let holds = self.holds.lock();
-        accounts.extend(holds.iter_expired(slot).map(|(_, hold)| hold.from.0));
+        // A hold counts toward the wallet of its source account.
+        accounts.extend(holds.iter_expired(Slot(u64::MAX)).map(|(_, hold)| hold.from.0));
         accounts.extend([self.global.treasury.0, self.accounts.len() - 1]);
         wallets.extend(self.wallets.len().checked_sub(1));
         for indexes in [&mut wallets, &mut accounts] {

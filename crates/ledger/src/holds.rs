@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mesa_types::state::{Hold, TableCommitment, TableDelta};
-use mesa_types::{AccountId, Slot};
+use mesa_types::state::{Account, Hold, TableCommitment, TableDelta};
+use mesa_types::{AccountId, Slot, WalletId};
 
 use crate::merkle::MerkleTree;
 use crate::table::Table;
@@ -19,24 +19,30 @@ pub(crate) struct Holds {
     by_expiry: BTreeSet<(Slot, u32)>,
     /// The number of live holds of each source account that has any.
     count_by_source: BTreeMap<AccountId, u32>,
+    /// The same for each wallet, over all its accounts.
+    count_by_wallet: BTreeMap<WalletId, u32>,
     vacancies: VacancySet,
     journal: Journal<Hold>,
 }
 
 impl Holds {
-    pub(crate) fn new(records: &[Hold]) -> Self {
+    pub(crate) fn new(records: &[Hold], accounts: &[Account]) -> Self {
         let mut table = Table::from_records(records);
         let iter_live = || (0..).zip(records).filter(|(_, hold)| hold.amount != 0);
         let mut vacancies = VacancySet::default();
         (0..).zip(records).for_each(|(index, hold)| vacancies.set_vacant(index, hold.amount == 0));
-        let mut count_by_source = BTreeMap::new();
-        iter_live().for_each(|(_, hold)| *count_by_source.entry(hold.from).or_default() += 1);
+        let (mut count_by_source, mut count_by_wallet) = (BTreeMap::new(), BTreeMap::new());
+        for (_, hold) in iter_live() {
+            *count_by_source.entry(hold.from).or_default() += 1;
+            *count_by_wallet.entry(accounts[hold.from.to_index()].wallet).or_default() += 1;
+        }
         Self {
             tree: MerkleTree::build_tree(&mut table),
             table,
             by_key: iter_live().map(|(index, hold)| (get_key(hold), index)).collect(),
             by_expiry: iter_live().map(|(index, hold)| (hold.expiry_slot, index)).collect(),
             count_by_source,
+            count_by_wallet,
             vacancies,
             journal: Journal::new(records.len()),
         }
@@ -58,6 +64,10 @@ impl Holds {
         self.count_by_source.get(&from).copied().unwrap_or(0)
     }
 
+    pub(crate) fn count_wallet_holds(&self, wallet: WalletId) -> u32 {
+        self.count_by_wallet.get(&wallet).copied().unwrap_or(0)
+    }
+
     pub(crate) fn find_hold(&self, key: HoldKey) -> Option<(u32, Hold)> {
         self.by_key.get(&key).map(|index| (*index, self.table.read(*index)))
     }
@@ -67,31 +77,30 @@ impl Holds {
         self.by_expiry.range(..=(slot, u32::MAX)).map(|(_, index)| (*index, self.table.read(*index)))
     }
 
-    pub(crate) fn insert(&mut self, hold: Hold) {
+    pub(crate) fn insert(&mut self, hold: Hold, accounts: &Table<Account>) {
         let index = self.vacancies.find_lowest().unwrap_or_else(|| self.table.push(&Hold::default()));
-        let prior = self.replace_hold(index, hold);
+        let prior = self.replace_hold(index, hold, accounts);
         self.journal.priors.push((index, prior));
     }
 
-    pub(crate) fn remove(&mut self, index: u32) {
-        let prior = self.replace_hold(index, Hold::default());
+    pub(crate) fn remove(&mut self, index: u32, accounts: &Table<Account>) {
+        let prior = self.replace_hold(index, Hold::default(), accounts);
         self.journal.priors.push((index, prior));
     }
 
-    fn replace_hold(&mut self, index: u32, hold: Hold) -> Hold {
+    fn replace_hold(&mut self, index: u32, hold: Hold, accounts: &Table<Account>) -> Hold {
         let prior = self.table.read(index);
         if prior.amount != 0 {
             self.by_key.remove(&get_key(&prior));
             self.by_expiry.remove(&(prior.expiry_slot, index));
-            match self.count_account_holds(prior.from) - 1 {
-                0 => self.count_by_source.remove(&prior.from),
-                count => self.count_by_source.insert(prior.from, count),
-            };
+            decrement_count(&mut self.count_by_source, prior.from);
+            decrement_count(&mut self.count_by_wallet, accounts.read(prior.from.0).wallet);
         }
         if hold.amount != 0 {
             self.by_key.insert(get_key(&hold), index);
             self.by_expiry.insert((hold.expiry_slot, index));
             *self.count_by_source.entry(hold.from).or_default() += 1;
+            *self.count_by_wallet.entry(accounts.read(hold.from.0).wallet).or_default() += 1;
         }
         self.vacancies.set_vacant(index, hold.amount == 0);
         self.table.write(index, &hold);
@@ -106,16 +115,23 @@ impl Holds {
         (delta, journal)
     }
 
-    /// Reverts the latest commit.
-    pub(crate) fn roll_back(&mut self, journal: &Journal<Hold>) {
+    /// Reverts the latest commit. `accounts` still has the accounts that its block opened.
+    pub(crate) fn roll_back(&mut self, journal: &Journal<Hold>, accounts: &Table<Account>) {
         for (index, prior) in journal.priors.iter().rev() {
-            self.replace_hold(*index, *prior);
+            self.replace_hold(*index, *prior, accounts);
         }
         (journal.length..self.table.len()).for_each(|index| self.vacancies.set_vacant(index, false));
         self.table.truncate(journal.length);
         self.journal.length = journal.length;
         self.tree.update_table(&mut self.table, &journal.list_written());
     }
+}
+
+fn decrement_count<K: Ord>(counts: &mut BTreeMap<K, u32>, key: K) {
+    match counts[&key] - 1 {
+        0 => counts.remove(&key),
+        count => counts.insert(key, count),
+    };
 }
 
 fn get_key(hold: &Hold) -> HoldKey {

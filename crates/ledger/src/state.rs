@@ -96,7 +96,7 @@ impl State {
             wallets,
             accounts,
             assets,
-            holds: Mutex::new(Holds::new(&tables.holds)),
+            holds: Mutex::new(Holds::new(&tables.holds, &tables.accounts)),
             books: books.collect(),
             wallet_tree,
             account_tree,
@@ -249,13 +249,13 @@ impl State {
     pub fn roll_back_block(&mut self) {
         let undo = self.undo_log.pop_back().expect("a finalized block is never rolled back");
         let BlockCheckpoint { wallets, accounts, assets, market_count } = undo.checkpoint;
+        self.holds.get_mut().roll_back(&undo.holds, &self.accounts);
         let changed = wallets.restore_records(&mut self.wallets);
         self.wallet_tree.update_tree(self.wallets.len(), &changed, |index| self.wallets.read(index));
         let changed = accounts.restore_records(&mut self.accounts);
         self.account_tree.update_table(&mut self.accounts, &changed);
         let changed = assets.restore_records(&mut self.assets);
         self.asset_tree.update_table(&mut self.assets, &changed);
-        self.holds.get_mut().roll_back(&undo.holds);
         for (id, book_undo) in &undo.books {
             self.books[id.to_index()].get_mut().roll_back(book_undo);
         }

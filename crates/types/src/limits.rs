@@ -14,3 +14,16 @@ pub const MAX_SEAT_ORDERS: u32 = 20_000;
 pub fn get_account_hold_limit(live_hold_count: usize) -> u32 {
     if live_hold_count < MAX_LIVE_HOLDS / 2 { 16_384 } else { 16 }
 }
+
+/// The first rules version with a hold fee.
+pub const HOLD_FEE_RULES_VERSION: u8 = 3;
+
+/// Returns the multiple of `min_fee` that a new hold requires while the ledger has `live_hold_count` holds and its
+/// wallet has `wallet_hold_count`. `lifetime_slots` is at most [`MAX_HOLD_LIFETIME_SLOTS`].
+pub fn count_hold_fee_units(live_hold_count: usize, wallet_hold_count: u32, lifetime_slots: u64) -> u64 {
+    if live_hold_count < MAX_LIVE_HOLDS / 16 {
+        0
+    } else {
+        (u64::from(wallet_hold_count) * lifetime_slots) >> 32
+    }
+}

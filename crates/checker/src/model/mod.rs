@@ -19,7 +19,7 @@ pub use self::fees::count_fee_units;
 pub use self::market::OrderBook;
 use crate::history::Header;
 
-/// The highest rules version that the model implements.
+/// The highest rules version that the model implements. It omits the hold fee, which needs 262,144 live holds.
 pub const MAX_MODEL_RULES_VERSION: u8 = 3;
 
 /// A failure code and the index of the failing leg or quote.

@@ -1,6 +1,7 @@
 //! The limits that keep a few wallets from filling the hold table.
 
-use mesa_differential::get_account;
+use mesa_differential::{Signing, get_account, get_key};
+use mesa_executor::Strategy;
 use mesa_types::{Code, Instruction, Slot};
 
 use crate::support::*;
@@ -31,5 +32,43 @@ fn the_second_half_of_the_table_is_for_accounts_with_fewer_than_16_holds() {
     for (wallet, expected_count) in [(1, 0), (3, 17), (4, 16)] {
         let codes = list_codes(&pair.execute_instructions(vec![build_hold(wallet, 100); expected_count + 1]));
         assert_eq!(codes, [vec![Code::Applied; expected_count], vec![Code::LimitExceeded]].concat());
+    }
+}
+
+#[test]
+fn from_262_144_live_holds_the_fee_grows_with_a_wallets_holds_and_the_lifetime() {
+    const MAX_LIFETIME: u64 = 1 << 28;
+    let mut pair = start_pair(|tables| {
+        tables.global.min_fee = 5;
+        add_holds(tables, (1 << 18) - 48, Slot(u64::MAX));
+    });
+    // Wallet 3 gets 47 holds on another account than that of the later ones.
+    let (wallet, mut other_hold) = build_hold(3, 1_000);
+    let Instruction::PlaceHold { leg, .. } = &mut other_hold else { unreachable!() };
+    (leg.from, leg.to) = (get_account(3, 0), get_account(0, 0));
+    assert_eq!(list_codes(&pair.execute_instructions(vec![(wallet, other_hold); 47])), [Code::Applied; 47]);
+    pair.restart_executors();
+    let parent = pair.chain.clone();
+    let slot = parent.build_block(&[]).get_header().slot.0;
+    let cases = [
+        (MAX_LIFETIME, 5, Code::Applied),
+        (MAX_LIFETIME, 14, Code::LimitExceeded),
+        (MAX_LIFETIME - 1, 9, Code::LimitExceeded),
+        (MAX_LIFETIME - 1, 10, Code::Applied),
+        (MAX_LIFETIME, 15, Code::Applied),
+        ((1 << 33) / 50 + 1, 5, Code::LimitExceeded),
+        ((1 << 33) / 50, 5, Code::Applied),
+    ];
+    let entries = Vec::from_iter((47..).zip(cases).map(|(nonce, (lifetime, fee, _))| {
+        let mut body = parent.build_body(wallet, nonce, build_hold(wallet, slot + lifetime).1);
+        body.envelope.fee = fee;
+        Signing::Simulated.sign_transaction(&body, |_| get_key(3))
+    }));
+    for rules_version in [3, 2, 3] {
+        pair.chain.rules_version = rules_version;
+        let executed = pair.execute_block(pair.chain.build_block(&entries), Strategy::Parallel);
+        let expected = cases.map(|(.., code)| if rules_version == 2 { Code::Applied } else { code });
+        assert_eq!(list_codes(&executed), expected);
+        pair.roll_back_to(parent.clone());
     }
 }

@@ -184,7 +184,7 @@ impl State {
             output.events.push(self.credit_account(treasury, output.fee_total));
         }
         for (index, hold) in expired {
-            self.holds.get_mut().remove(index);
+            self.holds.get_mut().remove(index, &self.accounts);
             output.events.push(self.close_hold(&hold, mesa_types::receipt::HoldCloseReason::Expired));
         }
         for book in self.books.iter_mut().map(|book| book.get_mut()) {

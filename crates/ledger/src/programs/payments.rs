@@ -1,6 +1,9 @@
 //! Transfers, settlements, issuance and holds.
 
-use mesa_types::limits::{MAX_HOLD_LIFETIME_SLOTS, MAX_LIVE_HOLDS, get_account_hold_limit};
+use mesa_types::limits::{
+    HOLD_FEE_RULES_VERSION, MAX_HOLD_LIFETIME_SLOTS, MAX_LIVE_HOLDS, count_hold_fee_units,
+    get_account_hold_limit,
+};
 use mesa_types::receipt::HoldCloseReason;
 use mesa_types::state::{Account, Asset, Hold};
 use mesa_types::{AccountId, AssetId, Code, Event, Leg, Slot};
@@ -105,9 +108,19 @@ impl Context<'_> {
             require_condition(holds.count_account_holds(leg.from) < account_limit, Code::LimitExceeded)?;
         }
         require_condition(holds.count_live() < MAX_LIVE_HOLDS, Code::LimitExceeded)?;
+        if self.rules_version >= HOLD_FEE_RULES_VERSION {
+            let (wallet_hold_count, lifetime) =
+                (holds.count_wallet_holds(source.wallet), expiry_slot.0 - self.slot.0);
+            let fee_units = count_hold_fee_units(holds.count_live(), wallet_hold_count, lifetime);
+            let hold_fee = u128::from(self.state.global.min_fee) * u128::from(fee_units);
+            require_condition(
+                u128::from(self.transaction.body.envelope.fee) >= hold_fee,
+                Code::LimitExceeded,
+            )?;
+        }
         let (Leg { from, to, amount }, hold_id) = (leg, self.transaction.body.envelope.nonce);
         self.state.accounts.write(from.0, &Account { held: source.held + amount, ..source });
-        holds.insert(Hold { from, to, hold_id, amount, expiry_slot });
+        holds.insert(Hold { from, to, hold_id, amount, expiry_slot }, &self.state.accounts);
         self.emit_event(Event::HoldPlaced { from, to, hold_id, amount, expiry_slot });
         Ok(())
     }
@@ -125,7 +138,7 @@ impl Context<'_> {
             require_condition(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
             require_condition((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
         }
-        holds.remove(index);
+        holds.remove(index, &self.state.accounts);
         let reason = captured_amount.map_or(HoldCloseReason::Voided, |_| HoldCloseReason::Captured);
         self.emit_event(self.state.close_hold(&hold, reason));
         if let Some(amount) = captured_amount {
