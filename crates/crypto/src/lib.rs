@@ -1,7 +1,7 @@
 //! Signing, signature verification and key files.
 //!
 //! Nothing here starts a thread: callers spread batches over their own threads. The auditor verifies signatures
-//! with a library that shares no curve arithmetic with this crate.
+//! with code that shares no curve arithmetic with this crate.
 
 mod assignment;
 mod bls;
@@ -16,9 +16,9 @@ mod keys;
 pub use assignment::SignatureAssignment;
 pub use committee::{Committee, CommitteeError, QuorumError};
 pub use ed25519::{
-    Backend, SignatureCheck, VerdictScope, get_backend_name, is_weak_key, verify_signature,
-    verify_signatures, verify_signatures_in_scope,
+    Backend, SignatureCheck, VerdictScope, get_backend_name, get_false_batch_failure_count, is_weak_key,
+    verify_signature, verify_signatures, verify_signatures_in_scope,
 };
-pub use hashing::{hash_inputs, hash_keyed_inputs};
+pub use hashing::{has_avx512_hashing, hash_inputs, hash_keyed_inputs};
 pub use key_file::{KeyFile, KeyFileError};
 pub use keys::{SignatureShare, SigningKey, ValidatorKeys};

@@ -3,11 +3,14 @@
 mod support;
 
 use std::collections::BTreeSet;
+use std::io::Write;
 
+use aws_lc_rs::digest::SHA512;
+use curve25519_dalek::{EdwardsPoint, Scalar};
 use mesa_crypto::{
     Backend, SignatureCheck, SigningKey, VerdictScope, is_weak_key, verify_signature, verify_signatures,
 };
-use mesa_types::{SigningDomain, build_signed_message};
+use mesa_types::{PublicKey, Signature, SigningDomain, build_signed_message};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use support::{verify_with_commonware, verify_with_zebra};
@@ -78,6 +81,7 @@ fn find_invalid_indices(checks: &[SignatureCheck]) -> Vec<usize> {
         );
         assert!(invalid_indices.iter().all(|index| !partial_verdicts[*index]), "{backend:?}");
     }
+    assert_eq!(mesa_crypto::get_false_batch_failure_count(), 0);
     invalid_indices
 }
 
@@ -177,4 +181,84 @@ fn weak_keys_are_exactly_the_small_order_encodings() {
         weak_keys.extend(Some(check.public_key).filter(is_weak_key));
     }
     assert_eq!(weak_keys.len(), 14);
+}
+
+fn add_to_response(check: &mut SignatureCheck, addend: Scalar) {
+    let response = check.signature.0.last_chunk_mut().unwrap();
+    *response = (Scalar::from_bytes_mod_order(*response) + addend).to_bytes();
+}
+
+/// Such a pair passes if its two equations get the same weight.
+#[test]
+fn cancelling_errors_are_rejected_at_each_distance_with_equal_and_distinct_keys() {
+    let mut generator = StdRng::seed_from_u64(5);
+    for key_count in [1, 2052] {
+        let checks = build_valid_checks(2052, key_count, &mut generator);
+        for distance in (1..=32).chain([64, 128, 256, 512, 1024, 2048]) {
+            let mut batch = checks[..distance + 4].to_vec();
+            let error = Scalar::from_bytes_mod_order(generator.random());
+            add_to_response(&mut batch[0], error);
+            add_to_response(&mut batch[distance], -error);
+            assert_eq!(find_invalid_indices(&batch), [0, distance], "{key_count} keys");
+        }
+    }
+}
+
+#[test]
+fn the_last_signature_of_a_large_batch_is_verified() {
+    let checks = build_valid_checks(4097, 100, &mut StdRng::seed_from_u64(6));
+    for last_index in [1024, 2048, 4095, 4096] {
+        let mut batch = checks[..=last_index].to_vec();
+        add_to_response(&mut batch[last_index], Scalar::ONE);
+        assert_eq!(find_invalid_indices(&batch), [last_index]);
+    }
+}
+
+/// The second signature passes if its key is merged with, or cached as, the first one's.
+#[test]
+fn keys_that_differ_in_one_bit_are_not_merged() {
+    let mut generator = StdRng::seed_from_u64(7);
+    let checks = build_valid_checks(130, 130, &mut generator);
+    for bit in 0..256 {
+        let [secret, nonce] = [(); 2].map(|()| Scalar::from_bytes_mod_order(generator.random()));
+        let [key, commitment] = [secret, nonce].map(|scalar| EdwardsPoint::mul_base(&scalar).compress().0);
+        let mut other_key = key;
+        other_key[bit / 8] ^= 1 << (bit % 8);
+        let pair = [key, other_key].map(|key| {
+            let message = build_signed_message(checks[0].domain, &checks[0].digest);
+            let hash = aws_lc_rs::digest::digest(&SHA512, &[&commitment[..], &key, &message].concat());
+            let response =
+                nonce + Scalar::from_bytes_mod_order_wide(hash.as_ref().try_into().unwrap()) * secret;
+            let signature = Signature(bytemuck::cast([commitment, response.to_bytes()]));
+            SignatureCheck { public_key: PublicKey(key), signature, ..checks[0] }
+        });
+        for valid_count in [2, 130] {
+            assert_eq!(find_invalid_indices(&[&pair, &checks[..valid_count]].concat()), [1], "bit {bit}");
+        }
+    }
+}
+
+/// `MESA_REQUIRED_BACKENDS` is a comma-separated list of the backends that the tests must run.
+#[test]
+fn required_backends_are_tested_and_the_other_missing_ones_are_reported() {
+    let has_verifier = |name| Backend::list_supported().iter().any(|backend| backend.get_name() == name);
+    let mut tested = Vec::new();
+    for (name, is_supported) in [
+        ("avx512-ifma", has_verifier("avx512-ifma")),
+        ("avx512", mesa_crypto::has_avx512_hashing()),
+        ("avx2", has_verifier("avx2-fma")),
+    ] {
+        match is_supported {
+            true => tested.push(name),
+            // The test harness would capture `eprintln!`.
+            false => {
+                writeln!(std::io::stderr(), "mesa-crypto: backend {name} is unavailable and was NOT tested")
+                    .unwrap()
+            }
+        }
+    }
+    let required = std::env::var("MESA_REQUIRED_BACKENDS").unwrap_or_default();
+    for name in required.split(',').map(str::trim).filter(|name| !name.is_empty()) {
+        assert!(tested.contains(&name), "MESA_REQUIRED_BACKENDS has {name}, expected a subset of {tested:?}");
+    }
 }

@@ -6,6 +6,8 @@ mod portable;
 mod simd;
 mod weak_keys;
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use mesa_types::signing::SIGNED_MESSAGE_LENGTH;
 use mesa_types::{PublicKey, Signature, SigningDomain, build_signed_message};
 
@@ -53,6 +55,32 @@ impl VerdictScope {
             Self::UntilInvalid => parts.all(verify_part),
         }
     }
+
+    /// Like [`Self::verify_parts`], for the parts of a batch whose combined equation failed.
+    fn retry_failed_batch<P>(
+        self,
+        parts: impl Iterator<Item = P>,
+        verify_part: impl FnMut(P) -> bool,
+    ) -> bool {
+        let are_valid = self.verify_parts(parts, verify_part);
+        if are_valid {
+            let failure_count = FALSE_BATCH_FAILURE_COUNT.fetch_add(1, Ordering::Relaxed) + 1;
+            if failure_count.is_power_of_two() {
+                tracing::error!(
+                    failure_count,
+                    "a batch failed in the primary's Ed25519 verifier, but each of its signatures is valid"
+                );
+            }
+        }
+        are_valid
+    }
+}
+
+static FALSE_BATCH_FAILURE_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Returns how often a batch failed in this process although all its parts passed. That is a bug or a hardware fault.
+pub fn get_false_batch_failure_count() -> u64 {
+    FALSE_BATCH_FAILURE_COUNT.load(Ordering::Relaxed)
 }
 
 /// Verifies one signature. With AVX-512, [`verify_signatures`] checks eight in under twice the time.
@@ -75,4 +103,17 @@ pub fn verify_signatures_in_scope(checks: &[SignatureCheck], scope: VerdictScope
 /// Returns the name of the implementation that [`verify_signatures`] uses on this CPU.
 pub fn get_backend_name() -> &'static str {
     Backend::get_fastest().get_name()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_batch_is_counted_only_if_all_its_parts_pass() {
+        for (verdicts, expected_count) in [([true, false], 0), ([true, true], 1)] {
+            VerdictScope::All.retry_failed_batch(verdicts.into_iter(), |verdict| verdict);
+            assert_eq!(get_false_batch_failure_count(), expected_count);
+        }
+    }
 }

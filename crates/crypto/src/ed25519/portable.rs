@@ -18,11 +18,18 @@ pub(super) fn verify_signatures(checks: &[SignatureCheck], scope: VerdictScope) 
     scope.verify_parts(
         checks.chunks(BATCH_SIZE).zip(verdicts.chunks_mut(BATCH_SIZE)),
         |(batch, verdicts)| {
-            let is_batch_valid = batch.len() > 2 && verify_batch(batch);
-            scope.verify_parts(batch.iter().zip(verdicts), |(check, verdict)| {
-                *verdict = is_batch_valid || verify_signature(check);
+            let verify_part = |(check, verdict): (_, &mut bool)| {
+                *verdict = verify_signature(check);
                 *verdict
-            })
+            };
+            if batch.len() <= 2 {
+                scope.verify_parts(batch.iter().zip(verdicts), verify_part)
+            } else if verify_batch(batch) {
+                verdicts.fill(true);
+                true
+            } else {
+                scope.retry_failed_batch(batch.iter().zip(verdicts), verify_part)
+            }
         },
     );
     verdicts

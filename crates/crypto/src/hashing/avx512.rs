@@ -21,11 +21,14 @@ const KEYED_HASH: i32 = 16;
 /// Returns `None` if the CPU lacks the instructions.
 #[allow(unsafe_code, reason = "calls a function with target features")]
 pub(super) fn try_hash_inputs(key: Option<&[u8; 32]>, inputs: &[&[u8]]) -> Option<Vec<Hash>> {
-    let is_supported = is_x86_feature_detected!("avx512f")
-        && is_x86_feature_detected!("avx512bw")
-        && !crate::cpu::is_avx512_disabled();
     // SAFETY: the closure runs only if the CPU has the features that `hash_inputs` enables.
-    is_supported.then(|| unsafe { hash_inputs(key, inputs) })
+    is_supported().then(|| unsafe { hash_inputs(key, inputs) })
+}
+
+pub(super) fn is_supported() -> bool {
+    is_x86_feature_detected!("avx512f")
+        && is_x86_feature_detected!("avx512bw")
+        && !crate::cpu::is_avx512_disabled()
 }
 
 /// Groups the inputs by block count, so that few lanes are idle.

@@ -16,6 +16,14 @@ pub fn hash_keyed_inputs(key: &[u8; 32], inputs: &[&[u8]]) -> Vec<Hash> {
     hash_with_key(Some(key), inputs)
 }
 
+/// Whether [`hash_inputs`] uses AVX-512 on this CPU.
+pub fn has_avx512_hashing() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return avx512::is_supported();
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
 fn hash_with_key(key: Option<&[u8; 32]>, inputs: &[&[u8]]) -> Vec<Hash> {
     #[cfg(target_arch = "x86_64")]
     if let Some(hashes) = avx512::try_hash_inputs(key, inputs) {

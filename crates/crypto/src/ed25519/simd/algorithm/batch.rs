@@ -51,6 +51,12 @@ pub(super) fn verify_batch(checks: &[SignatureCheck], verdicts: &mut [bool], sco
     batch.verify_with_retries(&equations, verdicts, scope);
 }
 
+/// Draws secret, independent weights of 126 bits.
+pub(super) fn draw_weights() -> impl Iterator<Item = [u64; 2]> {
+    let mut generator = rand::rng();
+    std::iter::repeat_with(move || [generator.random(), generator.random::<u64>() >> 2])
+}
+
 impl Batch {
     /// A signature with an invalid encoding of R, A or s yields no equation.
     #[apply(enable_features)]
@@ -114,11 +120,11 @@ impl Batch {
             equations.iter().for_each(|equation| verdicts[equation.index] = true);
             true
         } else if equations.len() > 2 * RETRY_BATCH_SIZE {
-            scope.verify_parts(equations.chunks(RETRY_BATCH_SIZE), |part| {
+            scope.retry_failed_batch(equations.chunks(RETRY_BATCH_SIZE), |part| {
                 self.verify_with_retries(part, verdicts, scope)
             })
         } else {
-            scope.verify_parts(equations.chunks(LANE_COUNT), |group| {
+            scope.retry_failed_batch(equations.chunks(LANE_COUNT), |group| {
                 self.verify_individually(group, verdicts);
                 group.iter().all(|equation| verdicts[equation.index])
             })
@@ -129,12 +135,10 @@ impl Batch {
     /// hold, and otherwise with probability at most 2^-126. Equations with the same key share its term.
     #[apply(enable_features)]
     pub(super) fn verify_combination(&self, equations: &[Equation]) -> bool {
-        let mut generator = rand::rng();
         let mut base_coefficient = WideScalar::default();
         let mut key_coefficients = vec![WideScalar::default(); self.get_keys().len()];
         let mut commitment_terms: Vec<Term> = Vec::with_capacity(equations.len());
-        for equation in equations {
-            let weight = [generator.random::<u64>(), generator.random::<u64>() >> 2];
+        for (equation, weight) in equations.iter().zip(draw_weights()) {
             equation.response.accumulate_product(&weight, &mut base_coefficient);
             equation.challenge.accumulate_product(&weight, &mut key_coefficients[equation.key_index]);
             commitment_terms.push((&self.points[equation.index], Scalar([weight[0], weight[1], 0, 0])));
