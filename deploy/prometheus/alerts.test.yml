@@ -30,7 +30,7 @@ tests:
       - { series: 'mesa_process_open_fds{job="mesa"}', values: 10x60 }
       - { series: 'mesa_process_max_fds{job="mesa"}', values: 100x60 }
       - { series: 'mesa_process_start_time_seconds{job="mesa"}', values: 5x60 }
-      - { series: 'mesa_state{job="mesa",state="suspended"}', values: 0x60 }
+      - { series: 'mesa_served_answer_incidents{job="mesa"}', values: 0x60 }
       - { series: 'mesa_rpc_contradictions_total{job="mesa"}', values: 0x60 }
       - { series: 'mesa_state{job="mesa",state="overloaded"}', values: 0x60 }
       - { series: 'mesa_storage_last_damage_time_seconds{job="mesa"}', values: 0x60 }
@@ -81,7 +81,7 @@ tests:
       - { series: 'mesa_process_open_fds{job="mesa"}', values: 90x60 }
       - { series: 'mesa_process_max_fds{job="mesa"}', values: 100x60 }
       - { series: 'mesa_process_start_time_seconds{job="mesa"}', values: 0+30x60 }
-      - { series: 'mesa_state{job="mesa",state="suspended"}', values: 1x60 }
+      - { series: 'mesa_served_answer_incidents{job="mesa"}', values: 1x60 }
       - { series: 'mesa_rpc_contradictions_total{job="mesa"}', values: 0x50 1x9 }
       - { series: 'mesa_state{job="mesa",state="overloaded"}', values: 1x60 }
       - { series: 'mesa_storage_last_damage_time_seconds{job="mesa"}', values: _x50 1490x10 }
@@ -118,7 +118,7 @@ tests:
           - { labels: '{alertname="MesaDiskFillingUp"}', value: 1 }
           - { labels: '{alertname="MesaFileDescriptorsLow"}', value: 1 }
           - { labels: '{alertname="MesaRestartLoop"}', value: 1 }
-          - { labels: '{alertname="MesaAnswersSuspended"}', value: 1 }
+          - { labels: '{alertname="MesaWrongAnswer"}', value: 1 }
           - { labels: '{alertname="MesaContradiction"}', value: 1 }
           - { labels: '{alertname="MesaRefusingEveryone"}', value: 1 }
           - { labels: '{alertname="MesaStorageDamage"}', value: 1 }

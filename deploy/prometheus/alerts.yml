@@ -136,11 +136,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} restarted more than 3 times in 15 minutes."
 
-      - alert: MesaAnswersSuspended
-        expr: mesa_state{state="suspended"} == 1
+      - alert: MesaWrongAnswer
+        expr: mesa_served_answer_incidents > 0
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} served an answer that differs from the auditor, and has stopped answering."
+          summary: "{{ $labels.instance }} has an incident file of an answer or a snapshot that differed from the auditor."
 
       - alert: MesaContradiction
         expr: increase(mesa_rpc_contradictions_total[15m]) > 0

@@ -30,9 +30,8 @@ impl MonitoredNode for ArchiveMonitor {
 
     fn get_condition(&self) -> Condition {
         let (freshness, storage) = (&self.node.freshness, self.node.store.get_health());
-        let (state, reason) = match (self.sources.server.get_suspension(), freshness.get_halt_reason()) {
-            (Some(reason), _) => (State::Suspended, reason.into()),
-            (_, Some(reason)) => (State::Halted, reason.clone()),
+        let (state, reason) = match freshness.get_halt_reason() {
+            Some(reason) => (State::Halted, reason.clone()),
             _ if !freshness.is_current() => {
                 (State::CatchingUp, "behind the validators, or at most 1/3 of their stake answers".into())
             }

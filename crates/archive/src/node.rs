@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use mesa_api::{AuditorState, DiskStatus, NodeStatus, Readiness};
+use mesa_api::{DiskStatus, NodeStatus, Readiness};
 use mesa_guard::Guard;
 use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
@@ -73,11 +73,6 @@ impl Node for ArchiveNode {
             },
             halt_reason,
             current_slot: self.store.get_position(ReadLevel::Confirmed).slot,
-            auditor: match guard.halt_reason {
-                Some(_) => AuditorState::Mismatch,
-                None if guard.is_serial => AuditorState::Serial,
-                None => AuditorState::Agreeing,
-            },
             ..collect_process_status(&guard)
         }
     }

@@ -52,9 +52,9 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
         snapshot,
         stored.as_ref().map(|stored| &stored.sidecar),
         build_store_config(&settings),
-        build_store_hooks(supervisor.clone(), move |reason| hook_freshness.record_halt(reason)),
+        build_store_hooks(&settings, supervisor.clone(), move |reason| hook_freshness.record_halt(reason)),
     )?;
-    let served_check = ServedCheck::new(&settings, &store, &execution.guard)?;
+    let served_check = ServedCheck::new(&settings, &execution.guard)?;
     let node = Arc::new(ArchiveNode {
         disk: Default::default(),
         genesis_snapshot: open_genesis_snapshot(&settings)?,
@@ -63,7 +63,15 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
         freshness: freshness.clone(),
         proof_permits: Arc::new(Semaphore::new(MAX_QUEUED_PROOFS)),
     });
-    let server = RpcServer::new(rpc_config, genesis.clone(), store.clone(), node.clone());
+    let base_header = stored.as_ref().and_then(|stored| Some(stored.sidecar.ancestors.last()?.header));
+    let server = RpcServer::new(
+        rpc_config,
+        genesis.clone(),
+        store.clone(),
+        node.clone(),
+        served_check.reference.clone(),
+        base_header,
+    );
     freshness.record_progress();
 
     let runtime = tokio::runtime::Builder::new_multi_thread()

@@ -123,7 +123,7 @@ type Job = Box<dyn FnOnce() + Send>;
 /// Owns both states. The `start_` methods queue a job behind the running blocks; the others require that none is running.
 pub(crate) struct Executors {
     primary: Arc<Mutex<Executor>>,
-    auditor: Arc<Mutex<Auditor>>,
+    pub(crate) auditor: Arc<Mutex<Auditor>>,
     observe_audit: Option<AuditObserver>,
     primary_jobs: Sender<Job>,
     auditor_jobs: Sender<Job>,

@@ -6,6 +6,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use crossbeam_channel::{Sender, TrySendError, bounded};
+use mesa_auditor::Auditor;
 use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, Block, BlockId, ChainId};
 use parking_lot::Mutex;
@@ -23,12 +24,13 @@ const COMMAND_CAPACITY: usize = 4096;
 /// Proofs are refused once this many commands are queued, so that clients cannot displace blocks.
 const PROOF_QUEUE_LIMIT: usize = COMMAND_CAPACITY / 4;
 
-/// The handle of a running guard. No method blocks. Dropping it abandons queued commands and joins the threads.
+/// The handle of a running guard. No command blocks. Dropping it abandons queued commands and joins the threads.
 pub struct Guard {
     /// `None` only while dropping.
     commands: Option<Sender<Command>>,
     status: Arc<Mutex<GuardStatus>>,
     arrival: ArrivalVerifier,
+    auditor: Arc<Mutex<Auditor>>,
     is_stopping: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -44,6 +46,7 @@ impl Guard {
         let executors = Executors::load(chain_id, &base)?;
         let (status, is_stopping) = (Arc::<Mutex<GuardStatus>>::default(), Arc::new(AtomicBool::new(false)));
         let verifier = Verifier::new(chain_id, executors.get_checker(), status.clone());
+        let auditor = executors.auditor.clone();
         let engine = Engine::new(
             config.incident_directory,
             verifier.clone(),
@@ -57,6 +60,7 @@ impl Guard {
             commands: Some(commands),
             status,
             arrival: verifier.arrival.clone(),
+            auditor,
             is_stopping: is_stopping.clone(),
             threads: Vec::new(),
         };
@@ -108,6 +112,11 @@ impl Guard {
             return Err(CommandError::QueueFull);
         }
         self.send_command(Command::Prove(ProofRequest { account_id, reply: Box::new(reply) }))
+    }
+
+    /// Passes the auditor to `inspect`, which no block can overlap. Call it before the first block.
+    pub fn inspect_auditor<T>(&self, inspect: impl FnOnce(&Auditor) -> T) -> T {
+        inspect(&self.auditor.lock())
     }
 
     /// Passes the auditor's result for each later block to `observe_audit`.

@@ -1,13 +1,16 @@
 //! The state that all connections share, and the waits that reads have in common.
 
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use mesa_api::{Commitment, Context, ErrorCode, RpcError};
+use mesa_served_check::Reference;
 use mesa_storage::{ChainPosition, ChainStore, ReadLevel, StorageError};
 use mesa_types::{ChainId, Genesis};
-use tokio::sync::{SetOnce, watch};
+use parking_lot::RwLock;
+use tokio::sync::watch;
 
 use crate::admission::AdmissionQueue;
 use crate::block_time::BlockClock;
@@ -21,6 +24,7 @@ use crate::{AnswerObserver, Node, RpcConfig};
 
 /// The retry hint of the server's own `overloaded` errors.
 pub(crate) const RETRY_AFTER_MS: u64 = 100;
+const MAX_READ_ATTEMPTS: usize = 4;
 
 pub(crate) type RpcResult<T> = Result<T, RpcError>;
 
@@ -35,10 +39,10 @@ pub(crate) struct Backend {
     pub block_cache: BlockCache,
     pub block_clock: BlockClock,
     pub freshness: Freshness,
-    /// Why the validator no longer answers.
-    pub suspension: SetOnce<String>,
-    /// Whether only the validator's own checks get answers.
-    pub is_withholding: AtomicBool,
+    /// Checks each outcome and balance before it is sent.
+    pub reference: Arc<Reference>,
+    /// The methods of which a sampled answer was wrong.
+    pub withdrawn_methods: RwLock<BTreeSet<String>>,
     pub answer_observer: OnceLock<AnswerObserver>,
     /// The rules version of the latest confirmed block.
     pub rules_version: AtomicU8,
@@ -63,11 +67,15 @@ pub(crate) fn to_context(position: ChainPosition, commitment: Commitment) -> Con
     Context { slot: position.slot, height: position.height, commitment }
 }
 
-pub(crate) fn build_suspension_error(reason: &str) -> RpcError {
-    RpcError::new(
-        ErrorCode::Halted,
-        format!("the validator has stopped answering, ask another one: {reason}"),
-    )
+/// Repeats `read` if the reference dropped its height before the check, which takes a pause of several blocks.
+pub(crate) fn retry_outdated<T>(read: impl Fn() -> RpcResult<T>) -> RpcResult<T> {
+    for _ in 1..MAX_READ_ATTEMPTS {
+        match read() {
+            Err(error) if error.get_name() == ErrorCode::Timeout => {}
+            result => return result,
+        }
+    }
+    read()
 }
 
 pub(crate) fn build_not_found_error(kind: &str, id: impl std::fmt::Display) -> RpcError {
@@ -128,20 +136,11 @@ impl Backend {
         RpcError::new(ErrorCode::InternalError, message)
     }
 
-    /// Fails once the validator has suspended its answers.
-    pub fn check_suspension(&self) -> RpcResult<()> {
-        match self.suspension.get() {
-            Some(reason) => Err(build_suspension_error(reason)),
-            None => Ok(()),
-        }
-    }
-
-    /// Fails if `peer` must get no answer.
-    pub fn check_answerable(&self, peer: &Peer) -> RpcResult<()> {
-        self.check_suspension()?;
-        if self.is_withholding.load(Ordering::Acquire) && !peer.table.is_internal {
-            let message = "the validator is checking its answers after a wrong one, ask another one";
-            return Err(RpcError::new(ErrorCode::CatchingUp, message));
+    /// Fails if `method` is withdrawn.
+    pub fn check_available(&self, method: &str) -> RpcResult<()> {
+        if self.withdrawn_methods.read().contains(method) {
+            let message = format!("{method} is withdrawn after a wrong answer, ask another validator");
+            return Err(RpcError::new(ErrorCode::InternalError, message));
         }
         Ok(())
     }

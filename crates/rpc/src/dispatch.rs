@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use mesa_api::methods::*;
-use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, RpcError, SubmitResult};
+use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, RpcError};
 
 use crate::backend::{Backend, RpcResult};
 use crate::finalized_reads::ReadResponder;
@@ -16,6 +16,7 @@ use crate::peer::{Peer, Resource};
 use crate::request::{Call, MAX_MESSAGE_CHARACTERS, Message, parse_read_params};
 use crate::responder::{Reply, Responder};
 use crate::state::{self, StateRead, read_state};
+use crate::statuses::UncheckedResult;
 use crate::{proofs, submission};
 
 /// A read with longer parameters, such as a list of over 50 ids, is parsed and answered on a read thread.
@@ -129,12 +130,13 @@ impl Route<'_> {
         self.backend.run_read(&self.responder.peer, answer).await
     }
 
-    async fn encode_submissions(&self, response: Response<Vec<SubmitResult>>) -> RpcResult<Bytes> {
-        if response.value.len() <= MAX_INLINE_RESULT_COUNT {
-            return Ok(self.responder.encode_result(self.backend, Ok(response)));
-        }
+    async fn encode_submissions(&self, response: Response<Vec<UncheckedResult>>) -> RpcResult<Bytes> {
+        let is_small = response.value.len() <= MAX_INLINE_RESULT_COUNT;
         let (backend, responder) = (self.backend.clone(), self.responder.clone());
-        let encode = move || responder.encode_result(&backend, Ok(response));
+        let encode = move || responder.encode_response(Ok(backend.check_results(response)), None);
+        if is_small {
+            return Ok(encode());
+        }
         Ok(self.backend.read_pool.run_job(&self.responder.peer, encode).await)
     }
 

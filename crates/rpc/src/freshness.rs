@@ -162,7 +162,6 @@ impl Backend {
 
     /// Waits until the store may answer a read of `M` with `options`.
     pub async fn wait_until_readable<M: ReadSemantics>(&self, options: ReadOptions) -> RpcResult<()> {
-        self.check_suspension()?;
         let ReadOptions { commitment, min_context_slot } = options;
         let Some(min_slot) = min_context_slot else {
             let needs_barrier = commitment == Commitment::Finalized

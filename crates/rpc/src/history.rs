@@ -15,7 +15,7 @@ use mesa_storage::{PageRequest, ReceiptLocation};
 use mesa_types::instruction::MAX_REFERENCE_BYTES;
 use mesa_types::{AccountId, Event};
 
-use crate::backend::{Backend, RpcResult, build_not_found_error, to_level};
+use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_level};
 use crate::records::EventBudget;
 use crate::state::{format_cursor, parse_cursor, resolve_page_size};
 
@@ -29,8 +29,10 @@ pub(crate) fn read_history<M: HistoryRead>(
     method: M,
     commitment: Commitment,
 ) -> RpcResult<Response<M::Output>> {
-    let context = backend.get_context(commitment);
-    Ok(Response { context, value: method.read_chain(backend, context)? })
+    retry_outdated(|| {
+        let context = backend.get_context(commitment);
+        Ok(Response { context, value: method.read_chain(backend, context)? })
+    })
 }
 
 fn build_page_request(context: Context, cursor: Option<&str>, limit: Option<u32>) -> RpcResult<PageRequest> {
@@ -70,19 +72,24 @@ impl HistoryRead for GetTransaction {
         let record =
             backend.store.find_transaction(&self.id).map_err(|error| backend.convert_storage_error(error))?;
         let record = record.filter(|record| record.block.height <= context.height);
-        record.map(|record| backend.convert_record(&record)).transpose()
+        record.map(|record| backend.build_checked_record(context, Some(self.id), &record)).transpose()
     }
 }
 
 impl HistoryRead for GetTransactionByNonce {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
-        let wallet = backend.store.read_state(to_level(context.commitment)).get_wallet(self.wallet);
-        if wallet.is_none_or(|wallet| wallet.nonce <= self.nonce) {
+        let view = backend.store.read_state(to_level(context.commitment));
+        let (height, next_nonce) = (view.get_position().height, view.get_nonces(&[self.wallet])[0]);
+        drop(view);
+        backend.reference.check_nonce(height, self.wallet.0, next_nonce)?;
+        if next_nonce <= Some(self.nonce) {
             return Ok(None);
         }
         let lookup = backend.store.find_by_nonce(self.wallet, self.nonce);
         let record = backend.check_nonce_record((self.wallet, self.nonce), lookup)?;
-        (record.block.height <= context.height).then(|| backend.convert_record(&record)).transpose()
+        (record.block.height <= context.height)
+            .then(|| backend.build_checked_record(context, None, &record))
+            .transpose()
     }
 }
 

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_api::{Commitment, RpcError, TransactionKey};
+use mesa_api::{Commitment, RpcError};
+use mesa_served_check::Submission;
 use mesa_types::TransactionId;
 
 use crate::admission::AdmissionResult;
 use crate::backend::Backend;
-use crate::statuses::{build_key, has_ended};
+use crate::statuses::is_open;
 use crate::tracker::OutcomeTarget;
 use crate::{Refusal, Unavailable};
 
@@ -18,9 +19,9 @@ pub(crate) struct Unwatched {
     /// A malformed one has no id.
     pub refused: Vec<(u64, Option<TransactionId>, RpcError)>,
     /// Ended by the confirmed chain. The history says how.
-    pub ended: Vec<(u64, TransactionKey)>,
+    pub ended: Vec<Submission>,
     /// Admitted without a target.
-    pub pending: Vec<(u64, TransactionKey)>,
+    pub pending: Vec<Submission>,
 }
 
 impl Backend {
@@ -37,11 +38,9 @@ impl Backend {
         let mut unchecked = Vec::new();
         for (offset, (bytes, result)) in (0..).zip(transactions.iter().zip(results)) {
             let sequence = first_sequence.wrapping_add(offset);
-            let (key, refusal) = match result {
-                Ok(admission) => (Some(build_key(admission.id, admission.envelope)), None),
-                Err(refusal) => (self.decode_key(bytes), Some(refusal)),
-            };
-            match (key, refusal) {
+            let submission = self.reference.decode_submission(sequence, bytes);
+            let id = submission.map(|submission| submission.get_key().id);
+            match (submission, result.err()) {
                 (None, Some(refusal))
                 | (
                     _,
@@ -50,30 +49,34 @@ impl Backend {
                         | Refusal::InvalidSignature
                         | Refusal::Unavailable(Unavailable::Overloaded { .. })),
                     ),
-                ) => unwatched.refused.push((sequence, key.map(|key| key.id), refusal.into())),
+                ) => unwatched.refused.push((sequence, id, refusal.into())),
                 // The node may judge by blocks that are not confirmed yet, and one of them may hold this transaction.
-                (Some(key), None | Some(Refusal::NonceConsumed { .. } | Refusal::Expired { .. }))
+                (Some(submission), None | Some(Refusal::NonceConsumed { .. } | Refusal::Expired { .. }))
                     if target.is_some() =>
                 {
-                    watched.push((sequence, key))
+                    watched.push(submission)
                 }
                 // A retry gets its original receipt even if the key has since been rotated or the node has halted.
-                (Some(key), refusal) => unchecked.push((sequence, key, refusal)),
-                (None, None) => unreachable!("an admitted transaction has a key"),
+                (Some(submission), refusal) => unchecked.push((submission, refusal)),
+                (None, None) => {
+                    let error =
+                        self.report_contradiction("the auditor cannot decode an admitted transaction".into());
+                    unwatched.refused.push((sequence, None, error))
+                }
             }
         }
         if let Some(target) = target.filter(|_| !watched.is_empty()) {
             unwatched.ended = self.tracker.watch_transactions(self, watched, target);
         }
-        if !unchecked.is_empty() {
-            let (context, nonces) =
-                self.read_nonces(unchecked.iter().map(|(_, key, _)| key), Commitment::Confirmed);
-            for ((sequence, key, refusal), next_nonce) in unchecked.into_iter().zip(nonces) {
-                match refusal {
-                    _ if has_ended(&key, context, next_nonce) => unwatched.ended.push((sequence, key)),
-                    Some(refusal) => unwatched.refused.push((sequence, Some(key.id), refusal.into())),
-                    None => unwatched.pending.push((sequence, key)),
-                }
+        let (submissions, refusals): (Vec<_>, Vec<_>) = unchecked.into_iter().unzip();
+        let audits = self.audit_nonces(&submissions, Commitment::Confirmed);
+        for (index, (submission, refusal)) in submissions.into_iter().zip(refusals).enumerate() {
+            let (sequence, id) = (submission.get_sequence(), Some(submission.get_key().id));
+            match (&audits, refusal) {
+                (Err(error), _) => unwatched.refused.push((sequence, id, error.clone())),
+                (Ok((_, audits)), _) if !is_open(&audits[index]) => unwatched.ended.push(submission),
+                (_, Some(refusal)) => unwatched.refused.push((sequence, id, refusal.into())),
+                (_, None) => unwatched.pending.push(submission),
             }
         }
         unwatched

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::RESPONSE_EVENT_TARGET;
-use mesa_api::{Commitment, RpcError, TransactionRecord, TransactionStatus};
+use mesa_api::{Commitment, Context, RpcError, TransactionRecord, TransactionStatus};
+use mesa_served_check::{AuditedStatus, Execution, Submission};
 use mesa_storage::ReadLevel;
-use mesa_types::{ReceiptView, Slot, Transaction, WalletId};
+use mesa_types::{ReceiptView, Slot, Transaction, TransactionId, WalletId};
 
 use crate::backend::{Backend, RpcResult};
 
@@ -90,6 +91,42 @@ impl Backend {
         Ok(self.locate_block(slot, height, commitment)?.build_record(record.index, &record.entry, receipt))
     }
 
+    /// Checks that the history's `record` consumed the nonce of `submission`.
+    pub fn audit_record(
+        &self,
+        submission: Submission,
+        record: &mesa_storage::TransactionRecord,
+    ) -> RpcResult<AuditedStatus> {
+        let execution = Execution {
+            slot: record.block.slot.0,
+            height: record.block.height,
+            entry_index: record.index,
+            entry: &record.entry,
+            receipt: record.get_receipt().as_bytes(),
+        };
+        self.reference.audit_execution(submission, execution, None)
+    }
+
+    /// Converts the `record` of a lookup, which may have asked for `id`, and compares it with the auditor's receipt.
+    pub fn build_checked_record(
+        &self,
+        context: Context,
+        id: Option<TransactionId>,
+        record: &mesa_storage::TransactionRecord,
+    ) -> RpcResult<TransactionRecord> {
+        let served = self.convert_record(record)?;
+        let submission = self.reference.decode_submission(0, &record.entry).ok_or_else(|| {
+            self.report_contradiction(format!(
+                "entry {} at height {} is malformed",
+                record.index, served.height
+            ))
+        })?;
+        let (audit, status) =
+            (self.audit_record(submission, record)?, TransactionStatus::Executed(served.clone().into()));
+        self.reference.check_status(context, id.or(Some(served.receipt.id)), &status, Some(&audit))?;
+        Ok(served)
+    }
+
     /// Fails unless `receipt` is that of `entry` and consumed a nonce.
     pub fn check_receipt(&self, entry: &[u8], receipt: ReceiptView<'_>) -> RpcResult<()> {
         let (id, code) = (receipt.get_id(), receipt.get_code());
@@ -115,7 +152,8 @@ impl Backend {
         };
         let record = lookup.map_err(|error| self.convert_storage_error(error))?;
         if record.is_none()
-            && self.node.read_genesis_nonce(wallet).is_ok_and(|first_nonce| nonce < first_nonce)
+            && nonce
+                < self.node.read_genesis_nonce(wallet).map_err(|error| self.convert_storage_error(error))?
         {
             let message = format!(
                 "nonce {nonce} of wallet {wallet} was consumed before this chain's genesis; ask an archive of the previous chain"

@@ -86,18 +86,13 @@ impl Responder {
         // Before the read, because a validator that catches up meanwhile has not read its new state.
         let staleness = backend.get_staleness();
         let result = backend.check_absence::<M>(read(), staleness);
-        self.encode_response(backend.check_answerable(&self.peer).and(result), staleness)
-    }
-
-    pub fn encode_result<T: Serialize>(&self, backend: &Backend, result: RpcResult<Response<T>>) -> Bytes {
-        self.encode_response(backend.check_answerable(&self.peer).and(result), None)
+        self.encode_response(backend.check_available(M::NAME).and(result), staleness)
     }
 
     pub fn encode_error(&self, error: RpcError) -> Bytes {
         self.encode_response::<()>(Err(error), None)
     }
 
-    /// Encodes `result` even if answers are suspended.
     pub fn encode_response<T: Serialize>(
         &self,
         result: RpcResult<Response<T>>,

@@ -1,13 +1,15 @@
 //! The handle through which a validator runs the server and reports new blocks.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use mesa_api::methods::{GetGenesis, GetStatus, Method};
 use mesa_api::{RpcError, Watermark};
+use mesa_served_check::Reference;
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::block::FIRST_RULES_VERSION;
-use mesa_types::{ExecutedBlock, Genesis};
+use mesa_types::{BlockHeader, ExecutedBlock, Genesis, Hash};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
@@ -35,16 +37,21 @@ pub struct RpcServer {
     backend: Arc<Backend>,
     /// The callers of [`Self::handle_message`], which count as one client.
     local_peer: Arc<Peer>,
-    internal_peer: Arc<Peer>,
 }
 
 impl RpcServer {
     /// Starts the submission, read and message threads. Everything else runs on the runtime that polls
-    /// [`Self::serve_connections`].
-    pub fn new(config: RpcConfig, genesis: Genesis, store: Arc<ChainStore>, node: Arc<dyn Node>) -> Self {
-        let tip = store.read_summary(store.get_position(ReadLevel::Confirmed).height).ok().flatten();
+    /// [`Self::serve_connections`]. `tip` is the header of the store's last block, or `None` at genesis.
+    pub fn new(
+        config: RpcConfig,
+        genesis: Genesis,
+        store: Arc<ChainStore>,
+        node: Arc<dyn Node>,
+        reference: Arc<Reference>,
+        tip: Option<BlockHeader>,
+    ) -> Self {
         let backend = Arc::new(Backend {
-            rules_version: tip.map_or(FIRST_RULES_VERSION, |tip| tip.header.rules_version).into(),
+            rules_version: tip.map_or(FIRST_RULES_VERSION, |tip| tip.rules_version).into(),
             chain_id: genesis.compute_chain_id(),
             tracker: Tracker::new(),
             admission_queue: AdmissionQueue::start(&node, config.submission_threads),
@@ -58,8 +65,8 @@ impl RpcServer {
             block_cache: BlockCache::new(),
             block_clock: BlockClock::new(&genesis),
             freshness: Freshness::new(config.stall_timeout),
-            suspension: Default::default(),
-            is_withholding: Default::default(),
+            reference,
+            withdrawn_methods: Default::default(),
             answer_observer: Default::default(),
             contradiction_count: Default::default(),
             refused_origin_count: Default::default(),
@@ -71,7 +78,7 @@ impl RpcServer {
             node,
         });
         let local_peer = Peer::new(&backend.peers, Source::new(None));
-        Self { backend, local_peer, internal_peer: PeerTable::build_internal_peer() }
+        Self { backend, local_peer }
     }
 
     /// Serves the API on `/` until the future is dropped.
@@ -85,15 +92,6 @@ impl RpcServer {
     /// Answers one JSON-RPC message as an HTTP POST would. A notification has no response.
     pub async fn handle_message(&self, message: &[u8]) -> Option<Bytes> {
         Some(handle_message(&self.backend, &self.local_peer, message).await?.into_message(&self.local_peer))
-    }
-
-    /// Like [`Self::handle_message`], for the validator's own checks. It takes nothing from clients' capacities.
-    pub async fn handle_internal_message(&self, message: &[u8]) -> Option<Bytes> {
-        Some(
-            handle_message(&self.backend, &self.internal_peer, message)
-                .await?
-                .into_message(&self.internal_peer),
-        )
     }
 
     /// Opens a session for the validator's own checks, on the current runtime. It is never evicted or closed as idle.
@@ -111,26 +109,12 @@ impl RpcServer {
         self.backend.get_statistics()
     }
 
-    /// Closes every session, and answers every later call except `getStatus` and `getGenesis` with `halted`. It lasts
-    /// until the process ends, and only the first `reason` is kept.
-    pub fn suspend_answers(&self, reason: String) {
-        self.backend.suspension.set(reason).ok();
-    }
-
-    /// Returns the reason that was passed to [`Self::suspend_answers`].
-    pub fn get_suspension(&self) -> Option<&str> {
-        self.backend.suspension.get().map(String::as_str)
-    }
-
-    /// While `is_withholding` is true, clients get `catching_up` except from `getStatus` and `getGenesis`, and internal
-    /// sessions get answers. It ends no subscription, so set it before the node becomes readable.
-    pub fn set_withholding(&self, is_withholding: bool) {
-        self.backend.is_withholding.store(is_withholding, Release);
-    }
-
-    /// Returns the value of [`Self::set_withholding`].
-    pub fn is_withholding(&self) -> bool {
-        self.backend.is_withholding.load(Acquire)
+    /// Answers `method` with `internal_error` until the process ends. Clients need `getStatus` and `getGenesis` to
+    /// connect, so those stay.
+    pub fn withdraw_method(&self, method: &str) {
+        if ![GetStatus::NAME, GetGenesis::NAME].contains(&method) {
+            self.backend.withdrawn_methods.write().insert(method.into());
+        }
     }
 
     /// Shows `observer` what clients are sent.
@@ -169,10 +153,10 @@ impl RpcServer {
         self.backend.tracker.has_early_watchers()
     }
 
-    /// Reports outcomes to the streams that asked for early ones. `block` is confirmed, but the store may lack it and
-    /// its ancestors. Its delta is not read.
-    pub fn notify_early_receipts(&self, block: Arc<ExecutedBlock>) {
-        self.backend.tracker.handle_early_receipts(&self.backend, &block);
+    /// Reports outcomes to the streams that asked for early ones. A quorum confirmed `block` with `result_hash`, but
+    /// the store may lack it and its ancestors. Its delta is not read.
+    pub fn notify_early_receipts(&self, block: Arc<ExecutedBlock>, result_hash: Hash) {
+        self.backend.tracker.handle_early_receipts(&self.backend.reference, &block, result_hash);
     }
 
     /// Sends `overloaded` to the clients that await `transactions`, which the mempool admitted and then dropped. That is

@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
-use crate::backend::{Backend, RpcResult, build_suspension_error, check_limit};
+use crate::backend::{Backend, RpcResult, check_limit};
 use crate::dispatch::{handle_message, prepare_finalized_read};
 use crate::finalized_reads::FinalizedReads;
 use crate::large_messages::{LargeMessage, has_large_message, leave_runtime, run_connection_task};
@@ -67,8 +67,6 @@ async fn serve_session(
     reader: impl FrameReader,
     mut writer: impl Sink<Frame> + Unpin,
 ) {
-    // A session that starts later may still call `getStatus`.
-    let was_suspended = backend.suspension.initialized();
     let outbox = Arc::new(Outbox::new(peer.clone()));
     let finalized_reads = Arc::new(FinalizedReads::default());
     let session = Session {
@@ -87,7 +85,6 @@ async fn serve_session(
     let error = tokio::select! {
         // `answer_reads` must be polled after `read_requests`, which queues reads without a wake-up.
         biased;
-        reason = backend.suspension.wait(), if !was_suspended => Some(build_suspension_error(reason)),
         error = peer.eviction.wait() => Some(error.clone()),
         error = session.read_requests(reader) => error,
         never = finalized_reads.answer_reads(&backend, &outbox) => never,
@@ -253,13 +250,12 @@ impl Session {
     ) {
         if call.id.is_some() {
             self.outbox.push_message(
-                Responder::new(&self.peer, call.id).encode_result(&self.backend, Ok(build_response())),
+                Responder::new(&self.peer, call.id).encode_response(Ok(build_response()), None),
             );
         }
     }
 
     fn stream_transactions(&mut self, call: &Call<'_>, permit: OwnedSemaphorePermit) -> RpcResult<()> {
-        self.backend.check_answerable(&self.peer)?;
         let stream =
             self.stream.get_or_insert_with(|| TransactionStream::start(&self.backend, self.outbox.clone()));
         stream.submit_batch(&self.backend, call.parse_params()?, permit)?;
@@ -271,6 +267,7 @@ impl Session {
     }
 
     async fn start_subscription(&mut self, call: &Call<'_>) -> RpcResult<()> {
+        self.backend.check_available(Subscribe::NAME)?;
         let request: Subscribe = call.parse_params()?;
         let id = request.subscription;
         self.subscriptions.retain(|_, task| !task.is_finished());

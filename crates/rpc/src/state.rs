@@ -7,18 +7,26 @@ use mesa_api::methods::{
 };
 use mesa_api::{
     AccountInfo, AssetInfo, Book, Commitment, ErrorCode, GenesisInfo, HoldInfo, MarketInfo, OrderInfo, Page,
-    PriceLevel, ReadMethod, Readiness, Response, RpcError, SeatInfo, Status, WalletInfo,
+    PriceLevel, ReadMethod, Response, RpcError, SeatInfo, Status, WalletInfo,
 };
+use mesa_served_check::Reference;
 use mesa_storage::{ReadLevel, StateView};
 use mesa_types::{AccountId, AssetId, MarketId, PublicKey};
 
-use crate::backend::{Backend, RpcResult, build_not_found_error, check_limit, to_context, to_level};
+use crate::backend::{
+    Backend, RpcResult, build_not_found_error, check_limit, retry_outdated, to_context, to_level,
+};
 
 const DEFAULT_PAGE_ITEMS: usize = 100;
 
 /// A read that needs only one view of the state.
 pub(crate) trait StateRead: ReadMethod {
     fn read_view(&self, backend: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output>;
+
+    /// Compares the balances and nonces in `value` with the auditor's at `height`. `None` stands for `not_found`.
+    fn check_value(&self, _: &Reference, _height: u64, _value: Option<&Self::Output>) -> RpcResult<()> {
+        Ok(())
+    }
 }
 
 pub(crate) fn read_state<M: StateRead>(
@@ -26,10 +34,16 @@ pub(crate) fn read_state<M: StateRead>(
     method: M,
     commitment: Commitment,
 ) -> RpcResult<Response<M::Output>> {
-    let view = backend.store.read_state(to_level(commitment));
-    Ok(Response {
-        context: to_context(view.get_position(), commitment),
-        value: method.read_view(backend, &view)?,
+    retry_outdated(|| {
+        let view = backend.store.read_state(to_level(commitment));
+        let (context, result) =
+            (to_context(view.get_position(), commitment), method.read_view(backend, &view));
+        drop(view);
+        backend.reference.check_context(context)?;
+        if result.as_ref().err().is_none_or(|error| error.get_name() == ErrorCode::NotFound) {
+            method.check_value(&backend.reference, context.height, result.as_ref().ok())?;
+        }
+        Ok(Response { context, value: result? })
     })
 }
 
@@ -76,14 +90,7 @@ pub(crate) fn read_book(
 pub(crate) fn get_status(backend: &Backend) -> Response<Status> {
     let (finalized, context) =
         (backend.get_context(Commitment::Finalized), backend.get_context(Commitment::Confirmed));
-    let mut node = backend.node.get_status();
-    if let Err(error) = backend.check_suspension() {
-        (node.readiness, node.halt_reason) = (Readiness::Halted, Some(error.message));
-    } else if node.readiness == Readiness::Ready
-        && backend.is_withholding.load(std::sync::atomic::Ordering::Acquire)
-    {
-        node.readiness = Readiness::CatchingUp;
-    }
+    let node = backend.node.get_status();
     let value = Status {
         chain_id: backend.chain_id,
         confirmed_slot: context.slot,
@@ -123,6 +130,10 @@ impl StateRead for GetBalance {
             view.get_account(self.account).ok_or_else(|| build_not_found_error("account", self.account))?;
         Ok(AccountInfo::new(self.account, &record))
     }
+
+    fn check_value(&self, reference: &Reference, height: u64, value: Option<&Self::Output>) -> RpcResult<()> {
+        reference.check_account(height, self.account.0, value)
+    }
 }
 
 impl StateRead for GetBalances {
@@ -130,12 +141,26 @@ impl StateRead for GetBalances {
         check_limit("the account count", self.accounts.len(), MAX_PAGE_ITEMS)?;
         Ok(self.accounts.iter().map(|&id| Some(AccountInfo::new(id, &view.get_account(id)?))).collect())
     }
+
+    fn check_value(&self, reference: &Reference, height: u64, value: Option<&Self::Output>) -> RpcResult<()> {
+        let get_item = |index: usize| value?.get(index)?.as_ref();
+        (0..)
+            .zip(&self.accounts)
+            .try_for_each(|(index, id)| reference.check_account(height, id.0, get_item(index)))
+    }
 }
 
 impl StateRead for GetNonces {
     fn read_view(&self, _: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
         check_limit("the wallet count", self.wallets.len(), MAX_PAGE_ITEMS)?;
         Ok(view.get_nonces(&self.wallets))
+    }
+
+    fn check_value(&self, reference: &Reference, height: u64, value: Option<&Self::Output>) -> RpcResult<()> {
+        let get_item = |index: usize| *value?.get(index)?;
+        (0..)
+            .zip(&self.wallets)
+            .try_for_each(|(index, id)| reference.check_nonce(height, id.0, get_item(index)))
     }
 }
 
@@ -148,6 +173,14 @@ impl StateRead for GetWallet {
         accounts.sort_by_key(|account| account.asset);
         let trade_key = (record.trade_key != PublicKey::ZERO).then_some(record.trade_key);
         Ok(WalletInfo { id, key: record.key, trade_key, nonce: record.nonce, accounts })
+    }
+
+    fn check_value(&self, reference: &Reference, height: u64, value: Option<&Self::Output>) -> RpcResult<()> {
+        reference.check_nonce(height, self.wallet.0, value.map(|wallet| wallet.nonce))?;
+        value.into_iter().flat_map(|wallet| &wallet.accounts).try_for_each(|account| {
+            // Another wallet's account must not be listed.
+            reference.check_account(height, account.id.0, (account.wallet == self.wallet).then_some(account))
+        })
     }
 }
 
@@ -181,6 +214,10 @@ impl StateRead for GetOrders {
             .list_orders(self.market, self.wallet, None, usize::MAX)
             .map_err(|error| backend.convert_storage_error(error))?;
         Ok(seat.map(|seat| SeatInfo::new(&seat, orders.iter().map(OrderInfo::from).collect())))
+    }
+
+    fn check_value(&self, reference: &Reference, height: u64, value: Option<&Self::Output>) -> RpcResult<()> {
+        reference.check_seat(height, self.market.0, self.wallet.0, value.and_then(Option::as_ref))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Derives the status of a transaction from the state and the history.
+//! Derives the status of a transaction from the auditor's nonces and the history.
 //!
 //! `superseded` and `expired` permit a client to pay again, so each needs evidence from both sources.
 
@@ -7,10 +7,11 @@ use mesa_api::methods::{GetTransactionStatuses, LookUpTransaction};
 use mesa_api::{
     Commitment, Context, ErrorCode, Response, RpcError, SubmitResult, TransactionKey, TransactionStatus,
 };
+use mesa_served_check::{AuditedStatus, Submission};
 use mesa_storage::StorageError;
 use mesa_types::{Envelope, Transaction, TransactionId};
 
-use crate::backend::{Backend, RpcResult, check_limit, to_context, to_level};
+use crate::backend::{Backend, RpcResult, check_limit, retry_outdated, to_context, to_level};
 use crate::records::EventBudget;
 
 pub(crate) const PENDING: TransactionStatus = TransactionStatus::Pending { missing_nonce: None };
@@ -24,8 +25,25 @@ pub(crate) enum FinalStatus {
     Expired,
 }
 
-pub(crate) fn build_key(id: TransactionId, envelope: Envelope) -> TransactionKey {
-    TransactionKey { id, wallet: envelope.wallet, nonce: envelope.nonce, expiry_slot: envelope.expiry_slot }
+/// A transaction with its status unless its nonce is consumed.
+pub(crate) type NonceAudit = (Submission, Option<AuditedStatus>);
+
+/// A result that [`Backend::check_results`] has yet to compare with its `audit`.
+pub(crate) struct UncheckedResult {
+    pub id: Option<TransactionId>,
+    pub status: TransactionStatus,
+    pub audit: Option<AuditedStatus>,
+}
+
+impl UncheckedResult {
+    pub fn from_open_status(id: Option<TransactionId>, status: TransactionStatus) -> Self {
+        Self { id, status, audit: None }
+    }
+
+    /// A refusal tells the client to ask another validator.
+    pub fn from_error(id: Option<TransactionId>, error: RpcError) -> Self {
+        Self::from_open_status(id, TransactionStatus::Refused { error })
+    }
 }
 
 /// Whether `key` has ended at `context`, where its sender has `next_nonce`.
@@ -33,11 +51,16 @@ pub(crate) fn has_ended(key: &TransactionKey, context: Context, next_nonce: Opti
     next_nonce > Some(key.nonce) || key.expiry_slot <= context.slot
 }
 
+pub(crate) fn is_open((_, audit): &NonceAudit) -> bool {
+    audit.as_ref().is_some_and(AuditedStatus::is_open)
+}
+
 impl Backend {
     /// Returns `None` if `bytes` is malformed.
     pub fn decode_key(&self, bytes: &[u8]) -> Option<TransactionKey> {
         let transaction = Transaction::decode(bytes).ok()?;
-        Some(build_key(transaction.compute_id(&self.chain_id), transaction.body.envelope))
+        let Envelope { wallet, nonce, expiry_slot, .. } = transaction.body.envelope;
+        Some(TransactionKey { id: transaction.compute_id(&self.chain_id), wallet, nonce, expiry_slot })
     }
 
     /// Reads the senders' nonces and the block that they belong to from one view.
@@ -51,50 +74,92 @@ impl Backend {
         (to_context(view.get_position(), commitment), view.get_nonces(&wallets))
     }
 
-    /// Finds how each of `keys` has ended, given its sender's next nonce. This may read the disk.
-    pub fn find_endings(&self, keys: &[(TransactionKey, Option<u64>)]) -> Vec<RpcResult<FinalStatus>> {
-        let consumed_keys = keys.iter().filter(|(key, next_nonce)| *next_nonce > Some(key.nonce));
-        let nonces: Vec<_> = consumed_keys.map(|(key, _)| (key.wallet, key.nonce)).collect();
+    /// Reads the auditor's nonces for `submissions` at the latest block with `commitment`.
+    pub fn audit_nonces(
+        &self,
+        submissions: &[Submission],
+        commitment: Commitment,
+    ) -> RpcResult<(Context, Vec<NonceAudit>)> {
+        retry_outdated(|| {
+            let context = self.get_context(commitment);
+            let audit_nonce =
+                |&submission| Ok((submission, self.reference.audit_nonce(submission, context)?));
+            Ok((context, submissions.iter().map(audit_nonce).collect::<RpcResult<_>>()?))
+        })
+    }
+
+    /// Finds how each of `transactions` has ended. This may read the disk.
+    pub fn find_endings(&self, transactions: &[NonceAudit]) -> Vec<RpcResult<(FinalStatus, AuditedStatus)>> {
+        let consumed = transactions
+            .iter()
+            .filter(|(_, audit)| audit.is_none())
+            .map(|(submission, _)| submission.get_key());
+        let nonces: Vec<_> = consumed.map(|key| (key.wallet, key.nonce)).collect();
         let mut lookups = self.store.find_by_nonces(&nonces).into_iter();
-        let find_ending = |(key, next_nonce): &(TransactionKey, Option<u64>)| {
-            if *next_nonce <= Some(key.nonce) {
-                return self.check_not_executed(key).map(|()| FinalStatus::Expired);
+        let find_ending = |(submission, audit): &NonceAudit| {
+            let key = submission.get_key();
+            if let Some(audit) = audit {
+                if audit.is_open() {
+                    return Err(self.report_contradiction(format!(
+                        "{key:?} has ended in the store, but not for the auditor"
+                    )));
+                }
+                return self.check_not_executed(key).map(|()| (FinalStatus::Expired, audit.clone()));
             }
             let lookup = lookups.next().expect("each consumed nonce has a lookup");
             let record = self.check_nonce_record((key.wallet, key.nonce), lookup)?;
+            let audit = self.audit_record(*submission, &record)?;
             if record.get_receipt().get_id() == key.id {
-                return Ok(FinalStatus::Executed(record));
+                return Ok((FinalStatus::Executed(record), audit));
             }
-            self.check_not_executed(key).map(|()| FinalStatus::Superseded)
+            self.check_not_executed(key).map(|()| (FinalStatus::Superseded, audit))
         };
-        keys.iter().map(find_ending).collect()
+        transactions.iter().map(find_ending).collect()
     }
 
     /// Like [`Self::find_endings`], with records while `budget` lasts. Once it is spent, nothing is read.
     pub fn find_final_statuses(
         &self,
-        keys: &[(TransactionKey, Option<u64>)],
+        transactions: &[NonceAudit],
         budget: &mut EventBudget,
-    ) -> Vec<RpcResult<TransactionStatus>> {
-        let mut statuses = Vec::with_capacity(keys.len());
-        for keys in keys.chunks(LOOKUP_BATCH_SIZE) {
+    ) -> Vec<RpcResult<UncheckedResult>> {
+        let mut results = Vec::with_capacity(transactions.len());
+        for transactions in transactions.chunks(LOOKUP_BATCH_SIZE) {
+            let ids = transactions.iter().map(|(submission, _)| Some(submission.get_key().id));
             if budget.is_spent() {
-                statuses.extend(keys.iter().map(|_| Ok(EventBudget::build_refusal())));
+                results.extend(
+                    ids.map(|id| Ok(UncheckedResult::from_open_status(id, EventBudget::build_refusal()))),
+                );
                 continue;
             }
-            statuses.extend(self.find_endings(keys).into_iter().map(|ending| match ending? {
-                FinalStatus::Executed(record) => budget.admit_record(|| self.convert_record(&record)),
-                FinalStatus::Superseded => Ok(TransactionStatus::Superseded),
-                FinalStatus::Expired => Ok(TransactionStatus::Expired),
+            results.extend(ids.zip(self.find_endings(transactions)).map(|(id, ending)| {
+                let (ending, audit) = ending?;
+                let status = match ending {
+                    FinalStatus::Executed(record) => budget.admit_record(|| self.convert_record(&record))?,
+                    FinalStatus::Superseded => TransactionStatus::Superseded,
+                    FinalStatus::Expired => TransactionStatus::Expired,
+                };
+                Ok(UncheckedResult { id, status, audit: Some(audit) })
             }));
         }
-        statuses
+        results
     }
 
-    /// Pairs each of the numbered `keys`, which the confirmed chain has ended, with its sender's next nonce.
-    pub fn attach_nonces(&self, keys: &[(u64, TransactionKey)]) -> Vec<(TransactionKey, Option<u64>)> {
-        let keys = keys.iter().map(|(_, key)| key);
-        keys.clone().copied().zip(self.read_nonces(keys, Commitment::Confirmed).1).collect()
+    /// Replaces each status that differs from its audit with a refusal. It is the last step before the encoder.
+    pub fn check_results(
+        &self,
+        Response { context, value }: Response<Vec<UncheckedResult>>,
+    ) -> Response<Vec<SubmitResult>> {
+        let check_result = |UncheckedResult { id, status, audit }| match self.reference.check_status(
+            context,
+            id,
+            &status,
+            audit.as_ref(),
+        ) {
+            Ok(()) => SubmitResult { id, status },
+            Err(error) => SubmitResult { id, status: TransactionStatus::Refused { error } },
+        };
+        Response { context, value: value.into_iter().map(check_result).collect() }
     }
 
     /// Fails if the history has a record with the id of `key`, which the state says has ended without executing.
@@ -133,18 +198,22 @@ impl Backend {
         check_limit("the transaction count", keys.len(), MAX_PAGE_ITEMS)?;
         // A transaction leaves the mempool after the store has confirmed it, so this order misses neither.
         let open_statuses: Vec<_> = keys.iter().map(|key| self.find_open_status(&key.id)).collect();
-        let (context, nonces) = self.read_nonces(&keys, commitment);
+        let submissions = Vec::from_iter(keys.iter().copied().map(Submission::from_key));
+        let (context, audits) = self.audit_nonces(&submissions, commitment)?;
         let (confirmed, confirmed_nonces) = self.read_nonces(&keys, Commitment::Confirmed);
-        let is_ended = |index: &usize| has_ended(&keys[*index], context, nonces[*index]);
-        let ended: Vec<_> =
-            (0..keys.len()).filter(is_ended).map(|index| (keys[index], nonces[index])).collect();
+        let ended = Vec::from_iter(audits.iter().filter(|audit| !is_open(audit)).cloned());
         let mut final_statuses = self.find_final_statuses(&ended, &mut EventBudget::new()).into_iter();
         let statuses = open_statuses.into_iter().enumerate().map(|(index, open_status)| {
-            if is_ended(&index) {
-                return final_statuses.next().expect("each ended transaction has a status");
-            }
-            let awaits_commitment = has_ended(&keys[index], confirmed, confirmed_nonces[index]);
-            Ok(open_status.unwrap_or(if awaits_commitment { PENDING } else { TransactionStatus::Unknown }))
+            let UncheckedResult { status, audit, .. } = if is_open(&audits[index]) {
+                let awaits_commitment = has_ended(&keys[index], confirmed, confirmed_nonces[index]);
+                let default_status = if awaits_commitment { PENDING } else { TransactionStatus::Unknown };
+                UncheckedResult::from_open_status(None, open_status.unwrap_or(default_status))
+            } else {
+                final_statuses.next().expect("each ended transaction has a status")?
+            };
+            self.reference
+                .check_status(context, Some(keys[index].id), &status, audit.as_ref())
+                .map(|()| status)
         });
         Ok(Response { context, value: statuses.collect::<RpcResult<_>>()? })
     }
@@ -157,9 +226,13 @@ impl Backend {
     ) -> RpcResult<Response<SubmitResult>> {
         let key = match (method.key, method.transaction) {
             (Some(key), None) => key,
-            (None, Some(bytes)) => self.decode_key(&bytes.0).ok_or_else(|| {
-                RpcError::new(ErrorCode::Malformed, "transaction is not exactly one signed transaction")
-            })?,
+            (None, Some(bytes)) => self
+                .reference
+                .decode_submission(0, &bytes.0)
+                .map(|decoded| *decoded.get_key())
+                .ok_or_else(|| {
+                    RpcError::new(ErrorCode::Malformed, "transaction is not exactly one signed transaction")
+                })?,
             _ => {
                 return Err(RpcError::new(
                     ErrorCode::InvalidParams,

@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mesa_api::methods::StreamTransactions;
-use mesa_api::{
-    BlockOutcomes, Commitment, IdPrefix, Refusals, RpcError, ServerMessage, TransactionKey, Watermark,
-};
+use mesa_api::{BlockOutcomes, Commitment, Context, Refusals, RpcError, ServerMessage, Watermark};
+use mesa_served_check::{AuditedStatus, Reference, Submission};
 use mesa_types::{ExecutedBlock, ReceiptView};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
@@ -22,6 +21,7 @@ use crate::tracker::{Ending, FinalitySink, OutcomeSink, OutcomeTarget};
 /// Reports the streamed transactions of one connection.
 pub(crate) struct TransactionStream {
     outbox: Arc<Outbox>,
+    reference: Arc<Reference>,
     finality: Mutex<StreamFinality>,
 }
 
@@ -34,7 +34,8 @@ struct StreamFinality {
 
 impl TransactionStream {
     pub fn start(backend: &Backend, outbox: Arc<Outbox>) -> Arc<Self> {
-        let stream = Arc::new(Self { outbox, finality: Mutex::default() });
+        let stream =
+            Arc::new(Self { outbox, reference: backend.reference.clone(), finality: Mutex::default() });
         backend.tracker.watch_finality(Arc::downgrade(&stream) as _);
         stream
     }
@@ -96,37 +97,51 @@ impl TransactionStream {
     }
 
     /// Reports transactions that had ended before they were submitted. This may read the disk.
-    fn report_ended(&self, backend: &Backend, keys: &[(u64, TransactionKey)]) {
-        let endings = backend.find_endings(&backend.attach_nonces(keys));
-        let tip = backend.get_context(Commitment::Confirmed);
+    fn report_ended(&self, backend: &Backend, submissions: &[Submission]) {
+        let (tip, audits) = match backend.audit_nonces(submissions, Commitment::Confirmed) {
+            Ok(result) => result,
+            Err(error) => {
+                return self.report_refusals(
+                    submissions.iter().map(|submission| (submission.get_sequence(), error.clone())),
+                );
+            }
+        };
         let (mut blocks, mut refusals) = (BTreeMap::new(), Vec::new());
-        for (&(sequence, key), ending) in keys.iter().zip(endings) {
+        for (submission, result) in submissions.iter().zip(backend.find_endings(&audits)) {
+            let sequence = submission.get_sequence();
+            let Ok((ending, audit)) = result.map_err(|error| refusals.push((sequence, error))) else {
+                continue;
+            };
             let (slot, height) = match &ending {
-                Ok(FinalStatus::Executed(record)) => (record.block.slot, record.block.height),
+                FinalStatus::Executed(record) => (record.block.slot, record.block.height),
                 _ => (tip.slot, tip.height),
             };
-            let entry = blocks.entry(height);
-            let get_outcomes =
-                || entry.or_insert_with(|| BlockOutcomes { slot, height, ..Default::default() });
+            let (outcomes, audits) = blocks
+                .entry(height)
+                .or_insert_with(|| (BlockOutcomes { slot, height, ..Default::default() }, Vec::new()));
             match ending {
-                Ok(FinalStatus::Executed(record)) => {
-                    push_executed(get_outcomes(), sequence, record.get_receipt(), record.index)
+                FinalStatus::Executed(record) => {
+                    push_executed(outcomes, sequence, record.get_receipt(), record.index)
                 }
-                Ok(FinalStatus::Superseded) => push_superseded(get_outcomes(), sequence, key.id.into()),
-                Ok(FinalStatus::Expired) => push_expired(get_outcomes(), sequence, key.id.into()),
-                Err(error) => refusals.push((sequence, error)),
+                FinalStatus::Superseded => push_superseded(outcomes, submission),
+                FinalStatus::Expired => push_expired(outcomes, submission),
             }
+            audits.push(audit);
         }
         self.report_refusals(refusals);
         if !blocks.is_empty() {
-            blocks.into_values().for_each(|outcomes| self.report_outcomes(outcomes));
+            blocks.into_values().for_each(|(outcomes, audits)| self.report_outcomes(outcomes, &audits));
             // A retry's block may be finalized already, and a halted chain sends no later watermark.
             let finalized = backend.get_context(Commitment::Finalized);
             self.handle_watermark(Watermark { slot: finalized.slot, height: finalized.height });
         }
     }
 
-    fn report_outcomes(&self, outcomes: BlockOutcomes) {
+    /// Sends `outcomes` if they equal `audits`, and otherwise refuses their transactions.
+    fn report_outcomes(&self, outcomes: BlockOutcomes, audits: &[AuditedStatus]) {
+        if let Err(error) = self.reference.check_outcomes(&outcomes, audits) {
+            return self.report_refusals(audits.iter().map(|audit| (audit.get_sequence(), error.clone())));
+        }
         let mut finality = self.finality.lock();
         finality.uncovered_height = finality.uncovered_height.max(Some(outcomes.height));
         self.outbox.push_notification(&ServerMessage::Outcomes(outcomes));
@@ -140,18 +155,22 @@ fn push_executed(outcomes: &mut BlockOutcomes, sequence: u64, receipt: ReceiptVi
     outcomes.ids.push(receipt.get_id().into());
 }
 
-fn push_superseded(outcomes: &mut BlockOutcomes, sequence: u64, id: IdPrefix) {
-    outcomes.superseded.push(sequence);
-    outcomes.superseded_ids.push(id);
+fn push_superseded(outcomes: &mut BlockOutcomes, submission: &Submission) {
+    outcomes.superseded.push(submission.get_sequence());
+    outcomes.superseded_ids.push(submission.get_key().id.into());
 }
 
-fn push_expired(outcomes: &mut BlockOutcomes, sequence: u64, id: IdPrefix) {
-    outcomes.expired.push(sequence);
-    outcomes.expired_ids.push(id);
+fn push_expired(outcomes: &mut BlockOutcomes, submission: &Submission) {
+    outcomes.expired.push(submission.get_sequence());
+    outcomes.expired_ids.push(submission.get_key().id.into());
 }
 
 impl OutcomeSink for TransactionStream {
-    fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: Vec<(u64, Ending<'_>)>) {
+    fn handle_endings(
+        &self,
+        block: &Arc<ExecutedBlock>,
+        endings: Vec<(Submission, Ending<'_>, AuditedStatus)>,
+    ) {
         let header = block.block.get_header();
         let mut outcomes = BlockOutcomes {
             slot: header.slot,
@@ -162,22 +181,19 @@ impl OutcomeSink for TransactionStream {
             ids: Vec::with_capacity(endings.len()),
             ..Default::default()
         };
-        let (ending_count, mut refusals) = (endings.len(), Vec::new());
-        for (sequence, ending) in endings {
+        let mut audits = Vec::with_capacity(endings.len());
+        for (submission, ending, audit) in endings {
             match ending {
                 Ending::Executed { entry_index, .. } => {
                     let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
-                    push_executed(&mut outcomes, sequence, receipt, entry_index);
+                    push_executed(&mut outcomes, submission.get_sequence(), receipt, entry_index);
                 }
-                Ending::Superseded(id) => push_superseded(&mut outcomes, sequence, id),
-                Ending::Expired(id) => push_expired(&mut outcomes, sequence, id),
-                Ending::Refused(error) => refusals.push((sequence, *error)),
+                Ending::Superseded => push_superseded(&mut outcomes, &submission),
+                Ending::Expired => push_expired(&mut outcomes, &submission),
             }
+            audits.push(audit);
         }
-        if refusals.len() < ending_count {
-            self.report_outcomes(outcomes);
-        }
-        self.report_refusals(refusals);
+        self.report_outcomes(outcomes, &audits);
     }
 
     fn handle_refusals(&self, refusals: Vec<(u64, RpcError)>) {
@@ -192,6 +208,12 @@ impl FinalitySink for TransactionStream {
         // Two threads send watermarks, and the client must see them in ascending order.
         let watermark =
             finality.last_watermark.filter(|last| last.height > watermark.height).unwrap_or(watermark);
+        let Watermark { slot, height } = watermark;
+        // If the height is no longer retained, a later watermark follows.
+        if self.reference.check_context(Context { slot, height, commitment: Commitment::Finalized }).is_err()
+        {
+            return;
+        }
         finality.last_watermark = Some(watermark);
         finality.uncovered_height = (uncovered_height > watermark.height).then_some(uncovered_height);
         self.outbox.push_notification(&ServerMessage::Finalized(watermark));

@@ -7,16 +7,17 @@ use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::{DEFAULT_WAIT_MS, MAX_BATCH_TRANSACTIONS, MAX_WAIT_MS};
 use mesa_api::methods::{Submit, SubmitAndWait};
-use mesa_api::{Commitment, Response, RpcError, SubmitResult, TransactionKey, TransactionStatus};
+use mesa_api::{Commitment, Response, RpcError, TransactionKey, TransactionStatus};
+use mesa_served_check::{AuditedStatus, Submission};
 use mesa_storage::{ReadLevel, StateView};
 use mesa_types::ExecutedBlock;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-use crate::backend::{Backend, RpcResult, check_limit, to_context, to_level};
+use crate::backend::{Backend, RpcResult, check_limit, retry_outdated, to_context, to_level};
 use crate::peer::Peer;
 use crate::records::EventBudget;
-use crate::statuses::{LOOKUP_BATCH_SIZE, PENDING};
+use crate::statuses::{LOOKUP_BATCH_SIZE, PENDING, UncheckedResult, is_open};
 use crate::tracker::{Ending, OutcomeSink, OutcomeTarget};
 
 pub(crate) fn unwrap_transactions(transactions: Vec<Base64>) -> RpcResult<Vec<Bytes>> {
@@ -30,12 +31,11 @@ async fn admit_transactions(
     peer: &Arc<Peer>,
     transactions: Vec<Bytes>,
     target: Option<Arc<OutcomeTarget>>,
-) -> RpcResult<(Vec<Option<SubmitResult>>, EventBudget)> {
-    backend.check_answerable(peer)?;
+) -> RpcResult<(Vec<Option<UncheckedResult>>, EventBudget)> {
     if target.is_some() {
         backend.tracker.check_capacity(peer, transactions.len())?;
     }
-    let (mut results, mut ended) = (vec![None; transactions.len()], Vec::new());
+    let (mut results, mut ended) = (Vec::from_iter(transactions.iter().map(|_| None)), Vec::new());
     // The batch size bounds the channel.
     let ((sender, mut slices), job_backend) = (mpsc::unbounded_channel(), backend.clone());
     backend.admission_queue.push_job(peer, transactions, move |first_index, transactions, results| {
@@ -45,36 +45,48 @@ async fn admit_transactions(
     })?;
     while let Some(mut slice) = slices.recv().await {
         for (index, id, error) in slice.refused {
-            results[index as usize] = Some(SubmitResult { id, status: TransactionStatus::Refused { error } });
+            results[index as usize] = Some(UncheckedResult::from_error(id, error));
         }
-        for (index, TransactionKey { id, .. }) in slice.pending {
+        for submission in slice.pending {
+            let (index, id) = (submission.get_sequence(), submission.get_key().id);
             let status = backend.find_open_status(&id).unwrap_or(PENDING);
-            results[index as usize] = Some(SubmitResult { id: Some(id), status });
+            results[index as usize] = Some(UncheckedResult::from_open_status(Some(id), status));
         }
         ended.append(&mut slice.ended);
     }
-    let mut budget = EventBudget::new();
-    for keys in ended.chunks(LOOKUP_BATCH_SIZE) {
-        let (job_backend, job_keys) = (backend.clone(), keys.to_vec());
+    let budget = look_up_endings(backend, peer, &ended, &mut results, EventBudget::new()).await?;
+    Ok((results, budget))
+}
+
+/// Sets the `results` of `submissions`, which the confirmed chain has ended. Returns what remains of `budget`.
+async fn look_up_endings(
+    backend: &Arc<Backend>,
+    peer: &Arc<Peer>,
+    submissions: &[Submission],
+    results: &mut [Option<UncheckedResult>],
+    mut budget: EventBudget,
+) -> RpcResult<EventBudget> {
+    for submissions in submissions.chunks(LOOKUP_BATCH_SIZE) {
+        let (job_backend, job_submissions) = (backend.clone(), submissions.to_vec());
         let look_up = move || {
-            (job_backend.find_final_statuses(&job_backend.attach_nonces(&job_keys), &mut budget), budget)
+            let (_, audits) = job_backend.audit_nonces(&job_submissions, Commitment::Confirmed)?;
+            RpcResult::Ok((job_backend.find_final_statuses(&audits, &mut budget), budget))
         };
-        let (statuses, remaining_budget) = backend.read_pool.run_job(peer, look_up).await;
+        let (statuses, remaining_budget) = backend.read_pool.run_job(peer, look_up).await?;
         budget = remaining_budget;
-        for ((index, key), status) in keys.iter().zip(statuses) {
-            // A refusal tells the client to ask another validator.
-            let status = status.unwrap_or_else(|error| TransactionStatus::Refused { error });
-            results[*index as usize] = Some(SubmitResult { id: Some(key.id), status });
+        for (submission, status) in submissions.iter().zip(statuses) {
+            let build_refusal = |error| UncheckedResult::from_error(Some(submission.get_key().id), error);
+            results[submission.get_sequence() as usize] = Some(status.unwrap_or_else(build_refusal));
         }
     }
-    Ok((results, budget))
+    Ok(budget)
 }
 
 pub(crate) async fn submit_transactions(
     backend: &Arc<Backend>,
     peer: &Arc<Peer>,
     params: Submit,
-) -> RpcResult<Response<Vec<SubmitResult>>> {
+) -> RpcResult<Response<Vec<UncheckedResult>>> {
     let (results, _) =
         admit_transactions(backend, peer, unwrap_transactions(params.transactions)?, None).await?;
     let value =
@@ -89,29 +101,32 @@ enum BlockEnding {
 }
 
 /// Hands endings to the call's task, so that no record is built on the validator's thread. The batch size bounds it.
-struct Waiter(mpsc::UnboundedSender<(u64, BlockEnding)>);
+struct Waiter(mpsc::UnboundedSender<(u64, BlockEnding, Option<AuditedStatus>)>);
 
 impl OutcomeSink for Waiter {
-    fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: Vec<(u64, Ending<'_>)>) {
-        for (sequence, ending) in endings {
+    fn handle_endings(
+        &self,
+        block: &Arc<ExecutedBlock>,
+        endings: Vec<(Submission, Ending<'_>, AuditedStatus)>,
+    ) {
+        for (submission, ending, audit) in endings {
             let ending = match ending {
                 Ending::Executed { entry_index, entry } => BlockEnding::Executed {
                     block: block.clone(),
                     entry_index,
                     entry: block.block.get_payload().slice_ref(entry),
                 },
-                Ending::Superseded(_) => BlockEnding::Other(TransactionStatus::Superseded),
-                Ending::Expired(_) => BlockEnding::Other(TransactionStatus::Expired),
-                Ending::Refused(error) => BlockEnding::Other(TransactionStatus::Refused { error: *error }),
+                Ending::Superseded => BlockEnding::Other(TransactionStatus::Superseded),
+                Ending::Expired => BlockEnding::Other(TransactionStatus::Expired),
             };
             // The call may have timed out.
-            self.0.send((sequence, ending)).ok();
+            self.0.send((submission.get_sequence(), ending, Some(audit))).ok();
         }
     }
 
     fn handle_refusals(&self, refusals: Vec<(u64, RpcError)>) {
         for (sequence, error) in refusals {
-            self.0.send((sequence, BlockEnding::Other(TransactionStatus::Refused { error }))).ok();
+            self.0.send((sequence, BlockEnding::Other(TransactionStatus::Refused { error }), None)).ok();
         }
     }
 }
@@ -136,29 +151,33 @@ pub(crate) async fn submit_and_wait(
     backend: &Arc<Backend>,
     peer: &Arc<Peer>,
     params: SubmitAndWait,
-) -> RpcResult<Response<Vec<SubmitResult>>> {
+) -> RpcResult<Response<Vec<UncheckedResult>>> {
     let (commitment, timeout_ms) = (params.commitment, params.timeout_ms.unwrap_or(DEFAULT_WAIT_MS));
     check_limit("timeoutMs", timeout_ms as usize, MAX_WAIT_MS as usize)?;
     let deadline = Instant::now() + Duration::from_millis(timeout_ms);
     let transactions = unwrap_transactions(params.transactions)?;
-    let keys: Vec<_> = transactions.iter().map(|bytes| backend.decode_key(bytes)).collect();
+    let decode_submission = |(index, bytes): (u64, &Bytes)| backend.reference.decode_submission(index, bytes);
+    let submissions = Vec::from_iter((0..).zip(&transactions).map(decode_submission));
+    let keys = Vec::from_iter(submissions.iter().map(|submission| Some(*submission.as_ref()?.get_key())));
     let (sender, mut endings) = mpsc::unbounded_channel();
     let waiter = Arc::new(Waiter(sender));
 
     let target =
         OutcomeTarget { sink: Arc::downgrade(&waiter) as _, peer: peer.clone(), accepts_early: false };
-    let (results, mut budget) = admit_transactions(backend, peer, transactions, Some(target.into())).await?;
     // What the confirmed chain says. A status is reported once it also holds at `commitment`.
-    let mut statuses: Vec<_> = results.into_iter().map(|result| Some(result?.status)).collect();
-    let watched_count = statuses.iter().filter(|status| status.is_none()).count();
+    let (mut results, mut budget) =
+        admit_transactions(backend, peer, transactions, Some(target.into())).await?;
+    let watched_count = results.iter().filter(|result| result.is_none()).count();
     let wait = async {
         for _ in 0..watched_count {
-            let (sequence, ending) = endings.recv().await.expect("`waiter` holds the sender");
-            statuses[sequence as usize] = Some(ending.into_status(backend, &mut budget));
+            let (sequence, ending, audit) = endings.recv().await.expect("`waiter` holds the sender");
+            let (id, status) =
+                (keys[sequence as usize].map(|key| key.id), ending.into_status(backend, &mut budget));
+            results[sequence as usize] = Some(UncheckedResult { id, status, audit });
         }
         // The store is ahead of the notifications, so a confirmed status needs no further wait.
         if commitment == Commitment::Finalized {
-            for (key, status) in keys.iter().zip(statuses.iter().flatten()) {
+            for (key, UncheckedResult { status, .. }) in keys.iter().zip(results.iter().flatten()) {
                 // The closure drops the view, which is a lock, before the wait.
                 let check_finalized =
                     || check_reached(&backend.store.read_state(ReadLevel::Finalized), *key, status);
@@ -168,13 +187,22 @@ pub(crate) async fn submit_and_wait(
             }
         }
     };
-    // After a timeout, the unresolved transactions are reported as pending.
-    timeout_at(deadline, wait).await.ok();
+    if timeout_at(deadline, wait).await.is_err() {
+        // Only what is open for the auditor is reported as pending.
+        let unresolved = submissions.iter().zip(&results).filter(|(_, result)| result.is_none());
+        let unresolved = Vec::from_iter(unresolved.filter_map(|(submission, _)| *submission));
+        let (_, audits) = backend.audit_nonces(&unresolved, Commitment::Confirmed)?;
+        let ended = Vec::from_iter(audits.iter().filter(|audit| !is_open(audit)).map(|audit| audit.0));
+        look_up_endings(backend, peer, &ended, &mut results, budget).await?;
+    }
 
-    let view = backend.store.read_state(to_level(commitment));
-    let context = to_context(view.get_position(), commitment);
-    for (key, status) in keys.iter().zip(&mut statuses) {
-        match status {
+    let (view, context) = retry_outdated(|| {
+        let view = backend.store.read_state(to_level(commitment));
+        let context = to_context(view.get_position(), commitment);
+        backend.reference.check_context(context).map(|()| (view, context))
+    })?;
+    for (key, result) in keys.iter().zip(&mut results) {
+        match result.as_mut().map(|result| &mut result.status) {
             Some(status) if check_reached(&view, *key, status).is_err() => *status = PENDING,
             Some(TransactionStatus::Executed(record)) => {
                 record.commitment = record.commitment.max(commitment)
@@ -183,10 +211,12 @@ pub(crate) async fn submit_and_wait(
         }
     }
     drop(view);
-    let value = keys.into_iter().zip(statuses).map(|(key, status)| {
-        let id = key.map(|key| key.id);
-        let status = status.or_else(|| backend.find_open_status(&id?)).unwrap_or(TransactionStatus::Unknown);
-        SubmitResult { id, status }
+    let value = keys.into_iter().zip(results).map(|(key, result)| {
+        result.unwrap_or_else(|| {
+            let id = key.map(|key| key.id);
+            let status = id.and_then(|id| backend.find_open_status(&id));
+            UncheckedResult::from_open_status(id, status.unwrap_or(TransactionStatus::Unknown))
+        })
     });
     Ok(Response { context, value: value.collect() })
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mesa_api::limits::MAX_PAGE_ITEMS;
-use mesa_api::methods::Subscribe;
+use mesa_api::methods::{Method, Subscribe};
 use mesa_api::{Context, Notification, Response, ServerMessage, Termination, Topic, Update};
 use tokio::time::Instant;
 
@@ -31,7 +31,6 @@ pub(crate) struct Subscription {
 impl Subscription {
     /// Validates `request` and fixes the starting point.
     pub async fn prepare(backend: &Arc<Backend>, peer: &Arc<Peer>, request: Subscribe) -> RpcResult<Self> {
-        backend.check_answerable(peer)?;
         backend.node.check_readable()?;
         if backend.get_staleness().is_some() {
             backend.wait_for_barrier().await?;
@@ -94,6 +93,7 @@ impl Subscription {
             None => None,
         };
         loop {
+            backend.check_available(Subscribe::NAME)?;
             if let Some(message) = message {
                 outbox.push_message(message);
                 (cursor.previous_height, cursor.notification_time) = (height, Instant::now());

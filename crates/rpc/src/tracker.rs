@@ -7,14 +7,15 @@
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use mesa_api::{Commitment, IdPrefix, RpcError, TransactionKey, Watermark};
-use mesa_types::{Envelope, ExecutedBlock, Slot, TransactionId, WalletId};
+use mesa_api::{Commitment, Context, RpcError, TransactionKey, Watermark};
+use mesa_served_check::{AuditedStatus, EarlyReceipts, Execution, Reference, Submission};
+use mesa_types::{Envelope, ExecutedBlock, Hash, Slot, WalletId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::Admission;
-use crate::backend::Backend;
+use crate::backend::{Backend, RpcResult};
 use crate::peer::{Peer, Resource};
 use crate::statuses::has_ended;
 
@@ -27,20 +28,19 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How a confirmed block ended a transaction.
 pub(crate) enum Ending<'a> {
-    Executed {
-        entry_index: u32,
-        entry: &'a [u8],
-    },
-    Superseded(IdPrefix),
-    Expired(IdPrefix),
-    /// Not an ending: the server no longer reports on the transaction, which may still apply.
-    Refused(Box<RpcError>),
+    Executed { entry_index: u32, entry: &'a [u8] },
+    Superseded,
+    Expired,
 }
 
 /// Receives the outcomes of watched transactions. The methods must not block.
 pub(crate) trait OutcomeSink: Send + Sync {
-    /// `endings` pairs each transaction's sequence number with how `block` ended it.
-    fn handle_endings(&self, block: &Arc<ExecutedBlock>, endings: Vec<(u64, Ending<'_>)>);
+    /// `endings` says how `block` ended each transaction. The sink compares its answer with the audits.
+    fn handle_endings(
+        &self,
+        block: &Arc<ExecutedBlock>,
+        endings: Vec<(Submission, Ending<'_>, AuditedStatus)>,
+    );
 
     /// The server no longer reports on these sequence numbers. Their transactions may still apply.
     fn handle_refusals(&self, refusals: Vec<(u64, RpcError)>);
@@ -61,29 +61,66 @@ pub(crate) trait FinalitySink: Send + Sync {
 }
 
 struct Watcher {
-    id: TransactionId,
-    expiry_slot: Slot,
-    sequence: u64,
+    submission: Submission,
     target: Arc<OutcomeTarget>,
 }
+
+/// A watcher, with the index and the bytes of the entry that consumed its nonce.
+type Match<'a> = (Watcher, u32, &'a [u8]);
 
 /// The endings of one block, grouped by the address of their sink.
 #[derive(Default)]
 struct Deliveries<'a>(FxHashMap<usize, Delivery<'a>>);
-type Delivery<'a> = (Arc<OutcomeTarget>, Vec<(u64, Ending<'a>)>);
+
+struct Delivery<'a> {
+    target: Arc<OutcomeTarget>,
+    endings: Vec<(Submission, Ending<'a>, AuditedStatus)>,
+    refusals: Vec<(u64, RpcError)>,
+}
 
 impl<'a> Deliveries<'a> {
-    fn push_ending(&mut self, Watcher { target, sequence, .. }: &Watcher, ending: Ending<'a>) {
-        let delivery =
-            self.0.entry(target.sink.as_ptr().addr()).or_insert_with(|| (target.clone(), Vec::new()));
-        delivery.1.push((*sequence, ending));
+    fn from_matches(
+        reference: &Reference,
+        block: &ExecutedBlock,
+        matches: Vec<Match<'a>>,
+        early: Option<&EarlyReceipts<'_>>,
+    ) -> Self {
+        let (mut deliveries, header) = (Self::default(), block.block.get_header());
+        let (slot, height) = (header.slot.0, header.height);
+        for (watcher, entry_index, entry) in matches {
+            let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
+            let is_executed = receipt.get_id() == watcher.submission.get_key().id;
+            let ending =
+                if is_executed { Ending::Executed { entry_index, entry } } else { Ending::Superseded };
+            let execution = Execution { slot, height, entry_index, entry, receipt: receipt.as_bytes() };
+            let audit = reference.audit_execution(watcher.submission, execution, early);
+            deliveries.push_ending(watcher, ending, audit);
+        }
+        deliveries
+    }
+
+    fn push_ending(
+        &mut self,
+        Watcher { submission, target }: Watcher,
+        ending: Ending<'a>,
+        audit: RpcResult<AuditedStatus>,
+    ) {
+        let entry = self.0.entry(target.sink.as_ptr().addr());
+        let delivery = entry.or_insert(Delivery { target, endings: Vec::new(), refusals: Vec::new() });
+        match audit {
+            Ok(audit) => delivery.endings.push((submission, ending, audit)),
+            Err(error) => delivery.refusals.push((submission.get_sequence(), error)),
+        }
     }
 
     fn deliver_endings(self, block: &Arc<ExecutedBlock>) {
-        for (target, endings) in self.0.into_values() {
-            target.peer.release_amount(Resource::AwaitedTransactions, endings.len());
+        for Delivery { target, endings, refusals } in self.0.into_values() {
+            target.peer.release_amount(Resource::AwaitedTransactions, endings.len() + refusals.len());
             if let Some(sink) = target.sink.upgrade() {
-                sink.handle_endings(block, endings);
+                if !endings.is_empty() {
+                    sink.handle_endings(block, endings);
+                }
+                sink.handle_refusals(refusals);
             }
         }
     }
@@ -115,49 +152,34 @@ impl Table {
     /// Removes the watchers that `is_selected` accepts and whose nonce `block` consumed.
     fn match_block<'a>(
         &mut self,
-        backend: &Backend,
         block: &'a ExecutedBlock,
         is_selected: impl Fn(&Watcher) -> bool,
-    ) -> Deliveries<'a> {
-        let (mut deliveries, mut watcher_count) = (Deliveries::default(), self.watcher_count);
+    ) -> Vec<Match<'a>> {
+        let mut matches = Vec::new();
         for (entry_index, entry) in (0..).zip(block.block.iter_entries()) {
-            if watcher_count == 0 {
+            if matches.len() == self.watcher_count {
                 break;
             }
             let Some(Envelope { wallet, nonce, .. }) = Envelope::peek(entry) else { continue };
             let shard = self.get_shard(wallet, nonce);
-            let Some(mut watchers) = shard.watchers.remove(&(wallet, nonce)) else { continue };
+            let Some(watchers) = shard.watchers.remove(&(wallet, nonce)) else { continue };
             let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
-            let is_rejected = receipt.get_code().is_rejection();
-            let mut receipt_check = None;
-            watchers.retain(|watcher| {
-                if is_rejected || !is_selected(watcher) {
-                    return true;
-                }
-                let ending = if watcher.id == receipt.get_id() {
-                    Ending::Executed { entry_index, entry }
+            for watcher in watchers {
+                if !receipt.get_code().is_rejection() && is_selected(&watcher) {
+                    matches.push((watcher, entry_index, entry));
                 } else {
-                    match receipt_check.get_or_insert_with(|| backend.check_receipt(entry, receipt)) {
-                        Ok(()) => Ending::Superseded(watcher.id.into()),
-                        Err(error) => Ending::Refused(error.clone().into()),
-                    }
-                };
-                deliveries.push_ending(watcher, ending);
-                watcher_count -= 1;
-                false
-            });
-            if !watchers.is_empty() {
-                shard.watchers.insert((wallet, nonce), watchers);
+                    shard.watchers.entry((wallet, nonce)).or_default().push(watcher);
+                }
             }
         }
-        self.watcher_count = watcher_count;
-        self.has_early_watchers &= watcher_count > 0;
-        deliveries
+        self.watcher_count -= matches.len();
+        self.has_early_watchers &= self.watcher_count > 0;
+        matches
     }
 
     /// Removes watchers whose sink is gone, and returns those that expire by `slot`. Its work is bounded, so a large
     /// table takes several calls.
-    fn sweep_watchers(&mut self, slot: Slot) -> Vec<((WalletId, u64), Watcher)> {
+    fn sweep_watchers(&mut self, slot: Slot) -> Vec<Watcher> {
         let (now, mut expired, mut visit_count) = (Instant::now(), Vec::new(), 0);
         for _ in 0..SHARD_COUNT {
             if visit_count >= SWEEP_WATCHER_LIMIT {
@@ -169,10 +191,11 @@ impl Table {
                 continue;
             }
             (shard.min_expiry_slot, shard.sweep_time) = (Slot(u64::MAX), now);
-            shard.watchers.retain(|key, watchers| {
+            shard.watchers.retain(|_, watchers| {
                 visit_count += watchers.len();
                 for index in (0..watchers.len()).rev() {
-                    let Watcher { expiry_slot, ref target, .. } = watchers[index];
+                    let Watcher { submission, target } = &watchers[index];
+                    let expiry_slot = submission.get_key().expiry_slot;
                     if target.sink.strong_count() == 0 {
                         watchers
                             .swap_remove(index)
@@ -180,7 +203,7 @@ impl Table {
                             .peer
                             .release_amount(Resource::AwaitedTransactions, 1);
                     } else if expiry_slot <= slot {
-                        expired.push((*key, watchers.swap_remove(index)));
+                        expired.push(watchers.swap_remove(index));
                     } else {
                         shard.min_expiry_slot = shard.min_expiry_slot.min(expiry_slot);
                         continue;
@@ -226,28 +249,24 @@ impl Tracker {
     pub fn watch_transactions(
         &self,
         backend: &Backend,
-        mut transactions: Vec<(u64, TransactionKey)>,
+        mut transactions: Vec<Submission>,
         target: &Arc<OutcomeTarget>,
-    ) -> Vec<(u64, TransactionKey)> {
+    ) -> Vec<Submission> {
         let (mut table, context, mut next_nonces) = loop {
             let (context, nonces) =
-                backend.read_nonces(transactions.iter().map(|(_, key)| key), Commitment::Confirmed);
+                backend.read_nonces(transactions.iter().map(Submission::get_key), Commitment::Confirmed);
             let table = self.table.lock();
             if table.height <= context.height {
                 break (table, context, nonces.into_iter());
             }
         };
         let transaction_count = transactions.len();
-        transactions.retain(|&(sequence, key @ TransactionKey { id, wallet, nonce, expiry_slot })| {
+        transactions.retain(|&submission| {
+            let key @ TransactionKey { wallet, nonce, expiry_slot, .. } = *submission.get_key();
             let is_ended = has_ended(&key, context, next_nonces.next().flatten());
             if !is_ended {
                 let (shard, target) = (table.get_shard(wallet, nonce), target.clone());
-                shard.watchers.entry((wallet, nonce)).or_default().push(Watcher {
-                    id,
-                    expiry_slot,
-                    sequence,
-                    target,
-                });
+                shard.watchers.entry((wallet, nonce)).or_default().push(Watcher { submission, target });
                 shard.min_expiry_slot = shard.min_expiry_slot.min(expiry_slot);
             }
             is_ended
@@ -267,33 +286,44 @@ impl Tracker {
         let header = block.block.get_header();
         let mut table = self.table.lock();
         table.height = header.height;
-        let mut deliveries = table.match_block(backend, block, |_| true);
+        let matches = table.match_block(block, |_| true);
         let expired = table.sweep_watchers(header.slot);
         drop(table);
-        if !expired.is_empty() {
-            let view = backend.store.read_state(mesa_storage::ReadLevel::Confirmed);
-            for ((wallet, nonce), watcher) in expired {
-                // A block that consumed the nonce should have ended the watcher.
-                let is_missed = view.get_position().height == header.height
-                    && view.get_wallet(wallet).is_some_and(|record| record.nonce > nonce);
-                let ending = if is_missed {
-                    let description =
-                        format!("nonce {nonce} of wallet {wallet} is consumed, but no block did so");
-                    Ending::Refused(backend.report_contradiction(description).into())
-                } else {
-                    Ending::Expired(watcher.id.into())
-                };
-                deliveries.push_ending(&watcher, ending);
-            }
+        let mut deliveries = Deliveries::from_matches(&backend.reference, block, matches, None);
+        let context = Context { slot: header.slot, height: header.height, commitment: Commitment::Confirmed };
+        for watcher in expired {
+            let TransactionKey { wallet, nonce, .. } = *watcher.submission.get_key();
+            // A block that consumed the nonce should have ended the watcher.
+            let build_error = || {
+                backend.report_contradiction(format!(
+                    "nonce {nonce} of wallet {wallet} is consumed, but no block did so"
+                ))
+            };
+            let audit = backend.reference.audit_nonce(watcher.submission, context);
+            deliveries.push_ending(
+                watcher,
+                Ending::Expired,
+                audit.and_then(|audit| audit.ok_or_else(build_error)),
+            );
         }
         deliveries.deliver_endings(block);
     }
 
     /// Matches a confirmed block that the store lacks. Nothing expires, because an earlier block may be missing.
-    pub fn handle_early_receipts(&self, backend: &Backend, block: &Arc<ExecutedBlock>) {
-        let deliveries =
-            self.table.lock().match_block(backend, block, |watcher| watcher.target.accepts_early);
-        deliveries.deliver_endings(block);
+    pub fn handle_early_receipts(
+        &self,
+        reference: &Reference,
+        block: &Arc<ExecutedBlock>,
+        result_hash: Hash,
+    ) {
+        let receipts = block.receipts.iter().map(|receipt| receipt.as_bytes()).collect();
+        let hashes = [block.result.parent_result_hash.0, block.result.state_hash.0];
+        let header_bytes = block.block.get_header().encode();
+        // After a failure, the watchers wait for this validator's own execution.
+        if let Ok(early) = reference.verify_early_receipts(&header_bytes, hashes, receipts, result_hash.0) {
+            let matches = self.table.lock().match_block(block, |watcher| watcher.target.accepts_early);
+            Deliveries::from_matches(reference, block, matches, Some(&early)).deliver_endings(block);
+        }
     }
 
     /// Removes the watchers of `transactions`, and sends each `error`.
@@ -302,7 +332,7 @@ impl Tracker {
         for &Admission { id, envelope: Envelope { wallet, nonce, .. } } in transactions {
             let shard = table.get_shard(wallet, nonce);
             for watcher in shard.watchers.remove(&(wallet, nonce)).into_iter().flatten() {
-                if watcher.id == id {
+                if watcher.submission.get_key().id == id {
                     refused.push(watcher);
                 } else {
                     shard.watchers.entry((wallet, nonce)).or_default().push(watcher);
@@ -316,7 +346,10 @@ impl Tracker {
             target.peer.release_amount(Resource::AwaitedTransactions, watchers.len());
             if let Some(sink) = target.sink.upgrade() {
                 sink.handle_refusals(
-                    watchers.iter().map(|watcher| (watcher.sequence, error.clone())).collect(),
+                    watchers
+                        .iter()
+                        .map(|watcher| (watcher.submission.get_sequence(), error.clone()))
+                        .collect(),
                 );
             }
         }

@@ -137,6 +137,9 @@ impl AuditedBlock {
     }
 
     pub fn get_receipt_bytes(&self, index: u32) -> Option<&[u8]> {
+        if let Some(state) = self.get_state() {
+            return state.result.find_receipt(index as usize);
+        }
         let range = self.get_receipt_ranges().get(index as usize)?;
         Some(&self.get_all_receipt_bytes()[range.start as usize..range.end as usize])
     }

@@ -1,6 +1,6 @@
 //! Decides what is checked when, within a budget of CPU time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,8 +13,7 @@ use crate::block::{AuditedBlock, Position};
 use crate::budget::{Budget, Period, get_thread_cpu_time};
 use crate::checks::{blocks, genesis_balances, history, proofs, state, subscriptions, transactions};
 use crate::expected::Topic;
-use crate::feed::{ClientAnswer, Feed, Source};
-use crate::messages::get_message_height;
+use crate::feed::{Feed, Source};
 use crate::session::{Connection, Session, View};
 use crate::targets::Targets;
 use crate::verdict::{CheckResult, Mismatch, allow_inconclusive, require_known};
@@ -23,23 +22,17 @@ use crate::verdict::{CheckResult, Mismatch, allow_inconclusive, require_known};
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// Holds and orders can end within a second, so they are sampled more often.
 const SMALL_TABLES_INTERVAL: Duration = Duration::from_millis(250);
-/// The most of the budget that each of these two uses. The rest is for new receipts and clients' answers.
+/// The most of the budget that each of these two uses. The rest is for new receipts.
 const ROUND_BUDGET_SHARE: f64 = 0.4;
 const SMALL_TABLES_BUDGET_SHARE: f64 = 0.15;
 /// What the checks of the first receipt of a kind may cost besides the budget.
 const NEW_KIND_CREDIT: Duration = Duration::from_millis(20);
 /// The longest wait for a block, and the pause while the server does not answer.
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
-/// The sampled bytes of each class of client answers per second of the budget. Checking them takes about a fifth of it.
-const SAMPLED_BYTES_PER_CPU_SECOND: f64 = 5e6;
 /// A receipt is checked again when the finalized height exceeds its block's by these counts: once the store's base
 /// state has it, and once only the history does.
 const RECHECK_DISTANCES: [u64; 2] = [4, 48];
 const MAX_DELAYED_CHECKS: usize = 1024;
-/// The rounds of a repetition. Six cover each periodic check at both commitments.
-const REPETITION_ROUND_COUNT: u64 = 6;
-/// Early outcomes precede the auditor's result. This many wait for it.
-const MAX_EARLY_ANSWERS: usize = 256;
 
 /// A check that waits for the finalized height.
 enum DelayedCheck {
@@ -54,7 +47,6 @@ pub struct Checker {
     delayed_checks: BTreeMap<(u64, u64), DelayedCheck>,
     /// The checked receipts that the rounds have yet to check again.
     revisits: Vec<Position>,
-    early_answers: VecDeque<ClientAnswer>,
     genesis_snapshot: Option<File>,
     round_count: u64,
 }
@@ -84,7 +76,6 @@ impl Checker {
             session: Session::new(feed, genesis_json, connection)?,
             delayed_checks: BTreeMap::new(),
             revisits: Vec::new(),
-            early_answers: VecDeque::new(),
             genesis_snapshot: None,
             round_count: 0,
         })
@@ -124,8 +115,6 @@ impl Checker {
             let elapsed = std::mem::replace(&mut refill_time, Instant::now()).elapsed();
             budget.refill_balance(elapsed);
             feed.counters.cpu_time_us.store(start_cpu_time.as_micros() as u64, Ordering::Relaxed);
-            feed.allow_samples((elapsed.as_secs_f64() * cpu_share * SAMPLED_BYTES_PER_CPU_SECOND) as usize);
-            self.check_client_answers()?;
             let result = if small_tables.is_due() {
                 Some(small_tables.run_check(|| self.check_small_tables()))
             } else if rounds.is_due() {
@@ -154,8 +143,6 @@ impl Checker {
         is_stopping: impl Fn() -> bool,
     ) -> Result<(), Box<Mismatch>> {
         self.ingest_blocks(Duration::ZERO);
-        self.check_client_answers()?;
-        self.session.feed.allow_samples(usize::MAX / 2);
         // New blocks bring new candidates, so the sweep takes those of its start.
         let candidates = Vec::from_iter(std::iter::from_fn(|| self.session.kinds.take_candidate(false)));
         let mut positions = std::collections::BTreeSet::from_iter(candidates);
@@ -171,35 +158,6 @@ impl Checker {
             self.session.conclude_check(result)?;
         }
         Ok(())
-    }
-
-    /// Returns the heights and indexes of checked receipts, with the last one of each kind.
-    pub fn list_checked_receipts(&self) -> Vec<(u64, u32)> {
-        self.session.kinds.list_checked()
-    }
-
-    /// Checks `receipts`, which an earlier process listed, and then runs every other check. It first waits until the
-    /// server answers finalized reads, because an unanswered check passes.
-    pub fn repeat_checks(&mut self, receipts: &[(u64, u32)]) -> Result<(), Box<Mismatch>> {
-        loop {
-            self.ingest_blocks(IDLE_INTERVAL);
-            let result = blocks::check_slot(&mut self.session, View { min_slot: None, ..View::FINALIZED });
-            if result.is_ok() && self.session.window.has_tables() {
-                break;
-            }
-            self.session.conclude_check(result)?;
-        }
-        for position in receipts.iter().rev() {
-            self.ingest_blocks(Duration::ZERO);
-            let result = self.check_new_receipt(*position);
-            self.session.conclude_check(result)?;
-        }
-        // The delayed checks need the auditor's samples in a finalized block.
-        let sample_height = self.session.window.get_tip_height() + RECHECK_DISTANCES[0];
-        while self.get_finalized_height() < sample_height {
-            self.ingest_blocks(IDLE_INTERVAL);
-        }
-        self.run_sweep(REPETITION_ROUND_COUNT, || false)
     }
 
     /// Runs the periodic checks `round_count` times without a pause, or until `is_stopping` returns true.
@@ -296,13 +254,12 @@ impl Checker {
         is_complete: bool,
     ) -> CheckResult {
         let session = &mut self.session;
-        // This waits until the server has the block, which submissions and subscriptions cannot ask for.
+        // This waits until the server has the block, which subscriptions cannot ask for.
         blocks::check_slot(session, view)?;
         allow_inconclusive(transactions::check_lookups(session, view, block, index))?;
         allow_inconclusive(history::check_history(session, view, block, index))?;
         subscriptions::check_topics(session, view, block, index)?;
         if is_complete {
-            allow_inconclusive(transactions::check_resubmission(session, view, block, index))?;
             allow_inconclusive(proofs::check_receipt_proof(session, view, block, index))?;
             allow_inconclusive(blocks::check_summary(session, view, Some(block.head.height)))?;
         }
@@ -312,7 +269,8 @@ impl Checker {
     /// Checks random records, the latest block, an earlier receipt, and one of the costlier methods in turn.
     fn run_round(&mut self) -> CheckResult {
         let tip = require_known(self.session.window.get_tip().cloned())?;
-        blocks::check_slot(&mut self.session, View { min_slot: Some(tip.head.slot + 2), ..View::CONFIRMED })?;
+        let later_view = View { min_slot: Some(tip.head.slot + 2), ..View::CONFIRMED };
+        allow_inconclusive(blocks::check_slot(&mut self.session, later_view))?;
         self.round_count += 1;
         let view = if self.round_count.is_multiple_of(2) { View::FINALIZED } else { View::CONFIRMED };
         let targets = Targets::draw_random(&self.session.window);
@@ -321,9 +279,6 @@ impl Checker {
         targets.into_iter().for_each(|targets| self.delay_state_check(targets, draw_view()));
         let (finalized_height, session) = (self.get_finalized_height(), &mut self.session);
         if session.feed.source == Source::Local {
-            if !tip.payload.is_empty() {
-                allow_inconclusive(transactions::check_awaited_outcomes(session))?;
-            }
             allow_inconclusive(blocks::check_time_search(
                 session,
                 view,
@@ -377,11 +332,6 @@ impl Checker {
     fn check_random_receipt(&mut self, finalized_height: u64) -> CheckResult {
         let block = blocks::load_block(&mut self.session, draw_earlier_height(finalized_height))?;
         require_known((block.head.height <= finalized_height).then_some(()))?;
-        allow_inconclusive(transactions::check_random_statuses(
-            &mut self.session,
-            draw_view_of(&block),
-            &block,
-        ))?;
         let index = rand::random_range(0..block.count_receipts().max(1));
         self.check_receipt(draw_view_of(&block), &block, index, false)
     }
@@ -396,31 +346,5 @@ impl Checker {
             treasury,
         ))?;
         state::check_balance(&mut self.session, View { min_slot: None, ..View::FINALIZED }, treasury)
-    }
-
-    /// Checks the positions, records and outcomes in the sampled answers to other clients.
-    fn check_client_answers(&mut self) -> Result<(), Box<Mismatch>> {
-        let feed = self.session.feed.clone();
-        let early_answers = std::mem::take(&mut self.early_answers);
-        let queue = &feed.client_answers.1;
-        let answers = Vec::from_iter(early_answers.into_iter().chain(queue.try_iter().take(queue.len())));
-        self.session.ingest_blocks(Duration::ZERO);
-        for answer in answers {
-            let result = self.session.parse_client_answer(answer.text.clone()).and_then(|message| {
-                let finalized_height = answer.finalized_height;
-                if get_message_height(&message) > Some(self.session.window.get_tip_height()) {
-                    self.early_answers.truncate(MAX_EARLY_ANSWERS - 1);
-                    self.early_answers.push_back(answer);
-                    return Ok(());
-                }
-                feed.counters.client_answer_count.fetch_add(1, Ordering::Relaxed);
-                let batch = message.as_array().map_or(std::slice::from_ref(&message), Vec::as_slice);
-                batch.iter().try_for_each(|message| {
-                    self.session.get_message_checker().check_message(message, finalized_height)
-                })
-            });
-            self.session.conclude_check(result)?;
-        }
-        Ok(())
     }
 }

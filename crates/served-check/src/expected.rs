@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use mesa_auditor::records::{Account, Asset, BUY, Hold, Market, Order, Seat};
-use mesa_auditor::transaction::Instruction;
+use mesa_auditor::transaction::{Instruction, TransactionView};
 use mesa_auditor::{Event, OrderEvent, Posting, Receipt, get_code_name};
 use serde_json::{Value, json};
 
-use crate::block::AuditedBlock;
+use crate::block::{AuditedBlock, Position};
 use crate::verdict::encode_base64;
 
 fn encode_side(side: u8) -> &'static str {
@@ -95,15 +95,15 @@ fn encode_event(event: Event) -> Value {
 }
 
 /// Returns the record of the receipt at `index`, without its time and commitment.
-pub(crate) fn encode_record(block: &AuditedBlock, index: u32, receipt: &Receipt) -> Value {
-    let view = block.get_transaction(index);
+pub(crate) fn encode_record(slot: u64, (height, index): Position, entry: &[u8], receipt: &Receipt) -> Value {
+    let view = TransactionView::decode(entry);
     let transaction = view.as_ref().map(|view| &view.transaction);
     let mut record = json!({
-        "slot": block.head.slot, "height": block.head.height, "entryIndex": index,
+        "slot": slot, "height": height, "entryIndex": index,
         "wallet": transaction.map(|transaction| transaction.sender.wallet),
         "nonce": transaction.map(|transaction| transaction.nonce),
         "reference": String::from_utf8_lossy(view.as_ref().map_or(&[], |view| view.reference)),
-        "transaction": encode_base64(block.get_entry(index)),
+        "transaction": encode_base64(entry),
         "receipt": {"id": hex::encode(receipt.id), "code": get_code_name(receipt.code), "index": receipt.index},
     });
     record["receipt"]["events"] = receipt.iter_events().map(encode_event).collect();

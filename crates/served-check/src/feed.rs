@@ -1,8 +1,8 @@
-//! The checker's inputs. The auditor's, the committer's and the server's threads call it, and never wait for the checker.
+//! The input of the reference and the checker. The auditor's and the committer's threads call it, and never wait for the checker.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -11,16 +11,12 @@ use mesa_auditor::{Auditor, BlockHeader, BlockResult, Hash, Table};
 use parking_lot::Mutex;
 
 use crate::block::{AuditedBlock, BlockOrigin, BlockState};
+use crate::reference::Reference;
 
 /// A confirmed block that does not fit the queue is dropped, and the checker starts again after the gap.
 const MAX_QUEUED_BLOCKS: usize = 256;
 const REPLAY_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SAMPLE_REQUESTS: usize = 256;
-const MAX_QUEUED_ANSWERS: usize = 4096;
-/// Longer answers to clients are not sampled.
-const MAX_SAMPLED_ANSWER_BYTES: usize = 128 << 10;
-/// The start of a message, which holds its method if it is a notification.
-const METHOD_PREFIX_BYTES: usize = 48;
 
 /// Every table but the wallets and the accounts.
 pub(crate) type SmallTables = BTreeMap<Table, Vec<u8>>;
@@ -41,8 +37,6 @@ pub struct Counters {
     pub answer_count: AtomicU64,
     /// Requests that got a retryable error or no answer.
     pub unanswered_count: AtomicU64,
-    /// Sampled answers to other clients.
-    pub client_answer_count: AtomicU64,
     /// Wrong answers.
     pub mismatch_count: AtomicU64,
     /// The CPU time of the checker's thread.
@@ -83,21 +77,14 @@ struct Progress {
     finalized: HeightBounds,
 }
 
-/// A message that the server sent to another client.
-pub(crate) struct ClientAnswer {
-    pub text: Vec<u8>,
-    /// No block above this height was finalized when it was sent.
-    pub finalized_height: u64,
-}
-
 /// Collects what the checker compares.
 pub struct Feed {
     pub(crate) source: Source,
     progress: Mutex<Progress>,
     pub(crate) confirmed_blocks: (Sender<ObservedBlock>, Receiver<ObservedBlock>),
-    pub(crate) client_answers: (Sender<ClientAnswer>, Receiver<ClientAnswer>),
-    /// The bytes of stream notifications and of other answers that may still be sampled.
-    sample_allowances: [AtomicUsize; 2],
+    reference: Option<Arc<Reference>>,
+    /// Whether a checker takes `confirmed_blocks`.
+    is_sampled: bool,
     sample_requests: Mutex<Vec<SampleRequest>>,
     needs_tables: AtomicBool,
     pub(crate) counters: Counters,
@@ -106,6 +93,16 @@ pub struct Feed {
 impl Feed {
     /// Starts after the finalized block at `base_height`.
     pub fn new(source: Source, base_height: u64) -> Arc<Self> {
+        Arc::new(Self::build_feed(source, base_height))
+    }
+
+    /// Starts at a new `reference`, and keeps it up to date. `is_sampled` says whether a checker runs too.
+    pub fn from_reference(reference: Arc<Reference>, is_sampled: bool) -> Arc<Self> {
+        let feed = Self::build_feed(Source::Local, reference.get_base_height());
+        Arc::new(Self { reference: Some(reference), is_sampled, ..feed })
+    }
+
+    fn build_feed(source: Source, base_height: u64) -> Self {
         let bounds = HeightBounds { published: base_height, announced: base_height };
         let progress = Progress {
             executed: Vec::new(),
@@ -113,16 +110,16 @@ impl Feed {
             confirmed: bounds,
             finalized: bounds,
         };
-        Arc::new(Self {
+        Self {
             source,
             progress: Mutex::new(progress),
             confirmed_blocks: bounded(MAX_QUEUED_BLOCKS),
-            client_answers: bounded(MAX_QUEUED_ANSWERS),
-            sample_allowances: Default::default(),
+            reference: None,
+            is_sampled: true,
             sample_requests: Mutex::default(),
             needs_tables: AtomicBool::new(true),
             counters: Counters::default(),
-        })
+        }
     }
 
     /// Records the block that `auditor` has just executed, on any fork. It shares the result's memory.
@@ -188,8 +185,12 @@ impl Feed {
         }
         progress.confirmed.announce_height(height);
         progress.unfinalized.push_back((block_id, height));
+        let last_run = progress.executed.iter().rfind(|observed| observed.block.head.block_id == block_id);
+        if let Some((reference, observed)) = self.reference.as_ref().zip(last_run) {
+            reference.push_block(&observed.block);
+        }
         for observed in progress.executed.extract_if(.., |observed| observed.block.head.height <= height) {
-            if observed.block.head.compute_result_hash() == result_hash {
+            if self.is_sampled && observed.block.head.compute_result_hash() == result_hash {
                 self.confirmed_blocks.0.try_send(observed).ok();
             }
         }
@@ -202,21 +203,9 @@ impl Feed {
             let (_, height) = progress.unfinalized[position];
             progress.unfinalized.drain(..=position);
             progress.finalized.announce_height(height);
-        }
-    }
-
-    /// Samples a message that the server sends to a client.
-    pub fn observe_answer(&self, text: &[u8]) {
-        let prefix = &text[..text.len().min(METHOD_PREFIX_BYTES)];
-        let is_outcome = prefix.windows(10).any(|window| window == br#""outcomes""#);
-        let take_bytes = |allowance: usize| allowance.checked_sub(text.len());
-        if text.len() <= MAX_SAMPLED_ANSWER_BYTES
-            && self.sample_allowances[usize::from(is_outcome)]
-                .fetch_update(Ordering::Relaxed, Ordering::Relaxed, take_bytes)
-                .is_ok()
-        {
-            let finalized_height = self.get_bounds(true).announced;
-            self.client_answers.0.try_send(ClientAnswer { text: text.to_vec(), finalized_height }).ok();
+            // The auditor's thread takes this lock too.
+            drop(progress);
+            self.reference.iter().for_each(|reference| reference.finalize_height(height));
         }
     }
 
@@ -225,22 +214,9 @@ impl Feed {
         &self.counters
     }
 
-    /// Allows `byte_count` further bytes of each class of client answers to be sampled.
-    pub(crate) fn allow_samples(&self, byte_count: usize) {
-        for allowance in &self.sample_allowances {
-            let bytes = allowance.load(Ordering::Relaxed) + byte_count;
-            allowance.store(bytes.min(2 * MAX_SAMPLED_ANSWER_BYTES), Ordering::Relaxed);
-        }
-    }
-
     pub(crate) fn get_bounds(&self, is_finalized: bool) -> HeightBounds {
         let progress = self.progress.lock();
         if is_finalized { progress.finalized } else { progress.confirmed }
-    }
-
-    /// Returns the newest block that is executed and not yet confirmed.
-    pub(crate) fn find_unconfirmed_block(&self) -> Option<Arc<AuditedBlock>> {
-        Some(self.progress.lock().executed.last()?.block.clone())
     }
 
     /// Asks for records as of the next executed block.

@@ -7,6 +7,7 @@ use mesa_auditor::{Event, OrderEvent, Receipt};
 use rand::Rng;
 
 use crate::block::{AuditedBlock, Position};
+use crate::feed::Source;
 
 /// The shortest time between two checks of one kind.
 const KIND_INTERVAL: Duration = Duration::from_secs(5);
@@ -14,6 +15,8 @@ const KIND_INTERVAL: Duration = Duration::from_secs(5);
 const SIZE_KIND_INTERVAL: Duration = Duration::from_secs(30);
 /// Of a block's receipts with equal code and lengths, only this many have their transaction decoded and classified.
 const MAX_DECODED_PER_SHAPE: u8 = 32;
+/// Larger blocks are classified at random, so that the mean work per block is that of about 2,500 transfers.
+const CLASSIFIED_RECEIPT_BYTES: usize = 256 << 10;
 const SHAPE_COUNT: usize = 1021;
 const CLASSES_PER_PROPERTY: usize = 256;
 
@@ -127,7 +130,13 @@ impl Kinds {
         Self(vec![Kind::default(); KIND_COUNT])
     }
 
-    pub fn add_block(&mut self, block: &AuditedBlock) {
+    pub fn add_block(&mut self, block: &AuditedBlock, source: Source) {
+        // An audit runs on another machine, and promises a receipt of every kind.
+        if source == Source::Local
+            && rand::random_range(0..=block.get_all_receipt_bytes().len()) > CLASSIFIED_RECEIPT_BYTES
+        {
+            return;
+        }
         // A kind keeps its last receipt up to this index, or else its first.
         let (height, last_index) = (block.head.height, rand::rng().random_range(0..=block.count_receipts()));
         let mut shape_counts = [0u8; SHAPE_COUNT];

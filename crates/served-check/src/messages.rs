@@ -1,4 +1,4 @@
-//! The checks that apply to any message of the server, whatever was asked and whoever asked.
+//! The checks that apply to any message of the server, whatever was asked.
 
 use std::sync::Arc;
 
@@ -8,10 +8,7 @@ use crate::block::AuditedBlock;
 use crate::clock::Clock;
 use crate::expected::encode_record;
 use crate::feed::Source;
-use crate::verdict::{
-    CheckResult, allow_inconclusive, compare_json, describe_difference, ensure_correct, read_list,
-    read_number, require_known,
-};
+use crate::verdict::{CheckResult, compare_json, describe_difference, ensure_correct, read_number};
 use crate::window::Window;
 
 pub(crate) struct MessageChecker<'a> {
@@ -21,36 +18,18 @@ pub(crate) struct MessageChecker<'a> {
 }
 
 impl MessageChecker<'_> {
-    /// Checks what a message says by itself: its position, its records and its outcomes.
+    /// Checks what a message says by itself: its position and its records.
     pub fn check_message(&self, message: &Value, finalized_height: u64) -> CheckResult {
         let body = message.get("result").unwrap_or(&message["params"]);
         let position = body.get("context").unwrap_or(body);
-        let is_finalized = position["commitment"] == "finalized" || message["method"] == "finalized";
+        let is_finalized = position["commitment"] == "finalized";
         if let Some(height) = get_message_height(message) {
             check_finality(is_finalized, height, finalized_height)?;
             if let Some(block) = self.window.get_block(height) {
                 compare_json("the position", position, &json!({"slot": block.head.slot}))?;
             }
         }
-        match message["method"].as_str() {
-            Some("outcomes") => allow_inconclusive(self.check_outcomes(body)),
-            _ => self.check_records(body, is_finalized, finalized_height),
-        }
-    }
-
-    fn check_outcomes(&self, outcomes: &Value) -> CheckResult {
-        let block = require_known(self.window.get_block(read_number(outcomes, "height")?))?;
-        let indexes = read_list(outcomes, "entryIndexes")?;
-        let (mut codes, mut ids) = (Vec::new(), Vec::new());
-        for index in indexes {
-            let receipt = find_executed_receipt(block, index)?.1;
-            codes.push(receipt.code);
-            ids.push(hex::encode(&receipt.id[..8]));
-        }
-        let (actual, expected) = (read_list(outcomes, "sequences")?.len(), indexes.len());
-        ensure_correct!(actual == expected, "outcomes has {actual} sequences, expected {expected}");
-        compare_json("codes", &outcomes["codes"], &codes.into())?;
-        outcomes.get("ids").map_or(Ok(()), |actual| compare_json("ids", actual, &ids.into()))
+        self.check_records(body, is_finalized, finalized_height)
     }
 
     /// Compares each record within `json` with the receipt at the position that it names.
@@ -66,7 +45,11 @@ impl MessageChecker<'_> {
                 }
                 let Some(block) = self.window.get_block(height) else { return Ok(()) };
                 let (index, receipt) = find_executed_receipt(block, &json["entryIndex"])?;
-                compare_json("record", json, &encode_record(block, index, &receipt))?;
+                compare_json(
+                    "record",
+                    json,
+                    &encode_record(block.head.slot, (height, index), block.get_entry(index), &receipt),
+                )?;
                 self.check_block_time(json, height)
             }
             Value::Object(fields) => fields.values().try_for_each(check_child),
@@ -88,14 +71,10 @@ impl MessageChecker<'_> {
 
 /// Returns the height of the block that a response or a notification reflects.
 pub(crate) fn get_message_height(message: &Value) -> Option<u64> {
-    match message["method"].as_str() {
-        Some("outcomes" | "finalized") => message["params"]["height"].as_u64(),
-        Some(_) => message["params"]["context"]["height"].as_u64(),
-        None => message["result"]["context"]["height"].as_u64(),
-    }
+    message.get("result").unwrap_or(&message["params"])["context"]["height"].as_u64()
 }
 
-fn check_finality(is_finalized: bool, height: u64, finalized_height: u64) -> CheckResult {
+pub(crate) fn check_finality(is_finalized: bool, height: u64, finalized_height: u64) -> CheckResult {
     ensure_correct!(
         !is_finalized || height <= finalized_height,
         "height {height} is reported as finalized, expected at most {finalized_height}"

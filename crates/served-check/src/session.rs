@@ -114,7 +114,7 @@ impl Session {
     pub fn ingest_blocks(&mut self, timeout: Duration) {
         let queue = &self.feed.confirmed_blocks.1;
         for observed in queue.recv_timeout(timeout).into_iter().chain(queue.try_iter().take(queue.len())) {
-            self.kinds.add_block(&observed.block);
+            self.kinds.add_block(&observed.block, self.feed.source);
             self.clock.add_header(&observed.block.header);
             self.window.push_block(observed);
             if !self.window.has_tables()
@@ -181,13 +181,11 @@ impl Session {
                 if let Some(height) =
                     get_message_height(&message).filter(|_| self.feed.source == Source::Local)
                 {
-                    self.check_confirmed_height(&message, height)?;
+                    self.check_confirmed_height(height)?;
                     self.wait_for_height(height)?;
                 }
                 self.get_message_checker().check_message(&message, finalized_height)?;
                 return Ok(message);
-            } else if message["method"] == "finalized" {
-                self.get_message_checker().check_message(&message, finalized_height)?;
             }
         }
         Err(self.count_unanswered())
@@ -199,21 +197,14 @@ impl Session {
             .map_err(|error| Failure::Wrong(format!("invalid JSON: {error}")))
     }
 
-    /// Parses a message that was sent to another client.
-    pub fn parse_client_answer(&mut self, text: Vec<u8>) -> CheckResult<Value> {
-        self.last_request = Value::Null;
-        // The message repeats the client's `id`, which need not fit a `Value`.
-        self.parse_message(text.into()).map_err(|_| Failure::Inconclusive)
-    }
-
     pub fn get_max_finalized_height(&self) -> u64 {
         if self.feed.source == Source::Local { self.feed.get_bounds(true).announced } else { u64::MAX }
     }
 
-    fn check_confirmed_height(&self, message: &Value, height: u64) -> CheckResult {
+    fn check_confirmed_height(&self, height: u64) -> CheckResult {
         let max_height = self.feed.get_bounds(false).announced;
         ensure_correct!(
-            height <= max_height || message["method"] == "outcomes",
+            height <= max_height,
             "the height is {height}, expected at most the confirmed height {max_height}"
         );
         Ok(())
@@ -314,7 +305,7 @@ impl Session {
         let Err(Failure::Wrong(difference)) = result else { return Ok(()) };
         self.feed.counters.mismatch_count.fetch_add(1, Ordering::Relaxed);
         Err(Box::new(Mismatch {
-            subject: self.last_request["method"].as_str().unwrap_or("a client's answer").into(),
+            subject: self.last_request["method"].as_str().unwrap_or_default().into(),
             difference,
             request: self.last_request.clone(),
             answer: String::from_utf8_lossy(&self.last_answer).into(),

@@ -7,14 +7,14 @@ use serde_json::Value;
 const MAX_QUOTED_CHARACTERS: usize = 300;
 
 /// An answer that contradicts the auditor.
-#[derive(Clone, Debug, Serialize, thiserror::Error)]
+#[derive(Clone, Debug, Default, Serialize, thiserror::Error)]
 #[error("{subject}: {difference}")]
 pub struct Mismatch {
-    /// The method, or `a client's answer`.
+    /// The method, or the kind of value that was refused.
     pub subject: String,
     /// The first differing field, with the actual and the expected value.
     pub difference: String,
-    /// The last request, or null for a client's answer.
+    /// The last request, or null for a refused value.
     pub request: Value,
     /// The message that was checked.
     pub answer: String,

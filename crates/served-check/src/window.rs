@@ -11,12 +11,11 @@ use mesa_auditor::records::{Account, NONE, Wallet};
 
 use crate::block::{AuditedBlock, BlockState};
 use crate::feed::{ObservedBlock, SmallTables};
+use crate::reference::RETAINED_FINALIZED_BLOCKS;
 
-/// Finalized blocks are dropped beyond either limit.
+/// Beyond either limit, only the blocks that the reference retains too are kept.
 const MAX_BLOCKS: usize = 1024;
 const MAX_BYTES: usize = 64 << 20;
-/// This many finalized blocks stay in any case, so that their samples can be compared at that commitment.
-const MIN_FINALIZED_BLOCKS: u64 = 16;
 
 #[derive(Default)]
 pub(crate) struct Window {
@@ -70,8 +69,9 @@ impl Window {
         }
         while (self.blocks.len() > MAX_BLOCKS || self.byte_count > MAX_BYTES)
             && self.blocks.len() > 1
-            && let Some(block) =
-                self.blocks.pop_front_if(|block| block.head.height + MIN_FINALIZED_BLOCKS < finalized_height)
+            && let Some(block) = self
+                .blocks
+                .pop_front_if(|block| block.head.height + RETAINED_FINALIZED_BLOCKS <= finalized_height)
         {
             self.byte_count -= block.estimate_bytes();
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use mesa_network::Channel;
 use mesa_replica::{ReceiptEvent, ReceiptHost};
-use mesa_types::{ExecutedBlock, ValidatorId};
+use mesa_types::{ExecutedBlock, Hash, ValidatorId};
 
 use crate::checkers::Violation;
 use crate::process::Running;
@@ -42,7 +42,12 @@ impl ReceiptHost for SimulatedHost<'_> {
         self.frames.push((peer, channel, frame));
     }
 
-    fn publish_early_receipts(&mut self, executed: ExecutedBlock, _fetch_duration: Duration) {
+    fn publish_early_receipts(
+        &mut self,
+        executed: ExecutedBlock,
+        _result_hash: Hash,
+        _fetch_duration: Duration,
+    ) {
         self.early_results.push(executed);
     }
 }

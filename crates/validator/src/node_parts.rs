@@ -6,12 +6,13 @@ use mesa_types::Genesis;
 
 use crate::Tuning;
 pub use crate::identity::read_genesis;
+pub use crate::incident_log::run_pending_rebuild;
 pub use crate::monitoring::{Condition, MetricSources, MonitoredNode, State, run_monitoring};
 pub use crate::node::{MAX_QUEUED_PROOFS, build_rpc_config, request_proof};
 pub use crate::restore::{
     build_store_config, build_store_hooks, load_newest_snapshot, open_genesis_snapshot,
 };
-pub use crate::served_check::{ServedCheck, run_pending_rebuild};
+pub use crate::served_check::ServedCheck;
 pub use crate::state_sync::{BatchBlock, verify_batch};
 pub use crate::status::collect_process_status;
 pub use crate::threads::{Supervisor, install_panic_hook, start_worker_pool};
@@ -29,7 +30,7 @@ pub struct NodeSettings<'a> {
     pub data_directory: &'a Path,
     /// Resource limits and performance settings.
     pub tuning: &'a Tuning,
-    /// Nodes with different indexes write snapshots, and restart after a wrong answer, at different times.
+    /// Nodes with different indexes write snapshots at different times.
     pub stagger_index: u16,
 }
 

@@ -9,7 +9,7 @@ use mesa_network::{Channel, NetworkHandle};
 use mesa_replica::{ReceiptEvent, ReceiptExchange, ReceiptHost};
 use mesa_rpc::RpcServer;
 use mesa_storage::{ChainStore, ReadLevel};
-use mesa_types::{ExecutedBlock, ValidatorId};
+use mesa_types::{ExecutedBlock, Hash, ValidatorId};
 
 use crate::metrics::{Metrics, Stage};
 
@@ -78,8 +78,13 @@ impl ReceiptHost for ReceiptService {
         self.network.send_frame(peer, channel, frame);
     }
 
-    fn publish_early_receipts(&mut self, executed: ExecutedBlock, fetch_duration: Duration) {
-        self.server.notify_early_receipts(executed.into());
+    fn publish_early_receipts(
+        &mut self,
+        executed: ExecutedBlock,
+        result_hash: Hash,
+        fetch_duration: Duration,
+    ) {
+        self.server.notify_early_receipts(executed.into(), result_hash);
         self.metrics.observe_stage(Stage::ReceiptFetch, fetch_duration);
     }
 }

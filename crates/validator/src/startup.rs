@@ -23,6 +23,7 @@ use crate::evidence::EvidenceStore;
 use crate::health::Health;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
+use crate::incident_log::run_pending_rebuild;
 use crate::mempool_service::{MempoolHandle, MempoolService, read_wallet_table};
 use crate::metrics::Metrics;
 use crate::monitoring::Monitor;
@@ -32,7 +33,7 @@ use crate::receipt_exchange::{ReceiptHandle, ReceiptService};
 use crate::restore::{RestoredState, restore_state};
 use crate::routing::{Receivers, Router};
 use crate::rules_approval::{RulesApproval, read_approved_version};
-use crate::served_check::{ServedCheck, run_pending_rebuild};
+use crate::served_check::ServedCheck;
 use crate::state_sync::{StateSync, SyncHandle};
 use crate::threads::{Supervisor, install_panic_hook, start_worker_pool};
 use crate::{Config, block_server, committer, evidence, log_writer};
@@ -84,6 +85,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         build_core_config(protocol.clone(), slot_duration, validator, rand::random(), topology, &tuning);
     core_config.approved_rules_version = read_approved_version(&config.data_directory)?;
     let approval = RulesApproval { data_directory: config.data_directory.clone(), inbox: inbox.clone() };
+    let base_header = restore.headers.first().copied();
     let core = Core::new(core_config, authenticator, restore, Duration::ZERO)?;
     let node = Arc::new(ValidatorNode {
         chain_id,
@@ -91,7 +93,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         store: store.clone(),
         mempool: mempool.clone(),
         execution: execution.clone(),
-        served_check: ServedCheck::new(&settings, &store, &execution.guard)?,
+        served_check: ServedCheck::new(&settings, &execution.guard)?,
         health: Arc::new(Health::new(core.get_status())),
         #[cfg(feature = "fault-injection")]
         inbox: inbox.clone(),
@@ -102,7 +104,14 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         proof_permits: Arc::new(Semaphore::new(MAX_QUEUED_PROOFS)),
     });
     let rpc_config = build_rpc_config(&settings);
-    let server = RpcServer::new(rpc_config, identity.genesis.clone(), store.clone(), node.clone());
+    let server = RpcServer::new(
+        rpc_config,
+        identity.genesis.clone(),
+        store.clone(),
+        node.clone(),
+        node.served_check.reference.clone(),
+        base_header,
+    );
     let monitor = Monitor::new(
         node.clone(),
         metrics.clone(),

@@ -1,6 +1,6 @@
 //! Assembles the status that RPC and monitoring report.
 
-use mesa_api::{AuditorState, Lockout, NetworkCounters, NodeStatus, Readiness, RulesUpgrade};
+use mesa_api::{AuditorState, Lockout, NetworkCounters, NodeStatus, RulesUpgrade};
 use mesa_guard::GuardStatus;
 use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
 use rustix::time::{ClockId, clock_gettime};
@@ -12,6 +12,11 @@ pub fn collect_process_status(guard: &GuardStatus) -> NodeStatus {
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").into(),
+        auditor: match guard.halt_reason {
+            Some(_) => AuditorState::Mismatch,
+            None if guard.is_serial => AuditorState::Serial,
+            None => AuditorState::Agreeing,
+        },
         executed_slot: guard.executed_slot,
         executed_transaction_count: guard.transaction_count,
         cpu_time_us: cpu_time.tv_sec as u64 * 1_000_000 + cpu_time.tv_nsec as u64 / 1_000,
@@ -38,11 +43,6 @@ pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
         current_slot: consensus.certified_slot.max(mesa_consensus::window::get_first_slot(consensus.window)),
         leader: consensus.leader,
         tower: tower.collect(),
-        auditor: match (readiness, guard.is_serial) {
-            (Readiness::Halted, _) => AuditorState::Mismatch,
-            (_, true) => AuditorState::Serial,
-            _ => AuditorState::Agreeing,
-        },
         vetoes: node.health.list_vetoes(),
         pending_transaction_count: node.mempool.outbox.lock().get_occupancy() as u64,
         findings: node.health.list_findings(),

@@ -11,7 +11,7 @@ use mesa_validator::Tuning;
 use mesa_validator::admin::AdminRequest;
 use serde_json::{Value, json};
 
-use crate::support::{PROGRAM, PaymentCluster, VALIDATOR_COUNT, list_files};
+use crate::support::{BOB_USD, PROGRAM, PaymentCluster, VALIDATOR_COUNT, build_tuning, list_files};
 
 const OPERATOR_EUR: AccountId = AccountId(1);
 const CAROL_EUR: AccountId = AccountId(10);
@@ -192,46 +192,36 @@ fn a_wrong_delta_is_vetoed_before_any_client_sees_it() {
 }
 
 #[test]
-fn a_wrong_answer_causes_one_rebuild_and_then_silence() {
-    let mut network = start_cluster();
+fn a_wrong_store_on_every_validator_serves_no_wrong_balance_and_halts_nothing() {
+    let mut network = PaymentCluster::start(build_tuning());
     let incident_directory = network.get_data_path(0).join("incidents");
-    inject_fault(&network, "store:delta-wrong-record", 0..1);
-    network.confirm_payments(1);
-    // The fault ends with its process, so the rebuild repairs the store.
-    network.cluster.wait_until_status(1, |_| incident_directory.join("rebuild.done").exists()).unwrap();
-    network.wait_for_log_line(0, "the served-answer check failed");
-    network.cluster.wait_until_ready().unwrap();
-    assert!(!incident_directory.join("checks.pending").exists());
-    network.wait_for_log_line(0, "the repeated served-answer checks passed");
-    network.wait_for_blocks(0, 1);
-    network.assert_has_payments(0);
-    assert_eq!(list_files(&incident_directory, "json").len(), 1);
-
-    inject_fault(&network, "store:delta-wrong-record", 0..1);
-    network.confirm_payments(1);
-    network.wait_for_log_line(0, "the mismatch recurred after a rebuild");
+    inject_fault(&network, "store:delta-missing-record", 0..VALIDATOR_COUNT);
+    network.confirm_payments(0);
     let answer = network.runtime.block_on(async {
         let connection = Connection::connect(&network.cluster.get_rpc_address(0)).await?;
-        connection.read(&GetBalance { account: OPERATOR_EUR }, ReadOptions::CONFIRMED).await
+        connection.read(&GetBalance { account: BOB_USD }, ReadOptions::CONFIRMED).await
     });
-    assert!(answer.unwrap_err().is_retryable());
-    assert!(incident_directory.join("checks.pending").exists());
-    // It still votes: with another validator stopped, no quorum exists without it.
-    network.cluster.kill_validator(3).unwrap();
-    network.confirm_payments(1);
-    assert!(
-        (1..VALIDATOR_COUNT).all(|index| !read_log(&network, index).contains("served-answer check failed"))
-    );
+    assert_eq!(answer.unwrap_err().get_code(), Some(mesa_client::api::ErrorCode::InternalError));
+    (0..VALIDATOR_COUNT).for_each(|index| network.wait_for_log_line(index, "a snapshot: the full scan"));
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 1);
+
+    // The fault ends with its process, so the restart repairs the store.
+    network.cluster.kill_validator(0).unwrap();
+    network.cluster.restart_validator(0).unwrap();
+    network.assert_has_payments(0);
+    network.wait_for_log_line(0, "rebuilding the chain store");
+    assert!(list_files(&incident_directory, "json").len() >= 2);
 }
 
 #[test]
-fn an_audit_reports_a_wrong_balance_beside_correct_blocks() {
+fn an_audit_reports_a_wrong_wallet_beside_correct_blocks() {
     let mut network = PaymentCluster::start(Tuning {
         core_count: Some(1),
         served_check_cpu_percent: 0.0,
         ..Tuning::default()
     });
-    inject_fault(&network, "store:delta-missing-record", 0..1);
+    inject_fault(&network, "store:wrong-trade-key", 0..1);
     network.confirm_payments(1);
     network.wait_for_blocks(0, 40);
     let run_audit = |index| {
@@ -249,7 +239,7 @@ fn an_audit_reports_a_wrong_balance_beside_correct_blocks() {
     };
     let (is_success, report) = run_audit(0);
     assert!(!is_success && report["finding"].is_null(), "{report}");
-    assert!(report["wrong_answer"]["difference"].as_str().unwrap().contains("balance"), "{report}");
+    assert!(report["wrong_answer"]["difference"].as_str().unwrap().contains("tradeKey"), "{report}");
     let (is_success, report) = run_audit(1);
     assert!(is_success, "{report}");
 }

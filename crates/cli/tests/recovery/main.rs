@@ -60,6 +60,26 @@ fn a_wiped_validator_syncs_a_snapshot_when_peers_have_pruned() {
 }
 
 #[test]
+fn the_rules_version_is_known_from_a_snapshot_without_history() {
+    let mut network = PaymentCluster::start(build_tuning());
+    let expected = network.cluster.wait_until_status(3, |status| status.rules_version > 1).unwrap();
+    let snapshot_directory = network.get_data_path(3).join("snapshots");
+    let has_snapshot = |_: &_| {
+        let paths = list_files(&snapshot_directory, "snapshot");
+        let mut headers = paths.iter().flat_map(|path| mesa_storage::SnapshotHeader::read(path));
+        headers.any(|header| header.height >= expected.confirmed_height)
+    };
+    network.cluster.wait_until_status(3, has_snapshot).unwrap();
+    (0..VALIDATOR_COUNT).for_each(|index| network.cluster.kill_validator(index).unwrap());
+    // As after a state sync, no stored block tells the version.
+    for name in ["history", "log"] {
+        std::fs::remove_dir_all(network.get_data_path(3).join(name)).unwrap();
+    }
+    network.cluster.restart_validator(3).unwrap();
+    assert!(network.cluster.wait_until_status(3, |_| true).unwrap().rules_version >= expected.rules_version);
+}
+
+#[test]
 fn missing_history_is_backfilled() {
     let mut network = PaymentCluster::start(build_tuning());
     network.confirm_payments(0);

@@ -48,8 +48,13 @@ pub trait ReceiptHost {
     fn is_connected(&self, peer: ValidatorId) -> bool;
     /// Queues `frame` for `peer`.
     fn send_frame(&mut self, peer: ValidatorId, channel: Channel, frame: Bytes);
-    /// Reports verified receipts, which took `fetch_duration` to arrive, to the clients.
-    fn publish_early_receipts(&mut self, executed: ExecutedBlock, fetch_duration: Duration);
+    /// Reports receipts of the confirmed `result_hash`, which took `fetch_duration` to arrive, to the clients.
+    fn publish_early_receipts(
+        &mut self,
+        executed: ExecutedBlock,
+        result_hash: Hash,
+        fetch_duration: Duration,
+    );
 }
 
 struct PendingRequest {
@@ -197,7 +202,9 @@ impl ReceiptExchange {
         let verified = verify_receipts(request.block, request.result_hash, result, receipts);
         self.preferred_peer = verified.is_some().then_some(from);
         match verified {
-            Some(executed) => host.publish_early_receipts(executed, now - request.sent_at),
+            Some(executed) => {
+                host.publish_early_receipts(executed, request.result_hash, now - request.sent_at)
+            }
             None => tracing::warn!(peer = %from, "the peer's receipts do not match the confirmation"),
         }
     }

@@ -1,4 +1,4 @@
-//! A one-validator chain with the real executor and store, and no consensus. It verifies no signature.
+//! A one-validator chain with both executors and the real store, and no consensus. It verifies no signature.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,9 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use mesa_api::NodeStatus;
+use mesa_auditor::Auditor;
 use mesa_crypto::{Committee, SigningKey, ValidatorKeys};
 use mesa_executor::{Executor, PreparedBlock, Strategy};
 use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, RpcConfig, RpcServer, Unavailable};
+use mesa_served_check::{Feed, Mismatch, Reference};
 use mesa_storage::{
     BlockLog, ChainStore, DataDirectory, ReadLevel, Snapshot, SnapshotHeader, StoreConfig, StoreHooks,
 };
@@ -42,6 +44,8 @@ pub struct Controls {
     /// The next mempool lookup first confirms a block with these entries.
     pub entries_during_lookup: Option<Vec<Bytes>>,
     pub unavailable: Option<Unavailable>,
+    /// Changes each block between the executors and the store.
+    pub store_fault: Option<fn(&mut ExecutedBlock)>,
 }
 
 pub struct TestChain {
@@ -51,7 +55,12 @@ pub struct TestChain {
     pub controls: Mutex<Controls>,
     pub pending: Mutex<BTreeMap<(WalletId, u64), (Admission, Bytes)>>,
     pub servers: Mutex<Vec<RpcServer>>,
+    pub reference: Arc<Reference>,
+    /// The answers that were refused. A test that expects some takes them.
+    pub mismatches: Arc<Mutex<Vec<Mismatch>>>,
     executor: Mutex<Executor>,
+    auditor: Mutex<Auditor>,
+    feed: Arc<Feed>,
     genesis_account_count: u32,
     committee: Committee,
     _directory: tempfile::TempDir,
@@ -114,6 +123,16 @@ impl TestChain {
 
     /// No history exists for the nonces below `first_nonce`, as if the index had lost them.
     pub fn with_first_nonce(name: &str, wallet_count: u32, first_nonce: u64) -> Arc<Self> {
+        Self::with_load_fault(name, wallet_count, first_nonce, |_| {})
+    }
+
+    /// `load_fault` changes the tables that the store starts from.
+    pub fn with_load_fault(
+        name: &str,
+        wallet_count: u32,
+        first_nonce: u64,
+        load_fault: fn(&mut StateTables),
+    ) -> Arc<Self> {
         let mut tables = build_tables(wallet_count);
         tables.wallets.iter_mut().for_each(|wallet| wallet.nonce = first_nonce);
         let genesis = Genesis {
@@ -131,7 +150,14 @@ impl TestChain {
         let executor = Executor::new(mesa_ledger::State::new(&tables).unwrap(), genesis.compute_result());
         let directory = DataDirectory::open(temporary_directory.path(), chain_id).unwrap();
         let (log, _) = BlockLog::open(&directory, 0).unwrap();
-        let snapshot = Snapshot { header: SnapshotHeader::from_genesis(&genesis), tables };
+        let mut snapshot = Snapshot { header: SnapshotHeader::from_genesis(&genesis), tables };
+        let snapshot_path = temporary_directory.path().join("genesis.snapshot");
+        snapshot.write(&snapshot_path).unwrap();
+        load_fault(&mut snapshot.tables);
+        let auditor = Auditor::load_snapshot_file(&snapshot_path).unwrap();
+        let mismatches = Arc::<Mutex<Vec<_>>>::default();
+        let reported = mismatches.clone();
+        let reference = Reference::new(&auditor, Box::new(move |mismatch| reported.lock().push(mismatch)));
         let hooks = StoreHooks { verify_snapshot: Box::new(|_| Ok(())), handle_event: Box::new(drop) };
         Arc::new(Self {
             store: ChainStore::open(
@@ -150,6 +176,10 @@ impl TestChain {
             pending: Mutex::default(),
             servers: Mutex::default(),
             executor: executor.into(),
+            auditor: auditor.into(),
+            feed: Feed::from_reference(reference.clone(), false),
+            reference,
+            mismatches,
             genesis_account_count: 2 * wallet_count,
             _directory: temporary_directory,
         })
@@ -157,7 +187,14 @@ impl TestChain {
 
     /// Serves the chain on a free port, on a runtime of its own whose threads are named `rpc`.
     pub fn start_server(self: &Arc<Self>, config: RpcConfig) -> TestServer {
-        let server = RpcServer::new(config, self.genesis.clone(), self.store.clone(), self.clone());
+        let server = RpcServer::new(
+            config,
+            self.genesis.clone(),
+            self.store.clone(),
+            self.clone(),
+            self.reference.clone(),
+            None,
+        );
         self.servers.lock().push(server.clone());
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
@@ -194,10 +231,24 @@ impl TestChain {
         executor.execute_block(&prepared, true).0
     }
 
+    /// Runs `block` on the auditor, and confirms it in the feed.
+    fn audit_block(&self, block: &Block) {
+        let (mut auditor, header, payload) = (self.auditor.lock(), block.get_header(), block.get_payload());
+        let verdicts = vec![true; block.get_entry_count()];
+        let checked = auditor.get_checker().check_block_with_verdicts(&header.encode(), payload, &verdicts);
+        let result = Arc::new(auditor.execute_block(&checked.unwrap()).unwrap());
+        self.feed.observe_block(&auditor, &header.encode(), payload.clone(), result.clone());
+        self.feed.confirm_block(result.block_id, header.height, result.result_hash);
+        auditor.finalize_block(&result.block_id).unwrap();
+    }
+
     /// Confirms a block of `entries` in the store, and finalizes its ancestor at `ROOT_DEPTH`, without telling the servers.
     pub fn store_block(&self, entries: &[Bytes]) -> Arc<ExecutedBlock> {
         let mut executor = self.executor.lock();
-        let executed = Arc::new(self.execute_block(&mut executor, entries));
+        let mut executed = self.execute_block(&mut executor, entries);
+        self.audit_block(&executed.block);
+        self.controls.lock().store_fault.inspect(|fault| fault(&mut executed));
+        let executed = Arc::new(executed);
         self.store.confirm_block(executed.clone()).unwrap();
         executor.finalize_block(self.finalize_root(&executed));
         executed
@@ -229,12 +280,16 @@ impl TestChain {
         );
         let signature = self.committee.aggregate_shares(&[(ValidatorId(0), share)]).unwrap();
         self.store.record_confirmation(&Confirmation { vote, signature });
+        self.feed.finalize_block(&root.block_id.0);
         self.store.finalize_block(&root.block_id).unwrap();
         root.block_id
     }
 
     pub fn notify_early_receipts(&self, block: &Arc<ExecutedBlock>) {
-        self.servers.lock().iter().for_each(|server| server.notify_early_receipts(block.clone()));
+        self.servers
+            .lock()
+            .iter()
+            .for_each(|server| server.notify_early_receipts(block.clone(), block.result.compute_hash()));
     }
 
     pub fn notify_servers(&self, block: &Arc<ExecutedBlock>) {

@@ -1,8 +1,8 @@
-//! A validator that is halted, behind, stalled or suspended presents nothing old as current.
+//! A validator that is halted, behind or stalled presents nothing old as current.
 
 use std::time::Duration;
 
-use mesa_api::{Commitment, ErrorCode};
+use mesa_api::Commitment;
 use mesa_rpc::{RpcConfig, Unavailable};
 use serde_json::{Value, json};
 
@@ -100,31 +100,9 @@ async fn stall_lasts_until_a_barrier_that_began_after_it_passes() {
 }
 
 #[tokio::test]
-async fn withheld_answers_reach_only_internal_sessions() {
+async fn withdrawal_affects_only_its_method() {
     let fixture = Fixture::start().await;
-    let (server, transactions) = (fixture.get_server(), encode_all(&[fixture.sign_transfer(1, 0, 5)]));
-    let balance_params = json!({ "account": 7, "minContextSlot": 0 });
-    server.set_withholding(true);
-    for (method, params) in [
-        ("getBalance", balance_params.clone()),
-        ("getBlock", json!({ "commitment": "confirmed" })),
-        ("submit", json!({ "transactions": transactions })),
-    ] {
-        assert_eq!(get_error_name(&fixture.call_json(method, params).await), Some("catching_up"), "{method}");
-    }
-    assert!(fixture.chain.pending.lock().is_empty());
-    assert_eq!(server.get_status().node.readiness, mesa_api::Readiness::CatchingUp);
-    let request = json!({ "jsonrpc": "2.0", "id": 1, "method": "getBalance", "params": balance_params });
-    let response = server.handle_internal_message(request.to_string().as_bytes()).await.unwrap();
-    assert_eq!(serde_json::from_slice::<Value>(&response).unwrap()["result"]["value"]["id"], 7);
-    server.set_withholding(false);
-    assert_eq!(get_error_name(&fixture.call_json("getBalance", balance_params).await), None);
-}
-
-#[tokio::test]
-async fn suspension_ends_sessions_and_every_answer_except_the_status() {
-    let fixture = Fixture::start().await;
-    let (server, transactions) = (fixture.get_server(), encode_all(&[fixture.sign_transfer(1, 0, 5)]));
+    let (server, transactions) = (fixture.get_server(), [fixture.sign_transfer(1, 0, 5)]);
     let mut session = server.open_internal_session();
     let params =
         json!({ "subscription": 1, "topic": { "type": "slots" }, "commitment": Commitment::Confirmed });
@@ -136,22 +114,12 @@ async fn suspension_ends_sessions_and_every_answer_except_the_status() {
     fixture.confirm_empty_blocks(1);
     assert_eq!(receive_json().await.unwrap()["params"]["context"]["height"], 1);
 
-    server.suspend_answers("a balance differs".into());
-    assert_eq!(get_error_name(&receive_json().await.unwrap()["params"]), Some("halted"));
-    assert_eq!(receive_json().await, None);
-    for (method, params) in [
-        ("getBalance", json!({ "account": 7, "minContextSlot": 0 })),
-        ("getBlock", json!({ "commitment": "confirmed" })),
-        ("submit", json!({ "transactions": transactions })),
-        ("submitAndWait", json!({ "transactions": transactions })),
-    ] {
-        assert_eq!(get_error_name(&fixture.call_json(method, params).await), Some("halted"), "{method}");
-    }
-    assert!(fixture.chain.pending.lock().is_empty());
-    let connection = mesa_client::Connection::connect(&fixture.server.address).await.unwrap();
-    let node = connection.call(&mesa_api::methods::GetStatus {}).await.unwrap().value.node;
-    assert_eq!(node.readiness, mesa_api::Readiness::Halted);
-    assert!(node.halt_reason.unwrap().contains("a balance differs"));
-    let error = connection.call(&mesa_api::methods::GetSlot {}).await.unwrap_err();
-    assert_eq!(error.get_code(), Some(ErrorCode::Halted));
+    ["getBlock", "subscribe", "getStatus"].into_iter().for_each(|method| server.withdraw_method(method));
+    let payment = fixture.submit_and_wait(&transactions, Commitment::Finalized, 60_000);
+    assert!(matches!(fixture.run_with_blocks(payment).await[..], [mesa_api::TransactionStatus::Executed(_)]));
+    assert_eq!(get_error_name(&receive_json().await.unwrap()["params"]), Some("internal_error"));
+    assert_eq!(get_error_name(&fixture.call_json("getBlock", json!({})).await), Some("internal_error"));
+    let balance = fixture.call_json("getBalance", json!({ "account": 7 })).await;
+    assert_eq!(balance["result"]["value"]["balance"], "1000000005");
+    assert_eq!(get_error_name(&fixture.call_json("getStatus", json!({})).await), None);
 }

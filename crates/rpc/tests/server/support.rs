@@ -183,5 +183,7 @@ impl Fixture {
 impl Drop for Fixture {
     fn drop(&mut self) {
         self.chain.close_server();
+        let mismatches = self.chain.mismatches.lock();
+        assert!(mismatches.is_empty() || std::thread::panicking(), "unexpected mismatches: {mismatches:?}");
     }
 }

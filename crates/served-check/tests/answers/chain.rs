@@ -16,10 +16,8 @@ use mesa_executor::{Executor, PreparedBlock, Strategy};
 use mesa_rpc::{
     Admission, InternalSession, Node, PendingTransaction, Refusal, RpcConfig, RpcServer, Unavailable,
 };
-use mesa_served_check::{Checker, Connection, Feed, Source};
-use mesa_storage::{
-    BlockLog, ChainStore, DataDirectory, ReadLevel, Snapshot, SnapshotHeader, StoreConfig, StoreHooks,
-};
+use mesa_served_check::{Checker, Connection, Feed, Reference};
+use mesa_storage::{BlockLog, ChainStore, DataDirectory, Snapshot, SnapshotHeader, StoreConfig, StoreHooks};
 use mesa_types::state::{AccountProof, StateTables};
 use mesa_types::*;
 use parking_lot::Mutex;
@@ -64,6 +62,8 @@ struct Producer {
 
 pub struct TestChain {
     pub feed: Arc<Feed>,
+    /// Whether the reference has refused an answer.
+    pub has_refused: Arc<AtomicBool>,
     /// The read barriers that new checkers observe.
     pub barrier_count: Arc<AtomicU64>,
     server: RpcServer,
@@ -117,10 +117,13 @@ impl TestChain {
             barrier_count: barrier_count.clone(),
         });
         let config = RpcConfig { stall_timeout: Duration::from_secs(600), ..RpcConfig::default() };
-        let server = RpcServer::new(config, genesis.clone(), store, node.clone());
-        let (feed, is_stopping) = (Feed::new(Source::Local, 0), Arc::new(AtomicBool::new(false)));
         let (genesis_json, auditor) =
             (serde_json::to_vec(&genesis).unwrap(), Auditor::load_snapshot(&snapshot_bytes[..]).unwrap());
+        let (has_refused, is_stopping) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
+        let flag = has_refused.clone();
+        let reference = Reference::new(&auditor, Box::new(move |_| flag.store(true, Ordering::Relaxed)));
+        let feed = Feed::from_reference(reference.clone(), true);
+        let server = RpcServer::new(config, genesis.clone(), store, node.clone(), reference, None);
         let random = StdRng::seed_from_u64(1);
         let mut producer = Producer {
             node,
@@ -142,6 +145,7 @@ impl TestChain {
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         Self {
             feed,
+            has_refused,
             barrier_count,
             server,
             genesis_json,
@@ -166,16 +170,6 @@ impl TestChain {
         let mut checker = Checker::new(self.feed.clone(), &self.genesis_json, Box::new(connection)).unwrap();
         checker.set_genesis_snapshot(self.genesis_snapshot.try_clone().unwrap());
         checker
-    }
-
-    /// Returns the server's response to a client.
-    pub fn call_method(&self, method: &str, params: serde_json::Value) -> serde_json::Value {
-        let request =
-            serde_json::json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params}).to_string();
-        serde_json::from_slice(
-            &self.runtime.block_on(self.server.handle_message(request.as_bytes())).unwrap(),
-        )
-        .unwrap()
     }
 }
 
@@ -250,20 +244,8 @@ impl Producer {
 }
 
 impl Node for TestNode {
-    /// Admits a transaction and never includes it. The checker sends only those that a block already holds.
     fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
-        let admit = |bytes: &Bytes| {
-            let transaction = Transaction::decode(bytes)
-                .map_err(|error| Refusal::Malformed { reason: error.to_string() })?;
-            let envelope = transaction.body.envelope;
-            match self.store.read_state(ReadLevel::Confirmed).get_wallet(envelope.wallet) {
-                Some(wallet) if envelope.nonce < wallet.nonce => {
-                    Err(Refusal::NonceConsumed { nonce: envelope.nonce, next_nonce: wallet.nonce })
-                }
-                _ => Ok(Admission { id: transaction.compute_id(&self.chain_id), envelope }),
-            }
-        };
-        transactions.iter().map(admit).collect()
+        vec![Err(Refusal::ReadOnly); transactions.len()]
     }
 
     fn find_pending(&self, _: &TransactionId) -> Option<PendingTransaction> {

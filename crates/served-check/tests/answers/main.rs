@@ -13,7 +13,7 @@ use mesa_served_check::{Checker, Mismatch};
 use mesa_types::state::StateTables;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::chain::{StoreFault, TestChain};
 
@@ -23,16 +23,14 @@ const ROUND_COUNT: u64 = 8;
 
 /// The methods and notifications that the check must examine.
 const SUBJECTS: &str = "getSlot getBalance getBalances getWallet getNonces getAssets getMarkets getBook getOrders getHolds \
-    getTransaction getTransactionByNonce getTransactionStatuses lookUpTransaction getHistory findTransactions getBlock \
-    findHeight getRawBlocks getAccountProof getReceiptProof getStatus getGenesis getGenesisBalance submit submitAndWait outcomes finalized \
+    getTransaction getTransactionByNonce lookUpTransaction getHistory findTransactions getBlock \
+    findHeight getRawBlocks getAccountProof getReceiptProof getStatus getGenesis getGenesisBalance \
     slot block transactions book_snapshot book_delta trades";
 const EVENTS: &str = "fee debit credit wallet_opened account_opened asset_created market_created order_placed \
     order_cancelled fill hold_placed hold_closed";
 /// Fields that state no fact about the ledger, or that only route a message.
 const UNCHECKED_FIELDS: [&str; 8] =
     ["error", "node", "genesis", "stale", "nextCursor", "subscription", "missingNonce", "maxRulesVersion"];
-/// The endings of transactions from abandoned blocks, which `docs/guard.md` lists as not covered.
-const UNCOVERED_FIELDS: [&str; 4] = ["expired", "expiredIds", "superseded", "supersededIds"];
 
 fn run_sweep(checker: &mut Checker, start_time: Instant) -> Result<(), Box<Mismatch>> {
     checker.ingest_blocks(Duration::from_millis(100));
@@ -49,6 +47,7 @@ fn a_correct_server_passes_across_forks_and_magnitudes() {
             assert!(start_time.elapsed() < TIMEOUT);
             run_sweep(&mut checker, start_time).unwrap();
         }
+        assert!(!chain.has_refused.load(Ordering::Relaxed));
     }
 }
 
@@ -81,34 +80,10 @@ fn a_store_that_loses_the_changes_to_any_table_is_reported() {
     for (index, fault) in faults.into_iter().enumerate() {
         let (chain, start_time) = (TestChain::start(|_| {}, fault), Instant::now());
         let mut checker = chain.create_checker(Box::new(|_, text| text));
-        while run_sweep(&mut checker, start_time).is_ok() {
+        while run_sweep(&mut checker, start_time).is_ok() && !chain.has_refused.load(Ordering::Relaxed) {
             assert!(start_time.elapsed() < TIMEOUT, "fault {index} was not reported");
         }
     }
-}
-
-#[test]
-fn a_wrong_record_in_an_answer_to_another_client_is_reported() {
-    let (chain, start_time) = (TestChain::start(|_| {}, |_| {}), Instant::now());
-    let mut checker = chain.create_checker(Box::new(|_, text| text));
-    let mut response = Value::Null;
-    while response["result"]["value"]["items"][0].is_null() {
-        run_sweep(&mut checker, start_time).unwrap();
-        response =
-            chain.call_method("getHistory", json!({"account": 0, "limit": 1, "commitment": "confirmed"}));
-    }
-    // A client chooses the id, and can choose one that only the server's parser accepts.
-    chain.feed.observe_answer(br#"{"jsonrpc":"2.0","id":1e999,"result":null}"#);
-    chain.feed.observe_answer(response.to_string().as_bytes());
-    checker.run_sweep(0, || true).unwrap();
-    assert_eq!(chain.feed.get_counters().client_answer_count.load(Ordering::Relaxed), 1);
-    response["result"]["value"]["items"][0]["receipt"]["code"] = "overflow".into();
-    chain.feed.observe_answer(response.to_string().as_bytes());
-    let mismatch = checker.run_sweep(0, || true).unwrap_err();
-    assert!(
-        mismatch.to_string().starts_with("a client's answer: record.receipt.code is \"overflow\""),
-        "{mismatch}"
-    );
 }
 
 #[test]
@@ -129,55 +104,6 @@ fn a_finalized_read_without_a_quorum_round_is_reported() {
     chain.barrier_count = Arc::default();
     let mismatch = run_checker(&chain).unwrap_err();
     assert_eq!(mismatch.difference, "the finalized read took no quorum round, expected one");
-}
-
-#[test]
-fn a_final_status_of_an_open_transaction_is_reported_in_each_method() {
-    for method in ["getTransactionStatuses", "lookUpTransaction"] {
-        let (chain, start_time) = (TestChain::start(|_| {}, |_| {}), Instant::now());
-        let mut checker = chain.create_checker(Box::new(move |request, text| {
-            // An executed transaction is also open at `finalized`, so only keys are changed.
-            if request["method"] != method || request["params"]["transaction"].is_string() {
-                return text;
-            }
-            let text = String::from_utf8_lossy(&text).replace(r#""unknown""#, r#""expired""#);
-            text.replace(r#""pending","missingNonce":null"#, r#""expired""#).into()
-        }));
-        let mismatch = loop {
-            assert!(start_time.elapsed() < TIMEOUT, "the status in {method} was not reported");
-            if let Err(mismatch) = run_sweep(&mut checker, start_time) {
-                break mismatch;
-            }
-        };
-        assert_eq!(
-            mismatch.to_string(),
-            format!("{method}: status is \"expired\", expected one that is not final")
-        );
-    }
-}
-
-#[test]
-fn a_repetition_checks_the_receipts_of_an_earlier_checker() {
-    let (chain, start_time) = (TestChain::start(|_| {}, |_| {}), Instant::now());
-    let mut first_checker = chain.create_checker(Box::new(|_, text| text));
-    while first_checker.list_checked_receipts().len() < 20 {
-        run_sweep(&mut first_checker, start_time).unwrap();
-    }
-    let receipts = first_checker.list_checked_receipts();
-    let repeat_checks = |filter| chain.create_checker(filter).repeat_checks(&receipts);
-    repeat_checks(Box::new(|_, text| text)).unwrap();
-    // Only the earlier checker saw these blocks.
-    let last_height = receipts.last().unwrap().0;
-    let mismatch = repeat_checks(Box::new(move |request, text| {
-        let mut message: Value = serde_json::from_slice(&text).unwrap();
-        if request["method"] == "getTransaction"
-            && message["result"]["value"]["height"].as_u64().is_some_and(|height| height <= last_height)
-        {
-            message["result"]["value"] = Value::Null;
-        }
-        message.to_string().into()
-    }));
-    assert_eq!(mismatch.unwrap_err().subject, "getTransaction");
 }
 
 /// Returns another value that clients still decode, or `None` for a null or a name.
@@ -208,9 +134,8 @@ fn list_fields(value: &Value, name: &str, pointer: &str, fields: &mut Vec<(Strin
         Value::Object(object) => {
             let name =
                 if pointer.contains("/events/") { value["type"].as_str().unwrap_or(name) } else { name };
-            for (key, child) in object
-                .iter()
-                .filter(|(key, _)| !UNCHECKED_FIELDS.iter().chain(&UNCOVERED_FIELDS).any(|name| name == key))
+            for (key, child) in
+                object.iter().filter(|(key, _)| !UNCHECKED_FIELDS.iter().any(|name| name == key))
             {
                 list_fields(child, &format!("{name}.{key}"), &format!("{pointer}/{key}"), fields);
             }
@@ -243,7 +168,6 @@ impl Mutations {
             None if !SUBJECTS.split(' ').any(|subject| subject == method) => return text,
             None => (method, "/result"),
             Some("subscription") => (message["params"]["update"]["type"].as_str().unwrap(), "/params"),
-            Some("refusals") => return text,
             Some(notification) => (notification, "/params"),
         };
         let mut fields = Vec::new();

@@ -27,20 +27,18 @@ pub enum State {
     Ready,
     Stalled,
     Halted,
-    Suspended,
     Overloaded,
     Repairing,
 }
 
 impl State {
-    pub(super) const ALL: [Self; 9] = [
+    pub(super) const ALL: [Self; 8] = [
         Self::Starting,
         Self::Recovering,
         Self::CatchingUp,
         Self::Ready,
         Self::Stalled,
         Self::Halted,
-        Self::Suspended,
         Self::Overloaded,
         Self::Repairing,
     ];
@@ -53,7 +51,6 @@ impl State {
             Self::Ready => "ready",
             Self::Stalled => "stalled",
             Self::Halted => "halted",
-            Self::Suspended => "suspended",
             Self::Overloaded => "overloaded",
             Self::Repairing => "repairing",
         }
@@ -103,9 +100,6 @@ impl ConditionTracker {
     }
 
     pub fn get_condition(&self) -> Condition {
-        if let Some(reason) = self.server.get_suspension() {
-            return Condition { state: State::Suspended, reason: reason.into() };
-        }
         let (slot, idle_time) = self.observe_progress();
         let status = self.node.health.get_status();
         let (is_overloaded, storage) = (self.observe_admissions(), self.node.store.get_health());
@@ -129,9 +123,6 @@ impl ConditionTracker {
                     status.certified_slot
                 ),
             ),
-            _ if self.server.is_withholding() => {
-                (State::CatchingUp, "repeating the served-answer checks after a wrong answer".into())
-            }
             _ if idle_time > self.stall_timeout => {
                 let peer_count = self.node.router.network.get_statistics().connected_peer_count;
                 let reason = format!(
@@ -184,7 +175,7 @@ pub(super) fn report_condition(Condition { state, reason }: &Condition) {
     match state {
         // The consensus thread logs halts, because one may be shorter than `POLL_INTERVAL`.
         State::Halted => {}
-        State::Stalled | State::Suspended | State::Overloaded => {
+        State::Stalled | State::Overloaded => {
             tracing::warn!(state = name, reason, "state changed")
         }
         _ => tracing::info!(state = name, reason, "state changed"),
@@ -192,7 +183,7 @@ pub(super) fn report_condition(Condition { state, reason }: &Condition) {
     let text = format!("{name}: {reason}").replace('\n', " ");
     let mut notifications = vec![NotifyState::Status(&text)];
     // A halt lasts until an operator acts and a repair may take hours, so `systemctl start` must not wait for their end.
-    if matches!(state, State::Ready | State::Repairing | State::Halted | State::Suspended) {
+    if matches!(state, State::Ready | State::Repairing | State::Halted) {
         notifications.push(NotifyState::Ready);
     }
     if let Err(error) = sd_notify::notify(&notifications) {

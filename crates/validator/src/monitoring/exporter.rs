@@ -16,6 +16,7 @@ use prometheus_client::registry::{Metric, Registry};
 
 use super::condition::State;
 use super::{MetricSources, Monitor, MonitoredNode};
+use crate::incident_log::count_incidents;
 
 const HALT_REASON_NAMES: [&str; 7] = [
     "executor_mismatch",
@@ -218,8 +219,7 @@ fn collect_guard(monitor: &Monitor, scrape: &mut Scrape) {
     ];
     let stages = stages.map(|(name, microseconds)| (name, build_time_counter(microseconds)));
     scrape.add_family("guard_seconds", "Elapsed time in a stage of execution", "stage", stages);
-    let zeros = Default::default();
-    let counters = monitor.node.served_check.get_counters().unwrap_or(&zeros);
+    let counters = monitor.node.served_check.get_counters();
     let load = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
     for (name, help, counter) in [
         (
@@ -232,7 +232,6 @@ fn collect_guard(monitor: &Monitor, scrape: &mut Scrape) {
             "Its requests that got an error or no answer",
             &counters.unanswered_count,
         ),
-        ("served_check_client_answers", "Answers to clients that it examined", &counters.client_answer_count),
         ("served_check_mismatches", "Answers that contradicted the auditor", &counters.mismatch_count),
     ] {
         scrape.add_counter(name, help, load(counter));
@@ -289,6 +288,8 @@ fn collect_findings(monitor: &Monitor, scrape: &mut Scrape) {
 
 /// A value that cannot be read is left out, which Prometheus shows as a gap.
 fn collect_storage(sources: &MetricSources, scrape: &mut Scrape) {
+    let incident_count = count_incidents(&sources.directory.get_path().join("incidents"));
+    scrape.add_gauge("served_answer_incidents", "Incident files of wrong answers", incident_count);
     let gaps = sources.store.list_history_gaps();
     let missing_count = gaps.iter().map(|gap| gap.end - gap.start).sum();
     scrape.add_gauge(

@@ -18,7 +18,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use super::Monitor;
-use super::condition::State::{Halted, Suspended};
+use super::condition::State::Halted;
 
 /// The RPC methods that the page calls. None of them writes.
 const LOOKUP_METHODS: [&str; 7] = [
@@ -70,7 +70,7 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
     Json(json!({
         "chainName": monitor.chain_name,
         "chainId": node.chain_id,
-        "incidentFile": matches!(condition.state, Halted | Suspended).then(|| find_latest_incident(&monitor)),
+        "incidentFile": (condition.state == Halted).then(|| find_latest_incident(&monitor)),
         "condition": condition,
         "haltedPeers": monitor.list_vetoing_validators(),
         "diskWarning": node.health.get_disk_status().filter(|disk| disk.is_low()).map(|disk| disk.to_string()),

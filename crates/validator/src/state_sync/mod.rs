@@ -45,8 +45,6 @@ pub enum RestartRequired {
         /// The height of the snapshot that the next start loads.
         height: u64,
     },
-    /// An answer was wrong, and the next start rebuilds the derived data.
-    Rebuild,
 }
 
 impl std::fmt::Display for RestartRequired {
@@ -55,7 +53,6 @@ impl std::fmt::Display for RestartRequired {
             Self::Snapshot { height } => {
                 write!(formatter, "a restart is required to load the snapshot at height {height}")
             }
-            Self::Rebuild => write!(formatter, "a restart is required to rebuild the derived data"),
         }
     }
 }

@@ -13,7 +13,7 @@ const SLOTS_PER_WINDOW = 4;
 const MAX_LISTED_LEADERS = 6;
 const MAX_MESH_VALIDATORS = 64;
 const MAX_LISTED_VETOES = 5;
-const STATE_CLASSES = { ready: "good", halted: "bad", suspended: "bad", unreachable: "bad" };
+const STATE_CLASSES = { ready: "good", halted: "bad", unreachable: "bad" };
 const AUDITOR_CLASSES = { agreeing: "good", serial: "warning", mismatch: "bad" };
 const PROVEN_CONDITIONS = ["equivocating", "dissenting"];
 const STAGE_LABELS = {
@@ -30,10 +30,6 @@ let samples = [];
 function listNextSteps({ condition, confirmedSlot, incidentFile }) {
   const createCode = (text) => createElement("code", {}, text);
   const lastSlot = `The last confirmed slot is ${formatInteger(confirmedSlot ?? 0)}. `;
-  if (condition.state === "suspended") {
-    const evidence = incidentFile ? ["Keep ", createCode(incidentFile), ". "] : [];
-    return [lastSlot, ...evidence, "Follow “After a wrong answer” in docs/guard.md."];
-  }
   if (condition.state !== "halted") return [];
   const command = incidentFile ? ["Run ", createCode(`mesa incident ${incidentFile}`), ". "] : [];
   return [lastSlot, ...command, "Do not delete the data directory. Follow “A halt” in docs/operations.md."];

@@ -1,0 +1,269 @@
+//! Checks how transactions ended before the server says so.
+//!
+//! The server first obtains an [`AuditedStatus`], which only this module can build, and later presents it together
+//! with the finished answer.
+
+use mesa_api::{
+    BlockOutcomes, Context, IdPrefix, RpcError, TransactionKey, TransactionRecord, TransactionStatus,
+};
+use mesa_auditor::transaction::TransactionView;
+use mesa_auditor::{BlockHeader, Hash, Head, Receipt, compute_receipts_hash};
+use mesa_types::{Slot, TransactionId, WalletId};
+use serde_json::json;
+
+use crate::block::compute_block_id;
+use crate::expected::encode_record;
+use crate::reference::Reference;
+use crate::verdict::{CheckResult, Failure, compare_json, ensure_correct, require_known};
+
+const SUBJECT: &str = "a transaction's outcome";
+
+/// A transaction and the number under which its client awaits it.
+#[derive(Clone, Copy, Debug)]
+pub struct Submission {
+    sequence: u64,
+    key: TransactionKey,
+}
+
+impl Submission {
+    /// Wraps the `key` of a lookup.
+    pub fn from_key(key: TransactionKey) -> Self {
+        Self { sequence: 0, key }
+    }
+
+    /// Returns the number in the stream, or the index in the call.
+    pub fn get_sequence(&self) -> u64 {
+        self.sequence
+    }
+
+    /// Returns the signed fields that determine the status.
+    pub fn get_key(&self) -> &TransactionKey {
+        &self.key
+    }
+}
+
+/// The server's claim that a block entry consumed a nonce.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "the specification describes each member")]
+pub struct Execution<'a> {
+    pub slot: u64,
+    pub height: u64,
+    pub entry_index: u32,
+    pub entry: &'a [u8],
+    pub receipt: &'a [u8],
+}
+
+/// The receipts of a confirmed block that the auditor has not executed yet.
+pub struct EarlyReceipts<'a> {
+    head: Head,
+    receipts: Vec<&'a [u8]>,
+}
+
+#[derive(Clone, Debug)]
+enum Outcome {
+    Open,
+    Expired,
+    Superseded,
+    Executed { entry_index: u32, code: u16, receipt: Vec<u8> },
+}
+
+/// What the auditor's results say about a transaction, as of one block.
+#[derive(Clone, Debug)]
+pub struct AuditedStatus {
+    submission: Submission,
+    slot: u64,
+    height: u64,
+    outcome: Outcome,
+}
+
+impl AuditedStatus {
+    /// Returns the number under which the client awaits the transaction.
+    pub fn get_sequence(&self) -> u64 {
+        self.submission.sequence
+    }
+
+    /// Whether the transaction can still apply.
+    pub fn is_open(&self) -> bool {
+        matches!(self.outcome, Outcome::Open)
+    }
+
+    fn has_ended_at(&self, slot: Slot, height: u64) -> bool {
+        match self.outcome {
+            Outcome::Open => false,
+            Outcome::Expired => self.submission.key.expiry_slot <= slot,
+            Outcome::Superseded | Outcome::Executed { .. } => self.height <= height,
+        }
+    }
+}
+
+impl Reference {
+    /// Decodes `bytes` with the auditor's decoder. Returns `None` if they are malformed.
+    pub fn decode_submission(&self, sequence: u64, bytes: &[u8]) -> Option<Submission> {
+        let TransactionView { transaction, body, .. } = TransactionView::decode(bytes)?;
+        let key = TransactionKey {
+            id: TransactionId(blake3::keyed_hash(&self.chain_id, body).into()),
+            wallet: WalletId(transaction.sender.wallet),
+            nonce: transaction.nonce,
+            expiry_slot: Slot(transaction.expiry_slot),
+        };
+        Some(Submission { sequence, key })
+    }
+
+    /// Returns whether `submission` is open or expired at `context`, or `None` if its nonce is consumed there.
+    pub fn audit_nonce(
+        &self,
+        submission: Submission,
+        context: Context,
+    ) -> Result<Option<AuditedStatus>, RpcError> {
+        self.check_context(context)?;
+        let (key, Context { slot, height, .. }) = (submission.key, context);
+        let next_nonce = self.run_check(SUBJECT, || self.find_nonce(key.wallet.0, height))?;
+        let outcome = if key.expiry_slot <= slot { Outcome::Expired } else { Outcome::Open };
+        Ok((next_nonce <= Some(key.nonce)).then_some(AuditedStatus {
+            submission,
+            slot: slot.0,
+            height,
+            outcome,
+        }))
+    }
+
+    /// Hashes a block's `receipts` with the auditor's code, and requires the `result_hash` that a quorum confirmed.
+    pub fn verify_early_receipts<'a>(
+        &self,
+        header_bytes: &[u8],
+        [parent_result_hash, state_hash]: [Hash; 2],
+        receipts: Vec<&'a [u8]>,
+        result_hash: Hash,
+    ) -> Result<EarlyReceipts<'a>, RpcError> {
+        self.run_check(SUBJECT, || {
+            let BlockHeader { slot, height, .. } = require_known(BlockHeader::decode(header_bytes).ok())?;
+            let (chain_id, receipts_hash) = (self.chain_id, compute_receipts_hash(&receipts));
+            let block_id = compute_block_id(&chain_id, header_bytes);
+            let head =
+                Head { chain_id, slot, height, block_id, parent_result_hash, state_hash, receipts_hash };
+            ensure_correct!(
+                head.compute_result_hash() == result_hash,
+                "the early receipts at height {height} do not yield result_hash {}",
+                hex::encode(result_hash)
+            );
+            Ok(EarlyReceipts { head, receipts })
+        })
+    }
+
+    /// Checks that `execution` consumed the nonce of `submission`, as that transaction or as another one.
+    pub fn audit_execution(
+        &self,
+        submission: Submission,
+        execution: Execution<'_>,
+        early: Option<&EarlyReceipts<'_>>,
+    ) -> Result<AuditedStatus, RpcError> {
+        self.run_check(SUBJECT, || {
+            let (Execution { slot, height, entry_index, entry, receipt: bytes }, key) =
+                (execution, submission.key);
+            let block = self.find_block(height);
+            let audited = match early {
+                Some(early) => Some((&early.head, early.receipts.get(entry_index as usize).copied())),
+                None => block.as_ref().map(|block| (&block.head, block.get_receipt_bytes(entry_index))),
+            };
+            match audited {
+                Some((head, expected)) => ensure_correct!(
+                    (slot, height, Some(bytes)) == (head.slot, head.height, expected),
+                    "receipt {entry_index} at slot {slot} and height {height} is {}, expected {:?}",
+                    hex::encode(bytes),
+                    expected.map(hex::encode)
+                ),
+                // Only the history has the receipts of older blocks.
+                None => require_known((height <= self.get_base_height()).then_some(()))?,
+            }
+            let consumer = self.decode_submission(0, entry).map(|consumer| consumer.key);
+            let consumer =
+                consumer.filter(|consumer| (consumer.wallet, consumer.nonce) == (key.wallet, key.nonce));
+            let receipt = Receipt::decode(bytes).filter(|receipt| {
+                !receipt.is_rejected() && consumer.is_some_and(|consumer| consumer.id.0 == *receipt.id)
+            });
+            let Some(Receipt { id, code, .. }) = receipt else {
+                return Err(Failure::Wrong(format!(
+                    "entry {entry_index} at height {height} did not consume the nonce of {key:?}"
+                )));
+            };
+            let outcome = match *id == key.id.0 {
+                true => Outcome::Executed { entry_index, code, receipt: bytes.to_vec() },
+                false => Outcome::Superseded,
+            };
+            Ok(AuditedStatus { submission, slot, height, outcome })
+        })
+    }
+
+    /// Checks the `status` that an answer at `context` gives the transaction `id`. A final one needs an `audit`.
+    pub fn check_status(
+        &self,
+        context: Context,
+        id: Option<TransactionId>,
+        status: &TransactionStatus,
+        audit: Option<&AuditedStatus>,
+    ) -> Result<(), RpcError> {
+        self.run_check(SUBJECT, || {
+            let ending = audit.filter(|audit| audit.has_ended_at(context.slot, context.height));
+            let is_equal = match (status, ending) {
+                (TransactionStatus::Refused { .. }, _) => true,
+                (TransactionStatus::Executed(record), Some(ending)) => self.compare_record(record, ending)?,
+                (TransactionStatus::Superseded, Some(ending)) => {
+                    matches!(ending.outcome, Outcome::Superseded)
+                }
+                (TransactionStatus::Expired, Some(ending)) => matches!(ending.outcome, Outcome::Expired),
+                _ => ending.is_none() && !status.is_final(),
+            };
+            ensure_correct!(
+                is_equal && audit.is_none_or(|audit| Some(audit.submission.key.id) == id),
+                "transaction {id:?} has status {status:?} at {context:?}, expected {audit:?}"
+            );
+            Ok(())
+        })
+    }
+
+    fn compare_record(&self, record: &TransactionRecord, audit: &AuditedStatus) -> CheckResult<bool> {
+        let Outcome::Executed { entry_index, ref receipt, .. } = audit.outcome else { return Ok(false) };
+        let (entry, receipt) = (&record.transaction.0, require_known(Receipt::decode(receipt))?);
+        compare_json(
+            "record",
+            &json!(record),
+            &encode_record(audit.slot, (audit.height, entry_index), entry, &receipt),
+        )?;
+        self.check_finality(record.commitment, audit.height)?;
+        Ok(self.decode_submission(0, entry).is_some_and(|served| served.key.id == audit.submission.key.id))
+    }
+
+    /// Checks that a stream's notification lists exactly the endings of `audits`, in their order.
+    pub fn check_outcomes(&self, actual: &BlockOutcomes, audits: &[AuditedStatus]) -> Result<(), RpcError> {
+        self.run_check(SUBJECT, || {
+            let mut expected =
+                BlockOutcomes { slot: actual.slot, height: actual.height, ..Default::default() };
+            for audit in audits {
+                ensure_correct!(
+                    audit.has_ended_at(actual.slot, actual.height) && audit.height <= actual.height,
+                    "an ending is reported at height {}, expected {audit:?}",
+                    actual.height
+                );
+                let (sequences, ids) = match audit.outcome {
+                    Outcome::Executed { entry_index, code, .. } => {
+                        ensure_correct!(
+                            (actual.slot.0, actual.height) == (audit.slot, audit.height),
+                            "an execution is reported at slot {} and height {}, expected {audit:?}",
+                            actual.slot,
+                            actual.height
+                        );
+                        expected.codes.push(code);
+                        expected.entry_indexes.push(entry_index);
+                        (&mut expected.sequences, &mut expected.ids)
+                    }
+                    Outcome::Superseded => (&mut expected.superseded, &mut expected.superseded_ids),
+                    Outcome::Expired | Outcome::Open => (&mut expected.expired, &mut expected.expired_ids),
+                };
+                sequences.push(audit.submission.sequence);
+                ids.push(IdPrefix::from(audit.submission.key.id));
+            }
+            ensure_correct!(*actual == expected, "the outcomes are {actual:?}, expected {expected:?}");
+            Ok(())
+        })
+    }
+}

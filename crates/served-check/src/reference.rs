@@ -1,0 +1,268 @@
+//! The auditor's balances and nonces at each height that the server can name, readable without the auditor's thread.
+//!
+//! A record comes from the newest retained block that wrote it, or else from the base, which holds each wallet's nonce,
+//! each seat, and a randomly keyed 32-bit hash of each account.
+
+use std::collections::{HashMap, VecDeque};
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytemuck::{Pod, cast_slice, pod_read_unaligned};
+use foldhash::quality::RandomState;
+use mesa_api::{AccountInfo, Commitment, Context, ErrorCode, RpcError, SeatInfo};
+use mesa_auditor::records::{Account, Seat, Wallet};
+use mesa_auditor::{Auditor, Hash, Head, Table, TableChanges};
+use parking_lot::{Mutex, RwLock};
+use serde_json::json;
+
+use crate::block::AuditedBlock;
+use crate::expected::encode_seat;
+use crate::messages::check_finality;
+use crate::verdict::{CheckResult, Failure, Mismatch, compare_json, ensure_correct, require_known};
+
+/// A finalized read can be checked until this many later blocks are finalized.
+pub(crate) const RETAINED_FINALIZED_BLOCKS: u64 = 4;
+
+/// Receives each answer that was refused, on the thread that checked it.
+pub type MismatchHandler = Box<dyn Fn(Mismatch) + Send + Sync>;
+
+/// The state after `head`.
+struct Base {
+    head: Head,
+    account_hashes: Vec<u32>,
+    nonces: Vec<u64>,
+    /// Keyed by market and wallet.
+    seats: HashMap<(u32, u32), Seat>,
+}
+
+/// Checks answers before they are sent. A wrong one fails with `internal_error`, and one whose height is not retained
+/// with `timeout`.
+pub struct Reference {
+    pub(crate) chain_id: Hash,
+    hasher: RandomState,
+    base: RwLock<Base>,
+    /// The confirmed blocks above the base, oldest first. A reader clones the `Arc`, so its search holds no lock.
+    blocks: Mutex<Arc<VecDeque<Arc<AuditedBlock>>>>,
+    finalized_height: AtomicU64,
+    handle_mismatch: MismatchHandler,
+}
+
+fn find_changes(block: &AuditedBlock, table: Table) -> Option<TableChanges<'_>> {
+    block.get_state()?.result.iter_changes().find(|changes| changes.table == table)
+}
+
+fn find_written<R: Pod>(block: &AuditedBlock, table: Table, id: u32) -> Option<R> {
+    Some(pod_read_unaligned(find_changes(block, table)?.find_record(id)?.1))
+}
+
+/// The spare capacity is never touched until the table grows, and spares the committer a copy then.
+fn build_column<R: Pod, T>(table_bytes: &[u8], convert: impl Fn(&R) -> T) -> Vec<T> {
+    let records: &[R] = cast_slice(table_bytes);
+    let mut column = Vec::with_capacity(2 * records.len());
+    column.extend(records.iter().map(convert));
+    column
+}
+
+fn update_column<R: Pod, T: Pod>(column: &mut Vec<T>, changes: TableChanges, convert: impl Fn(&R) -> T) {
+    let length = changes.indexes.last().map_or(0, |index| *index as usize + 1);
+    column.resize(column.len().max(length), T::zeroed());
+    for (index, _, after) in changes.iter_records() {
+        column[index as usize] = convert(&pod_read_unaligned(after));
+    }
+}
+
+fn hash_account(hasher: &RandomState, account: &Account) -> u32 {
+    hasher.hash_one((account.wallet, account.asset, account.balance, account.held)) as u32
+}
+
+impl Reference {
+    /// Starts at the head of `auditor`, which counts as finalized.
+    pub fn new(auditor: &Auditor, handle_mismatch: MismatchHandler) -> Arc<Self> {
+        let (head, hasher, mut seats) = (auditor.get_head(), RandomState::default(), HashMap::new());
+        for market in 0..auditor.get_table_length(Table::Markets) {
+            let records = auditor.get_table_bytes(Table::Seats(market)).chunks_exact(size_of::<Seat>());
+            seats.extend(records.map(pod_read_unaligned).map(|seat: Seat| ((market, seat.wallet), seat)));
+        }
+        let account_hashes =
+            build_column(auditor.get_table_bytes(Table::Accounts), |account| hash_account(&hasher, account));
+        let nonces = build_column(auditor.get_table_bytes(Table::Wallets), |wallet: &Wallet| wallet.nonce);
+        Arc::new(Self {
+            chain_id: head.chain_id,
+            hasher,
+            base: Base { head, account_hashes, nonces, seats }.into(),
+            blocks: Mutex::default(),
+            finalized_height: head.height.into(),
+            handle_mismatch,
+        })
+    }
+
+    pub(crate) fn get_base_height(&self) -> u64 {
+        self.base.read().head.height
+    }
+
+    /// Appends a confirmed block. After a gap, no later height can be checked.
+    pub(crate) fn push_block(&self, block: &Arc<AuditedBlock>) {
+        let mut blocks = self.blocks.lock();
+        let tip = blocks.back().map_or_else(|| self.base.read().head, |tip| tip.head);
+        if block.header.parent_id == tip.block_id {
+            Arc::make_mut(&mut blocks).push_back(block.clone());
+        }
+    }
+
+    /// Moves the blocks that are no longer retained into the base.
+    pub(crate) fn finalize_height(&self, height: u64) {
+        self.finalized_height.store(height, Ordering::Release);
+        let blocks = self.blocks.lock().clone();
+        for block in blocks.iter().take_while(|block| block.head.height + RETAINED_FINALIZED_BLOCKS <= height)
+        {
+            let mut base = self.base.write();
+            base.head = block.head;
+            for changes in block.get_state().iter().flat_map(|state| state.result.iter_changes()) {
+                match changes.table {
+                    Table::Accounts => update_column(&mut base.account_hashes, changes, |account| {
+                        hash_account(&self.hasher, account)
+                    }),
+                    Table::Wallets => {
+                        update_column(&mut base.nonces, changes, |wallet: &Wallet| wallet.nonce)
+                    }
+                    Table::Seats(market) => {
+                        base.seats.extend(iter_seats(changes).map(|seat| ((market, seat.wallet), seat)));
+                    }
+                    _ => {}
+                }
+            }
+            drop(base);
+            Arc::make_mut(&mut self.blocks.lock()).pop_front();
+        }
+    }
+
+    pub(crate) fn find_block(&self, height: u64) -> Option<Arc<AuditedBlock>> {
+        let blocks = self.blocks.lock();
+        blocks.get(height.checked_sub(blocks.front()?.head.height)? as usize).cloned()
+    }
+
+    /// Returns the newest value that `find_in_block` has up to `height`, or else that of the base.
+    fn find_value<T>(
+        &self,
+        height: u64,
+        find_in_block: impl Fn(&AuditedBlock) -> Option<T>,
+        read_base: impl FnOnce(&Base) -> T,
+    ) -> CheckResult<T> {
+        // A block enters the base before it leaves the list, so this order misses none.
+        let blocks = self.blocks.lock().clone();
+        let value = blocks
+            .iter()
+            .rev()
+            .skip_while(|block| block.head.height > height)
+            .find_map(|block| find_in_block(block));
+        let base = self.base.read();
+        let tip_height = blocks.back().map_or(base.head.height, |tip| tip.head.height);
+        let is_retained = (base.head.height..=tip_height).contains(&height);
+        require_known(is_retained.then(|| value.unwrap_or_else(|| read_base(&base))))
+    }
+
+    /// Returns `None` if `wallet` does not exist at `height`.
+    pub(crate) fn find_nonce(&self, wallet: u32, height: u64) -> CheckResult<Option<u64>> {
+        self.find_value(
+            height,
+            |block| find_written(block, Table::Wallets, wallet).map(|record: Wallet| Some(record.nonce)),
+            |base| base.nonces.get(wallet as usize).copied(),
+        )
+    }
+
+    /// Runs `check`, and turns its failure into the error for the client.
+    pub(crate) fn run_check<T>(
+        &self,
+        subject: &str,
+        check: impl FnOnce() -> CheckResult<T>,
+    ) -> Result<T, RpcError> {
+        check().map_err(|failure| match failure {
+            Failure::Inconclusive => RpcError::new(
+                ErrorCode::Timeout,
+                "the auditor's result at the answer's height is not retained; retry",
+            ),
+            Failure::Wrong(difference) => {
+                (self.handle_mismatch)(Mismatch {
+                    subject: subject.into(),
+                    difference,
+                    ..Mismatch::default()
+                });
+                let message = format!("{subject} differs from the auditor's, ask another validator");
+                RpcError::new(ErrorCode::InternalError, message)
+            }
+        })
+    }
+
+    /// Checks that the block at the height of `context` has its slot and its commitment.
+    pub fn check_context(&self, Context { slot, height, commitment }: Context) -> Result<(), RpcError> {
+        self.run_check("a block's position", || {
+            let expected = self.find_value(height, |block| Some(block.head.slot), |base| base.head.slot)?;
+            ensure_correct!(slot.0 == expected, "height {height} has slot {slot}, expected {expected}");
+            self.check_finality(commitment, height)
+        })
+    }
+
+    pub(crate) fn check_finality(&self, commitment: Commitment, height: u64) -> CheckResult {
+        check_finality(
+            commitment == Commitment::Finalized,
+            height,
+            self.finalized_height.load(Ordering::Acquire),
+        )
+    }
+
+    /// Checks the account `id` at `height`. `None` says that it does not exist.
+    pub fn check_account(&self, height: u64, id: u32, actual: Option<&AccountInfo>) -> Result<(), RpcError> {
+        self.run_check("a balance", || {
+            let expected = self.find_value(
+                height,
+                |block| Some(Some(hash_account(&self.hasher, &find_written(block, Table::Accounts, id)?))),
+                |base| base.account_hashes.get(id as usize).copied(),
+            )?;
+            let hash_served = |&AccountInfo { id, wallet, asset, balance, held }| {
+                (id.0, self.hasher.hash_one((wallet.0, asset.0, balance, held)) as u32)
+            };
+            ensure_correct!(
+                actual.map(hash_served) == expected.map(|hash| (id, hash)),
+                "account {id} at height {height} is {actual:?}, expected the auditor's record"
+            );
+            Ok(())
+        })
+    }
+
+    /// Checks the next nonce of `wallet` at `height`. `None` says that the wallet does not exist.
+    pub fn check_nonce(&self, height: u64, wallet: u32, actual: Option<u64>) -> Result<(), RpcError> {
+        self.run_check("a nonce", || {
+            let expected = self.find_nonce(wallet, height)?;
+            ensure_correct!(
+                actual == expected,
+                "wallet {wallet} at height {height} has nonce {actual:?}, expected {expected:?}"
+            );
+            Ok(())
+        })
+    }
+
+    /// Checks the deposit of `wallet` in `market` at `height`.
+    pub fn check_seat(
+        &self,
+        height: u64,
+        market: u32,
+        wallet: u32,
+        actual: Option<&SeatInfo>,
+    ) -> Result<(), RpcError> {
+        self.run_check("a deposit", || {
+            let find_in_block = |block: &AuditedBlock| {
+                iter_seats(find_changes(block, Table::Seats(market))?)
+                    .find(|seat| seat.wallet == wallet)
+                    .map(Some)
+            };
+            let seat =
+                self.find_value(height, find_in_block, |base| base.seats.get(&(market, wallet)).copied())?;
+            compare_json("the seat", &json!(actual), &seat.as_ref().map(encode_seat).into())
+        })
+    }
+}
+
+fn iter_seats(changes: TableChanges<'_>) -> impl Iterator<Item = Seat> {
+    changes.iter_records().map(|(_, _, after)| pod_read_unaligned(after))
+}

@@ -1,0 +1,69 @@
+//! Records wrong answers and wrong derived data in files, which outlast a restart (`docs/guard.md`).
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use mesa_served_check::Mismatch;
+use mesa_storage::DataDirectory;
+use parking_lot::Mutex;
+
+use crate::node_parts::NodeSettings;
+
+/// This file in the incident directory makes the next start rebuild the derived data.
+const PENDING_REBUILD_FILE: &str = "rebuild.pending";
+const INCIDENT_PREFIX: &str = "served-answer-";
+const INCIDENT_VERSION: u32 = 1;
+
+/// Discards the derived data if a mismatch asked for that. Call it before the store is opened.
+pub fn run_pending_rebuild(settings: &NodeSettings<'_>, directory: &DataDirectory) -> anyhow::Result<()> {
+    let pending_path = settings.get_incident_directory().join(PENDING_REBUILD_FILE);
+    if pending_path.exists() {
+        tracing::warn!("rebuilding the chain store and the history indexes after a wrong answer");
+        directory.discard_derived_data()?;
+        std::fs::remove_file(&pending_path)
+            .with_context(|| format!("cannot remove {}", pending_path.display()))?;
+    }
+    Ok(())
+}
+
+pub(crate) struct IncidentLog {
+    directory: PathBuf,
+    /// A client can repeat a request at any rate, so a process records each subject once.
+    subjects: Mutex<BTreeSet<String>>,
+}
+
+impl IncidentLog {
+    pub fn new(settings: &NodeSettings<'_>) -> Self {
+        Self { directory: settings.get_incident_directory(), subjects: Mutex::default() }
+    }
+
+    /// Logs `mismatch`, writes its file, and requests a rebuild at the next start.
+    pub fn record_mismatch(&self, mismatch: &Mismatch) {
+        if !self.subjects.lock().insert(mismatch.subject.clone()) {
+            return;
+        }
+        tracing::error!(%mismatch, "the served-answer check failed; a restart rebuilds the derived data");
+        if let Err(error) = self.write_files(mismatch) {
+            tracing::error!(%error, "cannot write the incident to {}", self.directory.display());
+        }
+    }
+
+    fn write_files(&self, mismatch: &Mismatch) -> io::Result<()> {
+        std::fs::create_dir_all(&self.directory)?;
+        std::fs::write(self.directory.join(PENDING_REBUILD_FILE), [])?;
+        let time_us = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
+        let incident = serde_json::json!({"version": INCIDENT_VERSION, "mismatch": mismatch});
+        std::fs::write(
+            self.directory.join(format!("{INCIDENT_PREFIX}{time_us}.json")),
+            serde_json::to_vec_pretty(&incident)?,
+        )
+    }
+}
+
+/// Counts the incident files in `directory`, also those of earlier processes.
+pub(crate) fn count_incidents(directory: &Path) -> u64 {
+    let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(INCIDENT_PREFIX)).count() as u64
+}
