@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mesa_types::Slot;
+use mesa_types::{Slot, WalletId};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +67,27 @@ pub(crate) struct Second {
     pub max_memory_bytes: u64,
 }
 
+/// The confirmation latencies of the wallet that sends the most. One sender thread has all of its transactions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct BusiestWallet {
+    pub wallet: WalletId,
+    pub submitted: u64,
+    pub confirm: LatencyHistogram,
+    /// By the second in which the transactions were scheduled.
+    pub seconds: Vec<LatencyHistogram<2>>,
+}
+
+impl BusiestWallet {
+    fn from_sender(sender: &SenderRecord) -> Option<Self> {
+        let mut counts = rustc_hash::FxHashMap::<WalletId, u64>::default();
+        for index in 0..sender.schedule.len() {
+            *counts.entry(sender.schedule.get_entry(index).wallet).or_default() += 1;
+        }
+        let (wallet, submitted) = counts.into_iter().max_by_key(|(_, count)| *count)?;
+        Some(Self { wallet, submitted, confirm: LatencyHistogram::default(), seconds: Vec::new() })
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Measurements {
     /// The length of the schedule.
@@ -83,6 +104,10 @@ pub(crate) struct Measurements {
     /// By the address of the validator that is the sender's first choice.
     #[serde(default)]
     pub confirm_by_validator: BTreeMap<String, LatencyHistogram>,
+    #[serde(default)]
+    pub busiest_wallet: Option<BusiestWallet>,
+    #[serde(default)]
+    pub refusal_latency: LatencyHistogram,
     pub scheduling_lag: LatencyHistogram,
     pub reads: LatencyHistogram,
     #[serde(default)]
@@ -138,6 +163,8 @@ impl Measurements {
         let mut total = Self {
             warmup_seconds,
             refusals_by_reason: sender.refusals_by_reason.clone(),
+            busiest_wallet: BusiestWallet::from_sender(sender),
+            refusal_latency: sender.refusal_latency.clone(),
             scheduling_lag: sender.scheduling_lag.clone(),
             ..Self::default()
         };
@@ -184,7 +211,15 @@ impl Measurements {
             let home = select_index(entry.wallet, Purpose::Home, home_histograms.len());
             home_histograms[home].record_duration(confirm_us.unwrap_or(timeout_us));
         }
-        let second = self.get_second((entry.time_us / SECOND_US) as usize);
+        let second_index = (entry.time_us / SECOND_US) as usize;
+        if let Some(busiest) = self.busiest_wallet.as_mut().filter(|busiest| busiest.wallet == entry.wallet) {
+            busiest.seconds.resize_with(busiest.seconds.len().max(second_index + 1), Default::default);
+            busiest.seconds[second_index].record_duration(confirm_us.unwrap_or(timeout_us));
+            if second_index as u64 >= self.warmup_seconds {
+                busiest.confirm.record_duration(confirm_us.unwrap_or(timeout_us));
+            }
+        }
+        let second = self.get_second(second_index);
         second.confirm.record_duration(confirm_us.unwrap_or(timeout_us));
         second.missed += u64::from(!is_confirmed);
         if let Some(time_us) = confirmed_us {
@@ -214,6 +249,9 @@ impl Measurements {
         for (address, histogram) in &other.confirm_by_validator {
             self.confirm_by_validator.entry(address.clone()).or_default().merge_histogram(histogram);
         }
+        let candidates = [&self.busiest_wallet, &other.busiest_wallet].into_iter().flatten();
+        self.busiest_wallet = candidates.max_by_key(|busiest| busiest.submitted).cloned();
+        self.refusal_latency.merge_histogram(&other.refusal_latency);
         self.scheduling_lag.merge_histogram(&other.scheduling_lag);
         self.reads.merge_histogram(&other.reads);
         self.read_scheduling_lag.merge_histogram(&other.read_scheduling_lag);

@@ -33,6 +33,10 @@ pub struct Report {
     pub confirm_ms_by_validator: BTreeMap<String, Percentiles>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub heavy_client: Option<HeavyClientReport>,
+    #[serde(default)]
+    pub busiest_wallet: Option<WalletReport>,
+    #[serde(default)]
+    pub refusal_ms: Option<Percentiles>,
     pub worst_second_p99_ms: f64,
     pub longest_confirmation_gap_ms: f64,
     pub scheduling_lag_ms: Percentiles,
@@ -48,6 +52,14 @@ pub struct Report {
     pub timeline: Vec<SecondReport>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     shard: Option<ShardData>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WalletReport {
+    pub wallet: mesa_types::WalletId,
+    pub submitted: u64,
+    pub confirm_ms: Percentiles,
+    pub p99_ms_by_second: Vec<f64>,
 }
 
 /// What `merge_reports` needs from a shard.
@@ -149,6 +161,18 @@ impl Report {
                 .map(|(address, histogram)| (address.clone(), histogram.compute_percentiles()))
                 .collect(),
             heavy_client: None,
+            busiest_wallet: measurements.busiest_wallet.as_ref().map(|busiest| WalletReport {
+                wallet: busiest.wallet,
+                submitted: busiest.submitted,
+                confirm_ms: busiest.confirm.compute_percentiles(),
+                p99_ms_by_second: busiest
+                    .seconds
+                    .iter()
+                    .map(|second| second.compute_percentiles().p99)
+                    .collect(),
+            }),
+            refusal_ms: (measurements.refusal_latency.count_samples() > 0)
+                .then(|| measurements.refusal_latency.compute_percentiles()),
             worst_second_p99_ms: timeline
                 .iter()
                 .skip(measurements.warmup_seconds as usize)
@@ -240,6 +264,12 @@ impl fmt::Display for Report {
         if let Some(unaffected) = self.unaffected {
             write_row("  unaffected wallets", &unaffected.confirm_ms)?;
         }
+        if let Some(WalletReport { wallet, submitted, confirm_ms, .. }) = &self.busiest_wallet {
+            write_row(
+                "  busiest wallet",
+                &format!("{confirm_ms}   (wallet {wallet}, {submitted} submitted)"),
+            )?;
+        }
         let slowest =
             self.confirm_ms_by_validator.iter().max_by(|left, right| left.1.p99.total_cmp(&right.1.p99));
         if let Some((address, percentiles)) = slowest {
@@ -260,6 +290,9 @@ impl fmt::Display for Report {
                 "heavy client",
                 &format!("{requests} requests ({failed_requests} failed), {transactions}"),
             )?;
+        }
+        if let Some(refusal_ms) = self.refusal_ms {
+            write_row("refusal, ms", &refusal_ms)?;
         }
         write_row("finalize, ms", &self.latency.finalize_ms)?;
         if let Some(ReadReport { submitted, missed, latency_ms, scheduling_lag_ms }) = self.reads {

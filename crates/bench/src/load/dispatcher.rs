@@ -143,7 +143,10 @@ impl Dispatcher {
         if !observation.is_in_flight_at(endpoint) {
             return;
         }
-        observation.was_refused = true;
+        if !std::mem::replace(&mut observation.was_refused, true) {
+            let scheduled_us = self.record.schedule.get_entry(index as usize).time_us;
+            self.record.refusal_latency.record_duration(now_us - scheduled_us);
+        }
         if let Some(retry_after_us) = retry_after_us {
             self.endpoints[endpoint].is_refusing = true;
             self.retry_queue.record_refusal(now_us, retry_after_us);

@@ -80,6 +80,8 @@ pub(crate) struct SenderRecord {
     /// The first report of each slot by any endpoint.
     pub earliest_finality_log: FinalityLog,
     pub scheduling_lag: LatencyHistogram,
+    /// From the scheduled time to the refusal of a first submission.
+    pub refusal_latency: LatencyHistogram,
     pub refusals_by_reason: BTreeMap<String, u64>,
     /// Outcomes that equal an earlier one for the same transaction.
     pub repeated_outcome_count: u64,
@@ -97,6 +99,7 @@ impl SenderRecord {
             finality_logs: vec![FinalityLog::default(); endpoint_count],
             earliest_finality_log: FinalityLog::default(),
             scheduling_lag: LatencyHistogram::default(),
+            refusal_latency: LatencyHistogram::default(),
             refusals_by_reason: BTreeMap::new(),
             repeated_outcome_count: 0,
             failover_count: 0,

@@ -81,6 +81,11 @@ impl MarketModel {
         if percentile < 30 {
             return (taker, self.draw_taker_order(taker, random));
         }
+        self.draw_maker_action(percentile < 75, random)
+    }
+
+    /// Draws a maker's replacement of its quotes if `is_requote`, or else a single order or its cancellation.
+    pub(super) fn draw_maker_action(&mut self, is_requote: bool, random: &mut Random) -> (WalletId, Action) {
         let maker = WalletId(random.random_range(0..self.layout.market_maker_count));
         let market = MarketId(random.random_range(0..self.layout.market_count));
         if random.random_bool(MID_PRICE_STEP_PROBABILITY) {
@@ -90,7 +95,7 @@ impl MarketModel {
         }
         let half_spread = MID_PRICE_RANGE as i64 + random.random_range(0..4);
         let order_id = self.makers[market.to_index()][maker.to_index()].cancellable_order_id.take();
-        let action = if percentile < 75 {
+        let action = if is_requote {
             let levels = (0..3).flat_map(|level| [(Side::Buy, level), (Side::Sell, level)]);
             let orders = levels.map(|(side, level)| {
                 self.build_terms(market, side, half_spread + level, random.random_range(5..=50))

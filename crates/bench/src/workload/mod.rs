@@ -25,6 +25,8 @@ const SPIKES: Pulse = Pulse { period_us: 500_000, range_us: 250_000..260_000, fa
 const SURGES: Pulse = Pulse { period_us: 10_000_000, range_us: 5_000_000..8_000_000, factor: 3.0 };
 /// Its factor follows from the rate of the large settlements.
 const SETTLEMENT_BURSTS: Pulse = Pulse { period_us: 5_000_000, range_us: 2_000_000..2_500_000, factor: 1.0 };
+/// Everything above the base rate is a requote.
+const REQUOTE_BURSTS: Pulse = Pulse { period_us: 1_000_000, range_us: 500_000..600_000, factor: 2.0 };
 const BURST_SENDER_COUNT: u32 = 3;
 /// A settlement of 32 legs and 17 signers has about 2,400 bytes, so this is 10 MB/s for each sender.
 const LARGE_SETTLEMENT_RATE: f64 = 4_200.0 * BURST_SENDER_COUNT as f64;
@@ -68,6 +70,8 @@ pub enum WorkloadName {
     Surges,
     /// The reference mix, and for 0.5 s of every 5, three wallets that each add 10 MB/s of large settlements.
     SettlementBursts,
+    /// The reference mix, and for 100 ms of every second, as many requotes by the market makers on top.
+    RequoteBursts,
     /// Half of the transactions open wallets and accounts and 5% place holds, with retries and reads.
     Growth,
 }
@@ -235,12 +239,14 @@ impl Iterator for Generator {
         let pulse = match self.workload.name {
             WorkloadName::Bursts => Some(BURSTS),
             WorkloadName::Spikes => Some(SPIKES),
+            WorkloadName::RequoteBursts => Some(REQUOTE_BURSTS),
             WorkloadName::Surges => Some(SURGES),
             WorkloadName::SettlementBursts => Some(SETTLEMENT_BURSTS),
             _ => None,
         };
         let pulse = pulse.filter(|pulse| pulse.contains_time(self.time_us as u64));
         let has_settlements = pulse.is_some() && self.workload.name == WorkloadName::SettlementBursts;
+        let has_requotes = pulse.is_some() && self.workload.name == WorkloadName::RequoteBursts;
         let settlement_rate = if has_settlements { LARGE_SETTLEMENT_RATE } else { 0.0 };
         let rate = self.workload.rate as f64 * pulse.map_or(1.0, |pulse| pulse.factor) + settlement_rate;
         self.time_us += self.random.sample::<f64, _>(Exp1) * 1e6 / rate;
@@ -248,6 +254,9 @@ impl Iterator for Generator {
         (time_us < self.workload.duration_us).then(|| {
             if has_settlements && self.random.random_bool(settlement_rate / rate) {
                 self.draw_large_settlement(time_us)
+            } else if has_requotes && self.random.random_bool(1.0 - 1.0 / REQUOTE_BURSTS.factor) {
+                let (wallet, action) = self.markets.draw_maker_action(true, &mut self.random);
+                Operation { time_us, wallet, action, unaffected: false, retry: false }
             } else {
                 self.draw_operation(time_us)
             }
@@ -314,6 +323,10 @@ mod tests {
         });
         assert_share(&generate_workload(WorkloadName::Bursts, 1), 0.25, |operation| {
             BURSTS.contains_time(operation.time_us)
+        });
+        let requote_share = (0.1 + 0.45 * MARKET_SHARE) / 1.1;
+        assert_share(&generate_workload(WorkloadName::RequoteBursts, 1), requote_share, |operation| {
+            matches!(operation.action, Action::ReplaceQuotes { .. })
         });
         let operations = generate_workload(WorkloadName::Spikes, 1);
         assert_share(&operations, 0.2 / 1.18, |operation| SPIKES.contains_time(operation.time_us));
