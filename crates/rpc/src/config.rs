@@ -1,5 +1,6 @@
 //! The server's settings. `mesa_api::limits` holds the fixed limits, and `docs/operations.md` lists the keys.
 
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ pub struct RpcConfig {
     pub idle_timeout_ms: u64,
     /// The web origins, such as `https://wallet.example`, whose pages may call the API. `*` allows all.
     pub allowed_origins: Vec<String>,
+    /// A connection from one of these addresses belongs to the client in its first request's `X-Real-IP` header.
+    pub trusted_proxies: Vec<IpAddr>,
     /// The threads that call [`Node::submit`](crate::Node::submit).
     #[serde(skip)]
     pub submission_threads: usize,
@@ -55,6 +58,7 @@ impl Default for RpcConfig {
             read_threads: 4,
             idle_timeout_ms: 300_000,
             allowed_origins: Vec::new(),
+            trusted_proxies: vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()],
             submission_threads: 2,
             read_timeout: mesa_api::limits::MIN_READ_TIMEOUT,
             stall_timeout: Duration::from_secs(2),

@@ -83,7 +83,7 @@ impl<T> FairQueue<T> {
         match state.find_flow(peer) {
             Some(flow) => flow.jobs.push_back(job),
             None => {
-                let source = &peer.source.service_times[self.index];
+                let source = &peer.get_source().service_times[self.index];
                 source.own.fetch_max(state.source_mean.saturating_sub(MAX_CREDIT), Relaxed);
                 let earliest_time = source.connection_mean.load(Relaxed).saturating_sub(MAX_CREDIT);
                 peer.virtual_times[self.index].fetch_max(earliest_time, Relaxed);
@@ -128,7 +128,7 @@ impl<T> FairQueue<T> {
             !flow.jobs.is_empty() && flow.turn_count < self.max_turns && flow.resume_time.is_none()
         };
         let flow = state.flows.iter_mut().filter(is_ready).min_by_key(|Flow { peer, .. }| {
-            [&peer.source.service_times[self.index].own, &peer.virtual_times[self.index]]
+            [&peer.get_source().service_times[self.index].own, &peer.virtual_times[self.index]]
                 .map(|time| time.load(Relaxed))
         })?;
         flow.turn_count += 1;
@@ -144,11 +144,11 @@ impl<T> FairQueue<T> {
     pub fn end_turn(&self, peer: &Arc<Peer>, cost_us: u64, pause: Duration, unfinished_job: Option<T>) {
         let mut guard = self.state.lock();
         let state = &mut *guard;
-        let source = &peer.source.service_times[self.index];
+        let source = &peer.get_source().service_times[self.index];
         let sibling_count =
-            state.flows.iter().filter(|flow| Arc::ptr_eq(&flow.peer.source, &peer.source)).count();
+            state.flows.iter().filter(|flow| Arc::ptr_eq(flow.peer.get_source(), peer.get_source())).count();
         let mut sources: SmallVec<[_; 16]> =
-            state.flows.iter().map(|flow| Arc::as_ptr(&flow.peer.source)).collect();
+            state.flows.iter().map(|flow| Arc::as_ptr(flow.peer.get_source())).collect();
         sources.sort_unstable();
         sources.dedup();
         let connection_mean = source.connection_mean.load(Relaxed);

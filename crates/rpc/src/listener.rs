@@ -1,6 +1,7 @@
 //! Accepts TCP connections and serves HTTP on them.
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,7 +66,13 @@ pub(crate) async fn accept_connections(
         match listener.accept().await {
             Ok((socket, address)) => {
                 let registration = peers.register_peer(address.ip()).into();
-                tokio::spawn(serve_connection(socket, router.clone(), registration, backend.cloned()));
+                tokio::spawn(serve_connection(
+                    socket,
+                    address.ip(),
+                    router.clone(),
+                    registration,
+                    backend.cloned(),
+                ));
                 // An evicted connection closes before the next one is accepted.
                 tokio::task::yield_now().await;
             }
@@ -87,6 +94,7 @@ fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
 
 async fn serve_connection(
     socket: TcpStream,
+    address: IpAddr,
     router: Router,
     registration: Arc<Registration>,
     backend: Option<Arc<Backend>>,
@@ -96,6 +104,9 @@ async fn serve_connection(
     }
     let (router, peer) = (TowerToHyperService::new(router), registration.0.clone());
     let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
+        let forwarded_address =
+            request.headers().get("x-real-ip").and_then(|value| value.to_str().ok()?.parse().ok());
+        registration.0.table.identify_client(&registration.0, address, forwarded_address);
         registration.0.record_activity();
         request.extensions_mut().insert(registration.clone());
         router.call(request)

@@ -5,9 +5,9 @@
 //! connection may use a reserve of the capacity divided by the connection limit.
 
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use mesa_api::{ErrorCode, RpcError};
@@ -76,7 +76,9 @@ impl Source {
 
 pub(crate) struct Peer {
     pub table: Arc<PeerTable>,
-    pub source: Arc<Source>,
+    socket_source: Arc<Source>,
+    /// Set by the first request, before the peer holds anything.
+    pub client_source: OnceLock<Arc<Source>>,
     usage: Usage,
     /// The peer's virtual time in each fair queue.
     pub virtual_times: [AtomicU64; QUEUE_COUNT],
@@ -108,7 +110,8 @@ impl Peer {
     pub fn new(table: &Arc<PeerTable>, source: Arc<Source>) -> Arc<Self> {
         Arc::new(Self {
             table: table.clone(),
-            source,
+            socket_source: source,
+            client_source: OnceLock::new(),
             usage: Usage::default(),
             virtual_times: Default::default(),
             slice_size: INITIAL_SLICE_SIZE.into(),
@@ -119,12 +122,16 @@ impl Peer {
         })
     }
 
+    pub fn get_source(&self) -> &Arc<Source> {
+        self.client_source.get().unwrap_or(&self.socket_source)
+    }
+
     pub fn get_usage(&self, resource: Resource) -> usize {
         self.usage[resource as usize].load(Relaxed)
     }
 
     fn list_counters(&self, resource: Resource) -> [&AtomicUsize; 3] {
-        [&self.usage, &self.source.usage, &self.table.usage].map(|usage| &usage[resource as usize])
+        [&self.usage, &self.get_source().usage, &self.table.usage].map(|usage| &usage[resource as usize])
     }
 
     /// Whether the peer may take `amount` more. Beyond its reserve it may overshoot by one amount, so that no request

@@ -26,6 +26,7 @@ pub(crate) struct PeerTable {
     pub refusal_counts: [AtomicU64; Resource::ALL.len()],
     pub eviction_count: AtomicU64,
     pub idle_timeout_count: AtomicU64,
+    trusted_proxies: Vec<IpAddr>,
     origin: Instant,
     peers: Mutex<Vec<Arc<Peer>>>,
 }
@@ -47,6 +48,11 @@ fn get_source_address(address: IpAddr) -> IpAddr {
     }
 }
 
+fn find_or_create_source(peers: &[Arc<Peer>], address: Option<IpAddr>) -> Arc<Source> {
+    let source = peers.iter().map(|peer| peer.get_source()).find(|source| source.address == address);
+    source.cloned().unwrap_or_else(|| Source::new(address))
+}
+
 impl PeerTable {
     pub fn new(config: &RpcConfig) -> Arc<Self> {
         let capacities = Resource::ALL.map(|resource| match resource {
@@ -64,6 +70,7 @@ impl PeerTable {
             refusal_counts: Default::default(),
             eviction_count: AtomicU64::default(),
             idle_timeout_count: AtomicU64::default(),
+            trusted_proxies: config.trusted_proxies.iter().map(IpAddr::to_canonical).collect(),
             origin: Instant::now(),
             peers: Mutex::default(),
         })
@@ -91,10 +98,10 @@ impl PeerTable {
         let open_peers = || peers.iter().filter(|peer| !peer.eviction.initialized());
         if peers.len() >= self.max_connections && open_peers().count() >= self.max_connections {
             let mut counts = FxHashMap::from_iter([(address, 1)]);
-            open_peers().for_each(|peer| *counts.entry(peer.source.address).or_default() += 1);
+            open_peers().for_each(|peer| *counts.entry(peer.get_source().address).or_default() += 1);
             let get_rank = |peer: &&Arc<Peer>| {
                 let max_idle_time = if peer.has_work() { MAX_IDLE_TIME_WITH_WORK } else { Duration::MAX };
-                (counts[&peer.source.address], peer.get_idle_time().min(max_idle_time))
+                (counts[&peer.get_source().address], peer.get_idle_time().min(max_idle_time))
             };
             // The reversal makes the oldest connection win a tie.
             if let Some(peer) = open_peers().rev().max_by_key(get_rank) {
@@ -102,10 +109,24 @@ impl PeerTable {
                 self.evict_peer(peer, RpcError::from_full_queue(&subject, RETRY_AFTER_MS));
             }
         }
-        let source = peers.iter().map(|peer| &peer.source).find(|source| source.address == address);
-        let peer = Peer::new(self, source.cloned().unwrap_or_else(|| Source::new(address)));
+        let peer = Peer::new(self, find_or_create_source(&peers, address));
         peers.push(peer.clone());
         Registration(peer)
+    }
+
+    /// Assigns `peer` to `forwarded_address` if `socket_address` is a trusted proxy. Only a peer's first call counts.
+    pub fn identify_client(&self, peer: &Peer, socket_address: IpAddr, forwarded_address: Option<IpAddr>) {
+        if peer.client_source.get().is_some() {
+            return;
+        }
+        // The lock gives concurrent connections of one client the same source.
+        let peers = self.peers.lock();
+        peer.client_source.get_or_init(|| match forwarded_address {
+            Some(address) if self.trusted_proxies.contains(&socket_address.to_canonical()) => {
+                find_or_create_source(&peers, Some(get_source_address(address)))
+            }
+            _ => peer.get_source().clone(),
+        });
     }
 
     /// Evicts the connection with the most unsent responses if it has over twice `byte_count`. Returns whether it has.

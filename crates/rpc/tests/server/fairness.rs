@@ -334,3 +334,31 @@ async fn stream_with_large_batches_and_outcomes_stays_on_the_runtime() {
         "{writes:?}"
     );
 }
+
+#[tokio::test]
+async fn only_a_trusted_proxy_names_the_client_address() {
+    use tokio_tungstenite::tungstenite::client::IntoClientRequest;
+    for (proxy, expected) in [([127, 0, 0, 1], [50, 25, 5, 1, 10]), ([192, 0, 2, 1], [50, 25, 5, 1, 1])] {
+        let trusted_proxies = vec![proxy.into()];
+        let config =
+            RpcConfig { trusted_proxies, max_connections: 100, max_subscriptions: 100, ..build_config() };
+        let fixture = Fixture::start_with(config).await;
+        let (mut sockets, mut counts) = (Vec::new(), [0; 5]);
+        for (count, client) in counts.iter_mut().zip(["1::1", "1::2", "1::3", "1::4", "2::1"]) {
+            let mut request = format!("ws://{}", fixture.server.address).into_client_request().unwrap();
+            request.headers_mut().insert("x-real-ip", format!("2001:db8:0:{client}").parse().unwrap());
+            let mut socket = tokio_tungstenite::connect_async(request).await.unwrap().0;
+            loop {
+                let params = json!({"subscription": *count, "topic": {"type": "blocks"}});
+                let call = json!({"jsonrpc": "2.0", "id": 1, "method": "subscribe", "params": params});
+                socket.send(call.to_string().into()).await.unwrap();
+                if socket.next().await.unwrap().unwrap().to_text().unwrap().contains("error") {
+                    break;
+                }
+                *count += 1;
+            }
+            sockets.push(socket);
+        }
+        assert_eq!(counts, expected);
+    }
+}
