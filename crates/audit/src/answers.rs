@@ -11,7 +11,6 @@ use mesa_served_check::{Checker, Connection};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio_tungstenite::tungstenite::Message;
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
 use crate::replay::Replay;
@@ -27,7 +26,6 @@ const QUORUM_READ_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_LAG_BLOCKS: u64 = 64;
 const INGEST_TIMEOUT: Duration = Duration::from_millis(20);
 const SEND_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_ANSWER_BYTES: usize = 128 << 20;
 
 /// Like [`audit_history`]. Once the replay has caught up, it also requests answers about a receipt of every kind in
 /// the history and about random records, and compares them with the replay.
@@ -67,8 +65,14 @@ pub async fn audit_validator(
         result = audit_history(replay, address, true, report_progress) => result,
         result = check => result.expect("the check does not panic").map_err(AuditError::WrongAnswer),
     };
+    result.and(require_compared_answers(replay))
+}
+
+/// Updates the report's answer counts, and fails if no answer was compared. Call it after cancelling [`audit_validator`].
+pub fn require_compared_answers(replay: &mut Replay) -> Result<(), AuditError> {
     replay.update_answer_counts();
-    result
+    let report = replay.get_report();
+    if report.answer_count == 0 { Err(AuditError::NothingCompared(report.unanswered_count)) } else { Ok(()) }
 }
 
 /// A WebSocket whose messages no decoder of the client library touches.
@@ -83,25 +87,15 @@ impl Connection for SocketConnection {
         let send = async {
             let mut socket = match self.socket.take() {
                 Some(socket) => socket,
-                None => {
-                    let location =
-                        self.address.split_once("://").map_or(&*self.address, |(_, location)| location);
-                    let limit = Some(MAX_ANSWER_BYTES);
-                    let config = WebSocketConfig::default().max_message_size(limit).max_frame_size(limit);
-                    tokio_tungstenite::connect_async_with_config(
-                        format!("ws://{location}"),
-                        Some(config),
-                        true,
-                    )
-                    .await?
-                    .0
-                }
+                None => mesa_client::connect_websocket(&self.address).await.map_err(io::Error::other)?,
             };
-            socket.send(Message::text(text)).await.map(|()| self.socket = Some(socket))
+            socket
+                .send(Message::text(text))
+                .await
+                .map(|()| self.socket = Some(socket))
+                .map_err(io::Error::other)
         };
-        self.runtime
-            .block_on(async { tokio::time::timeout(SEND_TIMEOUT, send).await })?
-            .map_err(io::Error::other)
+        self.runtime.block_on(async { tokio::time::timeout(SEND_TIMEOUT, send).await })?
     }
 
     fn receive_text(&mut self, timeout: Duration) -> io::Result<Option<Bytes>> {

@@ -9,6 +9,6 @@ mod answers;
 mod replay;
 mod source;
 
-pub use answers::audit_validator;
+pub use answers::{audit_validator, require_compared_answers};
 pub use replay::{EncodedBlock, Finding, Replay, Report, StartError};
 pub use source::{AuditError, Progress, audit_history};

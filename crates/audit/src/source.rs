@@ -38,6 +38,8 @@ pub enum AuditError {
     MissingBlock { height: u64, confirmed_height: u64 },
     #[error("the validator served no confirmation that verifies the state at height {0}")]
     Unconfirmed(u64),
+    #[error("0 API answers were compared, expected at least 1; {0} requests were unanswered")]
+    NothingCompared(u64),
 }
 
 /// What [`audit_history`] reports while it runs.

@@ -31,6 +31,7 @@ pub use error::ClientError;
 pub use mesa_api as api;
 pub use proof::{verify_account_proof, verify_receipt_proof};
 pub use read_pipeline::{ReadReceiver, ReadSender, open_read_pipeline};
+pub use socket::connect_websocket;
 pub use stream::{StreamEvent, StreamReceiver, StreamSender, open_stream};
 pub use submission::{Outcome, SignedTransaction};
 pub use subscription::Subscription;

@@ -40,7 +40,7 @@ static TLS_CONFIG: LazyLock<Result<Arc<rustls::ClientConfig>, String>> = LazyLoc
 });
 
 /// Connects to `address`, which is `host:port` or an `http`, `https`, `ws` or `wss` URL.
-pub(crate) async fn open_socket(address: &str) -> Result<(SocketWriter, SocketReader), ClientError> {
+pub async fn connect_websocket(address: &str) -> Result<Socket, ClientError> {
     let (scheme, location) = address.split_once("://").unwrap_or(("ws", address));
     let (scheme, connector) = match scheme {
         "http" | "ws" => ("ws", Connector::Plain),
@@ -69,7 +69,11 @@ pub(crate) async fn open_socket(address: &str) -> Result<(SocketWriter, SocketRe
             ClientError::from_transport(address, format!("no handshake within {CONNECT_TIMEOUT:?}"))
         })?
         .map_err(|error| ClientError::from_transport(address, error))?;
-    let (writer, messages) = socket.split();
+    Ok(socket)
+}
+
+pub(crate) async fn open_socket(address: &str) -> Result<(SocketWriter, SocketReader), ClientError> {
+    let (writer, messages) = connect_websocket(address).await?.split();
     Ok((writer, SocketReader { address: address.to_owned(), messages }))
 }
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use mesa_audit::{AuditError, Finding, Progress, Replay, Report, audit_validator};
+use mesa_audit::{AuditError, Finding, Progress, Replay, Report, audit_validator, require_compared_answers};
 use mesa_auditor::{Auditor, Genesis};
 
 use crate::output::OutputFormat;
@@ -56,6 +56,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
             Ok(()) = tokio::signal::ctrl_c(), if arguments.follow => Ok(()),
         }
     });
+    let outcome = outcome.and_then(|()| require_compared_answers(&mut replay));
     let report = replay.get_report();
     let finding = if let Err(AuditError::Finding(finding)) = &outcome { Some(finding) } else { None };
     let wrong_answer = match &outcome {

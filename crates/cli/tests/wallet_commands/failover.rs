@@ -141,4 +141,12 @@ fn commands_reach_a_tls_proxy_only_with_a_trusted_certificate() {
             "{stderr}"
         );
     }
+    shell.write_file("ca.pem", own.cert.pem());
+    let mut audit = shell.build_command(&format!("audit --rpc https://{} --genesis", proxy.address));
+    audit.arg(shell.cluster.get_directory().get_genesis_path()).env("SSL_CERT_FILE", "ca.pem");
+    let output = audit.output().unwrap();
+    assert!(
+        output.status.success() && !String::from_utf8_lossy(&output.stdout).contains(" 0 compared"),
+        "{output:?}"
+    );
 }
