@@ -91,6 +91,7 @@ pub(crate) struct Submission<'a> {
     /// Whether some validator may hold the transaction. A refusal is then no outcome.
     may_be_held: Vec<bool>,
     last_status: String,
+    attempt_count: usize,
     /// When a transaction last ended, or the validator last changed.
     progress_time: Instant,
 }
@@ -110,6 +111,7 @@ impl<'a> Submission<'a> {
             outcomes: vec![None; transactions.len()],
             may_be_held: vec![!is_first; transactions.len()],
             last_status: String::new(),
+            attempt_count: 0,
             progress_time: Instant::now(),
         }
     }
@@ -132,6 +134,7 @@ impl<'a> Submission<'a> {
 
     /// Sends one batch of unresolved transactions to the active validator. Returns the nonces that it lacks.
     pub(crate) async fn run_attempt(&mut self) -> Vec<u64> {
+        self.attempt_count += 1;
         let mut byte_count = 0;
         let batch: Vec<usize> = (0..self.outcomes.len())
             .filter(|index| self.outcomes[*index].is_none())
@@ -244,7 +247,10 @@ impl<'a> Submission<'a> {
                 use ErrorCode::{InvalidSignature, Malformed, NonceConflict, NonceTooFarAhead};
                 self.last_status = error.to_string();
                 let is_permanent = matches!(error.get_name(), Malformed | InvalidSignature);
+                // An archive refuses with `method_not_found`, and a later address may be a validator.
+                let has_untried_endpoint = self.attempt_count < self.client.get_endpoints().get_count();
                 let is_temporary = error.get_name().is_retryable()
+                    || error.get_name() == ErrorCode::MethodNotFound && has_untried_endpoint
                     || matches!(error.get_name(), NonceConflict | NonceTooFarAhead);
                 (is_permanent || !is_temporary && !self.may_be_held[index])
                     .then(|| Outcome::Refused(error.into()))
