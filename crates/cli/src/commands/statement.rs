@@ -1,17 +1,20 @@
 //! `mesa statement`: exports an account's finalized postings as CSV, reconciled from opening to closing balance.
 
+mod period;
+
 use std::io::{Seek, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
-use mesa_api::methods::GetSlot;
-use mesa_api::{AssetInfo, ReadOptions};
+use mesa_api::methods::{GetAssets, GetBlock, GetSlot, GetStatus, GetWallet};
+use mesa_api::{AssetInfo, Commitment, ReadOptions};
+use mesa_client::Client;
 use mesa_types::{Slot, WalletId};
 
 use crate::output::OutputFormat;
 use crate::user::account_history::{AccountHistory, parse_time};
 use crate::user::amount::{format_amount, parse_amount};
-use crate::user::catalog::{Catalog, find_account};
+use crate::user::catalog::{Catalog, describe_missing_account};
 use crate::user::format::{BYTE_ORDER_MARK, escape_for_display_in_spreadsheet, escape_for_spreadsheet};
 use crate::user::keys::OwnerArguments;
 use crate::user::network::NetworkArguments;
@@ -75,6 +78,7 @@ impl Summary {
 struct Ledger<'a> {
     history: AccountHistory<'a>,
     asset: &'a AssetInfo,
+    finalized_slot: Slot,
 }
 
 impl Ledger<'_> {
@@ -91,19 +95,14 @@ impl Ledger<'_> {
             reconciliation.check_row(row.kind, row.amount.as_deref().unwrap_or_default(), &row.balance)?;
             write_row(row)
         };
-        let find_height = async |time: Option<u64>, default| match time {
-            Some(timestamp_ms) => history.find_height(timestamp_ms).await,
-            None => Ok(default),
-        };
-        let first_height = find_height(arguments.from, 1).await?;
-        let end_height = find_height(arguments.to, history.get_end_height()).await?.max(first_height);
+        let heights = period::find_period_heights(history, arguments.from, arguments.to).await?;
         let period = arguments.from.unwrap_or(0)..arguments.to.unwrap_or(u64::MAX);
         let format = |amount: i128| format_amount(amount, decimals);
         let build_balance_row =
             |kind, balance| PostingRow { kind, balance: format(balance), ..PostingRow::default() };
         let opening = match &arguments.opening_balance {
             Some(text) => parse_amount(text, decimals)?.into(),
-            None => (history.read_opening_balance(first_height).await)
+            None => (history.read_opening_balance(heights.start).await)
                 .context("cannot read the balance before the period; pass --opening-balance")?,
         };
         write_row(build_balance_row("opening_balance", opening))?;
@@ -114,7 +113,7 @@ impl Ledger<'_> {
                 let (id, row) = (posting.record.receipt.id, posting.to_row(decimals));
                 ensure!(
                     period.contains(&posting.record.timestamp_ms),
-                    "transaction {id} is dated {}, outside the period",
+                    "transaction {id} is dated {}, outside the period, between blocks within it; block times are disordered, so widen the period or omit --from and --to",
                     row.time
                 );
                 *(if posting.amount < 0 { &mut debits } else { &mut credits }) += posting.amount.abs();
@@ -123,12 +122,12 @@ impl Ledger<'_> {
             }
             Ok(())
         };
-        let closing = history.visit_postings(first_height..end_height, opening, write_postings).await?;
+        let closing = history.visit_postings(heights, opening, write_postings).await?;
         write_row(build_balance_row("closing_balance", closing))?;
         let [opening_balance, credits, debits, closing_balance] =
             [opening, credits, debits, closing].map(format);
         let (wallet, asset, finalized_slot) =
-            (history.latest.value.wallet, self.asset.symbol.clone(), history.latest.context.slot);
+            (history.latest.value.wallet, self.asset.symbol.clone(), self.finalized_slot);
         let summary = Summary {
             wallet,
             address: history.client.get_wallet_address(wallet),
@@ -175,19 +174,37 @@ impl Ledger<'_> {
     }
 }
 
+/// An archive serves a period that ended in its finalized history without a quorum, which a replaced chain no longer has.
+async fn select_read_options(client: &Client, to: Option<u64>) -> anyhow::Result<ReadOptions> {
+    let status = client.call(&GetStatus {}).await?.value;
+    if let Some(timestamp_ms) = to.filter(|_| status.node.is_archive && status.finalized_height > 0) {
+        // Its account proofs are for its last block, which may never be finalized.
+        let options = ReadOptions::CONFIRMED.with_min_slot(status.finalized_slot);
+        let block = client.read(&GetBlock { height: Some(status.finalized_height) }, options).await?.value;
+        if block.timestamp_ms >= timestamp_ms {
+            return Ok(options);
+        }
+    }
+    Ok(ReadOptions::FINALIZED.with_min_slot(client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value))
+}
+
 pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     ensure!(arguments.from.zip(arguments.to).is_none_or(|(from, to)| from < to), "--from is later than --to");
     run_future(async {
         let client = arguments.network.connect_client().await?;
         let wallet = arguments.owner.resolve_wallet(&client).await?;
-        let catalog = Catalog::read(&client).await?;
+        let options =
+            select_read_options(&client, arguments.to).await.context("cannot read the finalized slot")?;
+        let assets = client.read(&GetAssets {}, options).await?.value;
+        let catalog = Catalog { chain_id: client.get_genesis().chain_id, assets, markets: Vec::new() };
         let asset = catalog.find_asset(arguments.asset.as_deref())?;
-        let account = find_account(&client, wallet, asset).await?.id;
-        let read_balance = async {
-            let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
-            client.get_verified_balance(account, ReadOptions::FINALIZED.with_min_slot(slot)).await
-        };
-        let latest = read_balance.await.context("cannot read the finalized balance")?;
+        let info = client.read(&GetWallet { wallet }, options).await?.value;
+        let account =
+            info.find_account(asset.id).with_context(|| describe_missing_account(wallet, asset))?.id;
+        let latest = client
+            .get_verified_balance(account, options)
+            .await
+            .context("cannot read the finalized balance")?;
         ensure!(
             (latest.value.wallet, latest.value.asset) == (wallet, asset.id),
             "account {account} belongs to wallet {} in asset {}, expected wallet {wallet} in asset {}",
@@ -195,7 +212,11 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
             latest.value.asset,
             asset.id
         );
-        let ledger = Ledger { history: AccountHistory { client: &client, latest }, asset };
+        let finalized_slot = match options.commitment {
+            Commitment::Finalized => latest.context.slot,
+            Commitment::Confirmed => options.min_context_slot.unwrap_or_default(),
+        };
+        let ledger = Ledger { history: AccountHistory { client: &client, latest }, asset, finalized_slot };
         let summary = match (&arguments.out, output) {
             (Some(path), _) => {
                 let mut file = PendingFile::create(path)?;

@@ -48,7 +48,7 @@ pub struct AccountHistory<'a> {
 }
 
 impl AccountHistory<'_> {
-    fn get_options(&self) -> ReadOptions {
+    pub fn get_options(&self) -> ReadOptions {
         ReadOptions::from(self.latest.context.commitment).with_min_slot(self.latest.context.slot)
     }
 
@@ -63,7 +63,7 @@ impl AccountHistory<'_> {
         Ok(height.unwrap_or(u64::MAX).min(self.get_end_height()))
     }
 
-    async fn read_page(
+    pub async fn read_page(
         &self,
         heights: Range<u64>,
         oldest_first: bool,

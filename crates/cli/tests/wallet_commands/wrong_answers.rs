@@ -153,3 +153,32 @@ fn wrong_reads_are_errors() {
         ],
     );
 }
+
+/// With disordered block times, `findHeight` may return any height at which they cross the bound.
+#[test]
+fn statement_is_complete_or_fails_when_block_times_are_wrong() {
+    let shell = Shell::start(1);
+    let record = shell.run_json("transfer --key alice --to bob --amount 5 --asset EUR")["record"].take();
+    shell.run_text("transfer --key alice --to carol --amount 5");
+    let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
+    let statement = format!("statement bob --asset EUR --rpc {}", proxy.address);
+    proxy.alter_values("findHeight", |height| *height = json!(1));
+    assert_eq!(shell.run_json(&format!("{statement} --to 2999-01-01"))["credits"], "5.00");
+    proxy.alter_values("findHeight", |height| *height = Value::Null);
+    assert_eq!(shell.run_json(&format!("{statement} --from 2001-01-01"))["credits"], "5.00");
+    // The payment is dated at the start of an outage that includes the bound.
+    proxy.alter_values("getHistory", |page| {
+        page["items"]
+            .as_array_mut()
+            .unwrap()
+            .iter_mut()
+            .for_each(|record| record["timestampMs"] = json!(1000))
+    });
+    let bound = jiff::Timestamp::from_millisecond(record["timestampMs"].as_i64().unwrap()).unwrap();
+    let outer_proxy = Proxy::start(&proxy.address, None);
+    outer_proxy.alter_values("findHeight", |height| *height = json!(height.as_u64().unwrap() + 1));
+    shell.assert_failure(
+        &format!("statement bob --asset EUR --to {bound} --rpc {}", outer_proxy.address),
+        "outage",
+    );
+}

@@ -1,0 +1,110 @@
+//! Finds the blocks of a statement's period, and fails where block times cannot delimit it (`journal/block-time.md`).
+
+use std::ops::Range;
+
+use anyhow::{Context, ensure};
+use mesa_api::limits::MAX_PAGE_ITEMS;
+use mesa_api::methods::{GetBlock, GetRawBlocks};
+use mesa_api::{ErrorCode, TransactionRecord};
+
+use crate::user::account_history::AccountHistory;
+use crate::user::format::format_time;
+
+/// Block times pass an outage after half of the median's window, which has at most 257 blocks.
+const MAX_LAG_BLOCKS: u64 = 129;
+/// A smaller difference between a block's time and its leader's clock counts as clock error.
+const MIN_OUTAGE_MS: u64 = 10_000;
+
+/// Returns heights that include the account's transactions from the time `from` until before `to`. If block times
+/// are disordered, they may include others too, which the caller must refuse.
+pub async fn find_period_heights(
+    history: &AccountHistory<'_>,
+    from: Option<u64>,
+    to: Option<u64>,
+) -> anyhow::Result<Range<u64>> {
+    let first_height = find_bound(history, from).await?.unwrap_or(1);
+    let end_height = find_bound(history, to).await?.unwrap_or(history.get_end_height()).max(first_height);
+    let genesis = &history.client.get_genesis().genesis;
+    ensure!(
+        !genesis.name.contains(", after height ")
+            || (if from.is_some() { first_height } else { end_height }) > 1,
+        "the period begins before the first block of the restored chain {:?}; ask an archive of the previous chain for \
+         the earlier part, and omit --from for the rest",
+        genesis.name
+    );
+    // `findHeight` bisects, so after a step of many validators' clocks it may return any of several crossings.
+    let (period, mut heights) = (from.unwrap_or(0)..to.unwrap_or(u64::MAX), first_height..end_height);
+    while let Some(height) =
+        find_outlier(history, heights.end..history.get_end_height(), true, &period).await?
+    {
+        heights.end = height + 1;
+    }
+    while let Some(height) = find_outlier(history, 1..heights.start, false, &period).await? {
+        heights.start = height;
+    }
+    Ok(heights)
+}
+
+/// Returns the first height at or after `time_ms`. Fails if that time is within an outage, and one of the account's
+/// transactions followed the outage so closely that it is dated at its start.
+async fn find_bound(history: &AccountHistory<'_>, time_ms: Option<u64>) -> anyhow::Result<Option<u64>> {
+    let Some(time_ms) = time_ms else { return Ok(None) };
+    let (client, options, height) =
+        (history.client, history.get_options(), history.find_height(time_ms).await?);
+    let preceding_heights = height.saturating_sub(MAX_LAG_BLOCKS).max(1)..height;
+    if height < history.get_end_height()
+        && let Some(record) = read_stored_records(history, preceding_heights, false, 1).await?.pop()
+    {
+        let request = GetRawBlocks { first_height: record.height, limit: Some(1), omit_receipts: true };
+        let block =
+            client.read(&request, options).await?.value.pop().context("getRawBlocks returned no block")?;
+        let next_time_ms = client.read(&GetBlock { height: Some(height) }, options).await?.value.timestamp_ms;
+        let leader_time_ms = block.header.timestamp_ms.min(next_time_ms);
+        ensure!(
+            leader_time_ms < time_ms.max(record.timestamp_ms.saturating_add(MIN_OUTAGE_MS)),
+            "transaction {} is dated {}, but may have followed an outage that ended at {}; move the period's bound {} \
+             out of the outage",
+            record.receipt.id,
+            format_time(record.timestamp_ms),
+            format_time(next_time_ms),
+            format_time(time_ms)
+        );
+    }
+    Ok(Some(height))
+}
+
+/// Returns the height of a transaction in `heights` that is dated in `period`. From one end of `heights`, it reads a
+/// whole page, and then one transaction at each doubled distance.
+async fn find_outlier(
+    history: &AccountHistory<'_>,
+    heights: Range<u64>,
+    oldest_first: bool,
+    period: &Range<u64>,
+) -> anyhow::Result<Option<u64>> {
+    let Range { start, end } = heights;
+    let distances = std::iter::successors(Some(0u64), |distance| distance.checked_mul(2)?.checked_add(1));
+    for distance in distances.take_while(|distance| *distance < end - start) {
+        let heights = if oldest_first { start + distance..end } else { start..end - distance };
+        let limit = if distance == 0 { MAX_PAGE_ITEMS } else { 1 };
+        let records = read_stored_records(history, heights, oldest_first, limit).await?;
+        if let Some(record) = records.iter().rfind(|record| period.contains(&record.timestamp_ms)) {
+            return Ok(Some(record.height));
+        }
+    }
+    Ok(None)
+}
+
+/// Reads one page. History before the period may be pruned, so a backward read that reaches it returns nothing.
+async fn read_stored_records(
+    history: &AccountHistory<'_>,
+    heights: Range<u64>,
+    oldest_first: bool,
+    limit: usize,
+) -> anyhow::Result<Vec<TransactionRecord>> {
+    match history.read_page(heights, oldest_first, limit, None).await {
+        Err(error) if !oldest_first && error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
+            Ok(Vec::new())
+        }
+        page => Ok(page?.items),
+    }
+}
