@@ -77,7 +77,7 @@ pub(crate) fn prepare_finalized_read(peer: &Arc<Peer>, call: &Call<'_>) -> Optio
             let responder = Responder::new(peer, call.id);
             Box::new(move |backend: &Backend, barrier: RpcResult<()>| {
                 let read = || barrier.and_then(|()| read_state(backend, method, Commitment::Finalized));
-                responder.encode_read::<M>(backend, read)
+                responder.encode_read::<M>(backend, None, read)
             }) as ReadResponder
         })
     }
@@ -118,14 +118,17 @@ impl Route<'_> {
             return Box::pin(self.read_on_thread::<M>(read_state)).await;
         }
         let (method, commitment) = self.prepare_read::<M>().await?;
-        Ok(self.responder.encode_read::<M>(self.backend, || read_state(self.backend, method, commitment)))
+        Ok(self
+            .responder
+            .encode_read::<M>(self.backend, None, || read_state(self.backend, method, commitment)))
     }
 
     async fn read_on_thread<M: ReadSemantics>(&self, read: ReadHandler<M>) -> RpcResult<Bytes> {
         let (method, commitment) = self.prepare_read::<M>().await?;
         let responder = self.responder.clone();
         let answer = move |backend: &Backend| {
-            Ok(responder.encode_read::<M>(backend, || read(backend, method, commitment)))
+            Ok(responder
+                .encode_read::<M>(backend, method.get_max_height(), || read(backend, method, commitment)))
         };
         self.backend.run_read(&self.responder.peer, answer).await
     }
@@ -186,7 +189,7 @@ impl Route<'_> {
             GetAccountProof::NAME => {
                 let (method, commitment) = self.prepare_read().await?;
                 let proof = Box::pin(proofs::prove_account(backend, peer, method, commitment)).await;
-                Ok(responder.encode_read::<GetAccountProof>(backend, || proof))
+                Ok(responder.encode_read::<GetAccountProof>(backend, None, || proof))
             }
             name @ (StreamTransactions::NAME | Subscribe::NAME | Unsubscribe::NAME) => Err(RpcError::new(
                 ErrorCode::MethodNotFound,

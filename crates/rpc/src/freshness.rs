@@ -71,6 +71,21 @@ pub(crate) trait ReadSemantics: ReadMethod {
     fn is_absent(_output: &Self::Output) -> bool {
         false
     }
+
+    /// Returns the height above which no block changes the answer.
+    fn get_max_height(&self) -> Option<u64> {
+        None
+    }
+}
+
+impl ReadSemantics for GetHistory {
+    fn is_absent(page: &Self::Output) -> bool {
+        page.items.is_empty()
+    }
+
+    fn get_max_height(&self) -> Option<u64> {
+        self.max_height
+    }
 }
 
 macro_rules! define_semantics {
@@ -95,7 +110,7 @@ define_semantics! {
     GetSlot, GetBalance, GetWallet, GetAssets, GetMarkets, GetBook, GetHolds, GetAccountProof: immutable false;
     GetBalances, GetNonces: immutable false, absent |items| items.iter().any(Option::is_none);
     GetOrders: immutable false, absent Option::is_none;
-    GetHistory, FindTransactions: immutable false, absent |page| page.items.is_empty();
+    FindTransactions: immutable false, absent |page| page.items.is_empty();
     GetTransaction, GetTransactionByNonce, FindHeight: immutable true, absent Option::is_none;
     // An open status says only that the transaction has not ended at the context.
     GetTransactionStatuses, LookUpTransaction: immutable true;
@@ -124,9 +139,13 @@ impl Backend {
         &self,
         result: RpcResult<Response<M::Output>>,
         staleness: Option<Staleness>,
+        max_height: Option<u64>,
     ) -> RpcResult<Response<M::Output>> {
         let Some(Staleness { cause, age_ms }) = staleness else { return result };
         match &result {
+            Ok(response) if max_height.is_some_and(|height| height <= response.context.height) => {
+                return result;
+            }
             Ok(response) if M::is_absent(&response.value) => {}
             Err(error) if error.get_name() == ErrorCode::NotFound => {}
             _ => return result,

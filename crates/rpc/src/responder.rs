@@ -81,11 +81,12 @@ impl Responder {
     pub fn encode_read<M: ReadSemantics>(
         &self,
         backend: &Backend,
+        max_height: Option<u64>,
         read: impl FnOnce() -> RpcResult<Response<M::Output>>,
     ) -> Bytes {
         // Before the read, because a validator that catches up meanwhile has not read its new state.
         let staleness = backend.get_staleness();
-        let result = backend.check_absence::<M>(read(), staleness);
+        let result = backend.check_absence::<M>(read(), staleness, max_height);
         self.encode_response(backend.check_available(M::NAME).and(result), staleness)
     }
 
