@@ -146,7 +146,7 @@ impl Replay {
 
     /// Checks the next blocks. After a finding, only [`get_report`](Self::get_report) is meaningful.
     pub fn replay_blocks(&mut self, blocks: &[EncodedBlock]) -> Result<(), Finding> {
-        let (checker, genesis) = (self.auditor.get_checker(), &self.genesis);
+        let (checker, genesis) = (self.auditor.get_checker().with_library_verifier(), &self.genesis);
         let verify_signatures = |block: &EncodedBlock| {
             let vote =
                 block.confirmation.as_ref().map(|bytes| genesis.verify_confirmation(&bytes.0)).transpose();
