@@ -31,6 +31,7 @@ impl Execution {
         let ((execution, snapshot), stored) =
             load_newest_snapshot(settings, directory, |snapshot, snapshot_path| {
                 let config = GuardConfig {
+                    uses_library_verifier: true,
                     strategy: settings.tuning.execution_strategy,
                     incident_directory: settings.get_incident_directory(),
                 };

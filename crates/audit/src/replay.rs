@@ -121,6 +121,11 @@ impl Replay {
         self.feed.insert(Feed::new(Source::Remote, self.get_height())).clone()
     }
 
+    /// Returns the checker of blocks. It verifies with a third-party library, which validators use only as a fallback.
+    pub fn get_checker(&self) -> mesa_auditor::BlockChecker {
+        self.auditor.get_checker().with_library_verifier()
+    }
+
     /// Copies the feed's counts of answers into the report.
     pub(crate) fn update_answer_counts(&mut self) {
         if let Some(counters) = self.feed.as_deref().map(Feed::get_counters) {
@@ -146,7 +151,7 @@ impl Replay {
 
     /// Checks the next blocks. After a finding, only [`get_report`](Self::get_report) is meaningful.
     pub fn replay_blocks(&mut self, blocks: &[EncodedBlock]) -> Result<(), Finding> {
-        let (checker, genesis) = (self.auditor.get_checker().with_library_verifier(), &self.genesis);
+        let (checker, genesis) = (self.get_checker(), &self.genesis);
         let verify_signatures = |block: &EncodedBlock| {
             let vote =
                 block.confirmation.as_ref().map(|bytes| genesis.verify_confirmation(&bytes.0)).transpose();

@@ -290,3 +290,16 @@ async fn pruned_history_ends_even_a_following_audit() {
         audit_history(&mut History::build_chain().start_replay(0).unwrap(), &address, true, |_| ()).await;
     assert!(matches!(outcome, Err(AuditError::HistoryUnavailable(_))), "{outcome:?}");
 }
+
+#[test]
+fn replay_verifies_with_the_library() {
+    // The text includes the address of the verifying function.
+    let checker = History::build_chain().start_replay(0).unwrap().get_checker();
+    assert_eq!(format!("{checker:?}"), format!("{:?}", checker.with_library_verifier()));
+}
+
+#[test]
+fn an_audit_that_compared_no_answer_fails() {
+    let outcome = mesa_audit::require_compared_answers(&mut History::build_chain().start_replay(0).unwrap());
+    assert!(matches!(outcome, Err(AuditError::NothingCompared(0))), "{outcome:?}");
+}

@@ -45,7 +45,9 @@ impl Guard {
     ) -> Result<Self, StartError> {
         let executors = Executors::load(chain_id, &base)?;
         let (status, is_stopping) = (Arc::<Mutex<GuardStatus>>::default(), Arc::new(AtomicBool::new(false)));
-        let verifier = Verifier::new(chain_id, executors.get_checker(), status.clone());
+        let checker = executors.get_checker();
+        let checker = if config.uses_library_verifier { checker.with_library_verifier() } else { checker };
+        let verifier = Verifier::new(chain_id, checker, status.clone());
         let auditor = executors.auditor.clone();
         let engine = Engine::new(
             config.incident_directory,

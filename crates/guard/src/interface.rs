@@ -15,6 +15,9 @@ pub type AuditObserver = Arc<dyn Fn(&Auditor, &Block, &Arc<AuditResult>) + Send 
 /// The guard's settings.
 #[derive(Clone, Debug)]
 pub struct GuardConfig {
+    /// Whether the auditor verifies with a third-party library alone. Archives do, so that a defect common to our two
+    /// verifiers halts them. It is too slow for validators.
+    pub uses_library_verifier: bool,
     /// How the primary executor runs blocks until a tie-break disables its scheduler.
     pub strategy: Strategy,
     /// Where incident bundles are written. It is created when needed.

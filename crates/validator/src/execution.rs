@@ -25,6 +25,7 @@ impl Execution {
     ) -> anyhow::Result<Self> {
         let guard = Guard::start(
             GuardConfig {
+                uses_library_verifier: false,
                 strategy: config.tuning.execution_strategy,
                 incident_directory: config.data_directory.join("incidents"),
             },

@@ -46,10 +46,19 @@ pub enum WalletArgument {
 impl WalletArgument {
     /// Returns the wallet's id. A key file's id may belong to someone else on this chain, so its key must match too.
     pub async fn resolve_wallet(self, client: &Client) -> anyhow::Result<WalletId> {
+        self.resolve_wallet_with(client, ReadOptions::CONFIRMED).await
+    }
+
+    /// Like [`Self::resolve_wallet`], and reads the wallet's key with `options`.
+    pub async fn resolve_wallet_with(
+        self,
+        client: &Client,
+        options: ReadOptions,
+    ) -> anyhow::Result<WalletId> {
         match self {
             Self::Name(name) => Ok(client.resolve_wallet(name)?),
             Self::KeyFile(wallet, key) => {
-                let info = client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value;
+                let info = client.read(&GetWallet { wallet }, options).await?.value;
                 ensure!(
                     info.key == key || info.trade_key == Some(key),
                     "wallet {wallet} has key {}, expected the key file's {key}; the file is of another chain, or its key was replaced",
@@ -92,7 +101,11 @@ pub struct OwnerArguments {
 
 impl OwnerArguments {
     pub async fn resolve_wallet(&self, client: &Client) -> anyhow::Result<WalletId> {
+        self.get_wallet()?.resolve_wallet(client).await
+    }
+
+    pub fn get_wallet(&self) -> anyhow::Result<WalletArgument> {
         let read_key = || read_wallet_argument(self.key.as_deref().context("expected a WALLET or --key")?);
-        self.wallet.map_or_else(read_key, Ok)?.resolve_wallet(client).await
+        self.wallet.map_or_else(read_key, Ok)
     }
 }

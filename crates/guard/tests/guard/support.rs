@@ -61,6 +61,7 @@ impl TestGuard {
         let snapshot_path = directory.path().join("snapshot");
         std::fs::write(&snapshot_path, snapshot).unwrap();
         let config = GuardConfig {
+            uses_library_verifier: false,
             strategy: Strategy::Parallel,
             incident_directory: directory.path().join("incidents"),
         };
