@@ -348,6 +348,16 @@ fn collect_rpc(sources: &MetricSources, scrape: &mut Scrape) {
     scrape.add_gauge("rpc_max_connections", "The limit on them", statistics.max_connections);
     let is_stale = sources.server.get_staleness().is_some();
     scrape.add_gauge("rpc_stale", "1 while reads are marked as stale or withheld", is_stale.into());
+    let block_time_ms =
+        sources.server.get_block_time(sources.store.get_position(ReadLevel::Confirmed).height);
+    if let (false, Ok(block_time_ms), Ok(now)) = (is_stale, block_time_ms, SystemTime::UNIX_EPOCH.elapsed()) {
+        let offset_seconds = block_time_ms.abs_diff(now.as_millis() as u64) / 1000;
+        scrape.add_gauge(
+            "clock_offset_seconds",
+            "The distance of the system clock from the latest block's time",
+            offset_seconds,
+        );
+    }
     let resources = statistics.resources.map(|entry| (entry.resource.get_name(), entry));
     let used = resources.map(|(name, entry)| (name, ConstGauge::new(entry.used)));
     scrape.add_family("rpc_used", "What all connections hold of a resource", "resource", used);
