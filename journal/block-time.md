@@ -19,6 +19,21 @@ blocks take 1 ms more than a slot. With the clock two days ahead on a real clust
 What remains: the first half window after an outage is dated at its start, since one leader's jump cannot be told from a wrong clock. A chain's first window has too few clocks.
 The time can descend if honest clocks step back by more than a window lasts.
 
+## Statements
+
+With two of four clocks 30 days ahead for 10 s, a statement omitted a later payment and exited with 0: `findHeight` bisects, and found the start of the excursion.
+
+| Option | Why not |
+| --- | --- |
+| A running maximum, or leaders that never stamp below the last block time | Those 10 s would misdate every block of the next 30 days, and stored times would change |
+| Reading the account's whole history | Exact, but a day's statement would cost the account's lifetime, and fail on pruned history |
+| **Reading 1,000 transactions beyond each bound, then one at each doubled distance** | Chosen. The range grows to include what is found, and a row outside the period is an error |
+
+The options were compared by reasoning. The reproduction now lists both payments. What remains: a short stretch of displaced postings behind more than 1,000 others can be missed.
+
+A posting in the first half window after an outage keeps its wrong date. If a bound lies in the outage, and the leader's timestamp puts the posting on its other side, the statement fails.
+An archive of a replaced chain can never pass a quorum round, so it serves a period that ends in its finalized blocks without one.
+
 ## Stale answers
 
 A halted validator said that a finalized payment did not exist. Comparing a block's time with the local clock would trust two clocks, so staleness uses the monotonic time since the last

@@ -192,9 +192,9 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     ensure!(arguments.from.zip(arguments.to).is_none_or(|(from, to)| from < to), "--from is later than --to");
     run_future(async {
         let client = arguments.network.connect_client().await?;
-        let wallet = arguments.owner.resolve_wallet(&client).await?;
         let options =
             select_read_options(&client, arguments.to).await.context("cannot read the finalized slot")?;
+        let wallet = arguments.owner.get_wallet()?.resolve_wallet_with(&client, options).await?;
         let assets = client.read(&GetAssets {}, options).await?.value;
         let catalog = Catalog { chain_id: client.get_genesis().chain_id, assets, markets: Vec::new() };
         let asset = catalog.find_asset(arguments.asset.as_deref())?;
