@@ -81,3 +81,25 @@ to start was 1.2, 1.1 and 1.8 s before, and 0.8, 0.7 and 2.8 s after; this machi
 That is 26 to 47 GB a day at 16 ms slots. `history_retention_blocks` bounds it, because each segment starts with the latest state and old segments are deleted whole. Without retention it is not compacted.
 Rewriting a segment would move the payloads that history refers to, and a hole fails the batch's checksums. A separate file would change the released format of the one record that prevents double signing,
 and would leave the other 37 to 46% growing.
+
+## At 500,000 tx/s
+
+`measure DIR 500000 40` (release, blocks of 10,000 transfers, one snapshot without the auditor's scan, one run at a load average of up to 124), in ns of CPU per transaction:
+history 325, merges 179, log and commit 175, state 119, the snapshot's copy 45. That is 0.42 cores, and 1.7 GB of memory. The snapshot took 8.1 s. The run was too short for the third level of merges.
+A block's append took 3.2 ms at p50 and 12.3 at p99; in a quieter run without a store, 2.7 and 7.8.
+
+The options were compared by two alternating pairs of `measure DIR 500000 12 no-snapshots`. They were built together, but each affects another thread. The first run was disturbed: unchanged history code took 416 ns, and 306 to 337 later.
+
+| Option | Before | After | Kept |
+| --- | --- | --- | --- |
+| Merge a page of each run at a time with the stable sort, instead of a minimum per entry | 84, 78 ns | 58, 67 | Yes |
+| Log a proposal's prefix and payload without joining them first | 293, 189 ns; p50 5.2, 3.0 ms | 171, 178; 2.9, 2.6 | Yes |
+| Prefetch a delta's records 24 ahead | 104, 93 ns | 98, 101 | No. Independent stores probably overlap already |
+| Nice 10 instead of `SCHED_IDLE` for a snapshot's scan: the share of a core next to one busy thread at nice 10, with `sha256sum` as both | 2.4% | 41% | Yes. Its effect on the p99 at the reference load is not measured |
+
+Merges now have normal priority: their write rate already bounds their CPU time, and pruning waits for them. Three levels write 40 bytes per transaction each, which is
+60 MB/s against a limit of 64 MiB/s, so the limit is now 128. That follows from arithmetic, not from a run.
+
+**Wrong guess.** In the dev profile a merge cost 300 ns per transaction and looked like the worst item. The release profile inlines its iterator, and it cost 80.
+
+Index entries are the only bytes of a block that are rewritten. Merging 16 runs would save one of three rewrites, but a full volume would have 10 runs instead of 3, and every lookup searches each. Not tried.

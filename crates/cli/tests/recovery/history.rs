@@ -1,8 +1,10 @@
-//! Damage to the history of each validator in turn, with no client reading it meanwhile.
+//! Damage to the history of each validator in turn, with no client reading it meanwhile, and deleted or foreign files.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use mesa_storage::{BlockLog, DataDirectory};
+use mesa_testnet::{LocalCluster, TestNetwork};
 
 use crate::support::*;
 
@@ -114,4 +116,40 @@ fn a_validator_is_not_ready_while_no_peer_can_repair_it() {
     network.cluster.restart_validator(1).unwrap();
     (0..VALIDATOR_COUNT).for_each(|index| wait_for_ready_state(&mut network, index));
     (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
+}
+
+/// Waits until validator `index` fails with `expected` in its log.
+fn assert_exits(cluster: &mut LocalCluster, index: usize, expected: &str) {
+    let start_time = Instant::now();
+    while cluster.take_exit_status(index).unwrap().is_none() {
+        assert!(start_time.elapsed() < Duration::from_secs(120), "validator {index} still runs");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let log = cluster.read_log_tail(index);
+    assert!(log.contains(expected), "the log is {log:?}, expected {expected:?}");
+}
+
+#[test]
+fn a_validator_exits_on_deleted_or_foreign_files() {
+    let mut network = PaymentCluster::start(build_tuning());
+    let [first_path, second_path, third_path] = [0, 1, 2].map(|index| network.get_data_path(index));
+    let cluster = &mut network.cluster;
+    cluster
+        .wait_until_status(2, |_| !list_files(&third_path.join("snapshots"), "snapshot").is_empty())
+        .unwrap();
+    std::fs::remove_dir_all(first_path.join("log")).unwrap();
+    assert_exits(cluster, 0, "was deleted or replaced");
+
+    cluster.kill_all().unwrap();
+    std::fs::remove_dir_all(&first_path).unwrap();
+    std::fs::rename(second_path, first_path).unwrap();
+    cluster.restart_validator(0).unwrap();
+    assert_exits(cluster, 0, "belongs to validator-1, expected validator-0");
+
+    let other_cluster = LocalCluster::create(PROGRAM, TestNetwork::new_local(1)).unwrap();
+    let [source, target] =
+        [&other_cluster, &*cluster].map(|cluster| cluster.get_directory().get_snapshot_path());
+    std::fs::copy(source, target).unwrap();
+    cluster.restart_validator(2).unwrap();
+    assert_exits(cluster, 2, "is not the genesis snapshot");
 }
