@@ -60,8 +60,11 @@ pub(crate) fn run_log_writer(
             sequence = batch.sequence.or(sequence);
             records.extend(batch.entries.into_iter().map(encode_entry));
         }
-        log.append_records(&records)
-            .context("cannot write the block log, so the validator signs nothing more")?;
+        if let Err(error) = log.append_records(&records) {
+            // Closing the queue would let the consensus thread report that first, and hide the cause.
+            std::mem::forget(batches.clone());
+            return Err(error).context("cannot write the block log, so the validator signs nothing more");
+        }
         if let Some(sequence) = sequence {
             inbox.post_local(Input::Durable { sequence });
         }
