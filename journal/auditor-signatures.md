@@ -71,3 +71,32 @@ The wrong guess was that spills limit the AVX2 code. Removing a quarter of the m
 The code is new and has had no external review. Its tests check each layer against big integers, at the limb bounds, and run the 613 edge cases on every backend with no library behind it.
 
 `MESA_DISABLE_AVX512=1` selects the AVX2 kernels of the verifier and of the hashing. Adding it showed that `message_hash` had never been built for AVX2, because a feature of `pulp` was off. It is now.
+
+## Conditions for keeping the verifier
+
+A review found no wrong verdict, but both of the project's verifiers drew their weights from `rand::rng()`, and this one's tests missed six
+mutations that accept invalid signatures.
+
+- **Generator.** Each batch gets a ChaCha20 generator from `rand_chacha`, seeded by `getrandom`. A generator per thread would save one system call
+  per batch, but keeps state; it was not built. The independence test refuses `rand` as a dependency outside tests.
+- **Library only.** `BlockChecker::with_library_verifier` sends every batch to `commonware-cryptography-curve25519`. Confirmations always go there.
+- **False failures.** A failed batch whose signatures all pass on retry is counted and logged. The retry's verdicts stand.
+- **Backends.** The tests print each backend that the CPU lacks, and fail if `MESA_REQUIRED_BACKENDS` names it.
+
+Short or predictable weights change no verdict on inputs that were not built against them, so the tests read the scalars of the batch equation
+itself (`draw_terms`). Each mutation was applied alone, on a CPU with all three backends:
+
+| Mutation | Failing tests |
+| --- | --- |
+| One weight per key | `weights_have_126_random_bits_and_never_repeat` (W), `errors_in_large_batches_neither_cancel_nor_go_unchecked` (L) |
+| Key merging ignores the sign bit | `adjacent_keys_that_differ_in_one_bit_are_not_merged` (K) |
+| 32-bit weights | W |
+| A fixed seed | W, `weights_differ_between_processes` (P) |
+| A counter as the seed | P |
+| Weights repeat after 16 | W, L |
+| Weights repeat after 1,000 | W |
+| Signatures from index 2,048 are dropped by the backend | L |
+| They are dropped by its caller | `one_invalid_signature_is_found_anywhere_in_a_large_block` |
+| They have weight 0 | W, L |
+| A non-canonical `s` passes | `each_case_decides_its_batch` (E) |
+| A batch with an undecodable point passes | E, K |

@@ -165,3 +165,32 @@ On four cores, 0.1.0 took 5.40, 5.85, 3.53 and 5.35, and the final build 4.68, 5
 
 A failed batch is now retried in groups of 512, then of 32, then singly. On four threads, one run each: with 0.1% invalid signatures a block of 8,000 takes 13.5 us per
 transaction (15.9 before) and 40 ms (37), and with all invalid 43 us (38) and 97 ms (81). The worst case pays for the extra level.
+
+## Blocks of 5,000 to 20,000 transactions
+
+The same VM at a load average of 60 to 150. By `perf` on `benchmark_auditor execute 10000`, `execute_block` takes about 1.6 us of CPU per transaction. The caller's
+share is 0.8 to 0.9: about 0.55 for the programs, 0.1 for the sorted changes and 0.25 for the markets' invariants and trees. The pool takes 0.5 for the trees and 0.3 for the
+payments' invariants and the receipts. On a machine half as fast, the caller would be 80% to 90% busy at 500,000 tx/s.
+
+Separate processes differed by more than any option, even when they ran at the same time. The rows marked * therefore alternated block by block within one process,
+in which two identical variants differed by up to 0.08 us. Figures are CPU us per transaction.
+
+| Option | Measured | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| Prefetch the payload while splitting it | `decode_block` by `perf`, once | 0.062 | 0.014 | Yes |
+| Fill the verifier's items in place | `verify_batches` by `perf`, once, less the row above | 0.12 | 0.08 | Yes |
+| Read the sender's key outside the cosigners' loop | `decode_entries` by `perf`, once | 0.090 | 0.096 | No |
+| Hash 512 paths at a time through the lowest six levels* | `execute_block` | 1.73, 1.65, 1.82 | 1.67, 1.69, 1.84 | No |
+| The same with 128 paths* | `execute_block` | The same | 1.81, 1.77, 2.06 | No |
+| Prefetch decoded entries 64 ahead* | `execute_block` | The same | 1.65, 1.59, 1.85 | No |
+| Inline the comparison of postings* | `execute_block` | The same | 1.67, 1.66, 1.79 | No |
+| Log indexes and values in two lists | `execute_block`, both builds on one core | 2.34, 1.58, 1.76 | 2.28, 1.57, 1.80 | No |
+
+Wrong guesses:
+
+- That the store-forwarding stall in the wallet log, 11% of the block loop's samples, was lost time. Removing it gained nothing, so it probably only waited for a cache miss.
+- That hashing paths in chunks would save TLB misses. Shorter chunks were worse, presumably because each level of each chunk starts without prefetches.
+- That per-block allocations fault in many pages. A run of 2.5M transactions took about 25,000 faults, the benchmark's own and the warm-up included, with mimalloc's purging on.
+  No buffers are pooled.
+
+The caller's time will not fall much further without running one block's checks beside the next block's programs.

@@ -3,6 +3,7 @@
 use crate::assignment::SignatureAssignment;
 use crate::cursor::Cursor;
 use crate::message_hash::hash_messages;
+use crate::prefetch::prefetch_item;
 use crate::signatures::{BlockSignature, Verifier, select_valid_signatures};
 use crate::transaction::{Instruction, SIGNER_BYTES, Transaction, TransactionView};
 use crate::verdict_cache::VerdictCache;
@@ -16,6 +17,7 @@ const MAX_PAYLOAD_BYTES: usize = 4_194_304;
 const MAX_ENTRIES: usize = 32_768;
 /// Entries are decoded and hashed this many at a time, so that both steps find them in the L2 cache.
 const DECODE_ENTRY_COUNT: usize = 1024;
+const PREFETCH_DISTANCE_BYTES: usize = 2048;
 const SIGNATURE_COST: u64 = 100;
 const OPEN_ACCOUNT_COST: u64 = 2000;
 
@@ -321,6 +323,8 @@ pub(crate) fn split_payload(payload: &[u8]) -> Result<Vec<&[u8]>, BlockError> {
         if entries.len() == MAX_ENTRIES {
             return Err(BlockError::TooManyEntries);
         }
+        // Each length's address depends on the previous length, so their cache misses would not overlap.
+        (0..3).for_each(|line| prefetch_item(cursor.0, PREFETCH_DISTANCE_BYTES + 64 * line));
         let entry = cursor.read_u16().and_then(|length| cursor.read_bytes(length.into()));
         entries.push(entry.ok_or(BlockError::TruncatedEntry(entries.len()))?);
     }

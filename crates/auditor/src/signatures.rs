@@ -12,10 +12,10 @@ use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
 use commonware_parallel::Sequential;
 use mesa_auditor_ed25519::{MAX_BATCH_LENGTH, SignedMessage, create_weight_generator};
 
-use crate::Hash;
 use crate::cpu::KERNELS;
 use crate::radix_sort::sort_by_index;
 use crate::transaction::SIGNER_BYTES;
+use crate::{Hash, ZERO};
 
 /// The start of every signed message. The library builds it from a namespace and that namespace's length.
 const MESSAGE_PREFIX: &[u8; 5] = b"\x04mesa";
@@ -252,12 +252,14 @@ fn split_tasks<'a, 'b>(
 }
 
 fn list_items(signatures: &[KeyedSignature]) -> Vec<SignedMessage> {
-    let create_item = |(_, signature): &KeyedSignature| {
-        let (key, bytes) = signature.signer.split_at(32);
-        let (key, bytes) = (bytemuck::from_bytes(key), bytemuck::from_bytes(bytes));
-        SignedDigest::new(key, bytes, TRANSACTION_DOMAIN, signature.transaction_id).0
-    };
-    signatures.iter().map(create_item).collect()
+    // Filling each field in place avoids a stall on store forwarding.
+    let mut items = vec![SignedDigest::new(&ZERO, &[0; 64], TRANSACTION_DOMAIN, &ZERO).0; signatures.len()];
+    for (item, (_, signature)) in items.iter_mut().zip(signatures) {
+        item.key.copy_from_slice(&signature.signer[..32]);
+        item.signature.copy_from_slice(&signature.signer[32..]);
+        item.message[6..].copy_from_slice(signature.transaction_id);
+    }
+    items
 }
 
 /// Names the verifier of batches and the arithmetic that it uses on this CPU.

@@ -1,7 +1,9 @@
 //! Signature verdicts, alone and inside batches.
 
 use hex::FromHex;
-use mesa_auditor::{SignatureAssignment, SignedDigest, verify_signatures, verify_signatures_with_library};
+use mesa_auditor::{
+    SignatureAssignment, SignedDigest, VerdictCache, verify_signatures, verify_signatures_with_library,
+};
 
 use crate::support::instructions::*;
 use crate::support::*;
@@ -98,5 +100,22 @@ fn only_assigned_signatures_are_verified() {
             rejection_count += usize::from(is_assigned);
         }
         assert_eq!(rejection_count, 27);
+    }
+}
+
+#[test]
+fn one_invalid_signature_is_found_anywhere_in_a_large_block() {
+    let chain = Chain::new();
+    let entry = chain.sign_draft(&Draft { writes: Vec::new(), ..chain.draft_transaction(1, encode_noop()) });
+    let checker = chain.auditor.get_checker();
+    for forged_index in [0, 2048, 3399, 3400, 16_000, 16_999] {
+        let mut entries = vec![entry.clone(); 17_000];
+        entries[forged_index][entry.len() - 10] ^= 1;
+        let (header, payload) = build_versioned_block(3, &chain.auditor.get_head(), chain.slot, &entries);
+        for thread_count in [1, 3] {
+            let block = checker.check_block_on_threads(&header, &payload, thread_count).unwrap();
+            assert!(!block.has_only_valid_signatures(), "forged_index {forged_index}");
+        }
+        assert_eq!(checker.verify_batches(&[&payload], None, &VerdictCache::default()), [0]);
     }
 }
