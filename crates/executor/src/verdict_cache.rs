@@ -8,8 +8,8 @@ use mesa_types::transaction::Authorization;
 use mesa_types::{ChainId, SigningDomain, Transaction};
 use parking_lot::RwLock;
 
-/// 17 MiB, and a quarter of a second at 500,000 signatures per second.
-const DEFAULT_CAPACITY: usize = 1 << 17;
+/// 36 MiB, and half a second at 500,000 signatures per second.
+const DEFAULT_CAPACITY: usize = 1 << 18;
 const BUCKETS_PER_CHECK: usize = 4;
 
 /// The latest signatures that the primary's verifier accepted. A hit compares the key, the signature and the

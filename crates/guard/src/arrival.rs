@@ -52,13 +52,24 @@ struct Queue {
     last_start_time: Option<Instant>,
     division: Option<Arc<Division>>,
     rate: ArrivalRate,
+    is_paused: bool,
+}
+
+impl Queue {
+    fn has_due_group(&self) -> bool {
+        let is_due = self.byte_count >= GROUP_BYTES
+            || self.byte_count > 0
+                && self.last_start_time.is_none_or(|time| time.elapsed() >= GROUP_INTERVAL);
+        is_due && !self.is_paused || self.batches.front().is_some_and(|batch| batch.is_suspect)
+    }
 }
 
 pub(crate) struct Batch {
+    pub(crate) entry_count: usize,
     entries: Bytes,
     /// Those of the first and the last entry.
     fingerprints: [Fingerprint; 2],
-    /// Whether its block had an invalid signature. It then waits for no further batch.
+    /// Whether its block had an invalid signature. It then starts first, without waiting for further batches.
     is_suspect: bool,
     report_invalid: Box<dyn Fn() + Send + Sync>,
 }
@@ -88,12 +99,23 @@ impl ArrivalVerifier {
         queue.rate.record_entries(entry_count, Instant::now());
         self.push_batch(
             queue,
-            Batch { entries, fingerprints, is_suspect: false, report_invalid: Box::new(report_invalid) },
+            Batch {
+                entry_count,
+                entries,
+                fingerprints,
+                is_suspect: false,
+                report_invalid: Box::new(report_invalid),
+            },
         )
     }
 
     pub(crate) fn set_division(&self, division: Arc<Division>) {
         self.0.queue.lock().division = Some(division);
+    }
+
+    /// While blocks wait for the pipeline, new verdicts would evict theirs, and both would be verified twice.
+    pub(crate) fn set_paused(&self, is_paused: bool) {
+        self.0.queue.lock().is_paused = is_paused;
     }
 
     pub(crate) fn get_rate(&self) -> ArrivalRate {
@@ -148,7 +170,7 @@ impl ArrivalVerifier {
         let has_capacity = byte_count <= MAX_QUEUED_BYTES && queue.batches.len() < MAX_QUEUED_BATCHES;
         if has_capacity {
             queue.byte_count = byte_count;
-            queue.batches.push_back(batch);
+            if batch.is_suspect { queue.batches.push_front(batch) } else { queue.batches.push_back(batch) }
         } else {
             self.0.status.lock().dropped_batch_count += 1;
         }
@@ -160,12 +182,7 @@ impl ArrivalVerifier {
     fn start_groups(&self, queue: &mut Queue) {
         // A group has two jobs. A quarter of the workers stays free, so the jobs of a block never queue behind them.
         let max_running_count = (rayon::current_num_threads() * 3 / 8).max(1);
-        while !queue.batches.is_empty()
-            && queue.running.len() < max_running_count
-            && (queue.byte_count >= GROUP_BYTES
-                || queue.batches.iter().any(|batch| batch.is_suspect)
-                || queue.last_start_time.is_none_or(|time| time.elapsed() >= GROUP_INTERVAL))
-        {
+        while queue.running.len() < max_running_count && queue.has_due_group() {
             let (mut batches, mut byte_count, now) = (Vec::new(), 0, Instant::now());
             while let Some(batch) = queue.batches.pop_front_if(|_| byte_count < GROUP_BYTES) {
                 byte_count += batch.entries.len();

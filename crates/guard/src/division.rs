@@ -45,7 +45,7 @@ impl ArrivalRate {
         self.entry_count += entry_count;
     }
 
-    fn is_idle(&self, now: Instant) -> bool {
+    pub(crate) fn is_idle(&self, now: Instant) -> bool {
         self.window_start_time.is_none_or(|time| now >= time + 2 * RATE_WINDOW)
     }
 }

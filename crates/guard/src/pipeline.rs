@@ -103,12 +103,16 @@ impl Pipeline {
             } else if self.try_start_command() {
                 continue;
             } else if !self.has_capacity() {
+                self.verifier.arrival.set_paused(true);
                 let running = self.running.pop_front().expect("commands wait only for a running block");
                 self.finish_block(running);
             } else {
                 match commands.try_recv() {
                     Ok(command) => self.accept_command(command),
-                    Err(TryRecvError::Empty) => self.wait_for_input(commands),
+                    Err(TryRecvError::Empty) => {
+                        self.verifier.arrival.set_paused(false);
+                        self.wait_for_input(commands)
+                    }
                     Err(TryRecvError::Disconnected) => break,
                 }
             }

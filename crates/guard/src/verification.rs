@@ -19,6 +19,9 @@ use crate::status::GuardStatus;
 
 /// The number of blocks that are verified at once.
 pub(crate) const VERIFIER_THREAD_COUNT: usize = 3;
+/// The entries that justify the wake-up of a further worker, if their signatures are cached and if they are not.
+const CACHED_ENTRIES_PER_THREAD: usize = 1024;
+const UNCACHED_ENTRIES_PER_THREAD: usize = 192;
 
 /// The result of the primary's stateless stage, and its duration.
 type Prepared = (PreparedBlock, Duration);
@@ -49,6 +52,7 @@ struct StageInput<'a> {
     block: &'a Block,
     strategy: Strategy,
     caches: Option<&'a VerdictCaches>,
+    max_thread_count: usize,
     start_time: Instant,
 }
 
@@ -123,12 +127,19 @@ impl Verifier {
     /// Runs both stateless stages. Their results are dropped if the block will not be executed.
     pub(crate) fn run_request(&self, request: VerificationRequest) {
         let VerificationRequest { block, strategy, division, is_rerun, prepared, checked } = request;
-        let (block, start_time) = (&block, Instant::now());
+        let (block, start_time, rate) = (&block, Instant::now(), self.arrival.get_rate());
         let is_rerun = is_rerun || division.as_ref().is_some_and(|division| division.is_vetoed(block));
         let division = (division.as_deref())
-            .filter(|division| !is_rerun && division.applies_to(block, self.arrival.get_rate(), start_time));
+            .filter(|division| !is_rerun && division.applies_to(block, rate, start_time));
         let caches = (!is_rerun).then(|| self.arrival.as_caches());
         let claimed_batches = if is_rerun { Default::default() } else { self.arrival.claim_batches(block) };
+        let uncached_count = match is_rerun || rate.is_idle(start_time) {
+            true => block.get_entry_count(),
+            false => claimed_batches.iter().map(|batch| batch.entry_count).sum(),
+        };
+        let max_thread_count = 1
+            + block.get_entry_count() / CACHED_ENTRIES_PER_THREAD
+            + uncached_count / UNCACHED_ENTRIES_PER_THREAD;
         let send_prepared = |result| drop(prepared.send(result));
         let send_checked = |result: Checked| {
             if has_invalid_signature(&result.0) {
@@ -136,7 +147,7 @@ impl Verifier {
             }
             drop(checked.send(result));
         };
-        let input = StageInput { block, strategy, caches, start_time };
+        let input = StageInput { block, strategy, caches, max_thread_count, start_time };
         match division.and_then(|division| self.verify_assigned(input, division)) {
             Some((prepared, checked)) => {
                 self.status.lock().divided_block_count += 1;
@@ -172,7 +183,7 @@ impl Verifier {
     /// Passes on each stage's result as soon as it exists, and returns after both.
     fn run_stages(
         &self,
-        StageInput { block, strategy, caches, start_time }: StageInput,
+        StageInput { block, strategy, caches, max_thread_count, start_time }: StageInput,
         division: Option<&Division>,
         handle_prepared: impl FnOnce(Prepared) + Send,
         handle_checked: impl FnOnce(Checked),
@@ -181,7 +192,7 @@ impl Verifier {
         // batches cost less per signature. Two overlapping blocks would leave workers idle, and overlap for longer.
         let is_saturated = self.request_count.load(Ordering::Relaxed) > VERIFIER_THREAD_COUNT;
         let stage_count = if is_saturated { 4 } else { 2 };
-        let thread_count = rayon::current_num_threads().div_ceil(stage_count);
+        let thread_count = rayon::current_num_threads().div_ceil(stage_count).min(max_thread_count);
         rayon::in_place_scope(|scope| {
             PreparedBlock::spawn_batches(
                 scope,
