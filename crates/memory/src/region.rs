@@ -3,7 +3,7 @@
 use std::alloc::{Layout, alloc_zeroed, dealloc, handle_alloc_error};
 use std::ptr::{NonNull, null_mut};
 
-use crate::prefault::Prefaulter;
+use crate::prefault::{Prefaulter, warn_about_failed_advice};
 
 /// Two cache lines, which the hardware fetches together.
 pub(crate) const ALIGNMENT_BYTES: usize = 128;
@@ -130,7 +130,9 @@ fn map_huge_pages(byte_count: usize) -> *mut u8 {
             libc::munmap(address, offset);
         }
         libc::munmap(start.byte_add(byte_count), HUGE_PAGE_BYTES - offset);
-        libc::madvise(start, byte_count, libc::MADV_HUGEPAGE);
+        if libc::madvise(start, byte_count, libc::MADV_HUGEPAGE) != 0 {
+            warn_about_failed_advice("MADV_HUGEPAGE");
+        }
         start.cast()
     }
 }
