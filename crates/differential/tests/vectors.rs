@@ -24,6 +24,11 @@ fn both_executors_reproduce_the_vectors_of_version_2() {
     assert_eq!(replay_vectors(include_str!("../../../docs/execution-vectors-2.json")), [Code::LimitExceeded]);
 }
 
+#[test]
+fn both_executors_reproduce_the_vectors_of_version_3() {
+    assert_eq!(replay_vectors(include_str!("../../../docs/execution-vectors-3.json")), [Code::LimitExceeded]);
+}
+
 /// Returns the codes that no receipt has.
 fn replay_vectors(json: &str) -> Vec<Code> {
     let vectors: Value = serde_json::from_str(json).unwrap();
