@@ -145,9 +145,9 @@ impl BlockTemplate {
             parent_id: self.parent_id,
             confirmed_id: self.confirmed_id,
             timestamp_ms,
-            payload_hash: Hash::digest(&[&payload]),
+            payload_hash: Hash::ZERO,
         };
-        Block::new(chain_id, header, payload)
+        Block::from_payload(chain_id, header, payload)
     }
 }
 

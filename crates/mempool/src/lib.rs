@@ -1,22 +1,34 @@
-//! Carries transactions from the validator that accepted them into a block. No module performs I/O.
+//! Carries transactions from the validator that accepted them into a block (`docs/lanes.md`). No module performs I/O.
 //!
-//! - The accepting validator (the origin) keeps each transaction in its [`Outbox`] until the nonce is consumed
-//!   or the transaction expires. For every leader window it forwards whatever the chain does not yet contain,
-//!   so a lost message, a dead leader or an abandoned fork needs no separate retry path.
-//! - A leader collects forwarded batches in its [`LeaderPool`], which is discarded with the window.
-//! - Both sides use [`UnconfirmedChain`] to predict each wallet's next nonce without executing blocks.
-//! - [`Mempool`] drives all three from the outputs of consensus, in the validator and in the simulator.
+//! - The accepting validator, the origin, keeps each transaction in its [`Outbox`] until the nonce is consumed or
+//!   the transaction expires, and appends it to its lane: a sequence of batches.
+//! - `exchange` broadcasts the batches, and rebuilds the blocks whose proposals name them. A batch that is not
+//!   broadcast goes to the next leaders only, and travels inside the proposal.
+//! - `pool` holds the lanes' entries until the chain contains their nonces, and `packer` builds blocks from them.
+//! - `prediction` keeps each wallet's nonce at the chain tip in the [`WalletTable`], without executing blocks. Nonces
+//!   alone decide what is left of a lane, so duplicates, forks and repaired blocks need no further state.
+//! - [`Mempool`] drives all of them from the outputs of consensus, in the validator and in the simulator.
 
-mod leader_pool;
+mod exchange;
+mod interface;
 mod mempool;
 mod outbox;
+mod packer;
+mod pool;
 mod prediction;
 mod wallet_table;
 
-pub use leader_pool::{LeaderPool, PackingLimits};
+pub use exchange::wire::{Layout, is_lane_frame};
+pub use interface::{Action, Destination, LaneCounters, MempoolConfig, PackedBlock};
 pub use mempool::Mempool;
-pub use outbox::{
-    ForwardBatch, Outbox, OutboxError, PendingStatus, PendingTransaction, SenderState, select_target_windows,
-};
-pub use prediction::{NoncePrediction, UnconfirmedChain};
+pub use outbox::{Outbox, OutboxError, PendingStatus, PendingTransaction, SenderState};
 pub use wallet_table::WalletTable;
+
+/// A batch is kept for this many slots. An origin appends a transaction again if its wallet has made no progress by then.
+const BATCH_LIFETIME_SLOTS: u64 = 32;
+/// A batch ends with the entry that reaches this length.
+const BATCH_BYTES: usize = 32 << 10;
+/// The entries that a wallet may have unconfirmed for each fee that it has paid. It bounds unpaid block space.
+const ENTRIES_PER_PAID_FEE: u32 = 16;
+/// What one lane carries per slot for all wallets whose last transaction paid no fee.
+const UNPAID_BYTES_PER_SLOT: usize = 4 << 10;

@@ -1,86 +1,116 @@
-//! Predicts nonces at a chain tip from the envelopes in its unconfirmed blocks.
+//! Keeps the [`WalletTable`] at a chain tip, from the envelopes in the unconfirmed blocks.
 
+use std::collections::VecDeque;
+
+use bytes::Bytes;
 use foldhash::HashMap;
-use mesa_types::{Block, BlockId, Envelope, WalletId};
+use mesa_types::block::Entries;
+use mesa_types::{Block, BlockId, Envelope, ExecutedBlock, WalletId};
+
+use crate::WalletTable;
 
 /// The maximum number of retained blocks. Rule B3 leaves blocks beyond 32 unconfirmed ones empty.
 const MAX_BLOCK_COUNT: usize = 256;
 
-/// The known blocks above the confirmed one, on any fork.
-#[derive(Default)]
-pub struct UnconfirmedChain {
-    blocks: HashMap<BlockId, Block>,
+/// How the predicted nonces have moved.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TipChange {
+    /// Whether a nonce may have fallen.
+    pub is_rebuilt: bool,
+    /// The number and the total length of the blocks that were applied for the first time.
+    pub block_count: usize,
+    pub byte_count: usize,
 }
 
-impl UnconfirmedChain {
+pub(crate) struct Prediction {
+    pub wallets: WalletTable,
+    /// The known blocks above the confirmed one, on any fork.
+    blocks: HashMap<BlockId, Block>,
+    /// The blocks that `wallets` covers, oldest first.
+    applied_blocks: VecDeque<Block>,
+    /// The highest slot that was ever applied.
+    highest_slot: u64,
+    change: TipChange,
+}
+
+fn list_senders(payload: &Bytes) -> impl Iterator<Item = WalletId> {
+    Entries::new(payload).filter_map(Envelope::peek).map(|envelope| envelope.wallet)
+}
+
+impl Prediction {
+    pub fn new(wallets: WalletTable) -> Self {
+        let (blocks, applied_blocks, change) = Default::default();
+        Self { wallets, blocks, applied_blocks, highest_slot: 0, change }
+    }
+
     /// Adds `block`, evicting the lowest block at capacity.
-    pub fn insert(&mut self, block: Block) {
-        if self.blocks.len() >= MAX_BLOCK_COUNT
-            && let Some(lowest) =
-                self.blocks.values().min_by_key(|known| known.get_header().slot).map(Block::get_id)
-        {
-            self.blocks.remove(&lowest);
-        }
+    pub fn insert_block(&mut self, block: Block) {
         self.blocks.insert(block.get_id(), block);
+        if self.blocks.len() > MAX_BLOCK_COUNT
+            && let Some((_, lowest_id)) =
+                self.blocks.iter().map(|(id, known)| (known.get_header().slot, *id)).min()
+        {
+            self.blocks.remove(&lowest_id);
+        }
     }
 
-    /// Drops the blocks at or below the slot of `confirmed`.
-    pub fn handle_confirmed(&mut self, confirmed: &Block) {
-        self.blocks.retain(|_, block| block.get_header().slot > confirmed.get_header().slot);
+    /// Returns the newest applied block, unless it is confirmed.
+    pub fn get_tip(&self) -> Option<&Block> {
+        self.applied_blocks.back()
     }
 
-    /// Lists `tip` and its unconfirmed ancestors, oldest first.
-    pub fn list_ancestors(&self, tip: BlockId) -> Vec<Block> {
-        let ancestors = std::iter::successors(self.blocks.get(&tip), |block| {
+    /// Moves the prediction to the end of the block `tip_id`.
+    pub fn set_tip(&mut self, tip_id: BlockId) {
+        let ancestors = std::iter::successors(self.blocks.get(&tip_id), |block| {
             self.blocks.get(&block.get_header().parent_id)
         });
-        let mut blocks: Vec<Block> = ancestors.cloned().collect();
-        blocks.reverse();
-        blocks
-    }
-}
-
-/// Each wallet's latest run of consecutive nonces in a sequence of unconfirmed blocks.
-#[derive(Default)]
-pub struct NoncePrediction {
-    runs: HashMap<WalletId, std::ops::Range<u64>>,
-}
-
-impl NoncePrediction {
-    /// Records the transactions in `blocks`, oldest first, of the wallets that `is_relevant` selects.
-    pub fn record_blocks(&mut self, blocks: &[Block], is_relevant: impl Fn(WalletId) -> bool) {
-        for envelope in blocks.iter().flat_map(Block::iter_entries).filter_map(Envelope::peek) {
-            if is_relevant(envelope.wallet) {
-                self.record_nonce(envelope.wallet, envelope.nonce);
-            }
+        let mut chain: Vec<Block> = ancestors.cloned().collect();
+        chain.reverse();
+        let applied_ids = self.applied_blocks.iter().map(Block::get_id);
+        if !applied_ids.eq(chain.iter().take(self.applied_blocks.len()).map(Block::get_id)) {
+            self.revert_blocks(&Bytes::new());
+        }
+        for block in chain.into_iter().skip(self.applied_blocks.len()) {
+            self.wallets.preload_wallets(list_senders(block.get_payload()));
+            block
+                .iter_entries()
+                .for_each(|entry| self.wallets.record_ordered(entry, block.get_header().slot));
+            self.push_applied(block);
         }
     }
 
-    /// Returns the number of wallets that have a run.
-    pub fn get_wallet_count(&self) -> usize {
-        self.runs.len()
-    }
-
-    /// Forgets every run and keeps the allocation.
-    pub fn clear(&mut self) {
-        self.runs.clear();
-    }
-
-    /// Records that a transaction with `nonce` follows the ones seen so far.
-    pub fn record_nonce(&mut self, wallet: WalletId, nonce: u64) {
-        let run = self.runs.entry(wallet).or_insert(nonce..nonce);
-        if run.end != nonce {
-            run.start = nonce;
+    /// Appends a child of the tip whose entries the table has recorded.
+    pub fn push_applied(&mut self, block: Block) {
+        if self.highest_slot < block.get_header().slot.0 {
+            self.highest_slot = block.get_header().slot.0;
+            self.change.block_count += 1;
+            self.change.byte_count += block.get_payload().len();
         }
-        run.end = nonce.saturating_add(1);
+        self.applied_blocks.push_back(block);
     }
 
-    /// Returns the wallet's next nonce. A run that starts above `confirmed_nonce` follows a rejected
-    /// transaction, so it is rejected too and does not count.
-    pub fn predict_nonce(&self, wallet: WalletId, confirmed_nonce: u64) -> u64 {
-        self.runs
-            .get(&wallet)
-            .filter(|run| run.contains(&confirmed_nonce))
-            .map_or(confirmed_nonce, |run| run.end)
+    /// Returns to the confirmed state. The table may also have recorded the entries of `draft_payload`.
+    pub fn revert_blocks(&mut self, draft_payload: &Bytes) {
+        let payloads = self.applied_blocks.iter().map(Block::get_payload).chain([draft_payload]);
+        self.wallets.clear_ordered(payloads.flat_map(list_senders));
+        self.applied_blocks.clear();
+        self.change.is_rebuilt = true;
+    }
+
+    /// Applies the next confirmed block. Call [`Self::set_tip`] afterwards.
+    pub fn handle_confirmed(&mut self, executed: &ExecutedBlock, has_rejection: bool) {
+        let block = &executed.block;
+        if has_rejection || self.applied_blocks.front().is_some_and(|first| first.get_id() != block.get_id())
+        {
+            self.revert_blocks(&Bytes::new());
+        }
+        self.applied_blocks.pop_front();
+        self.blocks.retain(|_, known| known.get_header().slot > block.get_header().slot);
+        self.wallets.handle_confirmed(executed);
+    }
+
+    /// Returns what has changed since the last call.
+    pub fn take_change(&mut self) -> TipChange {
+        std::mem::take(&mut self.change)
     }
 }

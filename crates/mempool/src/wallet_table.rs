@@ -1,52 +1,176 @@
-//! What a leader needs to know about each confirmed wallet, in one cache line access and without a lock.
+//! What origins and leaders need to know about each wallet, in one memory access and without a lock.
 
 use std::hash::BuildHasher;
 
 use bytemuck::Zeroable;
+use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use mesa_memory::MappedVec;
 use mesa_types::state::Wallet;
-use mesa_types::{PublicKey, WalletId};
+use mesa_types::{Code, Envelope, Event, ExecutedBlock, PublicKey, ReceiptView, Slot, Transaction, WalletId};
+
+use crate::ENTRIES_PER_PAID_FEE;
 
 #[derive(Clone, Copy, Zeroable)]
 struct Row {
+    /// The confirmed nonce.
     nonce: u64,
     /// Secretly seeded hashes of the key and the trade key. A collision only wastes one block entry.
     key_fingerprints: [u32; 2],
+    /// The nonces that the unconfirmed blocks consume.
+    ordered_count: u32,
+    /// The limit of `ordered_count`. Each paid fee raises it, and an unpaid transaction sets it to 0.
+    allowance: u32,
 }
 
-/// Each wallet's nonce and keys in the confirmed state.
+/// What a block on the chain tip would do with a transaction that has the right nonce and valid signatures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Validity {
+    Executed,
+    Rejected,
+    /// It depends on a block that this validator has not confirmed.
+    Unknown,
+}
+
+/// Each wallet's keys in the confirmed state, and its nonce there and at the chain tip.
 #[derive(Default)]
 pub struct WalletTable {
     rows: MappedVec<Row>,
     hasher: RandomState,
+    min_fee: u64,
+    /// The last unconfirmed slot in which each wallet may change a key.
+    key_change_slots: HashMap<WalletId, Slot>,
+}
+
+fn saturate_count(count: u64) -> u32 {
+    count.try_into().unwrap_or(u32::MAX)
 }
 
 impl WalletTable {
+    /// Builds an empty table for a ledger with `min_fee`.
+    pub fn new(min_fee: u64) -> Self {
+        Self { min_fee, ..Self::default() }
+    }
+
     fn compute_fingerprint(&self, key: &PublicKey) -> u32 {
         self.hasher.hash_one(key) as u32
     }
 
-    /// Stores the record of `wallet`.
+    /// Stores the confirmed record of `wallet`. Its opening and each consumed nonce count as a paid fee.
     pub fn set_wallet(&mut self, wallet: WalletId, record: &Wallet) {
         let trade_key = if record.trade_key == PublicKey::ZERO { &record.key } else { &record.trade_key };
         let key_fingerprints = [&record.key, trade_key].map(|key| self.compute_fingerprint(key));
         self.rows.grow_zeroed(self.rows.len().max(wallet.to_index() + 1));
-        self.rows[wallet.to_index()] = Row { nonce: record.nonce, key_fingerprints };
+        let row = &mut self.rows[wallet.to_index()];
+        let consumed_count = saturate_count(record.nonce.saturating_sub(row.nonce));
+        let fee_count = consumed_count.saturating_add((row.key_fingerprints == [0; 2]).into());
+        *row = Row {
+            nonce: record.nonce,
+            key_fingerprints,
+            ordered_count: row.ordered_count.saturating_sub(consumed_count),
+            allowance: row.allowance.saturating_add(fee_count.saturating_mul(ENTRIES_PER_PAID_FEE)),
+        };
     }
 
-    /// Reads the row of `wallet` into the cache. Consecutive calls overlap their misses, which packing itself cannot.
-    pub(crate) fn preload_wallet(&self, wallet: WalletId) {
-        std::hint::black_box(self.get_nonce(wallet));
+    /// Applies the next confirmed block.
+    pub(crate) fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
+        let records = &executed.delta.wallets.0;
+        self.preload_wallets(records.iter().map(|(index, _)| WalletId(*index)));
+        records.iter().for_each(|(index, record)| self.set_wallet(WalletId(*index), record));
+        self.key_change_slots.retain(|_, slot| *slot > executed.block.get_header().slot);
+        for (entry, receipt) in executed.block.iter_entries().zip(executed.receipts.iter()) {
+            if self.is_unpaid(receipt)
+                && let Some(envelope) = Envelope::peek(entry)
+            {
+                self.revoke_allowance(envelope.wallet);
+            }
+        }
     }
 
-    pub(crate) fn get_nonce(&self, wallet: WalletId) -> Option<u64> {
-        self.rows.get(wallet.to_index()).map(|row| row.nonce)
+    /// A rejection does not count, because any leader can put another wallet's transaction into a block twice.
+    fn is_unpaid(&self, receipt: ReceiptView<'_>) -> bool {
+        let has_fee = || matches!(receipt.iter_events().next(), Some(Event::Fee(_)));
+        let code = receipt.get_code();
+        code == Code::InsufficientFeeFunds || (!code.is_rejection() && self.min_fee > 0 && !has_fee())
     }
 
-    pub(crate) fn has_key(&self, wallet: WalletId, key: &PublicKey) -> bool {
+    /// Limits `wallet` to one unconfirmed transaction until it pays a fee.
+    pub(crate) fn revoke_allowance(&mut self, wallet: WalletId) {
+        if let Some(row) = self.rows.get_mut(wallet.to_index()) {
+            row.allowance = 0;
+        }
+    }
+
+    /// Whether the last transaction of `wallet` paid no fee.
+    pub(crate) fn has_unpaid_fee(&self, wallet: WalletId) -> bool {
+        self.rows.get(wallet.to_index()).is_some_and(|row| row.allowance == 0)
+    }
+
+    /// Returns the lowest nonce of `wallet` that must wait for further confirmations.
+    pub(crate) fn get_nonce_limit(&self, wallet: WalletId) -> u64 {
         self.rows
             .get(wallet.to_index())
-            .is_some_and(|row| row.key_fingerprints.contains(&self.compute_fingerprint(key)))
+            .map_or(0, |row| row.nonce.saturating_add(row.allowance.max(1).into()))
+    }
+
+    /// Returns the next nonce of `wallet` at the chain tip.
+    pub(crate) fn predict_nonce(&self, wallet: WalletId) -> u64 {
+        self.rows.get(wallet.to_index()).map_or(0, |row| row.nonce.saturating_add(row.ordered_count.into()))
+    }
+
+    /// Reads the rows of `wallets` into the cache. This loop overlaps the misses, which one with branches cannot.
+    pub(crate) fn preload_wallets(&self, wallets: impl Iterator<Item = WalletId>) {
+        std::hint::black_box(wallets.fold(0, |bits, wallet| bits | self.predict_nonce(wallet)));
+    }
+
+    /// Records that `entry` follows the chain tip in `slot`. It is assumed to consume its nonce; if it does not, the
+    /// confirmation of its block rebuilds the prediction.
+    pub(crate) fn record_ordered(&mut self, entry: &[u8], slot: Slot) {
+        let Some(Envelope { wallet, nonce, .. }) = Envelope::peek(entry) else { return };
+        if let Some(row) = self.rows.get_mut(wallet.to_index()) {
+            let count = saturate_count(nonce.saturating_add(1).saturating_sub(row.nonce));
+            row.ordered_count = row.ordered_count.max(count);
+        }
+        if let Some(wallet) = Transaction::peek_key_change(entry) {
+            self.key_change_slots.insert(wallet, slot);
+        }
+    }
+
+    /// Reverts every call of [`Self::record_ordered`], whose entries were sent by `wallets`.
+    pub(crate) fn clear_ordered(&mut self, wallets: impl Iterator<Item = WalletId>) {
+        self.key_change_slots.clear();
+        for wallet in wallets {
+            if let Some(row) = self.rows.get_mut(wallet.to_index()) {
+                row.ordered_count = 0;
+            }
+        }
+    }
+
+    /// Applies the specification's rejections to `transaction` in `slot`, except those of signatures and the nonce.
+    pub(crate) fn check_transaction(
+        &self,
+        transaction: &Transaction<'_>,
+        slot: Slot,
+        rules_version: u8,
+    ) -> Validity {
+        let Transaction { body, authorizations, .. } = transaction;
+        if body.envelope.expiry_slot < slot
+            || body.envelope.fee < body.compute_required_fee(rules_version, self.min_fee)
+        {
+            return Validity::Rejected;
+        }
+        let mut permits_trade_key = body.envelope.fee == self.min_fee && body.instruction.permits_trade_key();
+        for (wallet, authorization) in body.iter_signers().zip(*authorizations) {
+            let row =
+                self.rows.get(wallet.to_index()).filter(|_| !self.key_change_slots.contains_key(&wallet));
+            let Some(row) = row else { return Validity::Unknown };
+            let key_count = 1 + usize::from(std::mem::take(&mut permits_trade_key));
+            if !row.key_fingerprints[..key_count]
+                .contains(&self.compute_fingerprint(&authorization.public_key))
+            {
+                return Validity::Rejected;
+            }
+        }
+        Validity::Executed
     }
 }

@@ -1,13 +1,15 @@
 //! Maps a validator's traffic to frames and channels, in both directions.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use mesa_consensus::{Input, LeaderView, Message, Proposal, Protocol, window};
+use mesa_mempool::{Destination, Layout, PackedBlock, is_lane_frame};
 use mesa_network::Channel;
 use mesa_network::dissemination::OutgoingProposal;
 use mesa_overlay::{Action, Event as OverlayEvent, RecentLeaders};
-use mesa_types::{ChainId, Slot, ValidatorId};
+use mesa_types::{Block, BlockId, ChainId, Slot, ValidatorId};
 use parking_lot::RwLock;
 
 use crate::Topology;
@@ -15,6 +17,8 @@ use crate::receipts::is_receipt_frame;
 
 /// Shards are collected for windows this close to the current one.
 const MAX_WINDOW_DISTANCE: u64 = 16;
+/// A leader signs its blocks one at a time, so a window of layouts includes every block that may still be sent.
+const MAX_LAYOUT_COUNT: usize = Slot::PER_WINDOW as usize;
 
 /// What this validator sends, before it is encoded.
 #[derive(Clone, Debug)]
@@ -30,8 +34,8 @@ pub enum Outbound {
     Proposal { to: ValidatorId, proposal: Proposal },
     /// A requested proposal in the encoding of the log.
     StoredProposal { to: ValidatorId, bytes: Bytes },
-    /// A frame of the mempool for an upcoming leader.
-    Transactions { leader: ValidatorId, payload: Bytes },
+    /// A frame of the mempool.
+    Transactions(Destination, Bytes),
 }
 
 /// The component that handles something next.
@@ -45,7 +49,7 @@ pub enum Route {
     Broadcast { channel: Channel, frame: Bytes },
     /// The disseminator of a mesh sends our proposal.
     Disseminate(OutgoingProposal),
-    /// The disseminator of a mesh receives `frame`. Its proposals go to [`Router::route_proposal`].
+    /// The disseminator of a mesh receives `frame`. Its proposals go to [`Router::route_disseminated`].
     ShardFrame { from: ValidatorId, frame: Bytes },
     /// The overlay handles the event. Its actions go to [`Router::route_overlay_action`].
     Overlay(OverlayEvent),
@@ -53,8 +57,10 @@ pub enum Route {
     PeerInputs { from: ValidatorId, inputs: Vec<Input> },
     /// The event queue receives an input that must not be dropped.
     LocalInput(Input),
-    /// The mempool receives the `payload` that `origin` forwarded.
+    /// The mempool receives the frame `payload` from `origin`.
     Transactions { origin: ValidatorId, payload: Bytes },
+    /// The mempool rebuilds the proposal that `bytes` describe. The result goes to [`Router::route_proposal`].
+    CompactProposal { leader: ValidatorId, bytes: Bytes },
     /// The receipt exchange receives `frame`.
     ReceiptFrame { from: ValidatorId, frame: Bytes },
     /// State sync receives `frame`.
@@ -67,6 +73,8 @@ pub struct Router {
     chain_id: ChainId,
     topology: Topology,
     leaders: Arc<RwLock<RecentLeaders>>,
+    /// The layouts of our latest blocks, newest first.
+    layouts: Arc<RwLock<VecDeque<(BlockId, Layout)>>>,
 }
 
 impl Router {
@@ -74,7 +82,17 @@ impl Router {
     pub fn new(protocol: Arc<Protocol>, topology: Topology) -> Self {
         let chain_id = protocol.get_chain_id();
         let leaders = Arc::new(RwLock::new(RecentLeaders::new(protocol, MAX_WINDOW_DISTANCE)));
-        Self { chain_id, topology, leaders }
+        Self { chain_id, topology, leaders, layouts: Arc::default() }
+    }
+
+    /// Returns the block of `packed`, and keeps its layout for when consensus disseminates it.
+    pub fn record_packed(&self, PackedBlock { block, layout }: PackedBlock) -> Block {
+        if let Some(layout) = layout {
+            let mut layouts = self.layouts.write();
+            layouts.truncate(MAX_LAYOUT_COUNT - 1);
+            layouts.push_front((block.get_id(), layout));
+        }
+        block
     }
 
     /// Follows the core's latest view.
@@ -118,11 +136,23 @@ impl Router {
                 let slot = proposal.block.get_header().slot;
                 let next_leader = self.get_predicted_leader(window::get_window(slot) + 1);
                 let next_leader = next_leader.filter(|_| window::is_last_slot(slot));
-                Route::Disseminate(OutgoingProposal { slot, bytes: proposal.encode(), next_leader })
+                let layouts = self.layouts.read();
+                let bytes = match layouts.iter().find(|(block_id, _)| *block_id == proposal.block.get_id()) {
+                    Some((_, layout)) => layout.encode_proposal(&proposal),
+                    None => proposal.encode(),
+                };
+                Route::Disseminate(OutgoingProposal { slot, bytes, next_leader })
             }
-            (Outbound::Transactions { leader, payload }, Topology::Mesh) => {
-                Route::Send { to: leader, channel: Channel::Transaction, frame: payload }
+            (Outbound::Transactions(Destination::Leader(leader), payload), Topology::Overlay(_)) => {
+                Route::Overlay(OverlayEvent::ForwardTransactions { leader, payload })
             }
+            (Outbound::Transactions(destination, frame), _) => match destination {
+                Destination::Leader(to) | Destination::Peer(to) => {
+                    Route::Send { to, channel: Channel::Transaction, frame }
+                }
+                Destination::UrgentPeer(to) => Route::Send { to, channel: Channel::Repair, frame },
+                Destination::AllPeers => Route::Broadcast { channel: Channel::Transaction, frame },
+            },
             (Outbound::Message { to, message }, Topology::Overlay(_)) => {
                 Route::Overlay(OverlayEvent::Send { to, message })
             }
@@ -132,15 +162,15 @@ impl Router {
             (Outbound::Disseminate(proposal), Topology::Overlay(_)) => {
                 Route::Overlay(OverlayEvent::Disseminate(proposal))
             }
-            (Outbound::Transactions { leader, payload }, Topology::Overlay(_)) => {
-                Route::Overlay(OverlayEvent::ForwardTransactions { leader, payload })
-            }
         }
     }
 
     /// Decodes a frame of the authenticated peer `from`. Returns `None` if it is malformed.
     pub fn route_frame(&self, from: ValidatorId, channel: Channel, frame: Bytes) -> Option<Route> {
         match (channel, self.topology) {
+            (Channel::Repair, Topology::Mesh) if is_lane_frame(&frame) => {
+                Some(Route::Transactions { origin: from, payload: frame })
+            }
             (Channel::Repair, _) => self.route_proposal(from, frame),
             (Channel::Sync, _) if is_receipt_frame(&frame) => Some(Route::ReceiptFrame { from, frame }),
             (Channel::Sync, _) => Some(Route::SyncFrame { from, frame }),
@@ -156,6 +186,15 @@ impl Router {
                 let inputs = messages.into_iter().map(|message| Input::Message { from, message }).collect();
                 Some(Route::PeerInputs { from, inputs })
             }
+        }
+    }
+
+    /// Addresses a proposal that the disseminator has received from the scheduled `leader`.
+    pub fn route_disseminated(&self, leader: ValidatorId, bytes: Bytes) -> Option<Route> {
+        if is_lane_frame(&bytes) {
+            Some(Route::CompactProposal { leader, bytes })
+        } else {
+            self.route_proposal(leader, bytes)
         }
     }
 

@@ -2,23 +2,18 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use mesa_consensus::{BlockTemplate, Input, Message};
+use mesa_consensus::Message;
 use mesa_replica::{Commit, Effect, Event, LogBatch, Outbound};
-use mesa_types::{PayloadBuilder, ValidatorId};
 
 use crate::checkers::Violation;
 use crate::costs::Thread;
 use crate::from_millis;
 use crate::guard::GuardStep;
-use crate::mempool::BLOCK_COST_TARGET;
 use crate::network::draw_duration;
 use crate::process::Process;
 use crate::simulation::{LocalEvent, Simulation};
 
 const MAX_FSYNC_DURATION: Duration = from_millis(3);
-/// An entry of the length of a transfer, which no wallet executes.
-const PADDING_ENTRY: [u8; 148] = [0xFF; 148];
 
 fn has_vote(outbound: &Outbound) -> bool {
     match outbound {
@@ -54,10 +49,9 @@ impl Simulation {
             Effect::BuildPayload(template) => self.build_block(index, &template),
             Effect::BlockStored(block) => running.mempool.insert_block(block),
             Effect::ViewChanged(view) => {
-                let (route, mut frames) = (running.router.route_view(&view), Vec::new());
-                running.mempool.change_view(view, |leader, frame| frames.push((leader, frame)));
+                let route = running.router.route_view(&view);
+                running.mempool.change_view(view);
                 route.into_iter().try_for_each(|route| self.follow_route(index, route))?;
-                self.transmit_transactions(index, frames)?;
             }
             Effect::AppendLog(LogBatch { entries, sequence }) => {
                 entries.into_iter().for_each(|entry| disk.append_record(entry));
@@ -104,44 +98,5 @@ impl Simulation {
                 self.schedule_local(index, time, LocalEvent::Post(Box::new(Event::Guard(event))));
             }
         }
-    }
-
-    fn build_block(&mut self, index: usize, template: &BlockTemplate) {
-        let process = &self.processes[index];
-        let timestamp_ms = process.read_clock(self.now).as_millis() as u64;
-        let mut payload = match process.behaviors.iter().any(|behavior| behavior.is_censoring()) {
-            true => Bytes::new(),
-            false => self.get_running(index).mempool.pack_block(template, BLOCK_COST_TARGET),
-        };
-        let padding_limit =
-            self.scenario.padded_block_bytes.min(template.max_payload_bytes).saturating_sub(payload.len());
-        let mut padding = PayloadBuilder::default();
-        while padding.get_byte_count() + size_of::<u16>() + PADDING_ENTRY.len() <= padding_limit {
-            padding.push(&PADDING_ENTRY);
-        }
-        payload = [payload, padding.finish()].concat().into();
-        let block = template.build_block(&self.protocol.get_chain_id(), payload, timestamp_ms);
-        let event = Event::Input(Input::PayloadReady(block.expect("the mempool packs a valid payload")));
-        self.schedule_local(
-            index,
-            self.now + self.scenario.packing_duration,
-            LocalEvent::Post(Box::new(event)),
-        );
-    }
-
-    pub(crate) fn forward_transactions(&mut self, index: usize) -> Result<(), Violation> {
-        let mut frames = Vec::new();
-        self.get_running(index).mempool.forward_transactions(|leader, frame| frames.push((leader, frame)));
-        self.transmit_transactions(index, frames)
-    }
-
-    fn transmit_transactions(
-        &mut self,
-        index: usize,
-        frames: Vec<(ValidatorId, Bytes)>,
-    ) -> Result<(), Violation> {
-        frames.into_iter().try_for_each(|(leader, payload)| {
-            self.transmit_outbound(index, Outbound::Transactions { leader, payload })
-        })
     }
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use mesa_consensus::Input;
+use mesa_mempool::Destination;
 use mesa_replica::Outbound;
 use mesa_types::ValidatorId;
 use rand::Rng;
@@ -47,7 +48,6 @@ impl Simulation {
             results.filter(|result| *result == Err(mesa_mempool::OutboxError::Overloaded)).count();
         self.report.refused_count += refused_count as u64;
         self.clients.observe_confirmed(process, &state, self.now);
-        self.forward_transactions(process)?;
         self.advance_process(process)
     }
 
@@ -70,7 +70,7 @@ impl Simulation {
 
     /// Sends a marked frame from the mempool of a running process to that of `leader`.
     pub fn forward_probe(&mut self, process: usize, leader: ValidatorId) -> Result<(), Violation> {
-        self.transmit_outbound(process, Outbound::Transactions { leader, payload: PROBE_PAYLOAD })?;
+        self.transmit_outbound(process, Outbound::Transactions(Destination::Leader(leader), PROBE_PAYLOAD))?;
         self.advance_process(process)
     }
 }

@@ -1,19 +1,99 @@
-//! Presents the simulated ledger state to the real mempool.
+//! Runs the real mempool on the simulated ledger state and network.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use mesa_mempool::{Mempool, Outbox, WalletTable};
-use mesa_types::{ValidatorId, WalletId};
+use mesa_consensus::{BlockTemplate, Input};
+use mesa_mempool::{Action, Mempool, MempoolConfig, Outbox, WalletTable};
+use mesa_replica::{Event, Outbound};
+use mesa_types::block::Entries;
+use mesa_types::{PayloadBuilder, Signature, Transaction, WalletId};
 
+use crate::checkers::Violation;
 use crate::ledger::LedgerState;
+use crate::simulation::{LocalEvent, Simulation};
 
 pub(crate) const OUTBOX_CAPACITY: usize = 2_000;
-pub(crate) const BLOCK_COST_TARGET: u64 = 1_000_000;
-const BASE_QUOTA_BYTES: usize = 16 << 10;
+const BLOCK_COST_TARGET: u64 = 1_000_000;
+/// An entry of the length of a transfer, which no wallet executes.
+const PADDING_ENTRY: [u8; 148] = [0xFF; 148];
 
-/// Creates the mempool of a process that starts from `state`.
-pub(crate) fn create_mempool(validator: ValidatorId, state: &LedgerState) -> Mempool {
-    let mut wallets = WalletTable::default();
-    state.iter_wallets().for_each(|(index, wallet)| wallets.set_wallet(WalletId(index), &wallet));
-    Mempool::new(validator, Arc::new(Outbox::new(OUTBOX_CAPACITY, BASE_QUOTA_BYTES).into()), wallets)
+/// A simulated transaction's signatures are valid if they are zero.
+fn has_valid_signatures(entry: &[u8]) -> bool {
+    Transaction::decode(entry).is_ok_and(|transaction| {
+        transaction.authorizations.iter().all(|signer| signer.signature == Signature::ZERO)
+    })
+}
+
+impl Simulation {
+    /// Creates the mempool of a process that starts from `state`.
+    pub(crate) fn create_mempool(&self, index: usize, state: &LedgerState) -> Mempool {
+        let mut wallets = WalletTable::new(0);
+        state.iter_wallets().for_each(|(index, wallet)| wallets.set_wallet(WalletId(index), &wallet));
+        let validator = self.processes[index].get_validator();
+        let config = MempoolConfig {
+            committee: self.committee.clone(),
+            validator,
+            authenticator: Arc::new(self.processes[index].authenticator),
+            is_connected: Box::new(self.network.build_connection_test(index, validator)),
+            max_block_bytes: self.scenario.max_block_bytes as usize,
+            slot_duration: self.scenario.slot_duration,
+            block_cost_target: BLOCK_COST_TARGET,
+            forward_interval: Duration::ZERO,
+            min_broadcast_bytes: Some(0),
+        };
+        Mempool::new(config, Arc::new(Outbox::new(OUTBOX_CAPACITY).into()), wallets)
+    }
+
+    pub(crate) fn build_block(&mut self, index: usize, template: &BlockTemplate) {
+        let process = &self.processes[index];
+        let timestamp_ms = process.read_clock(self.now).as_millis() as u64;
+        let is_censoring = process.behaviors.iter().any(|behavior| behavior.is_censoring());
+        let max_payload_bytes = if is_censoring { 0 } else { template.max_payload_bytes };
+        let running = self.get_running(index);
+        let packed = running.mempool.pack_block(
+            &BlockTemplate { max_payload_bytes, ..template.clone() },
+            timestamp_ms,
+            |parts| parts.iter().map(|frames| Entries::new(frames).all(has_valid_signatures)).collect(),
+        );
+        let payload = running.router.record_packed(packed).get_payload().clone();
+        let padding_limit =
+            self.scenario.padded_block_bytes.min(template.max_payload_bytes).saturating_sub(payload.len());
+        let mut padding = PayloadBuilder::default();
+        while padding.get_byte_count() + size_of::<u16>() + PADDING_ENTRY.len() <= padding_limit {
+            padding.push(&PADDING_ENTRY);
+        }
+        // A padded block has no layout, so it is sent whole or as shards.
+        let payload = [payload, padding.finish()].concat().into();
+        let block = template.build_block(&self.protocol.get_chain_id(), payload, timestamp_ms);
+        let event = Event::Input(Input::PayloadReady(block.expect("the mempool packs a valid payload")));
+        self.schedule_local(
+            index,
+            self.now + self.scenario.packing_duration,
+            LocalEvent::Post(Box::new(event)),
+        );
+    }
+
+    /// Carries out the mempool's commands, and returns whether there were any.
+    pub(crate) fn run_mempool_thread(&mut self, index: usize, reading: Duration) -> Result<bool, Violation> {
+        let mempool = &mut self.get_running(index).mempool;
+        mempool.handle_deadline(reading);
+        // The simulated clients retry after a timeout.
+        mempool.get_outbox().lock().take_dropped();
+        let actions: Vec<_> = std::iter::from_fn(|| mempool.poll_action()).collect();
+        let has_actions = !actions.is_empty();
+        for action in actions {
+            match action {
+                Action::Send(destination, frame) => {
+                    self.transmit_outbound(index, Outbound::Transactions(destination, frame))?
+                }
+                Action::Deliver { leader, proposal } => {
+                    let route = self.get_running(index).router.route_proposal(leader, proposal);
+                    route.into_iter().try_for_each(|route| self.follow_route(index, route))?;
+                }
+                Action::Verify { .. } => {}
+            }
+        }
+        Ok(has_actions)
+    }
 }

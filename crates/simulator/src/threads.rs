@@ -58,7 +58,10 @@ impl Simulation {
         if is_due(self.get_running(index).receipts.get_next_deadline(), reading) {
             self.handle_receipt_event(index, ReceiptEvent::Tick)?;
         }
-        while self.run_consensus_thread(index, reading)? | self.run_overlay_thread(index, reading)? {}
+        while self.run_consensus_thread(index, reading)?
+            | self.run_mempool_thread(index, reading)?
+            | self.run_overlay_thread(index, reading)?
+        {}
         self.schedule_wake_up(index);
         Ok(())
     }
@@ -162,6 +165,7 @@ impl Simulation {
             consensus_time.map(|time| time.max(running.consensus_busy_until)),
             running.get_overlay().and_then(Overlay::get_next_deadline).map(to_time),
             running.receipts.get_next_deadline().map(to_time),
+            running.mempool.get_next_deadline().map(to_time),
         ];
         let Some(time) = times.into_iter().flatten().min().map(|time| time.max(self.now)) else { return };
         if running.wake_up_at.is_none_or(|wake_up_at| time < wake_up_at) {

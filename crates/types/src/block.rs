@@ -86,6 +86,17 @@ pub struct Block {
 impl Block {
     /// Validates `payload` against `header`.
     pub fn new(chain_id: &ChainId, header: BlockHeader, payload: Bytes) -> Result<Self, BlockError> {
+        let block = Self::from_payload(chain_id, header, payload)?;
+        let (expected, actual) = (header.payload_hash, block.header.payload_hash);
+        if actual == expected { Ok(block) } else { Err(BlockError::PayloadHash { expected, actual }) }
+    }
+
+    /// Validates `payload`, and replaces `header.payload_hash` with its hash.
+    pub fn from_payload(
+        chain_id: &ChainId,
+        mut header: BlockHeader,
+        payload: Bytes,
+    ) -> Result<Self, BlockError> {
         if header.rules_version < FIRST_RULES_VERSION {
             return Err(BlockError::RulesVersion { actual: header.rules_version });
         }
@@ -105,10 +116,7 @@ impl Block {
         if entry_count > MAX_BLOCK_ENTRIES {
             return Err(BlockError::TooManyEntries { actual: entry_count });
         }
-        let actual = Hash::digest(&[&payload]);
-        if actual != header.payload_hash {
-            return Err(BlockError::PayloadHash { expected: header.payload_hash, actual });
-        }
+        header.payload_hash = Hash::digest(&[&payload]);
         Ok(Self { id: header.compute_id(chain_id), header, payload, entry_count, offsets: offsets.into() })
     }
 

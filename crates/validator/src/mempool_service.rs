@@ -1,4 +1,4 @@
-//! The thread that forwards accepted transactions to leaders and packs our own blocks.
+//! The thread that appends accepted transactions to our lane, rebuilds other leaders' blocks and packs our own.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -6,63 +6,70 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use mesa_consensus::{BlockTemplate, Input, LeaderView};
-use mesa_mempool::{Mempool, Outbox, PackingLimits, WalletTable};
+use mesa_consensus::{BlockTemplate, CommitteeAuthenticator, Input, LeaderView};
+use mesa_guard::ArrivalVerifier;
+use mesa_mempool::{Action, LaneCounters, Mempool, MempoolConfig, Outbox, WalletTable};
+use mesa_network::NetworkHandle;
+use mesa_replica::Outbound;
+use mesa_rpc::{Admission, RpcServer};
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::{Block, ChainId, ExecutedBlock, ValidatorId, WalletId};
 use parking_lot::Mutex;
 
 use crate::Tuning;
 use crate::admission::verify_payloads;
-use crate::forwarded_frames::ForwardedFrames;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
+use crate::mempool_frames::FrameQueue;
 use crate::metrics::{Metrics, Stage};
 use crate::routing::Router;
 
 /// The number of queued events at which their senders block.
 const EVENT_CAPACITY: usize = 4_096;
-/// A leader may receive this many full blocks' worth of transactions before origins' quotas adapt to their load.
-const BASE_QUOTA_BLOCKS: usize = 8;
-const MIN_BASE_QUOTA_BYTES: usize = 64 << 10;
-/// The longest sleep while no transaction waits to be forwarded.
+/// While batches arrive, the thread collects them at this interval instead of waking for each one.
+const COLLECTION_INTERVAL: Duration = Duration::from_millis(2);
+/// The longest sleep.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) enum Event {
-    Submitted,
+    WakeUp,
+    /// A batch of this origin has an invalid signature.
+    InvalidBatch(ValidatorId),
     BlockStored(Block),
     ViewChanged(LeaderView),
     BuildPayload(BlockTemplate),
     Confirmed(Arc<ExecutedBlock>),
 }
 
+#[derive(Default)]
+struct SharedState {
+    frames: FrameQueue,
+    compact_proposals: FrameQueue,
+    /// Whether the next submission, or the next frame of any kind, must wake the thread.
+    awaits_submission: AtomicBool,
+    awaits_frame: AtomicBool,
+    counters: Mutex<LaneCounters>,
+}
+
 /// The other threads' side of the mempool.
 #[derive(Clone)]
 pub(crate) struct MempoolHandle {
     pub outbox: Arc<Mutex<Outbox>>,
-    has_submissions: Arc<AtomicBool>,
     events: Sender<Event>,
-    forwarded_frames: Arc<ForwardedFrames>,
+    shared: Arc<SharedState>,
 }
 
 impl MempoolHandle {
-    pub fn new(identity: &Identity, tuning: &Tuning) -> (Self, Receiver<Event>) {
-        let limits = PackingLimits {
-            byte_count: identity.genesis.max_block_bytes as usize,
-            static_cost: tuning.block_cost_target,
-        };
-        let block_bytes = limits.byte_count.min(limits.static_cost as usize);
-        let base_quota_bytes = BASE_QUOTA_BLOCKS * block_bytes / identity.genesis.validators.len();
-        let outbox = Outbox::new(tuning.mempool_capacity, base_quota_bytes.max(MIN_BASE_QUOTA_BYTES))
-            .with_full_block_bytes(limits.estimate_full_block_bytes());
-        let (event_sender, events) = crossbeam_channel::bounded(EVENT_CAPACITY);
-        let handle = Self {
-            outbox: Arc::new(Mutex::new(outbox)),
-            has_submissions: Arc::default(),
-            events: event_sender,
-            forwarded_frames: Arc::default(),
-        };
-        (handle, events)
+    pub fn new(capacity: usize) -> (Self, Receiver<Event>) {
+        let (events, receiver) = crossbeam_channel::bounded(EVENT_CAPACITY);
+        (
+            Self { outbox: Arc::new(Mutex::new(Outbox::new(capacity))), events, shared: Arc::default() },
+            receiver,
+        )
+    }
+
+    pub fn get_counters(&self) -> LaneCounters {
+        *self.shared.counters.lock()
     }
 
     /// A closed queue means that the thread has reported a fatal error.
@@ -70,10 +77,15 @@ impl MempoolHandle {
         let _ = self.events.send(event);
     }
 
-    /// Schedules forwarding after an insertion into the outbox.
+    /// Never blocks: a thread with a full queue is awake.
+    fn wake_thread(&self) {
+        let _ = self.events.try_send(Event::WakeUp);
+    }
+
+    /// Call after an insertion into the outbox.
     pub fn notify_submitted(&self) {
-        if !self.has_submissions.swap(true, Ordering::AcqRel) {
-            self.post_event(Event::Submitted);
+        if self.shared.awaits_submission.swap(false, Ordering::SeqCst) {
+            self.wake_thread();
         }
     }
 
@@ -94,92 +106,155 @@ impl MempoolHandle {
         self.post_event(Event::Confirmed(executed));
     }
 
-    /// Queues a frame of `window:u64 || framed transactions` without waking the thread.
-    pub fn receive_forwarded(&self, origin: ValidatorId, frame: Bytes) {
-        self.forwarded_frames.push_frame(origin, frame);
+    pub fn receive_frame(&self, peer: ValidatorId, frame: Bytes) {
+        let is_urgent = Mempool::is_urgent_frame(&frame);
+        self.shared.frames.push_frame(peer, frame);
+        if self.shared.awaits_frame.swap(false, Ordering::SeqCst) || (is_urgent && self.events.is_empty()) {
+            self.wake_thread();
+        }
     }
+
+    pub fn receive_proposal(&self, leader: ValidatorId, bytes: Bytes) {
+        self.shared.compact_proposals.push_frame(leader, bytes);
+        self.wake_thread();
+    }
+}
+
+/// Builds the mempool on the confirmed wallets. Call before the first block is confirmed in `store`.
+pub(crate) fn create_mempool(
+    identity: &Identity,
+    tuning: &Tuning,
+    store: &ChainStore,
+    network: NetworkHandle,
+    outbox: Arc<Mutex<Outbox>>,
+) -> Mempool {
+    let state = store.read_state(ReadLevel::Confirmed);
+    let mut wallets = WalletTable::new(state.get_global().min_fee);
+    for (id, record) in (0..).map(WalletId).map_while(|id| Some((id, state.get_wallet(id)?))) {
+        wallets.set_wallet(id, &record);
+    }
+    let config = MempoolConfig {
+        committee: identity.committee.clone(),
+        validator: identity.validator,
+        authenticator: Arc::new(CommitteeAuthenticator::new(
+            identity.committee.clone(),
+            identity.keys.clone(),
+        )),
+        is_connected: Box::new(move |peer| network.is_connected(peer)),
+        max_block_bytes: identity.genesis.max_block_bytes as usize,
+        slot_duration: Duration::from_millis(identity.genesis.slot_duration_ms),
+        block_cost_target: tuning.block_cost_target.min(state.get_global().block_cost_limit / 2),
+        forward_interval: Duration::from_millis(tuning.forward_interval_ms),
+        min_broadcast_bytes: tuning.min_broadcast_bytes,
+    };
+    Mempool::new(config, outbox, wallets)
 }
 
 pub(crate) struct MempoolService {
     pub handle: MempoolHandle,
     pub events: Receiver<Event>,
     pub chain_id: ChainId,
-    pub forward_interval: Duration,
-    /// The static cost at which packing stops.
-    pub block_cost_target: u64,
     pub router: Router,
     pub inbox: Inbox,
+    pub server: RpcServer,
+    pub verifier: ArrivalVerifier,
     pub metrics: Arc<Metrics>,
     pub mempool: Mempool,
 }
 
-/// Reads the confirmed wallets. Call before the first block is confirmed in `store`.
-pub(crate) fn read_wallet_table(store: &ChainStore) -> WalletTable {
-    let state = store.read_state(ReadLevel::Confirmed);
-    let mut wallets = WalletTable::default();
-    for (id, record) in (0..).map(WalletId).map_while(|id| Some((id, state.get_wallet(id)?))) {
-        wallets.set_wallet(id, &record);
-    }
-    wallets
-}
-
 impl MempoolService {
     pub fn run(mut self) -> anyhow::Result<()> {
-        let mut next_forward = Instant::now();
+        let (start, shared) = (Instant::now(), self.handle.shared.clone());
+        let mut deadline = Duration::ZERO;
         loop {
-            let has_submissions = self.handle.has_submissions.load(Ordering::Acquire);
-            if has_submissions && Instant::now() >= next_forward {
-                self.forward_transactions();
-                next_forward = Instant::now() + self.forward_interval;
-                continue;
-            }
-            let deadline = if has_submissions { next_forward } else { Instant::now() + IDLE_TIMEOUT };
-            match self.events.recv_deadline(deadline) {
-                Ok(event) => self.handle_event(event)?,
-                Err(RecvTimeoutError::Timeout) => self.collect_forwarded(),
+            let event = match self.events.recv_deadline(start + deadline) {
+                Ok(event) => event,
+                Err(RecvTimeoutError::Timeout) => Event::WakeUp,
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            };
+            let frame_count = self.collect_frames(start.elapsed());
+            self.handle_event(event, start);
+            shared.awaits_submission.store(true, Ordering::SeqCst);
+            self.mempool.handle_deadline(start.elapsed());
+            self.run_actions();
+            *shared.counters.lock() = self.mempool.get_counters();
+            let mut outbox = self.handle.outbox.lock();
+            if outbox.has_unsent() {
+                shared.awaits_submission.store(false, Ordering::SeqCst);
+            }
+            let dropped = outbox.take_dropped();
+            drop(outbox);
+            let now = start.elapsed();
+            let timeout = if frame_count > 0 { COLLECTION_INTERVAL } else { IDLE_TIMEOUT };
+            deadline = self.mempool.get_next_deadline().unwrap_or(Duration::MAX).min(now + timeout);
+            if !dropped.is_empty() {
+                let admissions =
+                    dropped.iter().map(|pending| Admission { id: pending.id, envelope: pending.envelope });
+                self.server.notify_dropped(&Vec::from_iter(admissions));
             }
         }
     }
 
-    fn handle_event(&mut self, event: Event) -> anyhow::Result<()> {
-        self.collect_forwarded();
+    /// Passes the queued frames and proposals to the mempool, and returns the number of frames.
+    fn collect_frames(&mut self, now: Duration) -> usize {
+        let (shared, mempool) = (&self.handle.shared, &mut self.mempool);
+        let receive_frames = |mempool: &mut Mempool| {
+            shared.frames.take_frames().fold(0, |count, (peer, frame)| {
+                mempool.receive_frame(peer, frame);
+                count + 1
+            })
+        };
+        let mut frame_count = receive_frames(mempool);
+        for (leader, bytes) in shared.compact_proposals.take_frames() {
+            mempool.receive_proposal(now, leader, &bytes);
+        }
+        if mempool.is_assembling() {
+            // A frame that arrived before the flag was set has woken nobody.
+            shared.awaits_frame.store(true, Ordering::SeqCst);
+            frame_count += receive_frames(mempool);
+        }
+        self.run_actions();
+        frame_count
+    }
+
+    fn handle_event(&mut self, event: Event, start: Instant) {
         match event {
-            Event::Submitted => {}
+            Event::WakeUp => {}
+            Event::InvalidBatch(origin) => self.mempool.ban_origin(origin),
             Event::BlockStored(block) => self.mempool.insert_block(block),
-            Event::ViewChanged(view) => self.change_view(view),
-            Event::BuildPayload(template) => self.build_block(&template)?,
+            Event::ViewChanged(view) => self.mempool.change_view(view),
+            Event::BuildPayload(template) => {
+                self.mempool.handle_deadline(start.elapsed());
+                self.run_actions();
+                self.build_block(&template);
+            }
             Event::Confirmed(executed) => self.mempool.handle_confirmed(&executed),
         }
-        Ok(())
     }
 
-    fn change_view(&mut self, view: LeaderView) {
-        self.handle.has_submissions.store(false, Ordering::Release);
-        self.mempool.change_view(view, |leader, frame| self.router.forward_transactions(leader, frame));
+    fn run_actions(&mut self) {
+        while let Some(action) = self.mempool.poll_action() {
+            match action {
+                Action::Send(destination, frame) => {
+                    self.router.send_outbound(Outbound::Transactions(destination, frame))
+                }
+                Action::Deliver { leader, proposal } => self.router.deliver_proposal(leader, proposal),
+                Action::Verify { origin, entries } => {
+                    let events = self.handle.events.clone();
+                    self.verifier
+                        .verify_ahead(entries, move || drop(events.try_send(Event::InvalidBatch(origin))));
+                }
+            }
+        }
     }
 
-    fn forward_transactions(&mut self) {
-        self.handle.has_submissions.store(false, Ordering::Release);
-        self.mempool.forward_transactions(|leader, frame| self.router.forward_transactions(leader, frame));
-    }
-
-    fn collect_forwarded(&mut self) {
-        let frames = self.handle.forwarded_frames.take_frames();
-        self.mempool.receive_verified_frames(frames, |payloads| verify_payloads(&self.chain_id, payloads));
-    }
-
-    fn build_block(&mut self, template: &BlockTemplate) -> anyhow::Result<()> {
+    fn build_block(&mut self, template: &BlockTemplate) {
         let start = Instant::now();
-        self.forward_transactions();
-        let payload = self.mempool.pack_block(template, self.block_cost_target);
         let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        self.inbox.post_local(Input::PayloadReady(template.build_block(
-            &self.chain_id,
-            payload,
-            timestamp_ms,
-        )?));
+        let packed = self
+            .mempool
+            .pack_block(template, timestamp_ms, |payloads| verify_payloads(&self.chain_id, payloads));
+        self.inbox.post_local(Input::PayloadReady(self.router.routes.record_packed(packed)));
         self.metrics.observe_stage(Stage::Pack, start.elapsed());
-        Ok(())
     }
 }

@@ -6,11 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use mesa_consensus::{CommitteeAuthenticator, Core, Protocol};
-use mesa_mempool::Mempool;
 use mesa_overlay::CachingAuthenticator;
 use mesa_replica::{ConsensusTuning, Replica, Topology, build_core_config};
 use mesa_rpc::RpcServer;
-use mesa_storage::{DataDirectory, ReadLevel};
+use mesa_storage::DataDirectory;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
@@ -24,7 +23,7 @@ use crate::health::Health;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::incident_log::run_pending_rebuild;
-use crate::mempool_service::{MempoolHandle, MempoolService, read_wallet_table};
+use crate::mempool_service::{MempoolHandle, MempoolService, create_mempool};
 use crate::metrics::Metrics;
 use crate::monitoring::Monitor;
 use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode, build_rpc_config};
@@ -65,7 +64,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
 
     let RestoredState { log, store, execution, restore, records } =
         restore_state(config, &identity, &protocol, &directory, &inbox, &supervisor)?;
-    let (mempool, mempool_events) = MempoolHandle::new(&identity, &config.tuning);
+    let (mempool, mempool_events) = MempoolHandle::new(config.tuning.mempool_capacity);
     let (sync, sync_queues) = SyncHandle::new(identity.committee.get_validator_count());
     let (receipts, receipt_events) = ReceiptHandle::new();
     let authenticator = CommitteeAuthenticator::new(identity.committee.clone(), identity.keys.clone());
@@ -143,22 +142,27 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     };
     let committer = Committer {
         store: store.clone(),
-        server,
+        server: server.clone(),
         served_check: node.served_check.clone(),
         mempool: mempool.clone(),
         read_barriers: node.read_barriers.clone(),
     };
-    let block_cost_limit = store.read_state(ReadLevel::Confirmed).get_global().block_cost_limit;
     let mempool_service = MempoolService {
         handle: mempool.clone(),
         events: mempool_events,
+        server,
+        verifier: execution.guard.get_arrival_verifier(),
         chain_id,
-        forward_interval: Duration::from_millis(config.tuning.forward_interval_ms),
-        block_cost_target: config.tuning.block_cost_target.min(block_cost_limit / 2),
         router: router.clone(),
         inbox: inbox.clone(),
         metrics: metrics.clone(),
-        mempool: Mempool::new(validator, mempool.outbox.clone(), read_wallet_table(&store)),
+        mempool: create_mempool(
+            &identity,
+            &config.tuning,
+            &store,
+            router.network.clone(),
+            mempool.outbox.clone(),
+        ),
     };
     let driver = Driver {
         replica: Replica::new(core),

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use mesa_types::{Slot, TransactionId, WalletId};
 
 use super::PendingTransaction;
-use super::forwarding::Cursor;
+use crate::ENTRIES_PER_PAID_FEE;
 
 /// What the outbox records about the transactions of all wallets.
 #[derive(Default)]
@@ -15,14 +15,14 @@ pub(super) struct Totals {
     pub ids: HashMap<TransactionId, (WalletId, u64)>,
     pub unit_count: usize,
     pub blocked_unit_count: usize,
+    /// The dropped transactions whose clients have not been told.
+    pub dropped: Vec<PendingTransaction>,
 }
 
 pub(super) struct WalletQueue {
     pub confirmed_nonce: u64,
     /// The slot in which `confirmed_nonce` last rose.
     pub progress_slot: Slot,
-    /// The confirmed transactions up to `progress_slot`, halved for each window of their age.
-    recent_count: u64,
     /// The consecutive nonces from `confirmed_nonce`.
     pub runnable: VecDeque<PendingTransaction>,
     /// The nonces above the first missing one.
@@ -32,25 +32,31 @@ pub(super) struct WalletQueue {
     pub fee_total: u128,
     /// No pending transaction expires before this slot.
     earliest_expiry_slot: Slot,
-    /// Whether the wallet recently failed to pay a fee.
-    pub has_unpaid_fee: bool,
-    pub cursors: [Cursor; 2],
+    /// The transactions below this nonce are in the lane or in the chain.
+    pub unsent_nonce: u64,
+    /// The slot in which the oldest of those was appended to the lane.
+    pub append_slot: Slot,
+    /// How many blocked transactions may be appended to the lane. Consumed nonces raise it.
+    pub blocked_allowance: u64,
+    /// Whether the outbox's schedule lists the wallet.
+    pub is_scheduled: bool,
 }
 
 impl WalletQueue {
-    pub fn new(confirmed_nonce: u64, confirmed_slot: Slot, has_unpaid_fee: bool) -> Self {
+    pub fn new(confirmed_nonce: u64, confirmed_slot: Slot) -> Self {
         Self {
             confirmed_nonce,
             progress_slot: confirmed_slot,
-            recent_count: 0,
             runnable: VecDeque::with_capacity(1),
             blocked: BTreeMap::new(),
             unit_count: 0,
             blocked_unit_count: 0,
             fee_total: 0,
             earliest_expiry_slot: Slot(u64::MAX),
-            has_unpaid_fee,
-            cursors: [Cursor::new(confirmed_nonce); 2],
+            unsent_nonce: confirmed_nonce,
+            append_slot: confirmed_slot,
+            blocked_allowance: 0,
+            is_scheduled: false,
         }
     }
 
@@ -59,21 +65,15 @@ impl WalletQueue {
         self.confirmed_nonce + self.runnable.len() as u64
     }
 
-    /// Returns about the number of transactions that were confirmed in the two windows before `slot`.
-    pub fn count_recently_confirmed(&self, slot: Slot) -> u64 {
-        let age = (slot.0 / Slot::PER_WINDOW).saturating_sub(self.progress_slot.0 / Slot::PER_WINDOW);
-        self.recent_count >> age.min(63)
-    }
-
     /// Returns the pending transaction with the lowest nonce from `nonce`.
     pub fn find_from(&self, nonce: u64) -> Option<&PendingTransaction> {
         let index = nonce.saturating_sub(self.confirmed_nonce) as usize;
         self.runnable.get(index).or_else(|| Some(self.blocked.range(nonce..).next()?.1))
     }
 
-    /// Returns the pending transaction with the highest nonce.
-    pub fn get_last(&self) -> Option<&PendingTransaction> {
-        self.blocked.values().next_back().or(self.runnable.back())
+    /// Iterates over the pending transactions from the highest nonce.
+    pub fn iter_descending(&self) -> impl Iterator<Item = &PendingTransaction> {
+        self.blocked.values().rev().chain(self.runnable.iter().rev())
     }
 
     /// Adds `transaction`, whose nonce is neither consumed nor pending.
@@ -83,6 +83,7 @@ impl WalletQueue {
         totals.unit_count += unit_count;
         self.unit_count += unit_count;
         self.fee_total += u128::from(envelope.fee);
+        self.unsent_nonce = self.unsent_nonce.min(envelope.nonce);
         self.earliest_expiry_slot = self.earliest_expiry_slot.min(envelope.expiry_slot);
         if envelope.nonce == self.get_missing_nonce() {
             self.runnable.push_back(transaction);
@@ -120,24 +121,26 @@ impl WalletQueue {
     }
 
     /// Removes the transaction with `nonce`, if there is one. Its successors become blocked.
-    pub fn remove_nonce(&mut self, nonce: u64, totals: &mut Totals) {
+    pub fn remove_nonce(&mut self, nonce: u64, totals: &mut Totals) -> Option<PendingTransaction> {
         while nonce < self.get_missing_nonce()
             && let Some(transaction) = self.runnable.pop_back()
         {
             self.push_blocked(transaction, totals);
         }
-        if let Some(transaction) = self.take_blocked(nonce, totals) {
-            self.release_transaction(&transaction, totals);
-        }
+        self.take_blocked(nonce, totals).inspect(|transaction| self.release_transaction(transaction, totals))
     }
 
-    /// Removes the transactions with `nonce` or a higher one.
-    pub fn remove_from(&mut self, nonce: u64, totals: &mut Totals) {
-        while let Some(last_nonce) = self.get_last().map(|last| last.envelope.nonce)
-            && last_nonce >= nonce
-        {
-            self.remove_nonce(last_nonce, totals);
-        }
+    /// Removes the transaction with `nonce` although it has not ended, and records that for its client.
+    pub fn drop_nonce(&mut self, nonce: u64, totals: &mut Totals) {
+        let dropped = self.remove_nonce(nonce, totals);
+        totals.dropped.extend(dropped);
+    }
+
+    /// Drops the transactions with `nonce` or a higher one.
+    pub fn drop_from(&mut self, nonce: u64, totals: &mut Totals) {
+        let nonces = self.iter_descending().map(|pending| pending.envelope.nonce);
+        let nonces: Vec<_> = nonces.take_while(|pending_nonce| *pending_nonce >= nonce).collect();
+        nonces.into_iter().for_each(|nonce| self.drop_nonce(nonce, totals));
     }
 
     /// Removes the transactions that cannot apply after `confirmed_slot`.
@@ -154,13 +157,13 @@ impl WalletQueue {
                 self.earliest_expiry_slot = self.earliest_expiry_slot.min(envelope.expiry_slot);
             }
         }
-        expired_nonces.into_iter().rev().for_each(|nonce| self.remove_nonce(nonce, totals));
+        expired_nonces.into_iter().rev().for_each(|nonce| drop(self.remove_nonce(nonce, totals)));
     }
 
-    /// Raises the confirmed nonce to `nonce`, and returns the total length of the transactions below it.
-    pub fn advance_nonce(&mut self, nonce: u64, slot: Slot, totals: &mut Totals) -> usize {
-        let mut byte_count = 0;
-        self.recent_count = self.count_recently_confirmed(slot);
+    /// Raises the confirmed nonce to `nonce`.
+    pub fn advance_nonce(&mut self, nonce: u64, slot: Slot, totals: &mut Totals) {
+        let earned_count = (nonce - self.confirmed_nonce).saturating_mul(ENTRIES_PER_PAID_FEE.into());
+        self.blocked_allowance = self.blocked_allowance.saturating_add(earned_count);
         while let Some(transaction) =
             self.runnable.pop_front_if(|pending| pending.envelope.nonce < nonce).or_else(|| {
                 let first_nonce = *self.blocked.range(..nonce).next()?.0;
@@ -168,11 +171,8 @@ impl WalletQueue {
             })
         {
             self.release_transaction(&transaction, totals);
-            self.recent_count += 1;
-            byte_count += transaction.bytes.len();
         }
         (self.confirmed_nonce, self.progress_slot) = (nonce, slot);
         self.unblock_successors(totals);
-        byte_count
     }
 }

@@ -145,6 +145,24 @@ pub(super) fn collect_validator(monitor: &Monitor, scrape: &mut Scrape) {
     let pending_count = status.pending_transaction_count;
     scrape.add_gauge("mempool_transactions", "Accepted transactions that await confirmation", pending_count);
     scrape.add_gauge("mempool_capacity", "The limit on them", monitor.mempool_capacity as u64);
+    let lanes = monitor.node.mempool.get_counters();
+    for (name, help, value) in [
+        ("lane_assembled_blocks", "Proposals rebuilt from batches", lanes.assembled_block_count),
+        ("lane_requested_batches", "Batches requested from a leader", lanes.requested_batch_count),
+        (
+            "lane_withheld_batches",
+            "Batches of our blocks that over 1/3 of stake lacked",
+            lanes.withheld_batch_count,
+        ),
+        (
+            "lane_dropped_batches",
+            "Batches that left the pool with unordered entries",
+            lanes.dropped_batch_count,
+        ),
+        ("lane_bans", "Peers banned for an invalid signature", lanes.ban_count),
+    ] {
+        scrape.add_counter(name, help, value);
+    }
 
     let lag_count = monitor.node.archive_watch.get_archived_height().map_or(0, |height| {
         monitor.node.store.get_position(ReadLevel::Finalized).height.saturating_sub(height)

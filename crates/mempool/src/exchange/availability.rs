@@ -1,0 +1,122 @@
+//! The leader's side of a compact proposal: decides which batches it may name, and serves those that it named.
+//!
+//! A leader names a batch as soon as it has it, because an honest origin has sent it to everyone. If over 1/3 of stake
+//! then requests it, the lane becomes suspect, and the leader names only batches of it that a quorum says it holds.
+//! An origin that sends different batches to different peers withholds each of them, so this covers equivocation too.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use mesa_crypto::Committee;
+use mesa_types::{Slot, ValidatorId};
+
+use super::wire::{Batch, BatchId};
+use crate::BATCH_LIFETIME_SLOTS;
+use crate::pool::Pool;
+
+/// A withheld batch makes its lane suspect for this many slots plus one per byte, so an origin that causes more upload
+/// can do so less often.
+const MIN_SUSPECT_SLOTS: u64 = 4_096;
+const MAX_SUSPECT_SLOTS: u64 = 100_000;
+/// The number of one lane's batches in a query.
+const MAX_QUERIED_BATCHES: usize = 64;
+
+/// Validators of a mesh, with their total stake.
+#[derive(Default)]
+struct PeerSet {
+    bits: u64,
+    stake: u64,
+}
+
+impl PeerSet {
+    /// Returns whether `peer` is new.
+    fn insert(&mut self, committee: &Committee, peer: ValidatorId) -> bool {
+        let bit = 1u64.unbounded_shl(peer.0.into());
+        let is_new = bit & !self.bits != 0;
+        self.bits |= bit;
+        self.stake += if is_new { committee.get_stake(peer) } else { 0 };
+        is_new
+    }
+}
+
+struct NamedBatch {
+    /// Absent once the batch has made its lane suspect.
+    origin: Option<ValidatorId>,
+    bytes: Bytes,
+    slot: Slot,
+    requesters: PeerSet,
+}
+
+pub(crate) struct Availability {
+    committee: Arc<Committee>,
+    named_batches: HashMap<BatchId, NamedBatch>,
+    suspect_until: BTreeMap<ValidatorId, Slot>,
+    holders: HashMap<BatchId, PeerSet>,
+    pub withheld_batch_count: u64,
+}
+
+impl Availability {
+    pub fn new(committee: Arc<Committee>) -> Self {
+        let (named_batches, suspect_until, holders) = Default::default();
+        Self { committee, named_batches, suspect_until, holders, withheld_batch_count: 0 }
+    }
+
+    pub fn is_available(&self, origin: ValidatorId, id: BatchId) -> bool {
+        !self.suspect_until.contains_key(&origin)
+            || self.holders.get(&id).is_some_and(|holders| holders.stake >= self.committee.get_quorum_stake())
+    }
+
+    /// Keeps `batch`, which our block in `slot` names, for one request by each peer.
+    pub fn record_named(&mut self, batch: &Batch, slot: Slot) {
+        let named = NamedBatch {
+            origin: Some(batch.origin),
+            bytes: batch.bytes.clone(),
+            slot,
+            requesters: PeerSet::default(),
+        };
+        self.named_batches.insert(batch.id, named);
+    }
+
+    /// Returns the encoded batch that `peer` requests, unless we did not name it or have served it to `peer`.
+    pub fn serve_request(&mut self, peer: ValidatorId, id: &BatchId) -> Option<Bytes> {
+        let named = self.named_batches.get_mut(id)?;
+        named.requesters.insert(&self.committee, peer).then_some(())?;
+        let holder_stake = self.committee.get_total_stake() - named.requesters.stake;
+        if let Some(origin) = named.origin.take_if(|_| holder_stake < self.committee.get_quorum_stake()) {
+            let until = self.suspect_until.entry(origin).or_insert(Slot(named.slot.0 + MIN_SUSPECT_SLOTS));
+            until.0 = (until.0 + named.bytes.len() as u64).min(named.slot.0 + MAX_SUSPECT_SLOTS);
+            self.withheld_batch_count += 1;
+        }
+        Some(named.bytes.clone())
+    }
+
+    /// Returns the pending batches of suspect lanes that no quorum is known to hold. `validator` holds them all.
+    pub fn prepare_query(&mut self, pool: &Pool, validator: ValidatorId) -> Vec<BatchId> {
+        let (mut previous_holders, mut queried_ids) = (std::mem::take(&mut self.holders), Vec::new());
+        for origin in self.suspect_until.keys() {
+            let end = queried_ids.len() + MAX_QUERIED_BATCHES;
+            for id in pool.iter_batches(*origin).filter_map(|batch| batch.id) {
+                let holders =
+                    self.holders.entry(id).or_insert(previous_holders.remove(&id).unwrap_or_default());
+                holders.insert(&self.committee, validator);
+                if holders.stake < self.committee.get_quorum_stake() && queried_ids.len() < end {
+                    queried_ids.push(id);
+                }
+            }
+        }
+        queried_ids
+    }
+
+    pub fn record_holder(&mut self, peer: ValidatorId, id: &BatchId) {
+        if let Some(holders) = self.holders.get_mut(id) {
+            holders.insert(&self.committee, peer);
+        }
+    }
+
+    pub fn remove_expired(&mut self, slot: Slot) {
+        self.named_batches.retain(|_, named| named.slot.0 + BATCH_LIFETIME_SLOTS >= slot.0);
+        self.suspect_until.retain(|_, until| *until > slot);
+    }
+}

@@ -1,0 +1,274 @@
+//! Moves batches between the validators of a mesh, so that a proposal need not carry its payload.
+//!
+//! Nothing here affects safety: a validator acks only a whole block that matches the hash in its signed header.
+
+mod assembly;
+mod availability;
+mod store;
+pub(crate) mod wire;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use foldhash::HashSet;
+use mesa_consensus::Window;
+use mesa_types::{Slot, ValidatorId};
+
+use self::assembly::Assembler;
+use self::availability::Availability;
+use self::store::BatchStore;
+use self::wire::{Batch, BatchId, FrameHeader, Layout, is_lane_frame};
+use crate::pool::Pool;
+use crate::{Action, BATCH_LIFETIME_SLOTS, Destination, LaneCounters, MempoolConfig, WalletTable};
+
+/// How long a peer's lane is ignored after it sent an invalid signature, and leaders verify after one in a block.
+pub(crate) const BAN_SLOTS: u64 = 100_000;
+/// A shorter batch is sent directly, since its frames cost more than its bytes.
+pub(crate) const MIN_RELAYED_BYTES: usize = 8 << 10;
+/// The number of validators that one copy of a batch may serve: the relay and its targets.
+pub(crate) const MAX_RELAY_GROUP_SIZE: usize = 10;
+
+pub(crate) struct Exchange {
+    pub config: MempoolConfig,
+    pub actions: VecDeque<Action>,
+    pub availability: Availability,
+    /// The windows whose leaders have been sent our pending entries directly.
+    pub targets: Vec<(Window, ValidatorId)>,
+    store: BatchStore,
+    assembler: Assembler,
+    banned_until: BTreeMap<ValidatorId, Slot>,
+    /// The lowest slot without a block.
+    next_slot: Slot,
+    /// Our stored batches that went through relays.
+    relayed_ids: HashSet<BatchId>,
+    /// Rotates the relays.
+    relayed_batch_count: usize,
+    counters: LaneCounters,
+}
+
+impl Exchange {
+    pub fn new(config: MempoolConfig) -> Self {
+        Self {
+            actions: VecDeque::new(),
+            availability: Availability::new(config.committee.clone()),
+            targets: Vec::new(),
+            store: BatchStore::default(),
+            assembler: Assembler::new(config.max_block_bytes, config.slot_duration),
+            banned_until: BTreeMap::new(),
+            next_slot: Slot::GENESIS,
+            relayed_ids: HashSet::default(),
+            relayed_batch_count: config.validator.to_index(),
+            counters: LaneCounters::default(),
+            config,
+        }
+    }
+
+    pub fn get_counters(&self) -> LaneCounters {
+        LaneCounters { withheld_batch_count: self.availability.withheld_batch_count, ..self.counters }
+    }
+
+    pub fn set_next_slot(&mut self, slot: Slot) {
+        self.next_slot = slot;
+        self.store.remove_expired(slot);
+        self.relayed_ids.retain(|id| self.store.get(id).is_some());
+        self.assembler.remove_expired(slot);
+        self.availability.remove_expired(slot);
+        self.banned_until.retain(|_, until| *until > slot);
+    }
+
+    /// Stops packing, verifying and relaying the lane of `peer`. Its batches are still stored for other leaders' blocks.
+    pub fn ban_peer(&mut self, peer: ValidatorId, pool: &mut Pool) {
+        let previous = self.banned_until.insert(peer, Slot(self.next_slot.0 + BAN_SLOTS));
+        self.counters.ban_count += u64::from(previous.is_none());
+        pool.remove_lane(peer);
+    }
+
+    /// Sends our framed entries, unless there are none, to the leaders of `targets`.
+    pub fn forward_batch(&mut self, frames: &[u8], targets: &[(Window, ValidatorId)]) {
+        let targets = targets.iter().filter(|(_, leader)| !frames.is_empty() && self.config.is_peer(*leader));
+        self.actions.extend(targets.map(|&(window, leader)| {
+            Action::Send(Destination::Leader(leader), [&window.to_le_bytes(), frames].concat().into())
+        }));
+    }
+
+    /// Sends our framed entries to every peer, with one copy for each `group_size` of them. The next leaders depend on
+    /// no relay, because a batch that they lack holds back its wallets' later nonces.
+    pub fn broadcast_batch(&mut self, frames: &[u8], group_size: usize) -> BatchId {
+        let MempoolConfig { committee, validator, authenticator, is_connected, .. } = &self.config;
+        let batch = Batch::new(&committee.get_chain_id(), *validator, self.next_slot, frames);
+        if group_size <= 1 || frames.len() < MIN_RELAYED_BYTES {
+            self.actions.push_back(Action::Send(
+                Destination::AllPeers,
+                FrameHeader::Direct.encode_frame(&batch.bytes),
+            ));
+        } else {
+            let validators = (0..committee.get_validator_count() as u16).map(ValidatorId);
+            let mut peers: Vec<_> =
+                validators.filter(|peer| peer != validator && is_connected(*peer)).collect();
+            peers.retain(|peer| !self.is_target(*peer));
+            self.relayed_ids.insert(batch.id);
+            self.relayed_batch_count += 1;
+            let offset = self.relayed_batch_count % peers.len().max(1);
+            peers.rotate_left(offset);
+            let signature = authenticator.sign_proposal(batch.id);
+            self.actions.extend(peers.chunks(group_size).map(|group| {
+                let frame = FrameHeader::Relayed { signature, targets: group[1..].to_vec() }
+                    .encode_frame(&batch.bytes);
+                Action::Send(Destination::Peer(group[0]), frame)
+            }));
+        }
+        let id = batch.id;
+        self.store.insert(batch, self.next_slot);
+        self.send_relayed_batch(id, &self.targets.clone());
+        id
+    }
+
+    /// Sends our batch `id` to the leaders of `targets`, unless it went to every peer directly.
+    pub fn send_relayed_batch(&mut self, id: BatchId, targets: &[(Window, ValidatorId)]) {
+        let Some(batch) = self.store.get(&id).filter(|_| self.relayed_ids.contains(&id)) else { return };
+        for (_, leader) in targets.iter().filter(|(_, leader)| self.config.is_peer(*leader)) {
+            self.actions.push_back(Action::Send(
+                Destination::Peer(*leader),
+                FrameHeader::Direct.encode_frame(&batch.bytes),
+            ));
+        }
+    }
+
+    pub fn is_target(&self, validator: ValidatorId) -> bool {
+        self.targets.iter().any(|(_, leader)| *leader == validator)
+    }
+
+    /// Sends our batch `id` to every peer if its relays have had time, and `leader` still finds no quorum for it.
+    fn bypass_relays(&mut self, leader: ValidatorId, id: &BatchId) {
+        if let Some(batch) =
+            self.store.get(id).filter(|batch| batch.slot.0 < self.next_slot.0.saturating_sub(1))
+            && self.is_target(leader)
+            && self.relayed_ids.remove(id)
+        {
+            self.actions.push_back(Action::Send(
+                Destination::AllPeers,
+                FrameHeader::Direct.encode_frame(&batch.bytes),
+            ));
+        }
+    }
+
+    /// Keeps the batches that our block in `slot` names.
+    pub fn record_layout(&mut self, layout: &Layout, slot: Slot) {
+        for batch in layout.batch_ids.iter().filter_map(|id| self.store.get(id)) {
+            self.availability.record_named(batch, slot);
+        }
+    }
+
+    /// Whether our next block may name the batch `id` of `origin`.
+    pub fn is_available(&self, origin: ValidatorId, id: BatchId) -> bool {
+        self.store.get(&id).is_some() && self.availability.is_available(origin, id)
+    }
+
+    /// Asks the peers which batches of suspect lanes they hold.
+    pub fn query_holders(&mut self, pool: &Pool) {
+        let ids = self.availability.prepare_query(pool, self.config.validator);
+        if !ids.is_empty() {
+            self.actions
+                .push_back(Action::Send(Destination::AllPeers, FrameHeader::Query(ids).encode_frame(&[])));
+        }
+    }
+
+    pub fn receive_proposal(&mut self, now: Duration, leader: ValidatorId, bytes: &[u8]) {
+        self.assembler.insert_proposal(leader, bytes, &self.store, self.next_slot, now);
+        self.assembler.deliver_proposals(&mut self.actions, &mut self.counters);
+    }
+
+    pub fn is_assembling(&self) -> bool {
+        self.assembler.is_waiting()
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        self.assembler.get_next_deadline()
+    }
+
+    pub fn handle_deadline(&mut self, now: Duration) {
+        self.assembler.send_due_requests(now, &mut self.actions, &mut self.counters);
+    }
+
+    /// Handles a frame from the authenticated peer `from`. Returns `None` if it is dropped.
+    pub fn receive_frame(
+        &mut self,
+        from: ValidatorId,
+        mut frame: Bytes,
+        pool: &mut Pool,
+        wallets: &WalletTable,
+    ) -> Option<()> {
+        if !is_lane_frame(&frame) {
+            frame.try_get_u64_le().ok().filter(|_| !self.banned_until.contains_key(&from))?;
+            pool.insert_batch(from, None, frame, wallets);
+            return Some(());
+        }
+        self.config.is_mesh().then_some(())?;
+        let (header, body) = FrameHeader::decode_frame(&frame)?;
+        let chain_id = self.config.committee.get_chain_id();
+        let reply = |frame| Action::Send(Destination::UrgentPeer(from), frame);
+        match header {
+            FrameHeader::Direct => {
+                self.accept_batch(
+                    Batch::decode(&chain_id, body).filter(|batch| batch.origin == from)?,
+                    pool,
+                    wallets,
+                );
+            }
+            FrameHeader::Relayed { signature, targets } => {
+                let batch = Batch::decode(&chain_id, body)?;
+                let is_recent = batch.slot.0.saturating_add(BATCH_LIFETIME_SLOTS) >= self.next_slot.0;
+                let is_new = is_recent && self.store.get(&batch.id).is_none();
+                let work = batch.bytes.len().max(MIN_RELAYED_BYTES);
+                (is_new
+                    && !self.banned_until.contains_key(&from)
+                    && pool.try_charge_work(batch.origin, work))
+                .then_some(())?;
+                if !self.config.authenticator.verify_proposal(batch.origin, batch.id, &signature) {
+                    self.ban_peer(from, pool);
+                    return None;
+                }
+                if batch.origin == from
+                    && (1..MAX_RELAY_GROUP_SIZE).contains(&targets.len())
+                    && pool.try_charge_work(from, work * targets.len())
+                {
+                    let frame =
+                        FrameHeader::Relayed { signature, targets: Vec::new() }.encode_frame(&batch.bytes);
+                    let targets = targets.into_iter().filter(|to| self.config.is_peer(*to));
+                    self.actions.extend(targets.map(|to| Action::Send(Destination::Peer(to), frame.clone())));
+                }
+                self.accept_batch(batch, pool, wallets);
+            }
+            FrameHeader::Reply => self.assembler.supply_batch(&Batch::decode(&chain_id, body)?),
+            FrameHeader::Request(ids) => {
+                let batches = ids.iter().filter_map(|id| self.availability.serve_request(from, id));
+                self.actions.extend(batches.map(|batch| reply(FrameHeader::Reply.encode_frame(&batch))));
+            }
+            FrameHeader::Query(mut ids) => {
+                ids.retain(|id| self.store.get(id).is_some());
+                ids.iter().for_each(|id| self.bypass_relays(from, id));
+                self.actions
+                    .extend((!ids.is_empty()).then(|| reply(FrameHeader::Held(ids).encode_frame(&[]))));
+            }
+            FrameHeader::Held(ids) => ids.iter().for_each(|id| self.availability.record_holder(from, id)),
+        }
+        self.assembler.deliver_proposals(&mut self.actions, &mut self.counters);
+        Some(())
+    }
+
+    fn accept_batch(&mut self, batch: Batch, pool: &mut Pool, wallets: &WalletTable) {
+        let Batch { id, origin, ref frames, .. } = batch;
+        if self.store.get(&id).is_some() {
+            return;
+        }
+        if !self.banned_until.contains_key(&origin)
+            && pool.insert_batch(origin, Some(id), frames.clone(), wallets)
+            && pool.try_charge_work(origin, frames.len())
+        {
+            self.actions.push_back(Action::Verify { origin, entries: frames.clone() });
+        }
+        self.assembler.supply_batch(&batch);
+        self.store.insert(batch, self.next_slot);
+    }
+}

@@ -1,0 +1,113 @@
+//! What a [`Mempool`](crate::Mempool) is built from, and what it produces.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mesa_consensus::{Authenticator, MAX_FULL_MESH_VALIDATORS};
+use mesa_crypto::Committee;
+use mesa_types::{Block, ValidatorId};
+
+use crate::Layout;
+
+/// The time between two broadcasts, per validator. It fixes the number of frames that a validator sends per second.
+const BROADCAST_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(200);
+/// If all lanes together carry less per block, sending it inside the proposal takes fewer frames and less time.
+const INLINE_BLOCK_BYTES: usize = 16 << 10;
+
+/// The settings of one validator's mempool. None of them affects results.
+pub struct MempoolConfig {
+    /// The validator set.
+    pub committee: Arc<Committee>,
+    /// This validator.
+    pub validator: ValidatorId,
+    /// Signs and verifies relayed batches.
+    pub authenticator: Arc<dyn Authenticator>,
+    /// Whether a peer can relay a batch now.
+    pub is_connected: Box<dyn Fn(ValidatorId) -> bool + Send>,
+    /// The genesis limit of a payload's length.
+    pub max_block_bytes: usize,
+    /// The genesis interval between blocks.
+    pub slot_duration: Duration,
+    /// Packing stops when the cost bounds sum to this. It should leave a margin below `block_cost_limit` for the
+    /// removal of older orders.
+    pub block_cost_target: u64,
+    /// The minimum time between two batches.
+    pub forward_interval: Duration,
+    /// A lane that carries fewer bytes per block goes to the next leaders only. `None` selects the default.
+    pub min_broadcast_bytes: Option<usize>,
+}
+
+impl MempoolConfig {
+    /// Returns the length of a full block of transfers, whose cost bound is about twice their length.
+    pub(crate) fn estimate_full_block_bytes(&self) -> usize {
+        self.max_block_bytes.min(self.block_cost_target as usize / 2)
+    }
+
+    pub(crate) fn get_broadcast_interval(&self) -> Duration {
+        let validator_count = self.committee.get_validator_count() as u32;
+        self.forward_interval.max(BROADCAST_INTERVAL_PER_VALIDATOR * validator_count)
+    }
+
+    /// Whether every validator is connected to every other. An overlay never broadcasts a batch.
+    pub(crate) fn is_mesh(&self) -> bool {
+        self.committee.get_validator_count() <= MAX_FULL_MESH_VALIDATORS
+    }
+
+    pub(crate) fn is_peer(&self, validator: ValidatorId) -> bool {
+        validator != self.validator && validator.to_index() < self.committee.get_validator_count()
+    }
+
+    pub(crate) fn get_min_broadcast_bytes(&self) -> usize {
+        self.min_broadcast_bytes.unwrap_or(INLINE_BLOCK_BYTES / self.committee.get_validator_count())
+    }
+}
+
+/// The receivers of a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Destination {
+    /// An upcoming leader, in either topology.
+    Leader(ValidatorId),
+    /// Every peer of a mesh.
+    AllPeers,
+    /// One peer of a mesh.
+    Peer(ValidatorId),
+    /// One peer of a mesh. A block waits for the frame, so it should overtake the queued batches.
+    UrgentPeer(ValidatorId),
+}
+
+/// A command from [`Mempool::poll_action`](crate::Mempool::poll_action).
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the variants' comments describe their fields")]
+pub enum Action {
+    /// Send the frame. Its receivers pass it to [`Mempool::receive_frame`](crate::Mempool::receive_frame). It may be lost.
+    Send(Destination, Bytes),
+    /// Pass the encoded proposal that `leader` disseminated to consensus. It has not been verified.
+    Deliver { leader: ValidatorId, proposal: Bytes },
+    /// Verify the signatures of the framed `entries` ahead of their block. It may be dropped.
+    Verify { origin: ValidatorId, entries: Bytes },
+}
+
+/// A block of this validator.
+#[derive(Clone, Debug)]
+pub struct PackedBlock {
+    /// The block.
+    pub block: Block,
+    /// How peers rebuild the payload, unless it uses no broadcast batch.
+    pub layout: Option<Layout>,
+}
+
+/// Totals since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LaneCounters {
+    /// Proposals that were rebuilt from batches.
+    pub assembled_block_count: u64,
+    /// Batches that were requested from a leader.
+    pub requested_batch_count: u64,
+    /// Batches of our blocks that over 1/3 of stake requested.
+    pub withheld_batch_count: u64,
+    /// Batches that left the pool with unordered entries, because of their age or their lane's limit.
+    pub dropped_batch_count: u64,
+    /// Peers that were banned for an invalid signature.
+    pub ban_count: u64,
+}

@@ -1,0 +1,127 @@
+//! Shares an origin's lane among its wallets, round-robin.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use mesa_types::{PayloadBuilder, Slot, WalletId};
+
+use super::OutboxError;
+use super::wallet_queue::WalletQueue;
+use crate::{BATCH_BYTES, BATCH_LIFETIME_SLOTS, UNPAID_BYTES_PER_SLOT, WalletTable};
+
+/// The length that one wallet adds before the next wallet is served.
+const QUANTUM_BYTES: usize = 1 << 10;
+
+/// When a wallet can add its next transaction.
+enum Readiness {
+    Now,
+    NextSlot,
+    /// After a submission or a confirmation, which schedule it again.
+    Idle,
+}
+
+/// The wallets that may have transactions for the lane.
+#[derive(Default)]
+pub(super) struct Schedule {
+    /// Each wallet with the slot since which it has waited.
+    ready_wallets: VecDeque<(WalletId, Slot)>,
+    deferred_wallets: Vec<WalletId>,
+    next_slot: Slot,
+    /// What wallets with an unpaid fee have added in this slot.
+    unpaid_bytes: usize,
+}
+
+impl Schedule {
+    pub fn has_ready_wallet(&self) -> bool {
+        !self.ready_wallets.is_empty()
+    }
+
+    /// Adds `wallet` if it has an unsent transaction.
+    pub fn insert_wallet(&mut self, wallet: WalletId, queue: &mut WalletQueue) {
+        if !queue.is_scheduled && queue.find_from(queue.unsent_nonce).is_some() {
+            queue.is_scheduled = true;
+            self.ready_wallets.push_back((wallet, self.next_slot));
+        }
+    }
+
+    pub fn start_slot(&mut self, next_slot: Slot) {
+        // Slots that passed at once, as after a restart, say nothing about the load.
+        let skipped_count = next_slot.0.saturating_sub(self.next_slot.0 + BATCH_LIFETIME_SLOTS / 2);
+        if skipped_count > 0 {
+            self.ready_wallets.iter_mut().for_each(|(_, slot)| slot.0 += skipped_count);
+        }
+        (self.next_slot, self.unpaid_bytes) = (next_slot, 0);
+        self.ready_wallets.extend(self.deferred_wallets.drain(..).map(|wallet| (wallet, next_slot)));
+    }
+
+    /// Refuses `nonce` while one round takes longer than a batch lives, so that overload causes quick refusals instead
+    /// of a long queue. A nonce below one that its wallet has pending is exempt, because that one waits for it.
+    pub fn check_delay(&self, queue: &WalletQueue, nonce: u64) -> Result<(), OutboxError> {
+        let is_congested = self
+            .ready_wallets
+            .front()
+            .is_some_and(|(_, slot)| slot.0 + BATCH_LIFETIME_SLOTS < self.next_slot.0);
+        if is_congested && queue.find_from(nonce).is_none() { Err(OutboxError::Overloaded) } else { Ok(()) }
+    }
+
+    pub fn build_batch(
+        &mut self,
+        wallets: &mut HashMap<WalletId, WalletQueue>,
+        table: &WalletTable,
+        free_bytes: usize,
+    ) -> Bytes {
+        let mut batch = PayloadBuilder::default();
+        while batch.get_byte_count() < free_bytes.min(BATCH_BYTES)
+            && let Some((wallet, _)) = self.ready_wallets.pop_front()
+        {
+            let Some(queue) = wallets.get_mut(&wallet) else { continue };
+            match self.append_quantum(wallet, queue, table, free_bytes, &mut batch) {
+                Readiness::Now => self.ready_wallets.push_back((wallet, self.next_slot)),
+                Readiness::NextSlot => self.deferred_wallets.push(wallet),
+                Readiness::Idle => queue.is_scheduled = false,
+            }
+        }
+        batch.finish()
+    }
+
+    fn append_quantum(
+        &mut self,
+        wallet: WalletId,
+        queue: &mut WalletQueue,
+        table: &WalletTable,
+        free_bytes: usize,
+        batch: &mut PayloadBuilder,
+    ) -> Readiness {
+        let (tip_nonce, nonce_limit) = (table.predict_nonce(wallet), table.get_nonce_limit(wallet));
+        let (has_unpaid_fee, end_bytes) =
+            (table.has_unpaid_fee(wallet), batch.get_byte_count() + QUANTUM_BYTES);
+        if queue.unsent_nonce <= queue.confirmed_nonce {
+            queue.append_slot = self.next_slot;
+        }
+        queue.unsent_nonce = queue.unsent_nonce.max(tip_nonce);
+        while let Some(transaction) = queue.find_from(queue.unsent_nonce) {
+            let (nonce, byte_count) = (transaction.envelope.nonce, transaction.bytes.len());
+            // Another origin may hold the gap before a blocked transaction.
+            let is_blocked = nonce > queue.get_missing_nonce();
+            if nonce >= nonce_limit || (is_blocked && queue.blocked_allowance == 0) {
+                return Readiness::Idle;
+            }
+            // A wallet may have as much in the lane as remains free, so a backlog never fills it.
+            let lane_bytes = (nonce - tip_nonce) as usize * byte_count;
+            if batch.get_byte_count() + lane_bytes >= free_bytes
+                || (has_unpaid_fee && self.unpaid_bytes >= UNPAID_BYTES_PER_SLOT)
+            {
+                return Readiness::NextSlot;
+            }
+            if batch.get_byte_count() >= end_bytes {
+                return Readiness::Now;
+            }
+            batch.push(&transaction.bytes);
+            self.unpaid_bytes += if has_unpaid_fee { byte_count } else { 0 };
+            queue.blocked_allowance -= u64::from(is_blocked);
+            queue.unsent_nonce = nonce + 1;
+        }
+        Readiness::Idle
+    }
+}

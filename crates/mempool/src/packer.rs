@@ -1,0 +1,157 @@
+//! Builds one payload from the pool, in nonce order and round-robin among the lanes.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use foldhash::quality::FixedState;
+use mesa_types::block::MAX_BLOCK_ENTRIES;
+use mesa_types::{Slot, Transaction, ValidatorId, WalletId};
+
+use crate::exchange::wire::BatchId;
+use crate::pool::{Pool, PooledBatch, PooledEntry};
+use crate::wallet_table::Validity;
+use crate::{UNPAID_BYTES_PER_SLOT, WalletTable};
+
+/// The cost that one lane adds before the next lane is served.
+const QUANTUM_COST: u64 = 20_000;
+
+/// The block to pack, and how full it may be.
+pub(crate) struct PackingRequest {
+    pub slot: Slot,
+    pub rules_version: u8,
+    pub max_byte_count: usize,
+    /// Packing stops when the cost bounds sum to this.
+    pub cost_target: u64,
+}
+
+/// Consecutive entries of one batch that are consecutive in the payload too.
+pub(crate) struct Segment {
+    pub origin: ValidatorId,
+    pub batch_id: Option<BatchId>,
+    /// All framed entries of the batch.
+    pub frames: Bytes,
+    pub range: Range<u32>,
+}
+
+impl Segment {
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.frames[self.range.start as usize..self.range.end as usize]
+    }
+}
+
+type Candidate<'a> = (ValidatorId, &'a PooledBatch, &'a PooledEntry);
+
+struct Packer<'a> {
+    request: &'a PackingRequest,
+    wallets: &'a mut WalletTable,
+    /// The entries that were reached before their predecessor.
+    waiting: HashMap<(WalletId, u64), Candidate<'a>>,
+    unpaid_bytes: HashMap<ValidatorId, usize>,
+    segments: Vec<Segment>,
+    byte_count: usize,
+    entry_count: usize,
+    cost: u64,
+    is_full: bool,
+}
+
+/// Selects the entries of a child of the predicted tip, and records them in `wallets`. It uses only the batches that
+/// `is_available` accepts.
+pub(crate) fn select_entries(
+    pool: &Pool,
+    wallets: &mut WalletTable,
+    request: &PackingRequest,
+    is_available: &impl Fn(ValidatorId, BatchId) -> bool,
+) -> Vec<Segment> {
+    let mut lanes = VecDeque::from_iter(pool.iter_lanes().map(|(origin, lane)| {
+        let batches =
+            lane.iter_batches().filter(move |batch| batch.id.is_none_or(|id| is_available(origin, id)));
+        let candidates =
+            batches.flat_map(move |batch| batch.iter_pending().map(move |entry| (origin, batch, entry)));
+        // Entries that cannot be packed stay in the pool, so this bounds the time that each block spends on them.
+        (candidates, pool.get_receive_limit(origin))
+    }));
+    // A hash, because the slot's remainder would favor the same lane in every window of this leader.
+    lanes.rotate_left(FixedState::default().hash_one(request.slot) as usize % lanes.len().max(1));
+    let (waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full) = Default::default();
+    let mut packer =
+        Packer { request, wallets, waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full };
+    while !packer.is_full
+        && let Some((mut candidates, mut skippable_bytes)) = lanes.pop_front()
+    {
+        let end_cost = packer.cost + QUANTUM_COST;
+        let has_more = candidates.any(|candidate| {
+            if candidate.2.range.start == 0 {
+                candidate.1.preload_wallets(packer.wallets);
+            }
+            if !packer.offer_entry(candidate) {
+                skippable_bytes = skippable_bytes.saturating_sub(candidate.2.range.len());
+            }
+            packer.is_full || skippable_bytes == 0 || packer.cost >= end_cost
+        });
+        lanes.extend((has_more && skippable_bytes > 0).then_some((candidates, skippable_bytes)));
+    }
+    packer.segments
+}
+
+impl<'a> Packer<'a> {
+    /// Packs `candidate` if it has its wallet's next nonce, followed by the waiting entries that it unblocks. Returns
+    /// whether the block or its ancestors have its nonce.
+    fn offer_entry(&mut self, candidate: Candidate<'a>) -> bool {
+        let &PooledEntry { wallet, mut nonce, .. } = candidate.2;
+        let expected_nonce = self.wallets.predict_nonce(wallet);
+        if nonce > expected_nonce {
+            self.waiting.entry((wallet, nonce)).or_insert(candidate);
+        }
+        let mut is_packed = nonce == expected_nonce && self.append_entry(candidate);
+        while is_packed && !self.waiting.is_empty() && !self.is_full {
+            nonce += 1;
+            is_packed = self.waiting.remove(&(wallet, nonce)).is_some_and(|next| self.append_entry(next));
+        }
+        candidate.2.nonce < self.wallets.predict_nonce(wallet)
+    }
+
+    /// Appends the entry if it fits, will consume its nonce, and is within its wallet's allowance.
+    fn append_entry(&mut self, (origin, batch, entry): Candidate<'a>) -> bool {
+        let &PackingRequest { slot, rules_version, max_byte_count, cost_target } = self.request;
+        let bytes = batch.get_entry_bytes(entry);
+        let Ok(transaction) = Transaction::decode(bytes) else { return false };
+        if entry.nonce >= self.wallets.get_nonce_limit(entry.wallet)
+            || self.wallets.check_transaction(&transaction, slot, rules_version) != Validity::Executed
+        {
+            return false;
+        }
+        if self.wallets.has_unpaid_fee(entry.wallet) {
+            let unpaid_bytes = self.unpaid_bytes.entry(origin).or_default();
+            if *unpaid_bytes >= UNPAID_BYTES_PER_SLOT {
+                return false;
+            }
+            *unpaid_bytes += entry.range.len();
+        }
+        if self.byte_count + entry.range.len() > max_byte_count {
+            self.is_full = true;
+            return false;
+        }
+        self.byte_count += entry.range.len();
+        self.entry_count += 1;
+        self.cost += transaction.compute_cost_bound();
+        self.is_full = self.cost >= cost_target || self.entry_count >= MAX_BLOCK_ENTRIES;
+        self.wallets.record_ordered(bytes, slot);
+        match self.segments.last_mut() {
+            Some(last)
+                if last.frames.as_ptr() == batch.frames.as_ptr() && last.range.end == entry.range.start =>
+            {
+                last.range.end = entry.range.end;
+            }
+            _ => self.segments.push(Segment {
+                origin,
+                batch_id: batch.id,
+                frames: batch.frames.clone(),
+                range: entry.range.clone(),
+            }),
+        }
+        true
+    }
+}

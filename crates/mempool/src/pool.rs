@@ -1,0 +1,265 @@
+//! Holds each lane's entries until the confirmed chain contains their nonces, and bounds the lane by that rate.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use mesa_types::block::Entries;
+use mesa_types::{Envelope, PayloadBuilder, Slot, ValidatorId, WalletId};
+
+use crate::exchange::MAX_RELAY_GROUP_SIZE;
+use crate::exchange::wire::BatchId;
+use crate::prediction::TipChange;
+use crate::{BATCH_BYTES, BATCH_LIFETIME_SLOTS, WalletTable};
+
+/// [`Lane::recent_bytes`] covers about this many blocks.
+pub(crate) const RECENT_BLOCK_COUNT: usize = 8;
+/// A receiver holds this multiple of a lane's send limit, since it sees blocks at other times than the origin.
+const RECEIVE_LIMIT_FACTOR: usize = 3;
+/// What a batch counts for beyond its length, so that a byte limit also bounds tiny batches.
+pub(crate) const BATCH_OVERHEAD_BYTES: usize = 256;
+/// The work that one ordered byte pays for: a relayed batch is authenticated, passed on and verified.
+const WORK_PER_ORDERED_BYTE: usize = 4;
+/// A validator relays a lane's batch only now and then, but then to a whole group.
+const RELAY_BURST_WORK: usize = 2 * MAX_RELAY_GROUP_SIZE * BATCH_BYTES;
+/// Beyond this total, a lane is limited by its own rate alone.
+const SOFT_LIMIT_BYTES: usize = 128 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum EntryState {
+    /// The chain tip lacks its nonce.
+    Pending,
+    /// The chain tip has its nonce.
+    Ordered,
+    /// No block will accept it.
+    Discarded,
+}
+
+pub(crate) struct PooledEntry {
+    pub wallet: WalletId,
+    pub nonce: u64,
+    /// Its frame within the batch.
+    pub range: Range<u32>,
+    state: EntryState,
+}
+
+pub(crate) struct PooledBatch {
+    /// Absent if the batch was not broadcast.
+    pub id: Option<BatchId>,
+    /// The framed entries.
+    pub frames: Bytes,
+    entries: Vec<PooledEntry>,
+    arrival_slot: Slot,
+    /// The tip's slot when the last pending entry ended.
+    end_slot: Option<Slot>,
+}
+
+impl PooledBatch {
+    pub fn iter_pending(&self) -> impl DoubleEndedIterator<Item = &PooledEntry> {
+        self.entries.iter().filter(|entry| entry.state == EntryState::Pending)
+    }
+
+    pub fn get_entry_bytes(&self, entry: &PooledEntry) -> &[u8] {
+        &self.frames
+            [entry.range.start as usize + PayloadBuilder::FRAME_OVERHEAD_BYTES..entry.range.end as usize]
+    }
+
+    /// Whether the chain tip has the first or the last pending entry. Leaders take a batch from its start, so this saves
+    /// reading the wallets of a backlog again for each block.
+    fn is_reached(&self, wallets: &WalletTable) -> bool {
+        let mut entries = self.iter_pending();
+        [entries.next(), entries.next_back()]
+            .into_iter()
+            .flatten()
+            .any(|entry| entry.nonce < wallets.predict_nonce(entry.wallet))
+    }
+
+    pub fn preload_wallets(&self, wallets: &WalletTable) {
+        wallets.preload_wallets(self.entries.iter().map(|entry| entry.wallet));
+    }
+
+    /// Compares the entries with the predicted nonces, and returns the length of those that became ordered.
+    fn update_entries(&mut self, wallets: &WalletTable, tip_slot: Slot) -> usize {
+        let mut ordered_bytes = 0;
+        self.preload_wallets(wallets);
+        for entry in self.entries.iter_mut().filter(|entry| entry.state != EntryState::Discarded) {
+            let is_ordered = entry.nonce < wallets.predict_nonce(entry.wallet);
+            if is_ordered && entry.state == EntryState::Pending {
+                ordered_bytes += entry.range.len();
+            }
+            entry.state = if is_ordered { EntryState::Ordered } else { EntryState::Pending };
+        }
+        let has_ended = self.iter_pending().next().is_none();
+        self.end_slot = has_ended.then_some(tip_slot);
+        ordered_bytes
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Lane {
+    batches: VecDeque<PooledBatch>,
+    byte_count: usize,
+    /// The length of this lane's entries in recent blocks, as a decaying sum.
+    recent_bytes: usize,
+    /// The work for this lane that its ordered entries have not paid for, in bytes.
+    unpaid_work: usize,
+}
+
+impl Lane {
+    /// Iterates over the batches that have pending entries, oldest first.
+    pub fn iter_batches(&self) -> impl Iterator<Item = &PooledBatch> {
+        self.batches.iter().filter(|batch| batch.end_slot.is_none())
+    }
+}
+
+pub(crate) struct Pool {
+    /// The origin whose entries are followed exactly, because they set its send limit.
+    validator: ValidatorId,
+    lanes: BTreeMap<ValidatorId, Lane>,
+    /// The send limit of an idle lane.
+    base_bytes: usize,
+    /// The lowest slot without a block.
+    next_slot: Slot,
+    /// The length of recent blocks, as a decaying sum.
+    recent_bytes: usize,
+    byte_count: usize,
+    pub dropped_batch_count: u64,
+}
+
+impl Pool {
+    pub fn new(validator: ValidatorId, base_bytes: usize) -> Self {
+        Self {
+            validator,
+            lanes: BTreeMap::new(),
+            base_bytes,
+            next_slot: Slot::GENESIS,
+            recent_bytes: 0,
+            byte_count: 0,
+            dropped_batch_count: 0,
+        }
+    }
+
+    pub fn iter_lanes(&self) -> impl Iterator<Item = (ValidatorId, &Lane)> {
+        self.lanes.iter().map(|(origin, lane)| (*origin, lane))
+    }
+
+    /// Iterates over the batches of `origin` that have pending entries, oldest first.
+    pub fn iter_batches(&self, origin: ValidatorId) -> impl Iterator<Item = &PooledBatch> {
+        self.lanes.get(&origin).into_iter().flat_map(Lane::iter_batches)
+    }
+
+    /// Returns the length of the entries of `origin` in about the last [`RECENT_BLOCK_COUNT`] blocks.
+    pub fn get_recent_bytes(&self, origin: ValidatorId) -> usize {
+        self.lanes.get(&origin).map_or(0, |lane| lane.recent_bytes)
+    }
+
+    /// Returns the pending bytes that `origin` may have. The limit follows what blocks take from its lane, so a backlog
+    /// waits in the outbox, where it is shared among wallets.
+    pub fn get_send_limit(&self, origin: ValidatorId) -> usize {
+        self.base_bytes + self.get_recent_bytes(origin)
+    }
+
+    pub fn get_receive_limit(&self, origin: ValidatorId) -> usize {
+        RECEIVE_LIMIT_FACTOR * self.get_send_limit(origin)
+    }
+
+    /// Adds a batch, and returns whether the chain has yet to reach it. A lane at its limit loses its oldest batches,
+    /// which are ordered already or which leaders have passed over.
+    pub fn insert_batch(
+        &mut self,
+        origin: ValidatorId,
+        id: Option<BatchId>,
+        frames: Bytes,
+        wallets: &WalletTable,
+    ) -> bool {
+        let (mut entries, mut end) = (Vec::with_capacity(frames.len() / 128), 0);
+        for entry in Entries::new(&frames) {
+            let start = end;
+            end += (PayloadBuilder::FRAME_OVERHEAD_BYTES + entry.len()) as u32;
+            let Some(Envelope { wallet, nonce, .. }) = Envelope::peek(entry) else { return false };
+            entries.push(PooledEntry { wallet, nonce, range: start..end, state: EntryState::Pending });
+        }
+        let batch = PooledBatch { id, frames, entries, arrival_slot: self.next_slot, end_slot: None };
+        let is_new = !batch.is_reached(wallets);
+        // A validator that has missed earlier batches underestimates the lane's rate, which is at most the chain's.
+        let margin = self.recent_bytes.min(SOFT_LIMIT_BYTES.saturating_sub(self.byte_count));
+        let limit = self.get_receive_limit(origin) + margin;
+        let lane = self.lanes.entry(origin).or_default();
+        self.byte_count -= lane.byte_count;
+        while lane.byte_count > limit
+            && let Some(oldest) = lane.batches.pop_front()
+        {
+            lane.byte_count -= oldest.frames.len() + BATCH_OVERHEAD_BYTES;
+            self.dropped_batch_count += u64::from(oldest.end_slot.is_none());
+        }
+        lane.byte_count += batch.frames.len() + BATCH_OVERHEAD_BYTES;
+        lane.batches.push_back(batch);
+        self.byte_count += lane.byte_count;
+        is_new
+    }
+
+    /// Charges optional work on `byte_count` bytes to the lane of `origin`, unless too much of it is unpaid.
+    pub fn try_charge_work(&mut self, origin: ValidatorId, byte_count: usize) -> bool {
+        let limit = WORK_PER_ORDERED_BYTE * self.get_send_limit(origin) + RELAY_BURST_WORK;
+        let lane = self.lanes.entry(origin).or_default();
+        let is_within_limit = lane.unpaid_work <= limit;
+        lane.unpaid_work += if is_within_limit { byte_count } else { 0 };
+        is_within_limit
+    }
+
+    pub fn remove_lane(&mut self, origin: ValidatorId) {
+        self.lanes.remove(&origin);
+    }
+
+    /// Discards the pending entries of `origin` for which `is_rejected` holds.
+    pub fn discard_entries(
+        &mut self,
+        origin: ValidatorId,
+        mut is_rejected: impl FnMut(&PooledEntry, &[u8]) -> bool,
+    ) {
+        let batches = self.lanes.get_mut(&origin).into_iter().flat_map(|lane| &mut lane.batches);
+        for batch in batches.filter(|batch| batch.end_slot.is_none()) {
+            for index in 0..batch.entries.len() {
+                let entry = &batch.entries[index];
+                if entry.state == EntryState::Pending && is_rejected(entry, batch.get_entry_bytes(entry)) {
+                    batch.entries[index].state = EntryState::Discarded;
+                }
+            }
+        }
+    }
+
+    /// Follows the predicted nonces, and drops the batches that are confirmed or too old.
+    pub fn update_lanes(
+        &mut self,
+        wallets: &WalletTable,
+        change: TipChange,
+        next_slot: Slot,
+        confirmed_slot: Slot,
+    ) {
+        self.next_slot = next_slot;
+        let decay_sum =
+            |sum: usize| (0..change.block_count).fold(sum, |sum, _| sum - sum.div_ceil(RECENT_BLOCK_COUNT));
+        self.recent_bytes = decay_sum(self.recent_bytes) + change.byte_count;
+        self.lanes.retain(|origin, lane| {
+            let mut ordered_bytes = 0;
+            lane.batches.retain_mut(|batch| {
+                let is_reached =
+                    || batch.end_slot.is_none() && (*origin == self.validator || batch.is_reached(wallets));
+                if change.is_rebuilt || (change.block_count > 0 && is_reached()) {
+                    ordered_bytes += batch.update_entries(wallets, next_slot);
+                }
+                let is_expired = batch.arrival_slot.0 + BATCH_LIFETIME_SLOTS < next_slot.0;
+                self.dropped_batch_count += u64::from(is_expired && batch.end_slot.is_none());
+                !is_expired && batch.end_slot.is_none_or(|slot| slot > confirmed_slot)
+            });
+            lane.byte_count =
+                lane.batches.iter().map(|batch| batch.frames.len() + BATCH_OVERHEAD_BYTES).sum();
+            // Copies of one transaction all become ordered, but together they earn no more than the blocks hold.
+            let paid_bytes = ordered_bytes.min(change.byte_count);
+            lane.recent_bytes = decay_sum(lane.recent_bytes) + paid_bytes;
+            lane.unpaid_work = lane.unpaid_work.saturating_sub(WORK_PER_ORDERED_BYTE * paid_bytes);
+            !lane.batches.is_empty() || lane.recent_bytes > 0
+        });
+        self.byte_count = self.lanes.values().map(|lane| lane.byte_count).sum();
+    }
+}

@@ -1,0 +1,142 @@
+//! Broadcast batches, compact proposals and faulty origins.
+
+use bytes::Bytes;
+use mesa_mempool::is_lane_frame;
+use mesa_types::*;
+
+use crate::ledger::*;
+use crate::support::*;
+
+#[test]
+fn every_peer_rebuilds_a_block_from_a_short_proposal() {
+    let mut network = Network::new(10, LANE_VERSION);
+    (0..1_000).for_each(|wallet| _ = network.submit_nonces(wallet as usize % 10, wallet, 0..1));
+    let block = network.run_slot();
+    assert_eq!((block.get_entry_count(), network.delivery_count), (1_000, 9));
+    assert!(
+        network.compact_proposal.len() < 1_000,
+        "the proposal has {} bytes",
+        network.compact_proposal.len()
+    );
+    assert_eq!(network.sent_frames.len(), 10 * 9);
+}
+
+#[test]
+fn earlier_rules_versions_and_overlays_send_no_lane_frame() {
+    for mut network in [Network::new(4, FORWARDING_VERSION), Network::new(65, LANE_VERSION)] {
+        network.submit_nonces(0, 1, 0..1);
+        assert_eq!(list_keys(&network.run_slot()), [(1, 0)]);
+        assert!(network.compact_proposal.is_empty());
+        assert_eq!(
+            Vec::from_iter(network.sent_frames.iter().map(|(.., frame)| is_lane_frame(frame))),
+            [false]
+        );
+    }
+}
+
+/// Returns how many copies of its lane the only busy origin of 40 sends.
+fn count_copies_of_busy_origin(is_lost: fn(usize, usize) -> bool) -> usize {
+    let mut network = Network::new(40, LANE_VERSION);
+    network.is_lost = is_lost;
+    (0..1_000).for_each(|wallet| _ = network.submit_nonces(0, wallet, 0..16));
+    let mut payload_bytes = 0;
+    for _ in 0..30 {
+        let block = network.run_slot();
+        payload_bytes += block.get_payload().len();
+        assert_eq!(network.delivery_count, if block.get_entry_count() > 0 { 39 } else { 0 });
+    }
+    assert_eq!(network.ledger.codes.len(), 16_000);
+    network.count_sent_bytes(0..1) / payload_bytes
+}
+
+#[test]
+fn busy_origin_sends_through_relays_and_bypasses_silent_ones() {
+    let counts = [|_, _| false, |from, _| from != 0 && from % 3 == 0].map(count_copies_of_busy_origin);
+    assert!(counts[0] <= 10 && counts[1] < 39, "the origin sent {counts:?} copies to 39 peers");
+}
+
+#[test]
+fn relay_cannot_change_a_batch() {
+    let mut network = Network::new(40, LANE_VERSION);
+    (0..200).for_each(|wallet| _ = network.submit_nonces(0, wallet, 0..1));
+    network.exchange_frames();
+    let (relay, target, frame) = network.sent_frames.iter().find(|(from, ..)| *from != 0).unwrap().clone();
+    let mut changed = frame.to_vec();
+    *changed.last_mut().unwrap() ^= 1;
+    network.mempools[target].receive_frame(ValidatorId(relay as u16), changed.into());
+    assert_eq!(
+        (network.mempools[target].poll_action(), network.mempools[target].get_counters().ban_count),
+        (None, 1)
+    );
+}
+
+#[test]
+fn withholding_origin_causes_one_round_of_requests_per_leader() {
+    let mut network = Network::new(10, LANE_VERSION);
+    network.is_lost = |from, to| from == 0 && to != 2;
+    network.submit_nonces(0, 1, 0..1);
+    assert_eq!((list_keys(&network.run_slot()), network.delivery_count), (vec![(1, 0)], 9));
+    assert_eq!(network.mempools[2].get_counters().withheld_batch_count, 1);
+
+    network.submit_nonces(0, 2, 0..1);
+    assert_eq!(list_keys(&network.run_slot()), []);
+    network.is_lost = |_, _| false;
+    network.submit_nonces(0, 3, 0..1);
+    network.run_slot();
+    assert_eq!(list_keys(&network.run_slot()), [(3, 0)], "a quorum holds this batch");
+    assert_eq!(network.mempools[1].get_counters().requested_batch_count, 1);
+}
+
+#[test]
+fn leader_serves_a_batch_once_per_peer() {
+    let mut network = Network::new(4, LANE_VERSION);
+    network.is_lost = |_, to| to == 1;
+    network.submit_nonces(0, 1, 0..1);
+    network.run_slot();
+    assert_eq!((network.delivery_count, network.mempools[2].get_counters().withheld_batch_count), (3, 0));
+    let (.., request) = network.sent_frames.iter().find(|(from, ..)| *from == 1).unwrap().clone();
+    network.mempools[2].receive_frame(ValidatorId(1), request);
+    assert_eq!(network.mempools[2].poll_action(), None);
+}
+
+#[test]
+fn lane_that_pays_nothing_gets_no_further_verification() {
+    let mut network = Network::new(4, LANE_VERSION);
+    let totals = [(); 2].map(|()| {
+        for _ in 0..40 {
+            network.inject_batch(1, (0..500).map(|wallet| build_transaction(wallet, 1)));
+            network.run_slot();
+        }
+        network.verified_ahead_bytes
+    });
+    assert!(
+        totals[0] > 0 && totals[0] < 2 << 20 && totals[1] == totals[0],
+        "the verified bytes are {totals:?}"
+    );
+}
+
+#[test]
+fn damaged_frames_and_proposals_cause_no_panic_and_stop_no_other_lane() {
+    let mut network = Network::new(40, LANE_VERSION);
+    network.is_lost = |from, to| from == 1 && to != 2;
+    (0..200).for_each(|wallet| _ = network.submit_nonces(usize::from(wallet < 2), wallet, 0..1));
+    network.run_slot();
+    network.submit_nonces(1, 500, 0..1);
+    network.run_slots(2);
+    let mut frames = Vec::from_iter(network.sent_frames.drain(..).map(|(.., frame)| frame));
+    frames.sort_by_key(Bytes::len);
+    frames.dedup_by_key(|frame| frame.len());
+    for frame in frames.iter().chain([&network.compact_proposal]) {
+        for index in 0..frame.len().min(400) {
+            let mut changed = frame.to_vec();
+            changed[index] ^= 0xFF;
+            for damaged in [frame.slice(..index), changed.into()] {
+                network.mempools[2].receive_proposal(Default::default(), ValidatorId(5), &damaged);
+                network.mempools[2].receive_frame(ValidatorId(index as u16 % 30 + 4), damaged);
+            }
+        }
+    }
+    while network.mempools[2].poll_action().is_some() {}
+    network.submit_nonces(3, 900, 0..1);
+    assert!(list_keys(&network.run_slot()).contains(&(900, 0)));
+}
