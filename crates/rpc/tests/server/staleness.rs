@@ -58,6 +58,10 @@ async fn stale_validator_denies_no_existence_and_marks_old_state() {
         let result =
             &fixture.call_json("getBalance", json!({ "account": 7, "minContextSlot": 0 })).await["result"];
         assert_eq!(result["stale"]["cause"], cause);
+        for (max_height, expected) in [(1, None), (2, Some(name))] {
+            let params = json!({ "account": 5, "maxHeight": max_height, "commitment": "confirmed", "minContextSlot": 0 });
+            assert_eq!(get_error_name(&fixture.call_json("getHistory", params).await), expected);
+        }
     }
     fixture.chain.controls.lock().unavailable = None;
     for (method, params) in list_absent_reads() {
