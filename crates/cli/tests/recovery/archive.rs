@@ -293,14 +293,17 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
     let (mut network, mut archive) = (PaymentCluster::start(build_tuning()), Archive::new());
     let (directory, rpc_address) =
         (network.cluster.get_directory().clone(), network.cluster.get_rpc_address(0));
-    let run_command = |arguments: &str| {
+    let build_command = |arguments: &str| {
         let mut command = Command::new(PROGRAM);
         command
             .args(arguments.split(' '))
             .env("MESA_RPC", &rpc_address)
             .env("MESA_STATE_DIR", "state")
             .current_dir(directory.get_path());
-        let output = command.output().unwrap();
+        command
+    };
+    let run_command = |arguments: &str| {
+        let output = build_command(arguments).output().unwrap();
         let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
         if output.status.success() { Ok(stdout) } else { Err(stderr) }
     };
@@ -313,6 +316,18 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
     archive.start_process(&network.cluster, &[]);
     let key_path = get_wallet_path(&network, "alice");
     run_command(&format!("hold place --key {key_path} --to 2 --amount 5 --expires-in 1h")).unwrap();
+    for name in ["pay.csv", "copy.csv"] {
+        std::fs::write(directory.get_path().join(name), "wallet,amount,asset\n3,7,EUR\n").unwrap();
+    }
+    run_command(&format!("payout pay.csv --key {key_path}")).unwrap();
+    let [archived_transfer, lost_transfer] =
+        [1, 2].map(|amount| format!("transfer --key {key_path} --to 3 --asset EUR --amount {amount}"));
+    // The transaction applies, but the command cannot report that.
+    let interrupt_command = |arguments: &str| {
+        let (_, closed_pipe) = std::io::pipe().unwrap();
+        assert!(!build_command(arguments).stdout(closed_pipe).output().unwrap().status.success());
+    };
+    interrupt_command(&archived_transfer);
     network.confirm_payments(0);
     archive.assert_has_payments(&network);
     let old_holds = read_holds(&network);
@@ -324,6 +339,7 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
     let archived_height = archive.wait_until_status(&network, |_| true).confirmed_height;
     archive.kill_process();
     // These payments are confirmed but not archived, so the restored chain lacks them.
+    interrupt_command(&lost_transfer);
     network.confirm_payments(0);
     let unarchived_transaction = network.get_last_transaction();
     network.cluster.kill_all().unwrap();
@@ -368,6 +384,19 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
     });
     run_command(&format!("statement --key {key_path}")).unwrap();
     run_command("audit --genesis genesis.json").unwrap();
+
+    for (name, expected) in [("pay.csv", "began on chain"), ("copy.csv", "only on its archive")] {
+        let message = run_command(&format!("payout {name} --key {key_path}")).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+    let [archived_result, lost_result] = [&archived_transfer, &lost_transfer].map(|transfer| {
+        let message = run_command(transfer).unwrap_err();
+        let id = &message.split_once("`mesa resolve ").expect(&message).1[..64];
+        run_command(&format!("resolve {id} --key {key_path}"))
+    });
+    assert!(archived_result.unwrap_err().contains("may have applied before the restore"));
+    assert!(lost_result.unwrap().contains("will never apply"));
+    run_command(&lost_transfer).unwrap();
 }
 
 /// Two clusters with the same keys confirm different blocks, as if their validators had signed twice.
