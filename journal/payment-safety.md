@@ -46,6 +46,38 @@ Expiry counts slots, which stop in a halt, so "wait 30 s, look it up, pay again"
 than beside the key, which is often mounted read-only. `expired` is one validator's word and no proof shows an absence, so `resolve` consumes the nonce with a `noop` and proves that receipt instead.
 A lookup reports an absence only after a quorum round.
 
+## One journal, and payouts that cannot interleave
+
+The design above still paid twice. Payouts and single commands had separate records, so `resolve` missed 500 pending rows. A longer copy of a killed payout shifted the nonces,
+and both copies paid one row. A repeated `hold place` or `order place` differed in a generated field, and passed the comparison. A resumed run forgot `--pay-again`.
+
+There is now one journal format in the state directory, one file per command or payout, and one function that ends its transactions.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Lock | One per wallet would make `order cancel` wait for a whole payout | One per journal. The wallet's lock is held only while interrupted journals are open |
+| An unrelated command finds an interrupted one | Sending it again would finish a payout that the user stopped on purpose. Refusing breaks scripts | Cancel it. The journal stays until `resolve` reports it, and blocks only a repetition |
+| A lagging validator gives a stale nonce | A quorum round covers only finalized transactions. Signing again changes the id that the command printed, and a script that resolves that id would pay again | Wait up to 5 s for the slot of the wallet's last transaction. Another machine can still get `superseded` |
+| Cancelling behind a nonce gap | Filling the gap released the payment in 11 of 24 tries | Wait for its expiry: 0 of 12, at 30 s each |
+
+The guess above, that only a `noop` for every nonce can separate two machines, was wrong.
+
+| Option | Verdict |
+| --- | --- |
+| One transfer per confirmation | Safe. Not built: 100,000 rows at 30 ms take 50 minutes |
+| A ledger rule: each transaction names its predecessor | Not built. It needs a field in every wallet and both executors, and a client can do without it |
+| The first transfer of a batch reserves the other nonces, in a declared read of a wallet that cannot exist | Chosen: 5 bytes, one confirmation and one proof per 2,048 rows |
+
+A nonce is a compare-and-swap. A run signs its first transfer at the nonce of the state that it searched, and only if no unexpired reservation covers that nonce. It sends the rest only after a proof
+that the first applied. So a competing run either loses that nonce and sends nothing more, or sees the reservation and searches again after it. The reservation comes from one validator's
+history of the last minute, and version 0.1.0 neither makes nor respects one. A run that dies after its first transfer delays the next by up to 30 s.
+
+`mesa payout --pay-again` of 100,000 rows on 4 validators, alternating, at a load average of 140: 15.2, 13.5 and 14.5 s before (3.5, 3.4, 3.3 s of user CPU), and 14.8, 14.1 and 19.7 s after
+(3.8, 3.5, 3.9 s). Three earlier runs of the new version alone took 27.6, 21.2 and 15.2 s, so the noise exceeds the difference.
+
+Normalizing references is gone: it took `Rent 2027-1-11` for `Rent 2027-11-1`. Exact references alone would pay a re-saved file again, and recipient and amount alone would refuse the second rent.
+So references are ignored only if over half of a list, and at least two rows, match transfers of the last five days. A copy with rewritten references is paid again if it has one row or comes later.
+
 ## Checking answers
 
 The checks aim at single defects, so each compares two things that come from different code: events with the signed instruction, decoded values with their encoding,

@@ -105,6 +105,18 @@ fn every_signing_command_applies_once_after_an_interruption() {
 }
 
 #[test]
+fn command_waits_until_the_validator_has_the_previous_transaction() {
+    let shell = Shell::start(1);
+    let run_transfer = || shell.run_json(TRANSFER)["record"]["slot"].as_u64().unwrap();
+    let (slot, genesis) = (run_transfer(), shell.cluster.get_directory().read_genesis().unwrap());
+    let path = format!("state/{}/1.slot-v1", genesis.compute_chain_id());
+    assert_eq!(shell.read_file(&path), slot.to_string());
+    // As if a validator that is 200 slots ahead had executed it.
+    shell.write_file(&path, (slot + 200).to_string());
+    assert!(run_transfer() > slot + 200);
+}
+
+#[test]
 fn lookup_without_a_quorum_does_not_report_an_absence() {
     let mut shell = Shell::start(4);
     let id = interrupt_command(&shell, TRANSFER);
