@@ -1,15 +1,15 @@
 //! The state that all connections share, and the waits that reads have in common.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use mesa_api::{Commitment, Context, ErrorCode, RpcError};
-use mesa_served_check::Reference;
+use mesa_served_check::{Reference, VerifiedReceipts};
 use mesa_storage::{ChainPosition, ChainStore, ReadLevel, StorageError};
 use mesa_types::{ChainId, Genesis};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use crate::admission::AdmissionQueue;
@@ -41,6 +41,8 @@ pub(crate) struct Backend {
     pub freshness: Freshness,
     /// Checks each outcome and balance before it is sent.
     pub reference: Arc<Reference>,
+    /// The old blocks whose receipts were hashed last, with their heights.
+    pub verified_blocks: Mutex<VecDeque<(u64, Arc<VerifiedReceipts>)>>,
     /// The methods of which a sampled answer was wrong.
     pub withdrawn_methods: RwLock<BTreeSet<String>>,
     pub answer_observer: OnceLock<AnswerObserver>,

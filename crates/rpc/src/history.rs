@@ -71,6 +71,14 @@ impl HistoryRead for GetTransaction {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
         let record =
             backend.store.find_transaction(&self.id).map_err(|error| backend.convert_storage_error(error))?;
+        // Only a complete history shows an absence, whatever the lookup says.
+        if record.is_none()
+            && let Some(gap) = backend.store.list_history_gaps().first()
+        {
+            let message =
+                format!("the history lacks heights {gap:?}, which may hold transaction {}", self.id);
+            return Err(RpcError::new(ErrorCode::HistoryUnavailable, message));
+        }
         let record = record.filter(|record| record.block.height <= context.height);
         record.map(|record| backend.build_checked_record(context, Some(self.id), &record)).transpose()
     }

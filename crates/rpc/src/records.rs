@@ -1,14 +1,34 @@
 //! Builds the records of executed transactions, and refuses those that contradict their own lookup.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::RESPONSE_EVENT_TARGET;
 use mesa_api::{Commitment, Context, RpcError, TransactionRecord, TransactionStatus};
-use mesa_served_check::{AuditedStatus, Execution, Submission};
+use mesa_served_check::{AuditedStatus, Execution, Reference, Submission, VerifiedReceipts};
 use mesa_storage::ReadLevel;
-use mesa_types::{ReceiptView, Slot, Transaction, TransactionId, WalletId};
+use mesa_types::{
+    Block, BlockResult, Hash, ReceiptList, ReceiptView, Slot, Transaction, TransactionId, WalletId,
+};
 
-use crate::backend::{Backend, RpcResult};
+use crate::backend::{Backend, RpcResult, retry_outdated};
+
+/// Each takes 8 bytes per receipt.
+const MAX_VERIFIED_BLOCKS: usize = 64;
+
+/// Requires that the auditor's code hashes the `receipts` of `block` to `result_hash`.
+pub(crate) fn verify_receipts(
+    reference: &Reference,
+    block: &Block,
+    result: &BlockResult,
+    receipts: &ReceiptList,
+    result_hash: Hash,
+) -> RpcResult<VerifiedReceipts> {
+    let receipts = Vec::from_iter(receipts.iter().map(|receipt| receipt.as_bytes()));
+    let hashes = [result.parent_result_hash.0, result.state_hash.0];
+    reference.verify_receipts(&block.get_header().encode(), hashes, &receipts, result_hash.0)
+}
 
 /// The block of a [`TransactionRecord`].
 #[derive(Clone, Copy)]
@@ -104,7 +124,34 @@ impl Backend {
             entry: &record.entry,
             receipt: record.get_receipt().as_bytes(),
         };
-        self.reference.audit_execution(submission, execution, None)
+        retry_outdated(|| {
+            let is_needed = self.reference.needs_verified_receipts(&execution);
+            let verified = is_needed.then(|| self.load_verified_receipts(execution.height)).transpose()?;
+            self.reference.audit_execution(submission, execution, verified.as_deref())
+        })
+    }
+
+    /// Hashes the stored receipts of the block at `height`. This may read the disk.
+    fn load_verified_receipts(&self, height: u64) -> RpcResult<Arc<VerifiedReceipts>> {
+        if let Some((_, verified)) = self.verified_blocks.lock().iter().find(|entry| entry.0 == height) {
+            return Ok(verified.clone());
+        }
+        let stored = self.store.read_block(height).map_err(|error| self.convert_storage_error(error))?;
+        let stored = stored.ok_or_else(|| {
+            self.report_contradiction(format!("the block of a record at height {height} is not stored"))
+        })?;
+        let result_hash = stored.result.compute_hash();
+        let verified = Arc::new(verify_receipts(
+            &self.reference,
+            &stored.block,
+            &stored.result,
+            &stored.receipts,
+            result_hash,
+        )?);
+        let mut blocks = self.verified_blocks.lock();
+        blocks.push_front((height, verified.clone()));
+        blocks.truncate(MAX_VERIFIED_BLOCKS);
+        Ok(verified)
     }
 
     /// Converts the `record` of a lookup, which may have asked for `id`, and compares it with the auditor's receipt.

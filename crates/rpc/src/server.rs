@@ -66,6 +66,7 @@ impl RpcServer {
             block_clock: BlockClock::new(&genesis),
             freshness: Freshness::new(config.stall_timeout),
             reference,
+            verified_blocks: Default::default(),
             withdrawn_methods: Default::default(),
             answer_observer: Default::default(),
             contradiction_count: Default::default(),

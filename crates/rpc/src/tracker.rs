@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use mesa_api::{Commitment, Context, RpcError, TransactionKey, Watermark};
-use mesa_served_check::{AuditedStatus, EarlyReceipts, Execution, Reference, Submission};
+use mesa_served_check::{AuditedStatus, Execution, Reference, Submission, VerifiedReceipts};
 use mesa_types::{Envelope, ExecutedBlock, Hash, Slot, WalletId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 use crate::Admission;
 use crate::backend::{Backend, RpcResult};
 use crate::peer::{Peer, Resource};
+use crate::records::verify_receipts;
 use crate::statuses::has_ended;
 
 /// The table is divided, so that no rehash or sweep of a large one delays a block's outcomes.
@@ -83,7 +84,7 @@ impl<'a> Deliveries<'a> {
         reference: &Reference,
         block: &ExecutedBlock,
         matches: Vec<Match<'a>>,
-        early: Option<&EarlyReceipts<'_>>,
+        early: Option<&VerifiedReceipts>,
     ) -> Self {
         let (mut deliveries, header) = (Self::default(), block.block.get_header());
         let (slot, height) = (header.slot.0, header.height);
@@ -316,11 +317,10 @@ impl Tracker {
         block: &Arc<ExecutedBlock>,
         result_hash: Hash,
     ) {
-        let receipts = block.receipts.iter().map(|receipt| receipt.as_bytes()).collect();
-        let hashes = [block.result.parent_result_hash.0, block.result.state_hash.0];
-        let header_bytes = block.block.get_header().encode();
         // After a failure, the watchers wait for this validator's own execution.
-        if let Ok(early) = reference.verify_early_receipts(&header_bytes, hashes, receipts, result_hash.0) {
+        if let Ok(early) =
+            verify_receipts(reference, &block.block, &block.result, &block.receipts, result_hash)
+        {
             let matches = self.table.lock().match_block(block, |watcher| watcher.target.accepts_early);
             Deliveries::from_matches(reference, block, matches, Some(&early)).deliver_endings(block);
         }

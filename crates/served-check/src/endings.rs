@@ -3,6 +3,8 @@
 //! The server first obtains an [`AuditedStatus`], which only this module can build, and later presents it together
 //! with the finished answer.
 
+use std::hash::BuildHasher;
+
 use mesa_api::{
     BlockOutcomes, Context, IdPrefix, RpcError, TransactionKey, TransactionRecord, TransactionStatus,
 };
@@ -53,10 +55,10 @@ pub struct Execution<'a> {
     pub receipt: &'a [u8],
 }
 
-/// The receipts of a confirmed block that the auditor has not executed yet.
-pub struct EarlyReceipts<'a> {
+/// The receipts of a confirmed block that the auditor has not executed yet, or no longer retains.
+pub struct VerifiedReceipts {
     head: Head,
-    receipts: Vec<&'a [u8]>,
+    receipt_hashes: Vec<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -128,26 +130,35 @@ impl Reference {
     }
 
     /// Hashes a block's `receipts` with the auditor's code, and requires the `result_hash` that a quorum confirmed.
-    pub fn verify_early_receipts<'a>(
+    pub fn verify_receipts(
         &self,
         header_bytes: &[u8],
         [parent_result_hash, state_hash]: [Hash; 2],
-        receipts: Vec<&'a [u8]>,
+        receipts: &[&[u8]],
         result_hash: Hash,
-    ) -> Result<EarlyReceipts<'a>, RpcError> {
+    ) -> Result<VerifiedReceipts, RpcError> {
         self.run_check(SUBJECT, || {
             let BlockHeader { slot, height, .. } = require_known(BlockHeader::decode(header_bytes).ok())?;
-            let (chain_id, receipts_hash) = (self.chain_id, compute_receipts_hash(&receipts));
+            let (chain_id, receipts_hash) = (self.chain_id, compute_receipts_hash(receipts));
             let block_id = compute_block_id(&chain_id, header_bytes);
             let head =
                 Head { chain_id, slot, height, block_id, parent_result_hash, state_hash, receipts_hash };
             ensure_correct!(
                 head.compute_result_hash() == result_hash,
-                "the early receipts at height {height} do not yield result_hash {}",
+                "the receipts at height {height} do not yield result_hash {}",
                 hex::encode(result_hash)
             );
-            Ok(EarlyReceipts { head, receipts })
+            let receipt_hashes = receipts.iter().map(|receipt| self.hasher.hash_one(receipt)).collect();
+            Ok(VerifiedReceipts { head, receipt_hashes })
         })
+    }
+
+    /// Whether `execution` needs the [`VerifiedReceipts`] of its block. Reading a whole block is spared for the usual
+    /// old receipt, whose code 0 is corroborated by events beyond the fee, which no failed transaction has.
+    pub fn needs_verified_receipts(&self, execution: &Execution<'_>) -> bool {
+        execution.height <= self.get_base_height()
+            && Receipt::decode(execution.receipt)
+                .is_none_or(|receipt| receipt.code != 0 || receipt.event_count <= 1)
     }
 
     /// Checks that `execution` consumed the nonce of `submission`, as that transaction or as another one.
@@ -155,32 +166,37 @@ impl Reference {
         &self,
         submission: Submission,
         execution: Execution<'_>,
-        early: Option<&EarlyReceipts<'_>>,
+        verified: Option<&VerifiedReceipts>,
     ) -> Result<AuditedStatus, RpcError> {
         self.run_check(SUBJECT, || {
             let (Execution { slot, height, entry_index, entry, receipt: bytes }, key) =
                 (execution, submission.key);
             let block = self.find_block(height);
-            let audited = match early {
-                Some(early) => Some((&early.head, early.receipts.get(entry_index as usize).copied())),
-                None => block.as_ref().map(|block| (&block.head, block.get_receipt_bytes(entry_index))),
+            let audited = match verified {
+                Some(VerifiedReceipts { head, receipt_hashes }) => {
+                    Some((head, receipt_hashes.get(entry_index as usize) == Some(&self.hasher.hash_one(bytes))))
+                }
+                None => block.as_ref().map(|block| (&block.head, block.get_receipt_bytes(entry_index) == Some(bytes))),
             };
             match audited {
-                Some((head, expected)) => ensure_correct!(
-                    (slot, height, Some(bytes)) == (head.slot, head.height, expected),
-                    "receipt {entry_index} at slot {slot} and height {height} is {}, expected {:?}",
+                Some((head, is_equal)) => ensure_correct!(
+                    is_equal && (slot, height) == (head.slot, head.height),
+                    "receipt {entry_index} at slot {slot} and height {height} is {}, expected that of receipts_hash {}",
                     hex::encode(bytes),
-                    expected.map(hex::encode)
+                    hex::encode(head.receipts_hash)
                 ),
                 // Only the history has the receipts of older blocks.
-                None => require_known((height <= self.get_base_height()).then_some(()))?,
+                None => {
+                    let is_old = height <= self.get_base_height();
+                    require_known((is_old && !self.needs_verified_receipts(&execution)).then_some(()))?
+                }
             }
-            let consumer = self.decode_submission(0, entry).map(|consumer| consumer.key);
-            let consumer =
-                consumer.filter(|consumer| (consumer.wallet, consumer.nonce) == (key.wallet, key.nonce));
-            let receipt = Receipt::decode(bytes).filter(|receipt| {
-                !receipt.is_rejected() && consumer.is_some_and(|consumer| consumer.id.0 == *receipt.id)
-            });
+            let has_same_nonce = |id: &Hash| {
+                let other = self.decode_submission(0, entry).map(|other| other.key);
+                other.is_some_and(|other| (other.id.0, other.wallet, other.nonce) == (*id, key.wallet, key.nonce))
+            };
+            let receipt = Receipt::decode(bytes)
+                .filter(|receipt| !receipt.is_rejected() && (*receipt.id == key.id.0 || has_same_nonce(receipt.id)));
             let Some(Receipt { id, code, .. }) = receipt else {
                 return Err(Failure::Wrong(format!(
                     "entry {entry_index} at height {height} did not consume the nonce of {key:?}"

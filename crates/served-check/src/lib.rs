@@ -25,7 +25,7 @@ mod verdict;
 mod window;
 
 pub use checker::Checker;
-pub use endings::{AuditedStatus, EarlyReceipts, Execution, Submission};
+pub use endings::{AuditedStatus, Execution, Submission, VerifiedReceipts};
 pub use feed::{Counters, Feed, Source};
 pub use reference::{MismatchHandler, Reference};
 pub use session::Connection;

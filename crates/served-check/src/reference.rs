@@ -40,7 +40,7 @@ struct Base {
 /// with `timeout`.
 pub struct Reference {
     pub(crate) chain_id: Hash,
-    hasher: RandomState,
+    pub(crate) hasher: RandomState,
     base: RwLock<Base>,
     /// The confirmed blocks above the base, oldest first. A reader clones the `Arc`, so its search holds no lock.
     blocks: Mutex<Arc<VecDeque<Arc<AuditedBlock>>>>,

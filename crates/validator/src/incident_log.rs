@@ -67,3 +67,20 @@ pub(crate) fn count_incidents(directory: &Path) -> u64 {
     let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
     entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(INCIDENT_PREFIX)).count() as u64
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_process_adds_one_file_per_subject() {
+        let directory = tempfile::tempdir().unwrap();
+        for process_count in 1..=2 {
+            let log = IncidentLog { directory: directory.path().into(), subjects: Mutex::default() };
+            for subject in ["a balance", "getBlock", "a balance"] {
+                log.record_mismatch(&Mismatch { subject: subject.into(), ..Mismatch::default() });
+            }
+            assert_eq!(count_incidents(directory.path()), 2 * process_count);
+        }
+    }
+}

@@ -167,9 +167,13 @@ fn repeat_first_receipt(block: &mut ExecutedBlock) {
 }
 
 fn fail_second_receipt(block: &mut ExecutedBlock) {
+    replace_second_code(block, Code::InsufficientFunds);
+}
+
+fn replace_second_code(block: &mut ExecutedBlock, code: Code) {
     let mut receipts = ReceiptList::with_capacity(3, 0);
     receipts.push_encoded(block.receipts.get(0).unwrap());
-    receipts.push(block.receipts.get(1).unwrap().get_id(), Code::InsufficientFunds, 0, &[]);
+    receipts.push(block.receipts.get(1).unwrap().get_id(), code, 0, &[]);
     receipts.push_encoded(block.receipts.get(2).unwrap());
     block.receipts = receipts;
 }
@@ -259,4 +263,31 @@ async fn executed_transaction_passes_with_no_other_ending() {
             .is_err()
     );
     assert_eq!(fixture.chain.mismatches.lock().drain(..).count(), 8);
+}
+
+#[tokio::test]
+async fn wrong_code_in_the_history_is_refused_at_every_age() {
+    fn apply_second_receipt(block: &mut ExecutedBlock) {
+        replace_second_code(block, Code::Applied);
+    }
+    for (fault, amount) in [fail_second_receipt, apply_second_receipt].into_iter().zip([5, u64::MAX]) {
+        let fixture = Fixture::start().await;
+        let batch = [
+            fixture.sign_transfer(1, 0, 5),
+            fixture.sign_transfer(2, 0, amount),
+            fixture.sign_transfer(0, 0, 1 << 40),
+        ];
+        fixture.chain.controls.lock().store_fault = Some(fault);
+        fixture.chain.confirm_block(&batch[..2]);
+        fixture.chain.controls.lock().store_fault = None;
+        fixture.chain.confirm_block(&batch[2..]);
+        let [_, wrong, failed] =
+            batch.map(|bytes| json!({ "key": fixture.compute_key(&bytes), "commitment": "confirmed" }));
+        for _ in 0..2 {
+            assert_refused(&fixture, "lookUpTransaction", wrong.clone()).await;
+            let response = fixture.call_json("lookUpTransaction", failed.clone()).await;
+            assert_eq!(response["result"]["value"]["receipt"]["code"], "insufficient_funds", "{response}");
+            fixture.confirm_empty_blocks(20);
+        }
+    }
 }
