@@ -175,6 +175,12 @@ fn an_archive_serves_reads_and_refuses_submissions() {
     let output = archive.run_command(&network, &format!("transfer --key {key_path} --to 2 --amount 1"));
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && message.contains("is an archive"), "{message}");
+    let addresses = format!("{},{}", archive.get_address(), network.cluster.get_rpc_address(0));
+    let payer_path = get_wallet_path(&network, "carol");
+    archive.expect_success(
+        &network,
+        &format!("transfer --key {payer_path} --to 0 --amount 1 --rpc {addresses}"),
+    );
 
     // A finalized read reflects what a validator has finalized, although the archive learns it later.
     network.confirm_payments(1);
@@ -220,6 +226,13 @@ fn an_archive_survives_kills_and_damage_and_outlives_the_validators() {
     let account =
         archive.read_value(&network, &method, ReadOptions::FINALIZED.with_min_slot(Slot::GENESIS)).unwrap();
     assert_eq!(account.balance, INITIAL_BALANCE + 3 * PAYMENTS_PER_BATCH as u64);
+    let method = mesa_api::methods::GetBlock { height: Some(stored.finalized_height) };
+    let block =
+        archive.read_value(&network, &method, ReadOptions::FINALIZED.with_min_slot(Slot::GENESIS)).unwrap();
+    let end_time = jiff::Timestamp::from_millisecond(block.timestamp_ms as i64).unwrap();
+    let statement = archive
+        .expect_success(&network, &format!("statement {} --to {end_time}", get_wallet_path(&network, "bob")));
+    assert!(statement.lines().count() > 2 * PAYMENTS_PER_BATCH, "{statement}");
 }
 
 #[test]
@@ -383,6 +396,10 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
         assert!(matches!(&status, TransactionStatus::Refused { error } if error.get_name() == ErrorCode::InvalidSignature), "{status:?}");
     });
     run_command(&format!("statement --key {key_path}")).unwrap();
+    for period in ["--from 2020-01-01", "--to 2020-01-01"] {
+        let message = run_command(&format!("statement --key {key_path} {period}")).unwrap_err();
+        assert!(message.contains("ask an archive of the previous chain"), "{message}");
+    }
     run_command("audit --genesis genesis.json").unwrap();
 
     for (name, expected) in [("pay.csv", "began on chain"), ("copy.csv", "only on its archive")] {
