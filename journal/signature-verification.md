@@ -190,3 +190,22 @@ of possession in one batch takes 1.5 s, and only decompressing the keys 88 ms, h
 A quorum of 2,001 verifies in 2.0 ms, against 1.2 ms for one share, because the absent keys are subtracted from the total.
 Bisection finds one invalid share among 2,001 in 33 ms. That was measured on `Committee::find_invalid_shares`, which was
 removed because consensus and the overlay bisect their own parts.
+
+## Mutations
+
+A review found four mutations of `algorithm/batch.rs` that accept a forgery and passed every test (the first four rows). Each row was applied alone, and failed the test named.
+
+| Mutation | Failing test |
+| --- | --- |
+| One weight per key | `cancelling_errors_are_rejected_at_each_distance_with_equal_and_distinct_keys` |
+| Keys are merged without their sign bit | `keys_that_differ_in_one_bit_are_not_merged` |
+| Weights of 32 bits | `weights_have_126_uniform_bits_and_repeat_in_no_batch_or_thread` |
+| A fixed seed | The same |
+| Weights repeat every 1,024 equations | `cancelling_errors_are_rejected_at_each_distance_with_equal_and_distinct_keys` |
+| Equations from index 2,048 are left out | `the_last_signature_of_a_large_batch_is_verified` |
+
+Verdicts cannot show a short or predictable weight without a search for a forgery, so that test reads `draw_weights`. It would miss a truncation after that function, and one
+process-wide generator with a fixed seed.
+
+A combined equation that wrongly fails changes no verdict. It is now counted and logged, and the tests require a count of 0: making it fail from 300 equations on failed two of them.
+The tests print each backend that the CPU lacks. `MESA_REQUIRED_BACKENDS=avx512-ifma,avx512,avx2` makes a missing one an error.
