@@ -226,7 +226,7 @@ pub struct Status {
 /// The active rules version, and the progress toward this build's highest one. The lists are empty once that is active.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RulesStatus {
-    /// The version of the confirmed chain.
+    /// The version of the confirmed chain, or 0 while the validator has no block of it.
     pub active_version: u8,
     /// The highest version that a peer has announced as supported, or 0.
     pub announced_version: u8,

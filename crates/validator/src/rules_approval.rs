@@ -46,6 +46,7 @@ impl RulesApproval {
         allows_outdated: bool,
         status: &RulesStatus,
     ) -> anyhow::Result<()> {
+        ensure!(status.active_version > 0, "this validator has no confirmed block; retry when it is ready");
         ensure!(
             (status.active_version..=MAX_SUPPORTED_RULES_VERSION).contains(&version),
             "version is {version}, expected from the active version {} to this build's {MAX_SUPPORTED_RULES_VERSION}",
@@ -80,7 +81,7 @@ pub(crate) fn log_rules_changes(logged_status: &mut RulesStatus, status: &RulesS
     if status.active_version != logged_status.active_version {
         tracing::info!("rules version {} is active", status.active_version);
     }
-    if status.active_version < MAX_SUPPORTED_RULES_VERSION && status != logged_status {
+    if status.awaits_version(MAX_SUPPORTED_RULES_VERSION) && status != logged_status {
         tracing::info!(
             approved_stake_percent = status.approved_stake_percent,
             approved_by = ?list_indexes(&status.approvers),

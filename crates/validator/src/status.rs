@@ -46,7 +46,7 @@ pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
         vetoes: node.health.list_vetoes(),
         pending_transaction_count: node.mempool.outbox.lock().get_occupancy() as u64,
         findings: node.health.list_findings(),
-        rules_upgrade: (consensus.rules.active_version < MAX_SUPPORTED_RULES_VERSION).then(|| RulesUpgrade {
+        rules_upgrade: consensus.rules.awaits_version(MAX_SUPPORTED_RULES_VERSION).then(|| RulesUpgrade {
             approved_by: consensus.rules.approvers.clone(),
             approved_stake_percent: consensus.rules.approved_stake_percent,
             outdated: consensus.rules.outdated_peers.clone(),

@@ -45,6 +45,13 @@ impl Upgrade {
     }
 }
 
+impl RulesStatus {
+    /// Whether the chain is known to be below `rules_version`.
+    pub fn awaits_version(&self, rules_version: u8) -> bool {
+        (1..rules_version).contains(&self.active_version)
+    }
+}
+
 impl Core {
     pub(super) fn is_supported(&self, node: &Node) -> bool {
         node.rules_version <= self.config.supported_rules_version
@@ -86,12 +93,12 @@ impl Core {
             announcements.iter_current(self.now).map(|(_, announcement)| announcement.supported_version);
         let tip = self.tree.get_confirmed_tip();
         let mut status = RulesStatus {
-            active_version: self.get_inherited_version(tip),
+            active_version: if tip.height == 0 { 0 } else { tip.rules_version },
             announced_version: versions.max().unwrap_or(0),
             ..RulesStatus::default()
         };
         let version = self.config.supported_rules_version;
-        if status.active_version < version {
+        if status.awaits_version(version) {
             status.approvers = self.list_approvers(version);
             let stake = u128::from(stakes.sum_stake(status.approvers.iter().copied()));
             status.approved_stake_percent = (stake * 100 / u128::from(stakes.get_total_stake())) as u8;
