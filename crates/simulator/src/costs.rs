@@ -24,12 +24,36 @@ pub struct Costs {
     pub min_execution: Duration,
     /// The most. The time is uniformly distributed.
     pub max_execution: Duration,
+    /// What each byte of a block's payload adds.
+    pub payload: PayloadCosts,
     /// Running a block again, serially and without pipelining.
     pub rerun: Duration,
     /// Publishing a confirmed or a finalized block to the store and to clients.
     pub commit: Duration,
     /// How many processes share one core for all their threads. `None` gives each thread its own core.
     pub processes_per_core: Option<usize>,
+}
+
+/// The time per byte of a block's payload.
+#[derive(Clone, Copy, Debug)]
+pub struct PayloadCosts {
+    /// Packing it, on the leader.
+    pub packing: Duration,
+    /// Writing it to the log.
+    pub fsync: Duration,
+    /// Running it on both executors.
+    pub execution: Duration,
+}
+
+impl PayloadCosts {
+    /// Returns the costs on an 8-core machine if each simulated transaction represents `weight` real ones.
+    pub const fn with_weight(weight: u64) -> Self {
+        Self {
+            packing: Duration::from_nanos(4 * weight),
+            fsync: Duration::from_nanos(6 * weight),
+            execution: Duration::from_nanos(7 * weight),
+        }
+    }
 }
 
 impl Costs {
@@ -42,6 +66,7 @@ impl Costs {
         byte: Duration::from_nanos(1),
         min_execution: Duration::ZERO,
         max_execution: Duration::from_millis(6),
+        payload: PayloadCosts::with_weight(1),
         rerun: Duration::from_micros(6_400),
         commit: Duration::from_micros(300),
         processes_per_core: None,
@@ -56,6 +81,7 @@ impl Costs {
         byte: Duration::from_nanos(8),
         min_execution: Duration::from_millis(5),
         max_execution: Duration::from_millis(5),
+        payload: PayloadCosts::with_weight(1),
         rerun: Duration::from_micros(6_400),
         commit: Duration::ZERO,
         processes_per_core: Some(3),
@@ -71,6 +97,11 @@ impl Costs {
             byte: self.byte.mul_f64(factor),
             min_execution: self.min_execution.mul_f64(factor),
             max_execution: self.max_execution.mul_f64(factor),
+            payload: PayloadCosts {
+                packing: self.payload.packing.mul_f64(factor),
+                fsync: self.payload.fsync.mul_f64(factor),
+                execution: self.payload.execution.mul_f64(factor),
+            },
             rerun: self.rerun.mul_f64(factor),
             commit: self.commit.mul_f64(factor),
             processes_per_core: self.processes_per_core,

@@ -31,6 +31,11 @@ impl Scenario {
 }
 
 impl Simulation {
+    /// Replaces [`Scenario::transaction_interval`], from the next transaction on.
+    pub fn set_transaction_interval(&mut self, interval: Duration) {
+        self.scenario.transaction_interval = interval;
+    }
+
     /// Runs for `duration`, and then until every transaction of that time is confirmed.
     pub fn measure_latency(&mut self, duration: Duration) -> Result<LatencySummary, Violation> {
         let (start, end) = (self.now.max(WARM_UP), self.now + duration);

@@ -33,7 +33,7 @@ mod transport;
 
 pub use byzantine::BehaviorKind;
 pub use checkers::Violation;
-pub use costs::Costs;
+pub use costs::{Costs, PayloadCosts};
 pub use generator::{Size, generate_scenario};
 pub use latency::LatencySummary;
 pub use report::{Report, get_percentile};

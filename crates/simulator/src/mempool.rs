@@ -64,14 +64,12 @@ impl Simulation {
             padding.push(&PADDING_ENTRY);
         }
         // A padded block has no layout, so it is sent whole or as shards.
-        let payload = [payload, padding.finish()].concat().into();
-        let block = template.build_block(&self.protocol.get_chain_id(), payload, timestamp_ms);
+        let payload = [payload, padding.finish()].concat();
+        let duration =
+            self.scenario.packing_duration + self.scenario.costs.payload.packing * payload.len() as u32;
+        let block = template.build_block(&self.protocol.get_chain_id(), payload.into(), timestamp_ms);
         let event = Event::Input(Input::PayloadReady(block.expect("the mempool packs a valid payload")));
-        self.schedule_local(
-            index,
-            self.now + self.scenario.packing_duration,
-            LocalEvent::Post(Box::new(event)),
-        );
+        self.schedule_local(index, self.now + duration, LocalEvent::Post(Box::new(event)));
     }
 
     /// Carries out the mempool's commands, and returns whether there were any.

@@ -1,8 +1,12 @@
 //! Routing around slow, dead and Byzantine leaders (W4 to W6, S3, S4), in virtual time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use mesa_simulator::{BehaviorKind, Fault, LinkQuality, Scenario, Simulation, StallScope, from_millis};
+use mesa_simulator::{
+    BehaviorKind, Fault, LinkQuality, PayloadCosts, Scenario, Simulation, StallScope, from_millis,
+    get_percentile,
+};
 use rayon::prelude::*;
 
 /// The validators have measured their delays by then.
@@ -161,7 +165,9 @@ fn a_validator_that_starts_from_a_snapshot_derives_the_same_demotions() {
         Scenario { prunes_history: true, ..build_small_network(vec![(3, BehaviorKind::NoProposals)]) };
     let mut simulation = start_network(scenario);
     for _ in 0..12 {
-        simulation.inject_fault(Fault::InstallBuild(vec![1], 2)).unwrap();
+        simulation
+            .inject_fault(Fault::InstallBuild(vec![1], mesa_types::block::LATEST_RULES_VERSION))
+            .unwrap();
         for _ in 0..60 {
             simulation.run_for(from_millis(16)).unwrap();
             let [reference, restarted] = [0, 1].map(|process| simulation.get_status(process).unwrap());
@@ -189,4 +195,119 @@ fn a_restarted_validator_catches_up_despite_thirteen_slow_servers() {
         "{status:?}"
     );
     assert_eq!(simulation.get_report().state_sync_count, 0);
+}
+
+#[test]
+fn burst_windows_get_no_honest_leader_demoted() {
+    let list_demoted = |(site_delay_ms, faulty_count): (u64, usize)| {
+        let colluders = (0..faulty_count).map(|index| (3 * index + 1, BehaviorKind::BurstWindow)).collect();
+        let scenario = Scenario::new_reference(1, colluders);
+        let scenario = Scenario { site_delay: from_millis(site_delay_ms), ..scenario };
+        let base_leaders: Vec<_> = scenario.list_leaders(0..).take(700).collect();
+        let mut simulation = Simulation::new(scenario);
+        while simulation.get_status(0).is_none_or(|status| status.window < 4) {
+            simulation.run_for(from_millis(4)).unwrap();
+        }
+        let mut demoted = [BTreeSet::new(), BTreeSet::new()];
+        while let Some(status) = simulation.get_status(0).filter(|status| status.window < 640) {
+            let base_leader = base_leaders[status.window as usize];
+            if status.leader.to_index() != base_leader {
+                demoted[status.window as usize / 320].insert(base_leader);
+            }
+            simulation.run_for(from_millis(2)).unwrap();
+        }
+        let p99 = get_percentile(&simulation.list_latencies(from_millis(100)), 99);
+        println!(
+            "site delay {site_delay_ms} ms, {faulty_count} faulty: demoted per epoch {demoted:?}, p99 {p99:.0?}"
+        );
+        demoted.into_iter().flatten().filter(|validator| validator % 3 != 1).collect::<Vec<_>>()
+    };
+    let honest_demoted: Vec<_> =
+        [(0, 13), (10, 0), (10, 13)].into_par_iter().flat_map(list_demoted).collect();
+    assert_eq!(honest_demoted, [0; 0]);
+}
+
+#[test]
+fn a_slow_leader_is_bounded_while_blocks_are_large() {
+    let measure_p99 = |(padded_block_bytes, delay_ms)| {
+        let scenario = Scenario::new_reference(1, vec![(7, BehaviorKind::SlowLeader(delay_ms))]);
+        let mut simulation =
+            Simulation::new(Scenario { padded_block_bytes, max_block_bytes: 1 << 20, ..scenario });
+        let latency = simulation.measure_latency(from_millis(2_800)).unwrap();
+        let missed_windows = simulation.list_missed_windows();
+        println!("{padded_block_bytes} bytes, delay {delay_ms} ms: {latency:.0?}, missed {missed_windows:?}");
+        latency.p99
+    };
+    let latencies: Vec<_> =
+        [(130_000, 175), (600_000, 0), (600_000, 175)].into_par_iter().map(measure_p99).collect();
+    assert!(latencies.iter().all(|p99| *p99 <= from_millis(150)), "{latencies:.0?}");
+}
+
+/// The number of real transactions that a simulated one represents.
+const TRANSACTION_WEIGHT: u32 = 500;
+
+/// Starts an almost idle network of 16 validators with 10 ms slots.
+fn start_weighted_network(byzantine: Vec<(usize, BehaviorKind)>) -> Simulation {
+    let (slot_duration, transaction_interval) = (from_millis(10), from_millis(100));
+    let mut scenario = Scenario { byzantine, slot_duration, transaction_interval, ..Scenario::new(8, 16) };
+    scenario.costs.payload = PayloadCosts::with_weight(TRANSACTION_WEIGHT.into());
+    start_network(scenario)
+}
+
+/// Offers `rate` real transactions a second for 2 s, and returns their p99.
+fn measure_load(simulation: &mut Simulation, rate: u32) -> Duration {
+    simulation.set_transaction_interval(Duration::from_secs(1) * TRANSACTION_WEIGHT / rate);
+    let latency = simulation.measure_latency(from_millis(2_000)).unwrap();
+    println!("{rate} tx/s: {latency:.0?}, missed windows {:?}", simulation.list_missed_windows());
+    latency.p99
+}
+
+#[test]
+fn a_sudden_load_misses_no_window() {
+    let mut simulation = start_weighted_network(Vec::new());
+    assert!(measure_load(&mut simulation, 500_000) < from_millis(150));
+    assert_eq!(simulation.list_missed_windows(), [0; 0]);
+}
+
+#[test]
+fn latency_collapses_above_capacity_and_recovers_without_a_missed_window() {
+    let mut simulation = start_weighted_network(Vec::new());
+    assert!(measure_load(&mut simulation, 900_000) > from_millis(300));
+    measure_load(&mut simulation, 50_000);
+    assert!(measure_load(&mut simulation, 50_000) < from_millis(50));
+    assert_eq!(simulation.list_missed_windows(), [0; 0]);
+}
+
+#[test]
+fn only_the_slow_leader_is_skipped_under_a_high_load() {
+    let mut simulation = start_weighted_network(vec![(7, BehaviorKind::SlowLeader(140))]);
+    assert!(measure_load(&mut simulation, 500_000) < from_millis(200));
+    let get_leader = |window| Scenario::new(8, 16).list_leaders(window..).next().unwrap();
+    assert_eq!(simulation.list_missed_windows().into_iter().map(get_leader).collect::<Vec<_>>(), [7, 7]);
+}
+
+#[test]
+fn short_slots_tolerate_a_paused_leader_and_a_sudden_round_trip_of_20_ms() {
+    let mut simulation = start_weighted_network(Vec::new());
+    for _ in 0..10 {
+        let leader = simulation.get_status(0).unwrap().leader.to_index();
+        simulation.inject_fault(Fault::Stall(vec![leader], StallScope::Process, from_millis(30))).unwrap();
+        simulation.run_for(from_millis(317)).unwrap();
+    }
+    let links = LinkQuality { delay: from_millis(10), jitter: from_millis(2), loss: 0.0, duplication: 0.0 };
+    simulation.inject_fault(Fault::DegradeLinks(links)).unwrap();
+    simulation.run_for(from_millis(1_000)).unwrap();
+    assert_eq!(simulation.list_missed_windows(), [0; 0]);
+}
+
+#[test]
+fn a_dead_leader_is_demoted_without_early_timeouts() {
+    let scenario = Scenario { uses_early_timeouts: false, ..build_small_network(Vec::new()) };
+    let mut simulation = start_network(scenario.clone());
+    simulation.inject_fault(Fault::Silence(vec![3])).unwrap();
+    record_leaders(&mut simulation, 180);
+    let missed_windows = simulation.list_missed_windows();
+    let count_missed = |epoch| missed_windows.iter().filter(|window| *window / 60 == epoch).count();
+    assert!((2..=3).contains(&count_missed(0)) && (1..=2).contains(&count_missed(2)), "{missed_windows:?}");
+    assert!(missed_windows.iter().all(|window| scenario.list_leaders(*window..).next() == Some(3)));
 }

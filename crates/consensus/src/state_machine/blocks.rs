@@ -220,7 +220,6 @@ impl Core {
             return false;
         }
         if self.tree.insert(proposal.clone(), received_at).is_ok() {
-            self.pacing.record_payload(proposal.leader, proposal.block.get_payload().len());
             self.outputs.push(Output::StoreProposal(proposal));
             true
         } else {

@@ -151,9 +151,9 @@ impl Core {
         }
     }
 
-    /// W1. Proofs from our own log are already known to our peers.
+    /// W1. A rebroadcast tells peers that we can lead (W4), so a validator that cannot sign sends none.
     pub(super) fn rebroadcast_proof(&mut self, proof: Message) {
-        if self.recovery.is_replayed {
+        if self.can_sign() {
             self.outputs.defer_proof(proof, self.now);
         }
     }

@@ -66,15 +66,17 @@ impl Core {
             return None;
         }
         let leader = self.predict_leader(window);
-        if self.is_skipped(leader, window)
+        // After a predecessor that sent its blocks early, the leader may still be fetching its parent.
+        let is_due = self.pacing.is_window_due() || leader == self.config.validator;
+        if (is_due && self.is_skipped(leader, window))
             || self.has_equivocated(leader, window)
             || self.is_abandoned_by_one_third(window)
         {
             return Some(self.now);
         }
         let heartbeat = self.pacing.get_heartbeat_interval();
-        let remaining = self.pacing.get_time_to_deadline(leader, self.count_received_blocks(window));
-        let remaining = remaining.filter(|_| !self.is_disk_stalled()).unwrap_or(heartbeat);
+        let remaining = self.pacing.get_time_to_deadline(self.count_received_blocks(window));
+        let remaining = remaining.filter(|_| !self.has_overdue_work()).unwrap_or(heartbeat);
         Some(self.now + remaining.min(heartbeat))
     }
 
@@ -91,7 +93,7 @@ impl Core {
     pub(super) fn measure_completed_window(&mut self, window: Window, block_id: BlockId) {
         let node = self.tree.get(block_id).filter(|node| node.slot == get_last_slot(window));
         let Some(node) = node.filter(|_| self.recovery.is_active()) else { return };
-        self.pacing.record_completion(node.leader, self.now - node.received_at);
+        self.pacing.record_completion(&self.protocol.stakes, node.leader, self.now - node.received_at);
         if node.leader == self.config.validator
             && node.reputation.get_base_leader(&self.protocol, window) == node.leader
         {
@@ -99,10 +101,12 @@ impl Core {
         }
     }
 
-    /// Whether an fsync has been outstanding for over a slot, which stops the running clock.
-    pub(super) fn is_disk_stalled(&self) -> bool {
-        self.outputs
-            .get_oldest_persist_time()
-            .is_some_and(|time| time + self.protocol.slot_duration < self.now)
+    /// Whether an fsync or an execution has been outstanding for over a slot, which stops the running clock. Another
+    /// leader's blocks would only queue behind that work.
+    pub(super) fn has_overdue_work(&self) -> bool {
+        [self.outputs.get_oldest_persist_time(), self.execution.get_oldest_request_time()]
+            .into_iter()
+            .flatten()
+            .any(|time| time + self.protocol.slot_duration < self.now)
     }
 }

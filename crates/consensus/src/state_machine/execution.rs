@@ -1,6 +1,7 @@
 //! Chooses which blocks to execute, and reports confirmed and finalized blocks in chain order.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use mesa_types::{BlockId, Confirmation, Hash, Slot};
 
@@ -25,7 +26,8 @@ pub(super) struct Execution {
     reported_ahead_slot: Slot,
     /// The executors' chain above that block, once they have run everything that they were given.
     path: VecDeque<BlockId>,
-    outstanding: VecDeque<BlockId>,
+    /// The unanswered executions, and when each was requested.
+    outstanding: VecDeque<(BlockId, Duration)>,
     is_abandoned: bool,
     /// The confirmation whose root is finalized next, and the height of that root.
     finality: Option<(u64, Confirmation)>,
@@ -54,13 +56,21 @@ impl Execution {
         self.outstanding.is_empty() || self.is_abandoned
     }
 
+    pub fn get_oldest_request_time(&self) -> Option<Duration> {
+        self.outstanding.front().filter(|_| !self.is_abandoned).map(|(_, time)| *time)
+    }
+
     /// Forgets the executions that a failed guard will never answer.
     pub fn abandon_outstanding(&mut self) {
         self.is_abandoned = true;
     }
 
     pub fn is_in_use(&self, node: &Node) -> bool {
-        self.is_on_path(node) || self.outstanding.contains(&node.id)
+        self.is_on_path(node) || self.is_outstanding(node)
+    }
+
+    fn is_outstanding(&self, node: &Node) -> bool {
+        self.outstanding.iter().any(|(id, _)| *id == node.id)
     }
 }
 
@@ -81,7 +91,7 @@ impl Core {
     }
 
     pub(super) fn handle_executed(&mut self, block_id: BlockId, result_hash: Hash) {
-        if self.execution.outstanding.front() == Some(&block_id) {
+        if self.execution.outstanding.front().is_some_and(|(id, _)| *id == block_id) {
             self.execution.outstanding.pop_front();
         }
         self.record_result(block_id, result_hash);
@@ -116,7 +126,7 @@ impl Core {
                     .path
                     .truncate((block.get_header().height - self.execution.reported_height - 1) as usize);
                 self.execution.path.push_back(block.get_id());
-                self.execution.outstanding.push_back(block.get_id());
+                self.execution.outstanding.push_back((block.get_id(), self.now));
                 self.outputs.push(Output::Execute(block));
             }
         }
@@ -207,9 +217,7 @@ impl Core {
         pending
             .filter_map(|((_, id), confirmation)| Some((self.tree.get(*id)?, confirmation)))
             .find(|(node, _)| self.tree.is_confirmed(node))
-            .filter(|(node, _)| {
-                self.execution.is_on_path(node) && !self.execution.outstanding.contains(&node.id)
-            })
+            .filter(|(node, _)| self.execution.is_on_path(node) && !self.execution.is_outstanding(node))
     }
 
     fn report_finalized(&mut self) {

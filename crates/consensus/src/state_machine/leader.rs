@@ -180,13 +180,15 @@ impl Core {
         }
     }
 
-    /// Whether we started `window` early on a block, and another block of that slot is certified.
+    /// Whether we started `window` early on a block, and another block of that slot is certified, or its window timed
+    /// out before even its parent was.
     pub(super) fn has_lost_early_parent(&self, window: Window) -> bool {
         let certificate = &self.state.highest_certificate;
         self.leader.early_parent.is_some_and(|(slot, block_id, _)| {
-            get_window(slot) + 1 == window
-                && certificate.get_slot() == slot
-                && certificate.get_block_id() != block_id
+            let is_replaced = certificate.get_slot() == slot && certificate.get_block_id() != block_id;
+            let is_abandoned =
+                self.state.get_window() == window && get_next_slot(certificate.get_slot()) < slot;
+            get_window(slot) + 1 == window && (is_replaced || is_abandoned)
         })
     }
 

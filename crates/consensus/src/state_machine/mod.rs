@@ -143,7 +143,7 @@ impl Core {
     pub fn handle_input(&mut self, now: Duration, input: Input) {
         let elapsed = now.saturating_sub(self.now);
         self.now += elapsed;
-        if !self.is_disk_stalled() {
+        if !self.has_overdue_work() {
             self.pacing.advance_clock(elapsed);
         }
         let (always_runs_rules, progress) = (self.always_runs_rules(&input), self.summarize_progress());

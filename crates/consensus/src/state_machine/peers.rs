@@ -219,6 +219,10 @@ impl Core {
                 self.pacing.record_finish(from, signed.statement.window);
                 keep_latest(&mut record.history.timeout, from, signed);
             }
+            // A peer to which the leader sent another chain cannot ack, but it rebroadcasts the certificate (W1).
+            Message::Certificate(certificate) if is_last_slot(certificate.get_slot()) => {
+                self.pacing.record_finish(from, get_window(certificate.get_slot()))
+            }
             Message::Vote(signed) => keep_latest(&mut record.history.vote, from, signed),
             _ => {}
         }

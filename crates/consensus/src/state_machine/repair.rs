@@ -96,12 +96,20 @@ impl Core {
             fetch.attempt_count += 1;
             // The urgent attempts ask 2, 4 and 8 peers, which is over 1/3 of 40.
             let peer_count = if is_urgent { 1 << fetch.attempt_count } else { 1 };
+            // By id, each block of a withheld window would take its own round trip.
+            let anchor = self.get_anchor();
+            let request = if is_urgent && gap.slot_bound.0 > anchor.slot.0 + Slot::PER_WINDOW / 2 {
+                let (tip_id, first_height) = (gap.block_id, anchor.height + 1);
+                Message::RangeRequest(RangeRequest { tip_id, first_height, block_count: MAX_RANGE_BLOCKS })
+            } else {
+                Message::BlockRequest(gap.block_id)
+            };
             for _ in 0..self.config.repair_peers.len().clamp(1, peer_count) {
                 let peer = stalled_leader
                     .filter(|_| fetch.attempt_count == 1)
                     .or_else(|| self.choose_repair_peer())?;
                 self.counters.repair_request_count += 1;
-                self.outputs.send_message(peer, Message::BlockRequest(gap.block_id));
+                self.outputs.send_message(peer, request.clone());
             }
             let is_repeated_soon = is_urgent && fetch.attempt_count < MAX_ATTEMPTS;
             fetch.next_attempt_at = self.now
