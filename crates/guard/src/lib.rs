@@ -4,11 +4,12 @@
 //! [`Guard`] takes commands without blocking and reports [`GuardEvent`]s. Signature checks run on the global
 //! rayon pool and overlap the execution of earlier blocks, which has its own threads.
 //!
-//! `guard` is the handle, `pipeline` owns the queued and running commands, `engine` owns the agreed blocks and the
-//! decisions, and `executors` owns both states. Each uses only those after it.
+//! `guard` is the handle, `pipeline` owns the queued and running commands, `engine` passes them to `decisions`, which
+//! owns the agreed blocks, `runner` carries those out, and `executors` owns both states. Each uses only those after it.
 
 mod arrival;
 mod comparison;
+pub mod decisions;
 mod division;
 mod engine;
 mod executors;
@@ -18,6 +19,7 @@ mod guard;
 pub mod incident;
 mod interface;
 mod pipeline;
+mod runner;
 mod status;
 mod verification;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mesa_consensus::Message;
-use mesa_replica::{Commit, Effect, Event, LogBatch, Outbound};
+use mesa_replica::{Commit, Effect, Event, LogBatch, LogEntry, Outbound};
 
 use crate::checkers::Violation;
 use crate::costs::Thread;
@@ -54,11 +54,18 @@ impl Simulation {
                 route.into_iter().try_for_each(|route| self.follow_route(index, route))?;
             }
             Effect::AppendLog(LogBatch { entries, sequence }) => {
+                let get_payload_bytes = |entry: &LogEntry| match entry {
+                    LogEntry::Proposal(proposal) => proposal.block.get_payload().len() as u32,
+                    _ => 0,
+                };
+                let write_duration =
+                    self.scenario.costs.payload.fsync * entries.iter().map(get_payload_bytes).sum();
                 entries.into_iter().for_each(|entry| disk.append_record(entry));
                 // Batches that queue behind an fsync share the next one.
                 let time = running
                     .disk_busy_until
-                    .max(self.now + draw_duration(&mut self.random, MAX_FSYNC_DURATION));
+                    .max(self.now + draw_duration(&mut self.random, MAX_FSYNC_DURATION))
+                    + write_duration;
                 running.disk_busy_until = time;
                 let length = disk.get_length();
                 self.schedule_local(index, time, LocalEvent::Synced { length, sequence });
@@ -66,6 +73,7 @@ impl Simulation {
             Effect::Execute(block) => {
                 let costs = &self.scenario.costs;
                 let duration = costs.min_execution
+                    + costs.payload.execution * block.get_payload().len() as u32
                     + draw_duration(&mut self.random, costs.max_execution - costs.min_execution);
                 let steps = running.guard.execute_block(&block, guard_faults, duration)?;
                 self.run_guard_steps(index, steps);
@@ -74,7 +82,10 @@ impl Simulation {
                 let steps = running.guard.recheck_block(block_id)?;
                 self.run_guard_steps(index, steps);
             }
-            Effect::DropUndo(block_id) => running.guard.finalize_block(block_id)?,
+            Effect::DropUndo(block_id) => {
+                let steps = running.guard.finalize_block(block_id)?;
+                self.run_guard_steps(index, steps);
+            }
             Effect::NotifyReceipts(event) => self.handle_receipt_event(index, event)?,
             Effect::Commit(commit) => {
                 if let Commit::Confirmed(executed, _) = &commit {
