@@ -31,7 +31,7 @@ fn check_format<T: PartialEq + std::fmt::Debug>(
 
 #[test]
 fn encodings_match_their_fixtures() {
-    let mut harness = Harness::start(SignatureScheme::Bls, 4);
+    let mut harness = Harness::start_version(SignatureScheme::Bls, 4, 1);
     let mut proposal = harness.sign_block(&harness.build_template(4, None), 3);
     let (ack, certificate) = (build_ack(&proposal), harness.build_certificate(&proposal));
     harness.receive_proposal(&proposal);

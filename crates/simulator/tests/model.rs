@@ -2,9 +2,10 @@
 
 use mesa_consensus::SafetyRule;
 use mesa_simulator::model::{BlockShape, Bounds, check_model};
+use mesa_types::block::{FIRST_RULES_VERSION, LATEST_RULES_VERSION};
 
 fn build_bounds(blocks: u8, windows: u64) -> Bounds {
-    Bounds { blocks, windows, ..Bounds::default() }
+    Bounds { blocks, windows, rules_version: LATEST_RULES_VERSION, ..Bounds::default() }
 }
 
 /// Each block is its slot, its parent's index and its `confirmed` ancestor's index.
@@ -12,10 +13,17 @@ fn build_tree(blocks: &[(u8, u8, u8)]) -> Option<Vec<BlockShape>> {
     Some(blocks.iter().map(|&(slot, parent, confirmed)| BlockShape { slot, parent, confirmed }).collect())
 }
 
-/// Requires that `bounds` hold no conflict, and that they hold one without any single rule of `rules`.
+/// Requires that `bounds` hold no conflict under any rules version, and that they hold one without any single rule of
+/// `rules`.
 fn assert_necessary(bounds: Bounds, rules: &[SafetyRule]) {
     let coverage = check_model(&bounds).unwrap();
     assert!(coverage.settled_state_count > 0, "no block settles in {coverage:?}");
+    for rules_version in FIRST_RULES_VERSION..LATEST_RULES_VERSION {
+        let older = check_model(&Bounds { rules_version, ..bounds.clone() }).unwrap();
+        // The versions differ only in who leads, which shows only in what a restart finds on the disk.
+        let is_covered = if bounds.restarts == 0 { older == coverage } else { older.settled_state_count > 0 };
+        assert!(is_covered, "rules_version {rules_version} has {older:?}, expected {coverage:?}");
+    }
 
     for rule in rules {
         let removed_rules = [bounds.removed_rules.as_slice(), &[*rule]].concat();

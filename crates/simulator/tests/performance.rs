@@ -45,7 +45,8 @@ fn check_steady_state(scenario: Scenario) {
     assert!(broadcast_count - first_count <= 2 * 40 * (height - first_height + 1));
     assert_eq!(count_skipped_slots(&simulation), 0);
     assert!(height - simulation.get_finalized_height() <= 34);
-    assert!(get_percentile(&simulation.list_latencies(WARM_UP), 100) < from_millis(45));
+    let [p99, max] = [99, 100].map(|percent| get_percentile(&simulation.list_latencies(WARM_UP), percent));
+    assert!(p99 < SLOT + from_millis(25) && max < from_millis(45), "p99 is {p99:?} and max is {max:?}");
     let mut read_latencies = simulation.list_read_latencies()[5..].to_vec();
     read_latencies.sort_unstable();
     assert!(get_percentile(&read_latencies, 99) < from_millis(15));
@@ -101,9 +102,7 @@ fn a_leader_killed_at_any_slot_costs_under_400_ms_once() {
         simulation.inject_fault(Fault::Kill(vec![leader.to_index()])).unwrap();
         simulation.run_for(from_millis(5_000)).unwrap();
         assert!(get_percentile(&simulation.list_latencies(WARM_UP), 100) < from_millis(400));
-        assert!(
-            get_percentile(&simulation.list_latencies(WARM_UP + from_millis(500)), 100) < from_millis(60)
-        );
+        assert!(get_percentile(&simulation.list_latencies(WARM_UP + from_millis(500)), 100) < SLOT * 3);
     });
 }
 
@@ -195,7 +194,7 @@ fn run_identical_stalls(scope: StallScope, check: impl Fn(&Simulation, Duration,
 fn identical_executor_stalls_skip_no_slot_and_add_only_their_length() {
     run_identical_stalls(StallScope::Executor, |simulation, start, length| {
         assert_eq!(count_skipped_slots(simulation), 0);
-        let baseline = from_millis(45);
+        let baseline = SLOT * 9 / 4;
         assert!(
             get_percentile(&simulation.list_latencies(start), 100) <= baseline + length + from_millis(50)
         );

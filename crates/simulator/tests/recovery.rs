@@ -172,7 +172,9 @@ fn count_rechecks(indexes: impl Iterator<Item = usize>, kind: BehaviorKind) -> u
     let mut simulation = start_network(Scenario { byzantine, ..Scenario::new(8, 40) });
     simulation.check_liveness().unwrap();
     assert!(*simulation.list_latencies(from_millis(500)).last().unwrap() < from_millis(100));
-    simulation.get_status(38).unwrap().counters.recheck_count
+    let counters = simulation.get_status(38).unwrap().counters;
+    assert!(counters.recheck_count + counters.agreeing_veto_count > 0, "validator 38 received no dissent");
+    counters.recheck_count
 }
 
 #[test]

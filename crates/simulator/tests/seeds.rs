@@ -30,9 +30,14 @@ fn forty_validators_keep_every_property() {
 
 #[test]
 fn overlay_networks_keep_every_property() {
-    (0..8)
-        .into_par_iter()
-        .for_each(|seed| assert_eq!(run_seed(seed, Size::Overlay(16)).decoded_proposal_count, 0));
+    (0..8).into_par_iter().for_each(|seed| {
+        let mut simulation = Simulation::new(generate_scenario(seed, Size::Overlay(16)));
+        let report =
+            simulation.run_to_completion().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        // Blocks were finalized, and none of them came through the mesh's decoder.
+        assert!(simulation.get_finalized_height() > 0, "seed {seed} finalized no block");
+        assert_eq!(report.decoded_proposal_count, 0);
+    });
 }
 
 #[test]

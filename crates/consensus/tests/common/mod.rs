@@ -9,10 +9,12 @@ use bytes::Bytes;
 use mesa_consensus::window::get_window;
 use mesa_consensus::*;
 use mesa_crypto::{Committee, ValidatorKeys};
+use mesa_types::block::{FIRST_RULES_VERSION, LATEST_RULES_VERSION};
 use mesa_types::genesis::GENESIS_VERSION;
 use mesa_types::*;
 
 pub const SCHEMES: [SignatureScheme; 2] = [SignatureScheme::Ed25519, SignatureScheme::Bls];
+pub const RULES_VERSIONS: std::ops::RangeInclusive<u8> = FIRST_RULES_VERSION..=LATEST_RULES_VERSION;
 const NONCE: u64 = 7;
 
 fn build_keys(validator: u16) -> ValidatorKeys {
@@ -42,6 +44,8 @@ pub struct Harness {
     pub core: Core,
     pub now: Duration,
     committee: Arc<Committee>,
+    /// The version of the chain's first block.
+    rules_version: u8,
 }
 
 impl Harness {
@@ -65,16 +69,22 @@ impl Harness {
         let restore =
             Restore::from_genesis(&protocol, Some(SafetyState::for_genesis(&protocol.get_chain_id())));
         let mut config = Config::new(protocol.clone(), ValidatorId(0), NONCE);
-        config.supported_rules_version = 1;
         configure(&mut config);
+        let rules_version = config.initial_rules_version.min(config.supported_rules_version);
         let authenticator = Arc::new(CommitteeAuthenticator::new(committee.clone(), build_keys(0)));
         let core = Core::new(config, authenticator, restore, Duration::ZERO).unwrap();
-        Self { protocol, core, now: Duration::ZERO, committee }
+        Self { protocol, core, now: Duration::ZERO, committee, rules_version }
     }
 
     /// Creates a core that is ready to sign.
     pub fn start(scheme: SignatureScheme, validator_count: usize) -> Self {
         Self::new(scheme, validator_count, |_| ()).finish_start()
+    }
+
+    /// Creates a core that is ready to sign, on a chain of `rules_version`.
+    pub fn start_version(scheme: SignatureScheme, validator_count: usize, rules_version: u8) -> Self {
+        Self::new(scheme, validator_count, |config| config.supported_rules_version = rules_version)
+            .finish_start()
     }
 
     pub fn finish_start(self) -> Self {
@@ -127,7 +137,8 @@ impl Harness {
     /// Builds a valid template for a child of `parent`, or of genesis.
     pub fn build_template(&self, slot: u64, parent: Option<&Proposal>) -> BlockTemplate {
         BlockTemplate {
-            rules_version: parent.map_or(1, |parent| parent.block.get_header().rules_version),
+            rules_version: parent
+                .map_or(self.rules_version, |parent| parent.block.get_header().rules_version),
             slot: Slot(slot),
             height: parent.map_or(0, |parent| parent.block.get_header().height) + 1,
             parent_id: parent.map_or(self.get_genesis_id(), |parent| parent.block.get_id()),
@@ -144,7 +155,14 @@ impl Harness {
         payload.push(&vec![1; entry_length]);
         let payload = if entry_length == 0 { Bytes::new() } else { payload.finish() };
         let block = template.build_block(&self.protocol.get_chain_id(), payload, 0).unwrap();
-        let leader = self.protocol.get_base_leader(get_window(template.slot));
+        let window = get_window(template.slot);
+        // The version of the block before the window selects the schedule, and genesis has the first version.
+        let follows_genesis = template.height <= template.slot.0 % Slot::PER_WINDOW + 1 || window == 1;
+        let leader = if follows_genesis || template.rules_version == FIRST_RULES_VERSION {
+            self.protocol.get_base_leader(window)
+        } else {
+            self.protocol.get_shuffled_leader(window)
+        };
         let signature = self.build_authenticator(leader.0).sign_proposal(block.get_id());
         Proposal { block, leader, signature, proofs: Arc::default() }
     }

@@ -97,7 +97,7 @@ impl Universe {
         for (index, shape) in tree.into_iter().enumerate().skip(1) {
             let parent = &entries[usize::from(shape.parent)];
             let template = BlockTemplate {
-                rules_version: FIRST_RULES_VERSION,
+                rules_version: bounds.rules_version,
                 slot: Slot(shape.slot.into()),
                 height: parent.lineage.count_ones().into(),
                 parent_id: parent.id,
@@ -108,7 +108,13 @@ impl Universe {
             let block = template
                 .build_block(&protocol.get_chain_id(), Bytes::new(), index as u64)
                 .expect("an empty block is valid");
-            let (id, leader) = (block.get_id(), protocol.get_base_leader(get_window(template.slot)));
+            let (id, window) = (block.get_id(), get_window(template.slot));
+            // The parent's version selects the schedule, and genesis has the first version.
+            let leader = match &parent.proposal {
+                Some(parent) if !is_first_slot(template.slot) => parent.leader,
+                Some(_) if bounds.rules_version > FIRST_RULES_VERSION => protocol.get_shuffled_leader(window),
+                _ => protocol.get_base_leader(window),
+            };
             let signature = FakeAuthenticator { validator: leader, ..SIGNER }.sign_proposal(id);
             let proposal = Some(Proposal { block, leader, signature, proofs: Arc::default() });
             let result_hash = compute_result_hash(parent.result_hash, id);

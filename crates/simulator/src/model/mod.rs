@@ -12,6 +12,7 @@ mod validator;
 use std::sync::OnceLock;
 
 use mesa_consensus::SafetyRule;
+use mesa_types::block::LATEST_RULES_VERSION;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
@@ -28,6 +29,9 @@ const HONEST_QUORUM: usize = 2;
 /// The size of the model.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Bounds {
+    /// The rules version of every block.
+    #[arg(long, default_value_t = LATEST_RULES_VERSION, value_parser = clap::value_parser!(u8).range(1..=LATEST_RULES_VERSION as i64))]
+    pub rules_version: u8,
     /// The number of blocks in each tree, besides the prefix.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(2..=6))]
     pub blocks: u8,

@@ -197,7 +197,7 @@ impl<'a> StateTable<'a> {
         let config = Config {
             repair_peers: Vec::new(),
             uses_early_timeouts: false,
-            supported_rules_version: mesa_types::block::FIRST_RULES_VERSION,
+            supported_rules_version: self.bounds.rules_version,
             ..Config::new(protocol.clone(), SIGNER.validator, NONCE)
         };
         let mut core =
