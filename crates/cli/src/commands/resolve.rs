@@ -1,15 +1,15 @@
 //! `mesa resolve`: drives interrupted transactions to a proven end.
 
 use anyhow::{Context, ensure};
-use mesa_api::methods::GetTransactionByNonce;
-use mesa_api::{Receipt, Response};
-use mesa_client::Resolution;
-use mesa_types::{Code, Slot, TransactionId};
+use mesa_api::methods::{GetTransactionByNonce, GetWallet};
+use mesa_api::{ReadOptions, Receipt, Response};
+use mesa_client::{Client, ClientOptions, Resolution};
+use mesa_types::{ChainId, Code, Slot, TransactionId};
 
 use crate::output::OutputFormat;
 use crate::user::execution::{Sender, SignerArguments};
 use crate::user::format::format_name;
-use crate::user::journal::{Action, Journal};
+use crate::user::journal::{Action, Attempt, Journal};
 use crate::user::network::NetworkArguments;
 use crate::user::run_future;
 
@@ -20,6 +20,9 @@ pub struct Arguments {
     /// Consume the nonce with a noop instead of sending the transaction again. It may still apply first.
     #[arg(long)]
     cancel: bool,
+    /// After a restore, the RPC address of the old chain's archive.
+    #[arg(long, value_name = "HOST:PORT")]
+    old_archive: Option<String>,
     #[command(flatten)]
     signer: SignerArguments,
     #[command(flatten)]
@@ -95,7 +98,43 @@ async fn resolve_before_restore(sender: &Sender, journal: &Journal) -> anyhow::R
     Ok(attempts.iter().map(|attempt| Report::new((attempt.transaction.id, None))).collect())
 }
 
-pub fn run(Arguments { id, cancel, signer, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+/// Proves how the transactions that `journal` sent before a restore ended, with the archive of chain `chain_id`.
+async fn resolve_on_archive(
+    sender: &Sender,
+    journal: &Journal,
+    address: &str,
+    chain_id: ChainId,
+) -> anyhow::Result<Vec<Report>> {
+    let archive =
+        Client::connect(&[address], ClientOptions { chain_id: Some(chain_id), ..ClientOptions::default() })
+            .await?;
+    // The old chain has no quorum, and a read with a minimum slot needs none.
+    let (wallet, options) = (sender.wallet.get_id(), ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS));
+    let Response { context, value: state } = archive.read(&GetWallet { wallet }, options).await?;
+    let (height, name) = (context.height, &sender.get_client().get_genesis().genesis.name);
+    ensure!(
+        name.contains(&format!("after height {height} of chain {chain_id}")),
+        "--old-archive ends at height {height}, expected the height in {name:?}"
+    );
+    let mut reports = Vec::new();
+    for Attempt { transaction, row, ending } in &journal.get_contents().attempts {
+        let (id, nonce) = (transaction.id, transaction.envelope.nonce);
+        if nonce >= state.nonce {
+            reports.push(Report::new((id, None)));
+        } else if row.is_none() || ending.is_none() {
+            let proven = archive.get_verified_nonce_receipt(wallet, nonce, options).await?;
+            let build_resolution =
+                if proven.value.id == id { Resolution::Executed } else { Resolution::Superseded };
+            reports.push(Report::new((id, Some(build_resolution(proven)))));
+        }
+    }
+    Ok(reports)
+}
+
+pub fn run(
+    Arguments { id, cancel, old_archive, signer, network }: Arguments,
+    output: OutputFormat,
+) -> anyhow::Result<()> {
     run_future(async {
         let sender = signer.open_sender(&network).await?;
         let (Sender { wallet, state, commitment, .. }, mut reports) = (&sender, Vec::new());
@@ -117,9 +156,11 @@ pub fn run(Arguments { id, cancel, signer, network }: Arguments, output: OutputF
                         format!("{path} is unresolved; do not pay again, and repeat this command, with an archive in --rpc if history is pruned")
                     })?;
                     reports.extend(results.into_iter().map(Report::new));
+                } else if let Some(address) = &old_archive {
+                    reports.extend(resolve_on_archive(&sender, &journal, address, directory.chain_id).await?);
                 } else {
                     reports.extend(resolve_before_restore(&sender, &journal).await.with_context(|| {
-                        format!("{path} may have applied before the restore; repeat this command with the old chain's archive as --rpc, or look it up there and remove that file")
+                        format!("{path} may have applied before the restore; repeat this command with --old-archive, or look it up yourself and remove that file")
                     })?);
                 }
                 resolved_journals.push(journal);
