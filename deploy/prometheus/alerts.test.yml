@@ -170,3 +170,16 @@ tests:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations: { summary: "The disk of a will be full in 6.5 days." }
       - { alertname: MesaDiskFillingUp, eval_time: 20m, exp_alerts: [] }
+
+  - name: one scraped validator shows its peers' newer rules and its clock offset
+    interval: 30s
+    input_series:
+      - { series: 'mesa_max_rules_version{instance="a"}', values: 2x30 }
+      - { series: 'mesa_announced_rules_version{instance="a"}', values: 3x30 }
+      - { series: 'mesa_clock_offset_seconds{instance="a"}', values: 11x30 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - { labels: '{alertname="MesaRulesUpgradeNeeded"}', value: 1 }
+          - { labels: '{alertname="MesaClockOffset"}', value: 1 }

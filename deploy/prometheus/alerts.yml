@@ -185,11 +185,18 @@ groups:
           summary: "The data directory of {{ $labels.instance }} is in memory, or lacks direct I/O."
 
       - alert: MesaRulesUpgradeNeeded
-        expr: mesa_max_rules_version < scalar(max(mesa_max_rules_version))
+        expr: mesa_max_rules_version < mesa_announced_rules_version or mesa_max_rules_version < scalar(max(mesa_max_rules_version))
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} lacks a rules version that other validators support, and stops when it becomes active."
+
+      - alert: MesaClockOffset
+        expr: mesa_clock_offset_seconds > 10
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the block times by over 10 s."
 
       - alert: MesaRpcRefusals
         expr: rate(mesa_rpc_refusals_total[5m]) > 1

@@ -203,6 +203,12 @@ fn collect_consensus(monitor: &Monitor, scrape: &mut Scrape) {
     ] {
         scrape.add_counter(name, help, value);
     }
+    let announced_version = status.rules.announced_version.into();
+    scrape.add_gauge(
+        "announced_rules_version",
+        "The highest rules version that a peer announces",
+        announced_version,
+    );
     scrape.add_gauge("unfinalized_blocks", "Blocks that consensus holds in memory", usage.block_count as u64);
     scrape.add_gauge("unfinalized_bytes", "Their payloads' length", usage.payload_bytes as u64);
 }
@@ -368,14 +374,15 @@ fn collect_rpc(sources: &MetricSources, scrape: &mut Scrape) {
     scrape.add_gauge("rpc_stale", "1 while reads are marked as stale or withheld", is_stale.into());
     let block_time_ms =
         sources.server.get_block_time(sources.store.get_position(ReadLevel::Confirmed).height);
-    if let (false, Ok(block_time_ms), Ok(now)) = (is_stale, block_time_ms, SystemTime::UNIX_EPOCH.elapsed()) {
-        let offset_seconds = block_time_ms.abs_diff(now.as_millis() as u64) / 1000;
-        scrape.add_gauge(
-            "clock_offset_seconds",
-            "The distance of the system clock from the latest block's time",
-            offset_seconds,
-        );
-    }
+    let offset_seconds = match (is_stale, block_time_ms, SystemTime::UNIX_EPOCH.elapsed()) {
+        (false, Ok(block_time_ms), Ok(now)) => block_time_ms.abs_diff(now.as_millis() as u64) / 1000,
+        _ => 0,
+    };
+    scrape.add_gauge(
+        "clock_offset_seconds",
+        "The distance of the system clock from the latest block's time",
+        offset_seconds,
+    );
     let resources = statistics.resources.map(|entry| (entry.resource.get_name(), entry));
     let used = resources.map(|(name, entry)| (name, ConstGauge::new(entry.used)));
     scrape.add_family("rpc_used", "What all connections hold of a resource", "resource", used);
