@@ -61,6 +61,9 @@ impl FromStr for Fault {
             | "withhold-blocks" | "split-last-block" => {
                 (FaultKind::InProcess(name.to_owned()), Some(parse_number(value)?))
             }
+            _ if name.ends_with("-lane") => {
+                (FaultKind::InProcess(name.to_owned()), Some(parse_number(value)?))
+            }
             "slow-leader" => {
                 parse_number(value)?;
                 (FaultKind::InProcess(text.to_owned()), validator_count.or(Some(1)))
@@ -240,6 +243,7 @@ mod tests {
             ("power-loss", FaultKind::Restart, 0..7),
             ("wrong-hash:2", in_process("wrong-hash"), 5..7),
             ("deep-veto:2", in_process("deep-veto"), 5..7),
+            ("flood-lane:2", in_process("flood-lane"), 5..7),
             ("slow-leader:150", in_process("slow-leader:150"), 6..7),
             ("slow-leader:150@2", in_process("slow-leader:150"), 5..7),
             ("stall:100", in_process("stall:100"), 0..7),

@@ -21,6 +21,8 @@ mod wallet_table;
 pub use exchange::wire::{Layout, is_lane_frame};
 pub use interface::{Action, Destination, LaneCounters, MempoolConfig, PackedBlock};
 pub use mempool::Mempool;
+#[cfg(feature = "fault-injection")]
+pub use mempool::faults::{FORGED_SIGNATURE, LaneFault};
 pub use outbox::{Outbox, OutboxError, PendingStatus, PendingTransaction, SenderState};
 pub use wallet_table::WalletTable;
 

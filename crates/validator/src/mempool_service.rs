@@ -39,6 +39,8 @@ pub(crate) enum Event {
     ViewChanged(LeaderView),
     BuildPayload(BlockTemplate),
     Confirmed(Arc<ExecutedBlock>),
+    #[cfg(feature = "fault-injection")]
+    InjectFault(mesa_mempool::LaneFault, mesa_types::Slot),
 }
 
 #[derive(Default)]
@@ -73,7 +75,7 @@ impl MempoolHandle {
     }
 
     /// A closed queue means that the thread has reported a fatal error.
-    fn post_event(&self, event: Event) {
+    pub fn post_event(&self, event: Event) {
         let _ = self.events.send(event);
     }
 
@@ -177,6 +179,12 @@ impl MempoolService {
             shared.awaits_submission.store(true, Ordering::SeqCst);
             self.mempool.handle_deadline(start.elapsed());
             self.run_actions();
+            #[cfg(feature = "fault-injection")]
+            if self.mempool.has_crashed() {
+                // The network threads send the last frames meanwhile.
+                std::thread::sleep(COLLECTION_INTERVAL);
+                anyhow::bail!("injected crash during a broadcast");
+            }
             *shared.counters.lock() = self.mempool.get_counters();
             let mut outbox = self.handle.outbox.lock();
             if outbox.has_unsent() {
@@ -220,6 +228,8 @@ impl MempoolService {
     fn handle_event(&mut self, event: Event, start: Instant) {
         match event {
             Event::WakeUp => {}
+            #[cfg(feature = "fault-injection")]
+            Event::InjectFault(fault, slot) => self.mempool.inject_fault(fault, slot),
             Event::InvalidBatch(origin) => self.mempool.ban_origin(origin),
             Event::BlockStored(block) => self.mempool.insert_block(block),
             Event::ViewChanged(view) => self.mempool.change_view(view),

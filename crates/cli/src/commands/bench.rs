@@ -101,7 +101,8 @@ pub struct Arguments {
     #[arg(long = "log-dir", value_name = "DIR", conflicts_with = "rpc")]
     log_directory: Option<PathBuf>,
     /// Injects a fault: scheduler-race, program-bug, stall:MS, kill:COUNT, restart:COUNT, wipe:COUNT, pause:MS,
-    /// power-loss, equivocate:COUNT, wrong-hash:COUNT, slow-leader:MS, deep-veto:COUNT or invalid-proofs:COUNT. May be repeated.
+    /// power-loss, equivocate:COUNT, wrong-hash:COUNT, slow-leader:MS, deep-veto:COUNT, invalid-proofs:COUNT,
+    /// withhold-lane:COUNT, equivocate-lane:COUNT or flood-lane:COUNT. May be repeated.
     #[cfg(feature = "fault-injection")]
     #[arg(long, value_name = "SPEC", conflicts_with = "rpc")]
     fault: Vec<mesa_bench::faults::Fault>,
