@@ -224,6 +224,22 @@ fn collect_guard(monitor: &Monitor, scrape: &mut Scrape) {
         ("executed_blocks", "Blocks on which both executors agreed", status.block_count),
         ("parallel_blocks", "Those of them that ran through the scheduler", status.parallel_block_count),
         ("divided_blocks", "Blocks whose signature checks were divided", status.divided_block_count),
+        (
+            "cached_signatures",
+            "Signatures of blocks that were verified on arrival",
+            status.cached_signature_count,
+        ),
+        (
+            "uncached_signatures",
+            "Signatures that were verified with their block",
+            status.uncached_signature_count,
+        ),
+        ("unverified_batches", "Batches that found the verification queue full", status.dropped_batch_count),
+        (
+            "false_batch_failures",
+            "Signature batches that failed although each signature is valid",
+            mesa_crypto::get_false_batch_failure_count() + mesa_auditor::get_false_batch_failure_count(),
+        ),
         ("executed_transactions", "The entries of the executed blocks", status.transaction_count),
         ("vetoes", "Blocks that this validator's auditor vetoed", status.veto_count),
         ("rechecks", "Blocks re-run because another validator dissented", status.recheck_count),
