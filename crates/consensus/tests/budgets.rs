@@ -175,3 +175,18 @@ fn a_burst_of_useful_blocks_and_certificates_is_refunded() {
     let status = harness.core.get_status();
     assert_eq!((status.last_acked_slot, status.counters.over_budget_count), (Slot(59), 0));
 }
+
+#[test]
+fn a_suspects_valid_aggregates_are_charged_by_their_signer_count() {
+    let build_input = |harness: &Harness, index| {
+        let statement = Ack { slot: Slot(5 + index), block_id: BlockId::ZERO };
+        // The first aggregate is invalid, so the later ones are verified on arrival.
+        let signed_slot = statement.slot.max(Slot(6));
+        let aggregate =
+            harness.aggregate_shares(1..6 - u16::from(index > 0), Ack { slot: signed_slot, ..statement });
+        let signed = Signed { statement, signature: PartialSignature::Aggregate(aggregate) };
+        Input::Message { from: ValidatorId(1), message: Message::Ack(signed) }
+    };
+    // A burst of 200 ms and one second pay for the invalid one at 100 ms, and 74 with four signers at 15 ms.
+    assert_eq!(count_admitted(&mut start(), build_input), 75);
+}
