@@ -61,3 +61,9 @@ Six runs of builds without and with the checks, side by side, with `--rate 5000 
 | 6 | 227, 229 | 12.7, 12.8 | 21.9, 23.9 | 5.7, 5.8 |
 
 The machine was too busy to resolve 1 ms of p99. Against `772eec4`, the confirmation p99 was worse in 10 of 14 such pairs and better in 4, by up to 346 ms. A quiet machine must settle it.
+
+## The sampler's budget
+
+On 40 machines at 400,000 tx/s, the sampler took 0.10 core and its requests another 0.15 on the read threads, against a budget of 0.06. The budget covered neither those requests nor the classification of
+receipts, and a kind's first check ignored it. It now covers all three, apart from 20 ms of credit per new kind, and is 0.036 core on 8 cores. Large blocks are classified less often.
+Sampled answers are therefore checked less often than when the detection times were measured.

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use mesa_served_check::get_thread_cpu_time;
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::fair_queue::{FairQueue, QueueId};
@@ -14,30 +16,35 @@ const NICE_VALUE: i32 = 10;
 type Job = Box<dyn FnOnce() + Send>;
 
 /// The threads exit when this is dropped.
-pub(crate) struct ReadPool(Arc<FairQueue<Job>>);
+pub(crate) struct ReadPool {
+    queue: Arc<FairQueue<Job>>,
+    /// The CPU time of the jobs of internal sessions.
+    pub internal_cpu_time: Arc<Mutex<Duration>>,
+}
 
 impl Drop for ReadPool {
     fn drop(&mut self) {
-        self.0.close();
+        self.queue.close();
     }
 }
 
 impl ReadPool {
     pub fn start(id: QueueId, thread_name: &str, thread_count: usize) -> Self {
         let queue = Arc::new(FairQueue::new(id, thread_count.div_ceil(2)));
+        let internal_cpu_time = Arc::<Mutex<Duration>>::default();
         for index in 0..thread_count {
-            let queue = queue.clone();
+            let (queue, internal_cpu_time) = (queue.clone(), internal_cpu_time.clone());
             std::thread::Builder::new()
                 .name(format!("{thread_name}-{index}"))
-                .spawn(move || run_jobs(&queue))
+                .spawn(move || run_jobs(&queue, &internal_cpu_time))
                 .expect("the process can start a thread");
         }
-        Self(queue)
+        Self { queue, internal_cpu_time }
     }
 
     /// Queues `job`, which must hold a part of a bounded resource of `peer`.
     pub fn push_job(&self, peer: &Arc<Peer>, job: impl FnOnce() + Send + 'static) {
-        self.0.push_job(peer, Box::new(job));
+        self.queue.push_job(peer, Box::new(job));
     }
 
     /// Returns the output of `job`. If the future is dropped before its turn, the job does not run.
@@ -56,13 +63,17 @@ impl ReadPool {
     }
 }
 
-fn run_jobs(queue: &FairQueue<Job>) {
+fn run_jobs(queue: &FairQueue<Job>, internal_cpu_time: &Mutex<Duration>) {
     if let Err(error) = rustix::process::nice(NICE_VALUE) {
         tracing::warn!(%error, "cannot lower a read thread's priority");
     }
     while let Some((peer, job)) = queue.wait_for_turn() {
         let start = Instant::now();
+        let start_cpu_time = peer.table.is_internal.then(get_thread_cpu_time);
         job();
+        if let Some(start_cpu_time) = start_cpu_time {
+            *internal_cpu_time.lock() += get_thread_cpu_time() - start_cpu_time;
+        }
         queue.end_turn(&peer, start.elapsed().as_micros() as u64, Duration::ZERO, None);
     }
 }

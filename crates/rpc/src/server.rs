@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use mesa_api::methods::{GetGenesis, GetStatus, Method};
@@ -98,6 +99,11 @@ impl RpcServer {
     /// Opens a session for the validator's own checks, on the current runtime. It is never evicted or closed as idle.
     pub fn open_internal_session(&self) -> InternalSession {
         InternalSession::open(self.backend.clone())
+    }
+
+    /// Returns the CPU time that the read threads have spent on internal sessions.
+    pub fn get_internal_cpu_time(&self) -> Duration {
+        *self.backend.read_pool.internal_cpu_time.lock()
     }
 
     /// Returns what `getStatus` reports.

@@ -1,4 +1,4 @@
-//! Limits the CPU time of the checker's thread, and divides it among the periodic checks.
+//! Limits the CPU time of the checker's thread and its requests, and divides it among the periodic checks.
 
 use std::time::{Duration, Instant};
 
@@ -7,7 +7,8 @@ use rustix::time::{ClockId, clock_gettime};
 /// An unused budget accumulates for at most this long.
 const BURST_DURATION: Duration = Duration::from_secs(10);
 
-pub(crate) fn get_thread_cpu_time() -> Duration {
+/// Returns the CPU time of the calling thread.
+pub fn get_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
@@ -61,14 +62,10 @@ impl Period {
         Instant::now() >= self.due_time
     }
 
-    pub fn run_check<T>(&mut self, check: impl FnOnce() -> T) -> T {
-        let start_cpu_time = get_thread_cpu_time();
-        let result = check();
-        let pause = Duration::try_from_secs_f64(
-            (get_thread_cpu_time() - start_cpu_time).as_secs_f64() / self.cpu_share,
-        );
+    /// Schedules the run after one that took `cpu_time`.
+    pub fn schedule_next(&mut self, cpu_time: Duration) {
+        let pause = Duration::try_from_secs_f64(cpu_time.as_secs_f64() / self.cpu_share);
         self.due_time = Instant::now() + pause.unwrap_or_default().max(self.interval);
-        result
     }
 }
 

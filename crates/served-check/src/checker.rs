@@ -10,7 +10,7 @@ use mesa_auditor::GenesisError;
 use rand::seq::SliceRandom;
 
 use crate::block::{AuditedBlock, Position};
-use crate::budget::{Budget, Period, get_thread_cpu_time};
+use crate::budget::{Budget, Period};
 use crate::checks::{blocks, genesis_balances, history, proofs, state, subscriptions, transactions};
 use crate::expected::Topic;
 use crate::feed::{Feed, Source};
@@ -96,7 +96,7 @@ impl Checker {
         self.session.feed.get_bounds(true).published
     }
 
-    /// Checks answers until one is wrong or `is_stopping` returns true. This thread uses at most `cpu_share` of one
+    /// Checks answers until one is wrong or `is_stopping` returns true. It and the server use at most `cpu_share` of one
     /// core for that. Every `quorum_read_interval`, one read takes the round of a finalized read.
     pub fn run_continuously(
         &mut self,
@@ -108,29 +108,37 @@ impl Checker {
         let mut small_tables = Period::new(SMALL_TABLES_INTERVAL, cpu_share * SMALL_TABLES_BUDGET_SHARE);
         let mut rounds = Period::new(ROUND_INTERVAL, cpu_share * ROUND_BUDGET_SHARE);
         let mut quorum_reads = Period::new(quorum_read_interval, cpu_share);
-        let mut is_busy = false;
+        let (mut is_busy, mut charged_cpu_time) = (false, self.session.get_cpu_time());
         while !is_stopping() {
             self.ingest_blocks(if is_busy { Duration::ZERO } else { IDLE_INTERVAL });
-            let (start_cpu_time, feed) = (get_thread_cpu_time(), &self.session.feed);
+            let (start_cpu_time, feed) = (self.session.get_cpu_time(), &self.session.feed);
             let elapsed = std::mem::replace(&mut refill_time, Instant::now()).elapsed();
             budget.refill_balance(elapsed);
             feed.counters.cpu_time_us.store(start_cpu_time.as_micros() as u64, Ordering::Relaxed);
-            let result = if small_tables.is_due() {
-                Some(small_tables.run_check(|| self.check_small_tables()))
+            let (period, result) = if small_tables.is_due() {
+                (Some(&mut small_tables), Some(self.check_small_tables()))
             } else if rounds.is_due() {
-                Some(rounds.run_check(|| self.run_round()))
+                (Some(&mut rounds), Some(self.run_round()))
             } else if quorum_reads.is_due() {
-                Some(quorum_reads.run_check(|| self.check_quorum_read()))
+                (Some(&mut quorum_reads), Some(self.check_quorum_read()))
+            } else if !budget.is_available() {
+                (None, None)
             } else if self.session.kinds.has_new_kind() {
                 // A kind is new only once, so this exceeds the budget by a bounded amount.
                 budget.grant_credit(NEW_KIND_CREDIT);
-                self.session.kinds.take_candidate(false).map(|position| self.check_new_receipt(position))
+                (
+                    None,
+                    self.session.kinds.take_candidate(false).map(|position| self.check_new_receipt(position)),
+                )
             } else {
-                budget.is_available().then(|| self.run_next_check()).flatten()
+                (None, self.run_next_check())
             };
             is_busy = result.is_some();
             self.session.conclude_check(result.unwrap_or(Ok(())))?;
-            budget.charge_time(get_thread_cpu_time() - start_cpu_time);
+            let cpu_time = self.session.get_cpu_time();
+            period.into_iter().for_each(|period| period.schedule_next(cpu_time - start_cpu_time));
+            // This includes the classification of new blocks.
+            budget.charge_time(cpu_time - std::mem::replace(&mut charged_cpu_time, cpu_time));
         }
         Ok(())
     }

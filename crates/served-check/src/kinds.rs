@@ -15,8 +15,8 @@ const KIND_INTERVAL: Duration = Duration::from_secs(5);
 const SIZE_KIND_INTERVAL: Duration = Duration::from_secs(30);
 /// Of a block's receipts with equal code and lengths, only this many have their transaction decoded and classified.
 const MAX_DECODED_PER_SHAPE: u8 = 32;
-/// Larger blocks are classified at random, so that the mean work per block is that of about 2,500 transfers.
-const CLASSIFIED_RECEIPT_BYTES: usize = 256 << 10;
+/// Larger blocks are classified at random, with a probability that falls with the square of their size.
+const CLASSIFIED_RECEIPT_BYTES: u64 = 256 << 10;
 const SHAPE_COUNT: usize = 1021;
 const CLASSES_PER_PROPERTY: usize = 256;
 
@@ -133,7 +133,8 @@ impl Kinds {
     pub fn add_block(&mut self, block: &AuditedBlock, source: Source) {
         // An audit runs on another machine, and promises a receipt of every kind.
         if source == Source::Local
-            && rand::random_range(0..=block.get_all_receipt_bytes().len()) > CLASSIFIED_RECEIPT_BYTES
+            && rand::random_range(0..=(block.get_all_receipt_bytes().len() as u64).pow(2))
+                > CLASSIFIED_RECEIPT_BYTES.pow(2)
         {
             return;
         }

@@ -24,6 +24,7 @@ mod targets;
 mod verdict;
 mod window;
 
+pub use budget::get_thread_cpu_time;
 pub use checker::Checker;
 pub use endings::{AuditedStatus, Execution, Submission, VerifiedReceipts};
 pub use feed::{Counters, Feed, Source};

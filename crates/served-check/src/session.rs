@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::block::AuditedBlock;
+use crate::budget::get_thread_cpu_time;
 use crate::clock::Clock;
 use crate::feed::{Feed, Source};
 use crate::kinds::Kinds;
@@ -44,6 +45,11 @@ pub trait Connection: Send {
     /// Returns how many answers the server has refused as contradictory, or 0 if that is unknown.
     fn count_contradictions(&self) -> u64 {
         0
+    }
+
+    /// Returns the CPU time that the server has spent on the requests, or 0 if that is unknown.
+    fn get_server_cpu_time(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Returns how many quorum rounds for reads have succeeded, or `None` if that is unknown.
@@ -123,6 +129,11 @@ impl Session {
                 self.feed.request_tables();
             }
         }
+    }
+
+    /// Returns the CPU time of this thread and of the server's answers to it.
+    pub fn get_cpu_time(&self) -> Duration {
+        get_thread_cpu_time() + self.connection.get_server_cpu_time()
     }
 
     /// Waits until the window has reached `height`.

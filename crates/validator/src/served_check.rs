@@ -16,7 +16,7 @@ use crate::node_parts::NodeSettings;
 use crate::threads::Supervisor;
 
 /// The default of `served_check_cpu_percent`.
-pub(crate) const DEFAULT_CPU_PERCENT: f64 = 0.75;
+pub(crate) const DEFAULT_CPU_PERCENT: f64 = 0.45;
 /// The time to detect a bug depends on the absolute budget, so a smaller machine gets that of this many cores.
 const MIN_BUDGET_CORE_COUNT: usize = 6;
 /// Each run of the checker starts with a full budget, so a mismatch that recurs must not restart it at once.
@@ -152,6 +152,10 @@ impl Connection for ServerConnection {
 
     fn count_contradictions(&self) -> u64 {
         self.server.get_statistics().contradiction_count
+    }
+
+    fn get_server_cpu_time(&self) -> Duration {
+        self.server.get_internal_cpu_time()
     }
 
     fn count_read_barriers(&self) -> Option<u64> {
