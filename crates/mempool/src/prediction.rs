@@ -71,7 +71,7 @@ impl Prediction {
             self.revert_blocks(&Bytes::new());
         }
         for block in chain.into_iter().skip(self.applied_blocks.len()) {
-            self.wallets.preload_wallets(list_senders(block.get_payload()));
+            self.wallets.preload_wallets(Vec::from_iter(list_senders(block.get_payload())).into_iter());
             block
                 .iter_entries()
                 .for_each(|entry| self.wallets.record_ordered(entry, block.get_header().slot));

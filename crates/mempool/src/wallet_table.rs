@@ -78,9 +78,10 @@ impl WalletTable {
         self.preload_wallets(records.iter().map(|(index, _)| WalletId(*index)));
         records.iter().for_each(|(index, record)| self.set_wallet(WalletId(*index), record));
         self.key_change_slots.retain(|_, slot| *slot > executed.block.get_header().slot);
-        for (entry, receipt) in executed.block.iter_entries().zip(executed.receipts.iter()) {
+        for (index, receipt) in executed.receipts.iter().enumerate() {
             if self.is_unpaid(receipt)
-                && let Some(envelope) = Envelope::peek(entry)
+                && let Some(envelope) =
+                    executed.block.iter_entries_from(index).next().and_then(Envelope::peek)
             {
                 self.revoke_allowance(envelope.wallet);
             }
@@ -111,6 +112,11 @@ impl WalletTable {
         self.rows
             .get(wallet.to_index())
             .map_or(0, |row| row.nonce.saturating_add(row.allowance.max(1).into()))
+    }
+
+    /// Returns the next nonce of `wallet` in the confirmed state.
+    pub(crate) fn get_nonce(&self, wallet: WalletId) -> u64 {
+        self.rows.get(wallet.to_index()).map_or(0, |row| row.nonce)
     }
 
     /// Returns the next nonce of `wallet` at the chain tip.

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 /// About one leader window, after which a full mempool has room again.
 pub(crate) const OVERLOADED: Unavailable = Unavailable::Overloaded { retry_after_ms: 100 };
-/// The number of insertions after which the outbox is released, so that a large batch does not delay forwarding.
+/// The number of insertions after which the outbox is released, so that a large batch does not delay the lane.
 const INSERTIONS_PER_LOCK: usize = 128;
 const SIGNATURES_PER_TASK: usize = 1_024;
 
@@ -31,11 +31,9 @@ pub(crate) fn admit_transactions(
             .into_iter();
     let mut results = Vec::with_capacity(transactions.len());
     while verdicts.len() > 0 {
-        // Nonces are read under the outbox lock, so a block confirmed meanwhile cannot leave a stale entry.
         let mut outbox = outbox.lock();
-        let state = store.read_state(ReadLevel::Confirmed);
         let chunk = verdicts.by_ref().take(INSERTIONS_PER_LOCK);
-        results.extend(chunk.map(|verdict| insert_transaction(&mut outbox, &state, verdict?)));
+        results.extend(chunk.map(|verdict| insert_transaction(&mut outbox, verdict?)));
         MutexGuard::unlock_fair(outbox);
     }
     results
@@ -43,47 +41,42 @@ pub(crate) fn admit_transactions(
 
 fn insert_transaction(
     outbox: &mut Outbox,
-    state: &StateView<'_>,
-    (transaction, is_unpaid_exit): (PendingTransaction, bool),
+    (transaction, sender): (PendingTransaction, SenderState),
 ) -> Result<Admission, Refusal> {
-    let admission = Admission { id: transaction.id, envelope: transaction.envelope };
-    let Envelope { wallet, nonce, fee, fee_account, .. } = transaction.envelope;
-    let next_nonce = state.get_wallet(wallet).ok_or(Refusal::UnknownSigner { wallet })?.nonce;
-    let fee_account = state.get_account(fee_account);
-    let fee_account = fee_account.filter(|account| account.wallet == wallet && account.asset == AssetId::FEE);
-    let Some(mut fee_funds) = fee_account.map(|account| account.get_available()) else {
-        return Err(Refusal::FeeUnaffordable { fee, available: 0 });
-    };
-    // Funds for exactly one fee admit one such exit at a time.
-    if is_unpaid_exit && nonce == next_nonce {
-        fee_funds = fee_funds.max(fee);
-    }
-    outbox.insert(transaction, SenderState { nonce: next_nonce, fee_funds }).map_err(
-        |error| match error {
-            OutboxError::NonceConsumed { expected, .. } => {
-                Refusal::NonceConsumed { nonce, next_nonce: expected }
-            }
-            OutboxError::NonceTooFarAhead { limit, .. } => {
-                Refusal::NonceTooFarAhead { nonce, max_nonce: limit }
-            }
-            OutboxError::NonceInUse { pending_id } => Refusal::NonceConflict { nonce, pending_id },
-            OutboxError::FeeUnaffordable { fee, available } => Refusal::FeeUnaffordable { fee, available },
-            OutboxError::Overloaded => Refusal::Unavailable(OVERLOADED),
-        },
-    )?;
+    let (admission, nonce) =
+        (Admission { id: transaction.id, envelope: transaction.envelope }, transaction.envelope.nonce);
+    outbox.insert(transaction, sender).map_err(|error| match error {
+        OutboxError::NonceConsumed { expected, .. } => Refusal::NonceConsumed { nonce, next_nonce: expected },
+        OutboxError::NonceTooFarAhead { limit, .. } => Refusal::NonceTooFarAhead { nonce, max_nonce: limit },
+        OutboxError::NonceInUse { pending_id } => Refusal::NonceConflict { nonce, pending_id },
+        OutboxError::FeeUnaffordable { fee, available } => Refusal::FeeUnaffordable { fee, available },
+        OutboxError::Overloaded => Refusal::Unavailable(OVERLOADED),
+    })?;
     Ok(admission)
 }
 
-/// Whether `body` cancels or withdraws something that its sender has, and cannot pay its fee.
-fn is_unpaid_exit(body: &TransactionBody, state: &StateView<'_>, rules_version: u8) -> bool {
+/// Returns the amount from which the sender of `body`, whose nonce is `next_nonce`, can pay fees.
+fn read_fee_funds(
+    body: &TransactionBody,
+    next_nonce: u64,
+    state: &StateView<'_>,
+    rules_version: u8,
+) -> Result<u64, Refusal> {
+    let Envelope { wallet, nonce, fee, fee_account, .. } = body.envelope;
+    let account = state
+        .get_account(fee_account)
+        .filter(|account| account.wallet == wallet && account.asset == AssetId::FEE);
+    let available = account.ok_or(Refusal::FeeUnaffordable { fee, available: 0 })?.get_available();
+    // Funds for exactly one fee admit one unpaid exit at a time.
+    let is_unpaid_exit =
+        available < fee && nonce == next_nonce && is_admissible_exit(body, state, rules_version);
+    Ok(if is_unpaid_exit { fee } else { available })
+}
+
+/// Whether `body` cancels or withdraws something that its sender has.
+fn is_admissible_exit(body: &TransactionBody, state: &StateView<'_>, rules_version: u8) -> bool {
     let wallet = body.envelope.wallet;
     let Some(id) = body.get_exit_market(rules_version, state.get_global().min_fee) else { return false };
-    if state
-        .get_account(body.envelope.fee_account)
-        .is_none_or(|account| account.get_available() >= body.envelope.fee)
-    {
-        return false;
-    }
     let (Some(market), Ok(Some(seat))) = (state.get_market(id), state.get_seat(id, wallet)) else {
         return false;
     };
@@ -125,13 +118,13 @@ pub(crate) fn verify_payloads(chain_id: &ChainId, payloads: &[&[u8]]) -> Vec<boo
     check_ranges.into_iter().map(|range| !verdicts[range].contains(&false)).collect()
 }
 
-/// Returns each valid entry, and whether it is an exit without funds for its fee. The outbox checks nonces that are not yet consumed, and fees.
+/// Returns each valid entry with its sender. The outbox checks nonces that are not yet consumed, and fees.
 fn validate_transactions<'a>(
     chain_id: &ChainId,
     store: &ChainStore,
     rules_version: u8,
     entries: impl Iterator<Item = &'a [u8]>,
-) -> Vec<Result<(PendingTransaction, bool), Refusal>> {
+) -> Vec<Result<(PendingTransaction, SenderState), Refusal>> {
     let mut checks = Vec::new();
     let decoded: Vec<_> = entries
         .map(|entry| {
@@ -151,22 +144,24 @@ fn validate_transactions<'a>(
             if verdicts[check_range].contains(&false) {
                 return Err(Refusal::InvalidSignature);
             }
-            check_against_state(&transaction, &state, rules_version)?;
-            let is_unpaid_exit = is_unpaid_exit(&transaction.body, &state, rules_version);
+            let nonce = check_against_state(&transaction, &state, rules_version)?;
+            let fee_funds = read_fee_funds(&transaction.body, nonce, &state, rules_version)?;
             // A copy, because a slice would keep the whole request in memory.
             let (envelope, bytes) = (transaction.body.envelope, Bytes::copy_from_slice(entry));
-            Ok((PendingTransaction { id, envelope, bytes }, is_unpaid_exit))
+            Ok((PendingTransaction { id, envelope, bytes }, SenderState { nonce, fee_funds }))
         })
         .collect()
 }
 
+/// Returns the sender's nonce.
+///
 /// A consumed nonce is reported first, so a retry finds its receipt even after its expiry or a key rotation.
 fn check_against_state(
     transaction: &Transaction<'_>,
     state: &StateView<'_>,
     rules_version: u8,
-) -> Result<(), Refusal> {
-    let envelope = transaction.body.envelope;
+) -> Result<u64, Refusal> {
+    let (envelope, mut next_nonce) = (transaction.body.envelope, 0);
     let (min_fee, current_slot) = (state.get_global().min_fee, Slot(state.get_position().slot.0 + 1));
     for (signer_index, (wallet, authorization)) in
         transaction.body.iter_signers().zip(transaction.authorizations).enumerate()
@@ -175,6 +170,9 @@ fn check_against_state(
         let is_sender = signer_index == 0;
         if is_sender && envelope.nonce < record.nonce {
             return Err(Refusal::NonceConsumed { nonce: envelope.nonce, next_nonce: record.nonce });
+        }
+        if is_sender {
+            next_nonce = record.nonce;
         }
         let actual = authorization.public_key;
         let is_authorized = match is_sender {
@@ -192,5 +190,5 @@ fn check_against_state(
     if envelope.fee < required_fee {
         return Err(Refusal::FeeTooLow { fee: envelope.fee, min_fee: required_fee });
     }
-    Ok(())
+    Ok(next_nonce)
 }

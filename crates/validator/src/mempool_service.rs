@@ -1,5 +1,6 @@
 //! The thread that appends accepted transactions to our lane, rebuilds other leaders' blocks and packs our own.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
@@ -26,6 +27,8 @@ use crate::routing::Router;
 
 /// The number of queued events at which their senders block.
 const EVENT_CAPACITY: usize = 4_096;
+/// This many confirmed blocks may wait while packing and other leaders' blocks go first.
+const MAX_DEFERRED_BLOCKS: usize = 8;
 /// While batches arrive, the thread collects them at this interval instead of waking for each one.
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(2);
 /// The longest sleep.
@@ -167,7 +170,7 @@ pub(crate) struct MempoolService {
 impl MempoolService {
     pub fn run(mut self) -> anyhow::Result<()> {
         let (start, shared) = (Instant::now(), self.handle.shared.clone());
-        let mut deadline = Duration::ZERO;
+        let (mut deadline, mut confirmed_blocks) = (Duration::ZERO, VecDeque::new());
         loop {
             let event = match self.events.recv_deadline(start + deadline) {
                 Ok(event) => event,
@@ -175,7 +178,12 @@ impl MempoolService {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             };
             let frame_count = self.collect_frames(start.elapsed());
-            self.handle_event(event, start);
+            confirmed_blocks.extend(self.handle_event(event, start));
+            if (self.events.is_empty() || confirmed_blocks.len() > MAX_DEFERRED_BLOCKS)
+                && let Some(executed) = confirmed_blocks.pop_front()
+            {
+                self.mempool.handle_confirmed(&executed);
+            }
             shared.awaits_submission.store(true, Ordering::SeqCst);
             self.mempool.handle_deadline(start.elapsed());
             self.run_actions();
@@ -193,7 +201,13 @@ impl MempoolService {
             let dropped = outbox.take_dropped();
             drop(outbox);
             let now = start.elapsed();
-            let timeout = if frame_count > 0 { COLLECTION_INTERVAL } else { IDLE_TIMEOUT };
+            let timeout = if !confirmed_blocks.is_empty() {
+                Duration::ZERO
+            } else if frame_count > 0 {
+                COLLECTION_INTERVAL
+            } else {
+                IDLE_TIMEOUT
+            };
             deadline = self.mempool.get_next_deadline().unwrap_or(Duration::MAX).min(now + timeout);
             if !dropped.is_empty() {
                 let admissions =
@@ -225,7 +239,8 @@ impl MempoolService {
         frame_count
     }
 
-    fn handle_event(&mut self, event: Event, start: Instant) {
+    /// Handles `event`, except that it returns a confirmed block.
+    fn handle_event(&mut self, event: Event, start: Instant) -> Option<Arc<ExecutedBlock>> {
         match event {
             Event::WakeUp => {}
             #[cfg(feature = "fault-injection")]
@@ -238,8 +253,9 @@ impl MempoolService {
                 self.run_actions();
                 self.build_block(&template);
             }
-            Event::Confirmed(executed) => self.mempool.handle_confirmed(&executed),
+            Event::Confirmed(executed) => return Some(executed),
         }
+        None
     }
 
     fn run_actions(&mut self) {
