@@ -12,6 +12,8 @@ use crate::window::get_window;
 /// A gap of more slots, or a block that this many peers did not send, is fetched by height instead.
 const MAX_SLOT_GAP: u64 = 12;
 const MAX_ATTEMPTS: u32 = 3;
+/// A low estimate of one connection's throughput: 160 Mbit/s.
+const FETCH_BYTES_PER_MICROSECOND: usize = 20;
 pub(super) const MAX_RANGE_BLOCKS: u64 = 16;
 
 /// The newest missing ancestor of a block that we need.
@@ -68,11 +70,16 @@ impl Core {
             && self.predict_leader(self.state.get_window()) == self.config.validator;
         let slot_duration = self.protocol.slot_duration;
         let stalled_leader = self.get_stalled_leader().filter(|_| !gap.is_certified);
+        // A validator that is slow under load lacks blocks that are on their way. Waiting for as long as a fetch would
+        // take at most doubles the delay of a lost block, and keeps second copies from slowing the validator further.
+        let payload_bytes =
+            self.get_anchor().proposal.as_ref().map_or(0, |proposal| proposal.block.get_payload().len());
+        let transfer_duration = Duration::from_micros((payload_bytes / FETCH_BYTES_PER_MICROSECOND) as u64);
         let start_at = since
             + match stalled_leader {
                 Some(_) => self.protocol.window_timeout / 4,
                 None if is_urgent => slot_duration / 2,
-                None => slot_duration,
+                None => slot_duration.max(transfer_duration),
             };
         let fetch = self.repair.fetch.filter(|fetch| fetch.block_id == gap.block_id);
         let mut fetch =
