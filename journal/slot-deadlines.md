@@ -46,3 +46,10 @@ We first blamed the deadlines. A trace showed that most victims were skipped as 
 The last two changes were not measured apart. Since a rebroadcast now vouches for a leader, a validator that cannot sign sends none.
 
 A leader that started early on a window that then timed out used to wait for its own deadline. It now hands over at once: with one leader of three chains, the longest latency fell from 155 to 107.
+
+## A block that a third of the validators lack
+
+A change of a few microseconds moved the longest latency under `InvalidProofs` from under 50 to 169. The faulty leader's budget admitted its real block only in some phases, so about a third of the validators dropped it.
+Each asked one peer, which often lacked it too, and then waited a quarter of the timeout. Asking a peer that has acked the certified block gave 100. Also verifying the leader's next block without a charge, once per slot, gave 43.
+
+The transit estimate began at zero, so the first leaders started 3 ms late. It now begins at its first sample, which lowered p99 over the first rotation from 42.1 to 41.1.

@@ -1,8 +1,9 @@
 //! Prints other clients' latency among 40 validators, from the start of each fault, in virtual time.
 //!
-//! Arguments: the seconds per run (default 60), the rules version (default 2), and comma-separated parts of case names.
+//! Arguments: the seconds per run (default 60), the rules version (default: the latest), and comma-separated parts of case names.
 
 use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, from_millis};
+use mesa_types::block::LATEST_RULES_VERSION;
 use rayon::prelude::*;
 
 /// The validators have measured their delays by then.
@@ -73,7 +74,8 @@ fn list_cases(reference: &Scenario) -> Vec<(String, Scenario)> {
 fn main() -> Result<(), std::num::ParseIntError> {
     let get_argument =
         |index, default: &str| std::env::args().nth(index).unwrap_or_else(|| default.to_owned());
-    let (seconds, rules_version): (u64, u8) = (get_argument(1, "60").parse()?, get_argument(2, "2").parse()?);
+    let (seconds, rules_version): (u64, u8) =
+        (get_argument(1, "60").parse()?, get_argument(2, &LATEST_RULES_VERSION.to_string()).parse()?);
     let mut reference = Scenario::new_reference(1, Vec::new());
     reference.rules_versions = (0..40).map(|validator| (validator, rules_version)).collect();
     let mut cases = list_cases(&reference);

@@ -10,7 +10,7 @@ use crate::budget::{Account, Work};
 use crate::interface::Output;
 use crate::message::Proposal;
 use crate::tree::LinkError;
-use crate::window::get_window;
+use crate::window::{get_next_slot, get_window};
 
 const MAX_ORPHANS: usize = 64;
 /// An equivocating leader gets this many blocks per slot into the tree, unless a certificate needs another.
@@ -89,6 +89,14 @@ impl Core {
 
     /// Returns the charge to `from` if its budget admits the proposal, and the block is new and correctly signed.
     fn admit_proposal(&mut self, from: ValidatorId, proposal: &Proposal) -> Option<Work> {
+        // Otherwise some validators would drop an indebted leader's block, and have to repair it.
+        let header = proposal.block.get_header();
+        let is_next_block = header.parent_id == self.get_head().id
+            && header.slot == get_next_slot(self.get_head().slot)
+            && from == self.predict_leader(get_window(header.slot));
+        if is_next_block && self.peers.claim_free_verification(from, header.slot) {
+            return self.authenticate_proposal(from, proposal).then(Work::default);
+        }
         let (is_new, work) =
             self.run_charged(from, Account::Proposals, |core| core.authenticate_proposal(from, proposal))?;
         is_new.then_some(work)

@@ -41,7 +41,7 @@ struct TransitEstimate {
     /// The average time until a block's certificate: from its due time for our own blocks, which includes the
     /// transit, and from its arrival for other leaders' blocks, which does not.
     own_delay: Option<Duration>,
-    peer_delay: Duration,
+    peer_delay: Option<Duration>,
 }
 
 impl TransitEstimate {
@@ -49,13 +49,14 @@ impl TransitEstimate {
         if is_own_block {
             self.own_delay = Some((self.own_delay.unwrap_or(sample) * 3 + sample) / 4);
         } else {
-            self.peer_delay = (self.peer_delay * 15 + sample) / 16;
+            self.peer_delay = Some((self.peer_delay.unwrap_or(sample) * 15 + sample) / 16);
         }
     }
 
     /// Until we have led, `peer_delay` stands in for the transit: both take about two hops.
     fn get_duration(&self) -> Duration {
-        self.own_delay.map_or(self.peer_delay, |own_delay| own_delay.saturating_sub(self.peer_delay))
+        let peer_delay = self.peer_delay.unwrap_or_default();
+        self.own_delay.map_or(peer_delay, |own_delay| own_delay.saturating_sub(peer_delay))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mesa_types::ValidatorId;
+use mesa_types::{Slot, ValidatorId};
 use rustc_hash::FxHashMap;
 
 use super::Core;
@@ -32,6 +32,8 @@ struct Peer {
     failure_count: u32,
     avoided_until: Duration,
     budget: Budget,
+    /// The last slot in which one of its own proposals was verified without a charge.
+    free_slot: Option<Slot>,
     /// When the blocks that we sent it from memory are paid for, at the serving rate.
     served_until: Duration,
 }
@@ -50,6 +52,14 @@ pub(super) struct Peers {
 }
 
 impl Peers {
+    /// Returns true for the first call with each rising `slot`.
+    pub fn claim_free_verification(&mut self, leader: ValidatorId, slot: Slot) -> bool {
+        let free_slot = &mut self.records.entry(leader).or_default().free_slot;
+        let is_first = *free_slot < Some(slot);
+        *free_slot = Some(slot).max(*free_slot);
+        is_first
+    }
+
     pub fn new(config: &Config) -> Self {
         Self { records: FxHashMap::default(), cursor: config.validator.to_index() }
     }

@@ -30,6 +30,7 @@ struct Fetch {
     block_id: BlockId,
     attempt_count: u32,
     next_attempt_at: Duration,
+    has_asked_holder: bool,
 }
 
 #[derive(Clone)]
@@ -82,8 +83,25 @@ impl Core {
                 None => slot_duration.max(transfer_duration),
             };
         let fetch = self.repair.fetch.filter(|fetch| fetch.block_id == gap.block_id);
-        let mut fetch =
-            fetch.unwrap_or(Fetch { block_id: gap.block_id, attempt_count: 0, next_attempt_at: start_at });
+        let mut fetch = fetch.unwrap_or(Fetch {
+            block_id: gap.block_id,
+            attempt_count: 0,
+            next_attempt_at: start_at,
+            has_asked_holder: false,
+        });
+        // The peer that we asked may lack the block too, so one that has since acked the certified chain is asked at once.
+        let is_waiting = fetch.attempt_count > 0 || start_at <= self.now;
+        let may_ask_holder = gap.is_certified && is_waiting && !is_urgent && !fetch.has_asked_holder;
+        if may_ask_holder
+            && !self.is_distant(gap.slot_bound)
+            && let Some(holder) = self.find_holder()
+        {
+            fetch.has_asked_holder = true;
+            fetch.attempt_count = fetch.attempt_count.max(1);
+            fetch.next_attempt_at = self.now + self.protocol.window_timeout / 4;
+            self.counters.repair_request_count += 1;
+            self.outputs.send_message(holder, Message::BlockRequest(gap.block_id));
+        }
         let is_exhausted = fetch.attempt_count >= MAX_ATTEMPTS && fetch.next_attempt_at <= self.now;
         let is_distant = self.is_distant(gap.slot_bound);
         if gap.is_certified && (is_distant || is_exhausted || self.catch_up.has_requests()) {
@@ -124,6 +142,17 @@ impl Core {
         }
         self.repair.fetch = Some(fetch);
         Some(fetch.next_attempt_at)
+    }
+
+    /// Returns a direct peer whose latest ACK is for the highest certified block. Validators differ in their choice.
+    fn find_holder(&self) -> Option<ValidatorId> {
+        let certified_id = self.state.highest_certificate.get_block_id();
+        let has_acked = |peer: &ValidatorId| {
+            self.peers.get_latest_ack(*peer).is_some_and(|ack| ack.block_id == certified_id)
+        };
+        let holders: Vec<_> = self.config.repair_peers.iter().copied().filter(has_acked).collect();
+        let offset = self.config.validator.to_index() + self.counters.repair_request_count as usize;
+        Some(holders[offset.checked_rem(holders.len())?])
     }
 
     /// Returns the current leader if it is a direct peer and a window has timed out since the last confirmation.
