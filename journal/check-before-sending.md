@@ -67,3 +67,4 @@ The machine was too busy to resolve 1 ms of p99. Against `772eec4`, the confirma
 On 40 machines at 400,000 tx/s, the sampler took 0.10 core and its requests another 0.15 on the read threads, against a budget of 0.06. The budget covered neither those requests nor the classification of
 receipts, and a kind's first check ignored it. It now covers all three, apart from 20 ms of credit per new kind, and is 0.036 core on 8 cores. Large blocks are classified less often.
 Sampled answers are therefore checked less often than when the detection times were measured.
+On one local validator at 100,000 tx/s, the thread and the read threads together used 0.097 core in the 10 s after the load began, and then 0.040 to 0.043 (one run).
