@@ -11,7 +11,7 @@ use mesa_types::{
 };
 
 use crate::from_millis;
-use crate::ledger::{LedgerState, WALLET_COUNT};
+use crate::ledger::{CLIENT_WALLET_COUNT, LedgerState};
 
 const RETRY_INTERVAL: Duration = from_millis(500);
 /// A wallet stops submitting at this many unconfirmed transactions. Two such wallets overfill an outbox.
@@ -28,12 +28,12 @@ struct Wallet {
 
 #[derive(Default)]
 pub(crate) struct Clients {
-    wallets: [Wallet; WALLET_COUNT],
+    wallets: [Wallet; CLIENT_WALLET_COUNT],
     /// The submission time and the latency of every confirmed transaction.
     pub latencies: Vec<(Duration, Duration)>,
 }
 
-fn build_transaction(wallet: usize, nonce: u64) -> PendingTransaction {
+pub(crate) fn build_transaction(wallet: usize, nonce: u64) -> PendingTransaction {
     let (wallet, fee_account) = (WalletId(wallet as u32), AccountId(wallet as u32));
     let envelope = Envelope { wallet, nonce, expiry_slot: Slot(u64::MAX), fee: 0, fee_account };
     let authorization = Authorization { public_key: PublicKey::ZERO, signature: Signature::ZERO };

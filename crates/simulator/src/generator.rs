@@ -1,7 +1,9 @@
 //! Derives a random scenario from a seed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use mesa_mempool::LaneFault;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
@@ -66,7 +68,21 @@ pub fn generate_scenario(seed: u64, size: Size) -> Scenario {
         let end = scenario.faults.last().map_or(Duration::ZERO, |(time, _)| *time);
         scenario.faults.push((end, Fault::Kill(byzantine_indexes.collect())));
     }
+    // A transaction has about 135 bytes, so with 150 a lane switches between both modes.
+    scenario.min_broadcast_bytes = choose_item(random, &[0, 0, 150, usize::MAX]);
+    add_lane_faults(&mut scenario, random);
     scenario
+}
+
+fn add_lane_faults(scenario: &mut Scenario, random: &mut Random) {
+    use LaneFault::*;
+    const FAULTS: [LaneFault; 7] =
+        [Withhold, Equivocate, Flood(1 << 10), Forge, ForgeForwarded, Duplicate, Crash];
+    for validator in BTreeSet::from_iter(scenario.byzantine.iter().map(|(validator, _)| *validator)) {
+        let fault_count = choose_item(random, &[0, 0, 1, 2]);
+        let faults = FAULTS.choose_multiple(random, fault_count);
+        scenario.byzantine.extend(faults.map(|fault| (validator, BehaviorKind::Lane(*fault))));
+    }
 }
 
 fn choose_item<T: Copy>(random: &mut Random, options: &[T]) -> T {

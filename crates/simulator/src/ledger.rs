@@ -7,7 +7,14 @@ use mesa_types::{
     Block, BlockId, BlockResult, Code, Envelope, ExecutedBlock, Hash, ReceiptList, StateDelta, TransactionId,
 };
 
-pub(crate) const WALLET_COUNT: usize = 8;
+pub(crate) const CLIENT_WALLET_COUNT: usize = 8;
+/// The wallets after the clients' belong to faulty origins.
+pub(crate) const WALLET_COUNT: usize = CLIENT_WALLET_COUNT + 13;
+
+/// Every signature is valid except the one that faulty origins forge.
+pub(crate) fn has_valid_signatures(entry: &[u8]) -> bool {
+    !entry.ends_with(&mesa_mempool::FORGED_SIGNATURE.0)
+}
 
 /// The state after one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,17 +39,29 @@ impl LedgerState {
         (0..).zip(self.nonces).map(|(index, nonce)| (index, Wallet { nonce, ..Wallet::default() }))
     }
 
+    /// An entry without an envelope is padding.
+    fn execute_entry(&mut self, entry: &[u8]) -> Code {
+        let Some(envelope) = Envelope::peek(entry) else { return Code::Applied };
+        match self.nonces.get_mut(envelope.wallet.to_index()) {
+            _ if !has_valid_signatures(entry) => Code::InvalidSignature,
+            Some(nonce) if *nonce == envelope.nonce => {
+                *nonce += 1;
+                Code::Applied
+            }
+            _ => Code::WrongNonce,
+        }
+    }
+
     /// Runs a child of this state's block. The delta lists every wallet.
     pub fn execute_block(&self, block: &Block) -> ExecutedBlock {
         let (mut next, mut receipts) = (*self, ReceiptList::default());
-        for envelope in block.iter_entries().filter_map(Envelope::peek) {
-            if let Some(nonce) =
-                next.nonces.get_mut(envelope.wallet.to_index()).filter(|nonce| **nonce == envelope.nonce)
-            {
-                *nonce += 1;
-            }
+        let mut code = Code::Applied;
+        for entry in block.iter_entries() {
+            let has_ended = matches!(code, Code::InvalidSignature | Code::BlockCostExceeded);
+            code = if has_ended { Code::BlockCostExceeded } else { next.execute_entry(entry) };
+            receipts.push(TransactionId::ZERO, code, 0, &[]);
         }
-        (0..=block.get_entry_count()).for_each(|_| receipts.push(TransactionId::ZERO, Code::Applied, 0, &[]));
+        receipts.push(TransactionId::ZERO, Code::Applied, 0, &[]);
         let result = BlockResult {
             parent_result_hash: self.result_hash,
             block_id: block.get_id(),

@@ -1,14 +1,17 @@
 //! Submits the clients' transactions and reads to the processes.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use mesa_consensus::Input;
-use mesa_mempool::Destination;
+use mesa_mempool::{Destination, SenderState};
 use mesa_replica::Outbound;
 use mesa_types::ValidatorId;
 use rand::Rng;
 
 use crate::checkers::Violation;
-use crate::ledger::WALLET_COUNT;
+use crate::clients::build_transaction;
+use crate::ledger::{CLIENT_WALLET_COUNT, WALLET_COUNT};
 use crate::network::draw_duration;
 use crate::simulation::{Event, Simulation};
 
@@ -30,7 +33,8 @@ impl Simulation {
     pub(crate) fn submit_transaction(&mut self) -> Result<(), Violation> {
         let interval = draw_duration(&mut self.random, self.scenario.transaction_interval * 2);
         self.schedule_event(self.now + interval, Event::SubmitTransaction);
-        let wallet = self.random.random_range(0..WALLET_COUNT);
+        self.submit_to_faulty_origins()?;
+        let wallet = self.random.random_range(0..CLIENT_WALLET_COUNT);
         // Latency is measured for the clients of validators whose own links are not delayed.
         let is_undelayed = |simulation: &Self, index: usize| simulation.network.send_delays[index].is_zero();
         let Some(fallback) = self.choose_available_process(is_undelayed) else { return Ok(()) };
@@ -40,7 +44,7 @@ impl Simulation {
         let (process, transactions) = self.clients.submit_transaction(wallet, self.now, fallback, is_running);
         let running = self.get_running(process);
         let state = running.store.confirmed;
-        let sender = mesa_mempool::SenderState { nonce: state.nonces[wallet], fee_funds: u64::MAX };
+        let sender = SenderState { nonce: state.nonces[wallet], fee_funds: u64::MAX };
         let results = transactions
             .into_iter()
             .map(|pending| running.mempool.get_outbox().lock().insert(pending, sender));
@@ -49,6 +53,22 @@ impl Simulation {
         self.report.refused_count += refused_count as u64;
         self.clients.observe_confirmed(process, &state, self.now);
         self.advance_process(process)
+    }
+
+    /// Gives each origin with a lane fault a transaction of its own wallet, whose latency is not measured.
+    fn submit_to_faulty_origins(&mut self) -> Result<(), Violation> {
+        let origins = BTreeSet::from_iter(self.scenario.iter_lane_faults().map(|(origin, _)| origin));
+        for (origin, wallet) in origins.into_iter().zip(CLIENT_WALLET_COUNT..WALLET_COUNT) {
+            let Some(running) = &self.processes[origin].running else { continue };
+            let sender = SenderState { nonce: running.store.confirmed.nonces[wallet], fee_funds: u64::MAX };
+            let mut outbox = running.mempool.get_outbox().lock();
+            let nonce = sender.nonce + outbox.get_occupancy() as u64;
+            // A refused nonce is submitted again next time.
+            let _ = outbox.insert(build_transaction(wallet, nonce), sender);
+            drop(outbox);
+            self.advance_process(origin)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn submit_read(&mut self) -> Result<(), Violation> {

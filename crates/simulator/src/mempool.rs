@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_consensus::{BlockTemplate, Input};
-use mesa_mempool::{Action, Mempool, MempoolConfig, Outbox, WalletTable};
+use mesa_mempool::{Action, LaneCounters, Mempool, MempoolConfig, Outbox, WalletTable};
 use mesa_replica::{Event, Outbound};
 use mesa_types::block::Entries;
-use mesa_types::{PayloadBuilder, Signature, Transaction, WalletId};
+use mesa_types::{PayloadBuilder, Slot, WalletId};
 
 use crate::checkers::Violation;
-use crate::ledger::LedgerState;
+use crate::ledger::{LedgerState, has_valid_signatures};
+use crate::scenario::Fault;
 use crate::simulation::{LocalEvent, Simulation};
 
 pub(crate) const OUTBOX_CAPACITY: usize = 2_000;
@@ -18,11 +19,8 @@ const BLOCK_COST_TARGET: u64 = 1_000_000;
 /// An entry of the length of a transfer, which no wallet executes.
 const PADDING_ENTRY: [u8; 148] = [0xFF; 148];
 
-/// A simulated transaction's signatures are valid if they are zero.
-fn has_valid_signatures(entry: &[u8]) -> bool {
-    Transaction::decode(entry).is_ok_and(|transaction| {
-        transaction.authorizations.iter().all(|signer| signer.signature == Signature::ZERO)
-    })
+fn verify_entries(frames: &[u8]) -> bool {
+    Entries::new(frames).all(has_valid_signatures)
 }
 
 impl Simulation {
@@ -40,9 +38,26 @@ impl Simulation {
             slot_duration: self.scenario.slot_duration,
             block_cost_target: BLOCK_COST_TARGET,
             forward_interval: Duration::ZERO,
-            min_broadcast_bytes: Some(0),
+            min_broadcast_bytes: Some(self.scenario.min_broadcast_bytes),
         };
-        Mempool::new(config, Arc::new(Outbox::new(OUTBOX_CAPACITY).into()), wallets)
+        let mut mempool = Mempool::new(config, Arc::new(Outbox::new(OUTBOX_CAPACITY).into()), wallets);
+        let faults = self.scenario.iter_lane_faults().filter(|(origin, _)| *origin == validator.to_index());
+        faults.for_each(|(_, fault)| mempool.inject_fault(fault, Slot::GENESIS));
+        mempool
+    }
+
+    /// Sums the counter that `select_counter` returns over the running honest processes.
+    pub fn sum_lane_counter(&self, select_counter: impl Fn(LaneCounters) -> u64) -> u64 {
+        let honest = self.processes.iter().filter(|process| process.is_honest);
+        honest
+            .flat_map(|process| &process.running)
+            .map(|running| select_counter(running.mempool.get_counters()))
+            .sum()
+    }
+
+    /// Returns the number of batches that the lane faults of a running process have added or rewritten.
+    pub fn count_faulty_batches(&self, process: usize) -> Option<u64> {
+        Some(self.processes[process].running.as_ref()?.mempool.count_faulty_batches())
     }
 
     pub(crate) fn build_block(&mut self, index: usize, template: &BlockTemplate) {
@@ -54,7 +69,7 @@ impl Simulation {
         let packed = running.mempool.pack_block(
             &BlockTemplate { max_payload_bytes, ..template.clone() },
             timestamp_ms,
-            |parts| parts.iter().map(|frames| Entries::new(frames).all(has_valid_signatures)).collect(),
+            |parts| parts.iter().map(|frames| verify_entries(frames)).collect(),
         );
         let payload = running.router.record_packed(packed).get_payload().clone();
         let padding_limit =
@@ -80,6 +95,12 @@ impl Simulation {
         mempool.get_outbox().lock().take_dropped();
         let actions: Vec<_> = std::iter::from_fn(|| mempool.poll_action()).collect();
         let has_actions = !actions.is_empty();
+        if has_actions && mempool.has_crashed() {
+            self.schedule_event(
+                self.now,
+                crate::simulation::Event::Fault(Box::new(Fault::Kill(vec![index]))),
+            );
+        }
         for action in actions {
             match action {
                 Action::Send(destination, frame) => {
@@ -89,7 +110,11 @@ impl Simulation {
                     let route = self.get_running(index).router.route_proposal(leader, proposal);
                     route.into_iter().try_for_each(|route| self.follow_route(index, route))?;
                 }
-                Action::Verify { .. } => {}
+                Action::Verify { origin, entries } => {
+                    if !verify_entries(&entries) {
+                        self.get_running(index).mempool.ban_origin(origin);
+                    }
+                }
             }
         }
         Ok(has_actions)

@@ -1,5 +1,6 @@
 //! What Byzantine validators do to the latency of other validators' clients, among 40, in virtual time.
 
+use mesa_mempool::LaneFault;
 use mesa_simulator::{BehaviorKind, Scenario, Simulation, from_millis};
 use rayon::prelude::*;
 
@@ -102,4 +103,49 @@ fn a_refuted_dissenter_causes_one_rerun() {
         || count_reruns(BehaviorKind::EvictedWrongVeto),
     );
     assert_eq!(counts, (1, 1));
+}
+
+/// The flood is 30 MB/s to all peers together, and fills the lane's limit within 8 slots.
+const LANE_FAULTS: [LaneFault; 7] = {
+    use LaneFault::*;
+    [Withhold, Equivocate, Flood(12 << 10), Forge, ForgeForwarded, Duplicate, Crash]
+};
+
+/// Runs one rotation with the faulty `origins`, and asserts that each fault took effect.
+fn check_faulty_origins(origins: &[(usize, LaneFault)], p99_limit_ms: u64) {
+    let byzantine = origins.iter().map(|(origin, fault)| (*origin, BehaviorKind::Lane(*fault))).collect();
+    let mut simulation = Simulation::new(Scenario::new_reference(1, byzantine));
+    let latency = simulation.measure_latency(from_millis(RUN_DURATION_MS)).unwrap();
+    println!("{origins:?}: {latency:.0?}");
+    assert!(latency.p99 < from_millis(p99_limit_ms), "{origins:?}: {latency:.0?}");
+    for (origin, fault) in origins {
+        use LaneFault::*;
+        let batch_count = simulation.count_faulty_batches(*origin);
+        let has_effect = match fault {
+            Withhold | Equivocate => {
+                simulation.sum_lane_counter(|counters| counters.withheld_batch_count) >= 10
+            }
+            Forge | ForgeForwarded => simulation.sum_lane_counter(|counters| counters.ban_count) >= 10,
+            Flood(_) | Duplicate => batch_count >= Some(50),
+            Crash => {
+                batch_count.is_none()
+                    && simulation.sum_lane_counter(|counters| counters.requested_batch_count) >= 10
+            }
+        };
+        assert!(
+            has_effect,
+            "{fault:?} of origin {origin} had no effect, with {batch_count:?} faulty batches"
+        );
+    }
+}
+
+#[test]
+fn one_faulty_origin_keeps_p99_under_100_ms() {
+    LANE_FAULTS.into_par_iter().for_each(|fault| check_faulty_origins(&[(7, fault)], 100));
+}
+
+#[test]
+fn thirteen_faulty_origins_keep_p99_under_150_ms() {
+    let origins = (0..13).map(|index| 3 * index + 1).zip(LANE_FAULTS.into_iter().cycle());
+    check_faulty_origins(&Vec::from_iter(origins), 150);
 }
