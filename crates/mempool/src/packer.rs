@@ -11,7 +11,7 @@ use mesa_types::block::MAX_BLOCK_ENTRIES;
 use mesa_types::{Slot, Transaction, ValidatorId, WalletId};
 
 use crate::exchange::wire::BatchId;
-use crate::pool::{Pool, PooledBatch, PooledEntry};
+use crate::pool::{MIN_ENTRY_BYTES, Pool, PooledBatch, PooledEntry};
 use crate::wallet_table::Validity;
 use crate::{UNPAID_BYTES_PER_SLOT, WalletTable};
 
@@ -65,21 +65,26 @@ pub(crate) fn select_entries(
     request: &PackingRequest,
     is_available: &impl Fn(ValidatorId, BatchId) -> bool,
 ) -> Vec<Segment> {
-    let mut lanes = VecDeque::from_iter(pool.iter_lanes().map(|(origin, lane)| {
-        let batches =
-            lane.iter_batches().filter(move |batch| batch.id.is_none_or(|id| is_available(origin, id)));
+    let start_scan = |origin, first_slot: Slot| {
+        let batches = pool.iter_batches(origin).filter(move |batch| {
+            batch.arrival_slot >= first_slot && batch.id.is_none_or(|id| is_available(origin, id))
+        });
         let candidates =
             batches.flat_map(move |batch| batch.iter_pending().map(move |entry| (origin, batch, entry)));
         // Entries that cannot be packed stay in the pool, so this bounds the time that each block spends on them.
-        (candidates, pool.get_receive_limit(origin))
-    }));
+        let skippable_bytes = pool.get_receive_limit(origin).min(request.cost_target as usize / 4);
+        (origin, first_slot, candidates, skippable_bytes.div_ceil(MIN_ENTRY_BYTES))
+    };
+    let recent_slot = Slot(request.slot.0.saturating_sub(Slot::PER_WINDOW / 2));
+    let mut lanes =
+        VecDeque::from_iter(pool.iter_lanes().map(|(origin, _)| start_scan(origin, Slot::GENESIS)));
     // A hash, because the slot's remainder would favor the same lane in every window of this leader.
     lanes.rotate_left(FixedState::default().hash_one(request.slot) as usize % lanes.len().max(1));
     let (waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full) = Default::default();
     let mut packer =
         Packer { request, wallets, waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full };
     while !packer.is_full
-        && let Some((mut candidates, mut skippable_bytes)) = lanes.pop_front()
+        && let Some((origin, first_slot, mut candidates, mut skippable_count)) = lanes.pop_front()
     {
         let end_cost = packer.cost + QUANTUM_COST;
         let has_more = candidates.any(|candidate| {
@@ -87,11 +92,16 @@ pub(crate) fn select_entries(
                 candidate.1.preload_wallets(packer.wallets);
             }
             if !packer.offer_entry(candidate) {
-                skippable_bytes = skippable_bytes.saturating_sub(candidate.2.range.len());
+                skippable_count = skippable_count.saturating_sub(1);
             }
-            packer.is_full || skippable_bytes == 0 || packer.cost >= end_cost
+            packer.is_full || skippable_count == 0 || packer.cost >= end_cost
         });
-        lanes.extend((has_more && skippable_bytes > 0).then_some((candidates, skippable_bytes)));
+        if has_more && skippable_count > 0 {
+            lanes.push_back((origin, first_slot, candidates, skippable_count));
+        } else if has_more && first_slot < recent_slot {
+            // Otherwise wallets with nonce gaps would hide all later entries of their origin.
+            lanes.push_front(start_scan(origin, recent_slot));
+        }
     }
     packer.segments
 }

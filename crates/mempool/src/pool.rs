@@ -18,7 +18,9 @@ pub(crate) const RECENT_BLOCK_COUNT: usize = 8;
 const RECEIVE_LIMIT_FACTOR: usize = 3;
 /// What a batch counts for beyond its length, so that a byte limit also bounds tiny batches.
 pub(crate) const BATCH_OVERHEAD_BYTES: usize = 256;
-/// The work that one ordered byte pays for: a relayed batch is authenticated, passed on and verified.
+/// No transaction is shorter.
+pub(crate) const MIN_ENTRY_BYTES: usize = 128;
+/// The work that one ordered byte pays for: a relayed batch is authenticated and passed on.
 const WORK_PER_ORDERED_BYTE: usize = 4;
 /// A validator relays a lane's batch only now and then, but then to a whole group.
 const RELAY_BURST_WORK: usize = 2 * MAX_RELAY_GROUP_SIZE * BATCH_BYTES;
@@ -49,7 +51,7 @@ pub(crate) struct PooledBatch {
     /// The framed entries.
     pub frames: Bytes,
     entries: Vec<PooledEntry>,
-    arrival_slot: Slot,
+    pub arrival_slot: Slot,
     /// The tip's slot when the last pending entry ended.
     end_slot: Option<Slot>,
 }
@@ -163,8 +165,8 @@ impl Pool {
         RECEIVE_LIMIT_FACTOR * self.get_send_limit(origin)
     }
 
-    /// Adds a batch, and returns whether the chain has yet to reach it. A lane at its limit loses its oldest batches,
-    /// which are ordered already or which leaders have passed over.
+    /// Adds a batch, and returns whether the chain has yet to reach it. A peer's lane at its limit loses its oldest
+    /// batches, which are ordered already or which leaders have passed over.
     pub fn insert_batch(
         &mut self,
         origin: ValidatorId,
@@ -172,7 +174,7 @@ impl Pool {
         frames: Bytes,
         wallets: &WalletTable,
     ) -> bool {
-        let (mut entries, mut end) = (Vec::with_capacity(frames.len() / 128), 0);
+        let (mut entries, mut end) = (Vec::with_capacity(frames.len() / MIN_ENTRY_BYTES), 0);
         for entry in Entries::new(&frames) {
             let start = end;
             end += (PayloadBuilder::FRAME_OVERHEAD_BYTES + entry.len()) as u32;
@@ -187,6 +189,7 @@ impl Pool {
         let lane = self.lanes.entry(origin).or_default();
         self.byte_count -= lane.byte_count;
         while lane.byte_count > limit
+            && origin != self.validator
             && let Some(oldest) = lane.batches.pop_front()
         {
             lane.byte_count -= oldest.frames.len() + BATCH_OVERHEAD_BYTES;
@@ -198,7 +201,7 @@ impl Pool {
         is_new
     }
 
-    /// Charges optional work on `byte_count` bytes to the lane of `origin`, unless too much of it is unpaid.
+    /// Charges the relaying of `byte_count` bytes to the lane of `origin`, unless too much of it is unpaid.
     pub fn try_charge_work(&mut self, origin: ValidatorId, byte_count: usize) -> bool {
         let limit = WORK_PER_ORDERED_BYTE * self.get_send_limit(origin) + RELAY_BURST_WORK;
         let lane = self.lanes.entry(origin).or_default();

@@ -129,13 +129,14 @@ impl WalletTable {
         std::hint::black_box(wallets.fold(0, |bits, wallet| bits | self.predict_nonce(wallet)));
     }
 
-    /// Records that `entry` follows the chain tip in `slot`. It is assumed to consume its nonce; if it does not, the
-    /// confirmation of its block rebuilds the prediction.
+    /// Records that `entry` follows the chain tip in `slot`. If it has its wallet's next nonce, it is assumed to
+    /// consume it; if it does not, the confirmation of its block rebuilds the prediction.
     pub(crate) fn record_ordered(&mut self, entry: &[u8], slot: Slot) {
         let Some(Envelope { wallet, nonce, .. }) = Envelope::peek(entry) else { return };
-        if let Some(row) = self.rows.get_mut(wallet.to_index()) {
-            let count = saturate_count(nonce.saturating_add(1).saturating_sub(row.nonce));
-            row.ordered_count = row.ordered_count.max(count);
+        if nonce == self.predict_nonce(wallet)
+            && let Some(row) = self.rows.get_mut(wallet.to_index())
+        {
+            row.ordered_count += 1;
         }
         if let Some(wallet) = Transaction::peek_key_change(entry) {
             self.key_change_slots.insert(wallet, slot);

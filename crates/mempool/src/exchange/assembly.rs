@@ -15,6 +15,8 @@ use crate::{Action, BATCH_LIFETIME_SLOTS, Destination, LaneCounters};
 /// A request waits for half a slot, and for another half per this many missing batches.
 const BATCHES_PER_DELAY_STEP: usize = 8;
 const MAX_DELAY_STEPS: usize = 4;
+/// An incomplete proposal whose batches are longer is dropped, and consensus fetches the whole block.
+const MAX_RETAINED_BYTES: usize = 16 << 20;
 
 struct IncompleteProposal {
     leader: ValidatorId,
@@ -24,6 +26,7 @@ struct IncompleteProposal {
     /// The framed entries of each named batch, once it has arrived.
     batches: HashMap<BatchId, Option<Bytes>>,
     missing_count: usize,
+    retained_bytes: usize,
     /// Absent once the request is sent. If that fails too, consensus fetches the whole block.
     request_time: Option<Duration>,
 }
@@ -80,6 +83,7 @@ impl Assembler {
             prefix,
             layout,
             missing_count,
+            retained_bytes: batches.values().flatten().map(Bytes::len).sum(),
             batches,
             request_time: Some(now + delay),
         });
@@ -91,12 +95,18 @@ impl Assembler {
             if let Some(frames @ None) = proposal.batches.get_mut(&batch.id) {
                 *frames = Some(batch.frames.clone());
                 proposal.missing_count -= 1;
+                proposal.retained_bytes += batch.frames.len();
             }
         }
     }
 
     /// Delivers the complete proposals. Consensus checks each payload against its hash.
-    pub fn deliver_proposals(&mut self, actions: &mut VecDeque<Action>, counters: &mut LaneCounters) {
+    pub fn deliver_proposals(
+        &mut self,
+        store: &mut BatchStore,
+        actions: &mut VecDeque<Action>,
+        counters: &mut LaneCounters,
+    ) {
         for IncompleteProposal { leader, prefix, layout, batches, .. } in
             self.proposals.extract_if(.., |proposal| proposal.missing_count == 0)
         {
@@ -104,9 +114,11 @@ impl Assembler {
                 layout.batch_ids.iter().filter_map(|id| batches[id].as_deref()).collect();
             if let Some(proposal) = layout.assemble_proposal(&prefix, &batch_frames, self.max_block_bytes) {
                 counters.assembled_block_count += 1;
+                store.credit_verification(&layout);
                 actions.push_back(Action::Deliver { leader, proposal });
             }
         }
+        self.proposals.retain(|proposal| proposal.retained_bytes < MAX_RETAINED_BYTES);
     }
 
     pub fn send_due_requests(

@@ -24,6 +24,9 @@ use crate::{Action, BATCH_LIFETIME_SLOTS, Destination, LaneCounters, MempoolConf
 
 /// How long a peer's lane is ignored after it sent an invalid signature, and leaders verify after one in a block.
 pub(crate) const BAN_SLOTS: u64 = 100_000;
+/// A longer broadcast batch is dropped, because a leader that names one entry of it may have to serve all of it.
+const MAX_BATCH_BYTES: usize = 128 << 10;
+const _: () = assert!(crate::BATCH_BYTES + mesa_types::transaction::MAX_TRANSACTION_BYTES < MAX_BATCH_BYTES);
 /// A shorter batch is sent directly, since its frames cost more than its bytes.
 pub(crate) const MIN_RELAYED_BYTES: usize = 8 << 10;
 /// The number of validators that one copy of a batch may serve: the relay and its targets.
@@ -155,6 +158,7 @@ impl Exchange {
 
     /// Keeps the batches that our block in `slot` names.
     pub fn record_layout(&mut self, layout: &Layout, slot: Slot) {
+        self.store.credit_verification(layout);
         for batch in layout.batch_ids.iter().filter_map(|id| self.store.get(id)) {
             self.availability.record_named(batch, slot);
         }
@@ -176,7 +180,7 @@ impl Exchange {
 
     pub fn receive_proposal(&mut self, now: Duration, leader: ValidatorId, bytes: &[u8]) {
         self.assembler.insert_proposal(leader, bytes, &self.store, self.next_slot, now);
-        self.assembler.deliver_proposals(&mut self.actions, &mut self.counters);
+        self.assembler.deliver_proposals(&mut self.store, &mut self.actions, &mut self.counters);
     }
 
     pub fn is_assembling(&self) -> bool {
@@ -221,14 +225,14 @@ impl Exchange {
                 let is_recent = batch.slot.0.saturating_add(BATCH_LIFETIME_SLOTS) >= self.next_slot.0;
                 let is_new = is_recent && self.store.get(&batch.id).is_none();
                 let work = batch.bytes.len().max(MIN_RELAYED_BYTES);
-                (is_new
-                    && !self.banned_until.contains_key(&from)
-                    && pool.try_charge_work(batch.origin, work))
-                .then_some(())?;
+                (is_new && !self.banned_until.contains_key(&from) && pool.try_charge_work(batch.origin, 0))
+                    .then_some(())?;
                 if !self.config.authenticator.verify_proposal(batch.origin, batch.id, &signature) {
                     self.ban_peer(from, pool);
                     return None;
                 }
+                // The origin pays only once its signature is verified.
+                pool.try_charge_work(batch.origin, work);
                 if batch.origin == from
                     && (1..MAX_RELAY_GROUP_SIZE).contains(&targets.len())
                     && pool.try_charge_work(from, work * targets.len())
@@ -253,18 +257,18 @@ impl Exchange {
             }
             FrameHeader::Held(ids) => ids.iter().for_each(|id| self.availability.record_holder(from, id)),
         }
-        self.assembler.deliver_proposals(&mut self.actions, &mut self.counters);
+        self.assembler.deliver_proposals(&mut self.store, &mut self.actions, &mut self.counters);
         Some(())
     }
 
     fn accept_batch(&mut self, batch: Batch, pool: &mut Pool, wallets: &WalletTable) {
         let Batch { id, origin, ref frames, .. } = batch;
-        if self.store.get(&id).is_some() {
+        if frames.len() > MAX_BATCH_BYTES || self.store.get(&id).is_some() {
             return;
         }
         if !self.banned_until.contains_key(&origin)
             && pool.insert_batch(origin, Some(id), frames.clone(), wallets)
-            && pool.try_charge_work(origin, frames.len())
+            && self.store.try_charge_verification(&batch, pool.get_receive_limit(origin))
         {
             self.actions.push_back(Action::Verify { origin, entries: frames.clone() });
         }

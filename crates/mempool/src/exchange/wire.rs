@@ -126,7 +126,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// Returns `None` if no segment is of a broadcast batch.
+    /// Returns `None` if the layout would be no shorter than the payload, which may be at its limit.
     pub(crate) fn from_segments(segments: &[Segment]) -> Option<Self> {
         segments.iter().find_map(|segment| segment.batch_id)?;
         let (mut layout, mut sources) = (Self::default(), HashMap::default());
@@ -146,7 +146,15 @@ impl Layout {
                 }
             });
         }
-        Some(layout)
+        let payload_bytes: usize = segments.iter().map(|segment| segment.range.len()).sum();
+        (borsh::object_length(&layout).ok()? < payload_bytes).then_some(layout)
+    }
+
+    /// Iterates over the batch and the length of each range that is not inline.
+    pub(crate) fn iter_named_ranges(&self) -> impl Iterator<Item = (&BatchId, usize)> {
+        self.extents.iter().filter_map(|&Extent { source, start, end }| {
+            Some((self.batch_ids.get(usize::from(source))?, (start..end).len()))
+        })
     }
 
     /// Encodes `proposal`, whose payload this layout describes.

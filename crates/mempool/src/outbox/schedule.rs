@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use mesa_types::{PayloadBuilder, Slot, WalletId};
+use mesa_types::{PayloadBuilder, Slot, Transaction, WalletId};
 
 use super::OutboxError;
 use super::wallet_queue::WalletQueue;
@@ -99,16 +99,20 @@ impl Schedule {
         if queue.unsent_nonce <= queue.confirmed_nonce {
             queue.append_slot = self.next_slot;
         }
-        queue.unsent_nonce = queue.unsent_nonce.max(tip_nonce);
         while let Some(transaction) = queue.find_from(queue.unsent_nonce) {
             let (nonce, byte_count) = (transaction.envelope.nonce, transaction.bytes.len());
             // Another origin may hold the gap before a blocked transaction.
             let is_blocked = nonce > queue.get_missing_nonce();
-            if nonce >= nonce_limit || (is_blocked && queue.blocked_allowance == 0) {
+            // No leader packs the successor of a key change before that is confirmed.
+            let follows_key_change = nonce > queue.confirmed_nonce
+                && queue
+                    .find_from(nonce - 1)
+                    .is_some_and(|previous| Transaction::peek_key_change(&previous.bytes).is_some());
+            if nonce >= nonce_limit || follows_key_change || (is_blocked && queue.blocked_allowance == 0) {
                 return Readiness::Idle;
             }
             // A wallet may have as much in the lane as remains free, so a backlog never fills it.
-            let lane_bytes = (nonce - tip_nonce) as usize * byte_count;
+            let lane_bytes = nonce.saturating_sub(tip_nonce) as usize * byte_count;
             if batch.get_byte_count() + lane_bytes >= free_bytes
                 || (has_unpaid_fee && self.unpaid_bytes >= UNPAID_BYTES_PER_SLOT)
             {

@@ -140,3 +140,50 @@ fn damaged_frames_and_proposals_cause_no_panic_and_stop_no_other_lane() {
     network.submit_nonces(3, 900, 0..1);
     assert!(list_keys(&network.run_slot()).contains(&(900, 0)));
 }
+
+#[test]
+fn replayed_entries_pay_for_no_verification() {
+    let mut network = Network::new(4, LANE_VERSION);
+    let mut paid_bytes = 0;
+    let totals = [1..40, 40..80].map(|nonces| {
+        for nonce in nonces {
+            (500..900).for_each(|wallet| _ = network.submit_nonces(2, wallet, nonce - 1..nonce));
+            network
+                .inject_batch(1, (500..900).map(|wallet| build_transaction(wallet, 0)).filter(|_| nonce > 1));
+            network.inject_batch(1, (0..400).map(|wallet| build_transaction(wallet, 1)));
+            paid_bytes += network.run_slot().get_payload().len();
+        }
+        network.verified_ahead_bytes - paid_bytes
+    });
+    assert!(totals[1] - totals[0] < 64 << 10, "the unpaid verified bytes are {totals:?}");
+}
+
+#[test]
+fn forged_relay_frames_are_not_charged_to_the_origin_that_they_name() {
+    let mut network = Network::new(40, LANE_VERSION);
+    let header = [b"\xFFLANES\x01\x00\x01".as_slice(), &[1; 64], &[0; 4], b"\xB2\0\0", &[0xFF; 8]].concat();
+    let frame = Bytes::from([header, vec![0; 1 << 20]].concat());
+    network.mempools[..39]
+        .iter_mut()
+        .for_each(|mempool| mempool.receive_frame(ValidatorId(39), frame.clone()));
+    (0..200).for_each(|wallet| _ = network.submit_nonces(0, wallet, 0..1));
+    assert_eq!(network.run_slot().get_entry_count(), 200);
+    let counters = network.mempools[..39].iter().map(|mempool| mempool.get_counters());
+    assert!(counters.clone().all(|counters| counters.ban_count == 1));
+    let request_count: u64 = counters.map(|counters| counters.requested_batch_count).sum();
+    assert!(
+        request_count <= 2,
+        "request_count is {request_count}, expected only those of the banned relay's group"
+    );
+}
+
+#[test]
+fn block_is_sent_whole_if_its_layout_is_longer() {
+    let mut network = Network::new(4, LANE_VERSION);
+    network.submit_nonces(0, 0, 0..1);
+    for wallet in 1..100 {
+        let frame = [[0; 8].as_slice(), &frame_transactions([build_transaction(wallet, 0)])].concat();
+        network.mempools[2].receive_frame(ValidatorId(1), frame.into());
+    }
+    assert_eq!((network.run_slot().get_entry_count(), network.compact_proposal.len()), (100, 0));
+}

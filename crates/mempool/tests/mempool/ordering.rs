@@ -116,7 +116,7 @@ fn revoked_key_is_never_packed_and_its_client_is_told() {
         network.submit_nonces(0, 1, 1..300);
         network.run_slots(80);
         assert_eq!(network.ledger.codes, [Code::Applied]);
-        assert_eq!(network.take_dropped_keys(0), [(9, 1), (1, 0)]);
+        assert_eq!(network.take_dropped_keys(0), [(1, 0), (9, 1)]);
 
         network.submit_nonces(0, 1, 0..1);
         network.run_slots(16);
@@ -139,5 +139,23 @@ fn only_key_instructions_count_as_key_changes() {
             body.reads = ShortList::try_from_iter([Resource::REGISTRY; 3]).unwrap();
         });
         assert_eq!(Transaction::peek_key_change(&transaction.bytes), expected);
+    }
+}
+
+#[test]
+fn entries_that_a_faulty_leader_invents_delay_a_wallet_only_until_their_block_is_confirmed() {
+    for invented_nonces in [1_000..1_001, 16..1_000] {
+        for mut network in build_both_networks() {
+            network.submit_nonces(0, 7, 0..16);
+            network.run_slots(3);
+            let forged =
+                invented_nonces.clone().map(|nonce| sign_body(&build_body(7, nonce), Signature([1; 64])));
+            network.faulty_payload = Some(frame_transactions(forged));
+            for nonce in 16..28 {
+                network.submit_nonces(0, 7, nonce..nonce + 1);
+                network.run_slot();
+            }
+            assert_eq!(network.get_nonce(7), 26, "only the last two blocks are unconfirmed");
+        }
     }
 }

@@ -39,7 +39,9 @@ pub struct Network {
     /// What validator 0 verified ahead of blocks, and what leaders verified while packing.
     pub verified_ahead_bytes: usize,
     pub packing_verification_count: usize,
-    chain_id: ChainId,
+    /// What the next leader proposes instead of packing a block.
+    pub faulty_payload: Option<Bytes>,
+    pub chain_id: ChainId,
     rules_version: u8,
     confirmed_id: BlockId,
     now: Duration,
@@ -47,6 +49,12 @@ pub struct Network {
 
 pub fn build_sender(nonce: u64) -> SenderState {
     SenderState { nonce, fee_funds: u64::MAX }
+}
+
+pub fn frame_transactions(transactions: impl IntoIterator<Item = PendingTransaction>) -> Bytes {
+    let mut frames = PayloadBuilder::default();
+    transactions.into_iter().for_each(|transaction| frames.push(&transaction.bytes));
+    frames.finish()
 }
 
 pub fn list_keys(block: &Block) -> Vec<(u32, u64)> {
@@ -106,6 +114,7 @@ impl Network {
             delivery_count: 0,
             verified_ahead_bytes: 0,
             packing_verification_count: 0,
+            faulty_payload: None,
             chain_id: committee.get_chain_id(),
             rules_version,
             confirmed_id: BlockId::ZERO,
@@ -154,14 +163,12 @@ impl Network {
 
     /// Gives every other validator a batch of `origin` that no outbox has checked.
     pub fn inject_batch(&mut self, origin: u16, transactions: impl IntoIterator<Item = PendingTransaction>) {
-        let mut frames = PayloadBuilder::default();
-        transactions.into_iter().for_each(|transaction| frames.push(&transaction.bytes));
         let slot = self.next_slot.0.to_le_bytes();
         let header = match self.rules_version {
             LANE_VERSION => [b"\xFFLANES\x01\x00\x00\xB2".as_slice(), &origin.to_le_bytes(), &slot].concat(),
             _ => vec![0; size_of::<u64>()],
         };
-        let frame = Bytes::from([header.as_slice(), &frames.finish()].concat());
+        let frame = Bytes::from([header.as_slice(), &frame_transactions(transactions)].concat());
         for (_, mempool) in (0..).zip(&mut self.mempools).filter(|(index, _)| *index != origin) {
             mempool.receive_frame(ValidatorId(origin), frame.clone());
         }
@@ -244,12 +251,16 @@ impl Network {
             max_payload_bytes: MAX_BLOCK_BYTES,
             pending_ancestors: self.unconfirmed_blocks.iter().cloned().collect(),
         };
-        let PackedBlock { block, layout } =
-            self.mempools[leader.to_index()].pack_block(&template, 0, |parts| {
+        let PackedBlock { block, layout } = match self.faulty_payload.take() {
+            Some(payload) => {
+                PackedBlock { block: template.build_block(&self.chain_id, payload, 0).unwrap(), layout: None }
+            }
+            None => self.mempools[leader.to_index()].pack_block(&template, 0, |parts| {
                 self.packing_verification_count +=
                     parts.iter().flat_map(|frames| Entries::new(frames)).count();
                 parts.iter().map(|frames| Entries::new(frames).all(has_valid_signatures)).collect()
-            });
+            }),
+        };
         self.unconfirmed_blocks.push_back(block.clone());
         self.delivery_count = 0;
         if let Some(layout) = layout {
