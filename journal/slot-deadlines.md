@@ -53,3 +53,15 @@ A change of a few microseconds moved the longest latency under `InvalidProofs` f
 Each asked one peer, which often lacked it too, and then waited a quarter of the timeout. Asking a peer that has acked the certified block gave 100. Also verifying the leader's next block without a charge, once per slot, gave 43.
 
 The transit estimate began at zero, so the first leaders started 3 ms late. It now begins at its first sample, which lowered p99 over the first rotation from 42.1 to 41.1.
+That still left no room under the limit of 42. The rest of the tail was a light lane's second transaction, which waited for the broadcast interval. A token bucket of two batches gave 38.
+
+## Other clients' latency
+
+`cargo run -p mesa-simulator --all-features --example slow_validators`, 40 validators, 60 s, before the token bucket:
+
+| Fault | p99 | Target |
+| --- | --- | --- |
+| None | 41 | |
+| One delayed by 40 or 150 ms | 42, 41 | 53 |
+| 13 dead, or delayed by 150 ms | 45, 45 | 100 |
+| 13 mixed, scattered or consecutive | 99, 129 | 150 |
