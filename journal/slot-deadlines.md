@@ -24,6 +24,10 @@ This replaces the allowance of [slow-validators.md](slow-validators.md). Figures
 | The same with one leader 140 ms late | 123 | The slow leader's two |
 | From idle to 900,000 tx/s, above the executors' capacity | 330 | 0 |
 
+**The simulator shows no gain from the pause by itself:** without it, the 16-validator rows miss the same windows, because the peak delay below follows the load.
+It stays for real machines, where busy executors also slow the other threads; that gain is not measured.
+On machines of a third of the speed at 700,000 tx/s, blocks of up to 2 MB miss no window either way. Blocks of 8 MB, which take 100 ms to pack, miss 4 with the pause and 5 without.
+
 The cost: under a sustained high load few peers count as late, so a dead leader can cost a whole deadline until it is demoted.
 
 ## Scores

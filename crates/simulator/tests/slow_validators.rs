@@ -311,3 +311,19 @@ fn a_dead_leader_is_demoted_without_early_timeouts() {
     assert!((2..=3).contains(&count_missed(0)) && (1..=2).contains(&count_missed(2)), "{missed_windows:?}");
     assert!(missed_windows.iter().all(|window| scenario.list_leaders(*window..).next() == Some(3)));
 }
+
+/// A full block takes over two slots to pack, and four to execute.
+#[test]
+fn a_sudden_load_on_machines_of_a_third_of_the_speed_misses_no_window() {
+    let (slot_duration, transaction_interval) = (from_millis(10), from_millis(100));
+    let mut scenario = Scenario { slot_duration, transaction_interval, ..Scenario::new(8, 16) };
+    // A full block then represents 2 MB, like a real one.
+    let weight = 2_000_000 / scenario.max_block_bytes;
+    let fsync = PayloadCosts::with_weight(weight.into()).fsync;
+    scenario.costs.payload = PayloadCosts { fsync, ..PayloadCosts::with_weight((3 * weight).into()) };
+    let mut simulation = start_network(scenario);
+    // This is three times their capacity, so the backlog only grows.
+    simulation.set_transaction_interval(Duration::from_secs(1) * weight / 700_000);
+    simulation.run_for(from_millis(3_000)).unwrap();
+    assert_eq!(simulation.list_missed_windows(), [0; 0]);
+}
