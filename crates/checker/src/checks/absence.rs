@@ -33,7 +33,7 @@ pub fn check_lookup_verdicts(observations: &Observations, replay: &Replay<'_>, r
 /// A stale validator reports no absence, and `not_found` denies nothing that the read had to reflect.
 /// Other checks compare null and empty values with the state at their context.
 pub fn check_absence(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
-    for call in observations.calls.iter().filter(|call| is_absence(&call.answer, call.context.height)) {
+    for call in observations.calls.iter().filter(|call| is_absence(&call.answer)) {
         report.require_none(
             call.stale.map(|stale| format!("{}: the value is null or empty despite {stale:?}", call.source)),
         );
@@ -65,11 +65,8 @@ pub fn check_absence(observations: &Observations, replay: &Replay<'_>, report: &
     }
 }
 
-fn is_absence(answer: &Answer, height: u64) -> bool {
+fn is_absence(answer: &Answer) -> bool {
     match answer {
-        Answer::GetHistory(method, _) if method.max_height.is_some_and(|max_height| max_height <= height) => {
-            false
-        }
         Answer::GetTransaction(_, record) | Answer::GetTransactionByNonce(_, record) => record.is_none(),
         Answer::GetHistory(_, page) | Answer::FindTransactions(_, page) => {
             page.items.is_empty() && page.next_cursor.is_none()
