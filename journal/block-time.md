@@ -26,10 +26,11 @@ With two of four clocks 30 days ahead for 10 s, a statement omitted a later paym
 | Option | Why not |
 | --- | --- |
 | A running maximum, or leaders that never stamp below the last block time | Those 10 s would misdate every block of the next 30 days, and stored times would change |
-| Reading the account's whole history | Exact, but a day's statement would cost the account's lifetime, and fail on pruned history |
-| **Reading 1,000 transactions beyond each bound, then one at each doubled distance** | Chosen. The range grows to include what is found, and a row outside the period is an error |
+| Reading 1,000 transactions beyond each bound, then one at each doubled distance | Built first (145e92c). It missed a displaced posting behind more than 1,000 others, with exit status 0 |
+| Storing the lowest and highest time of each range of blocks | Exact and fast, but needs a new stored column, its migration and a new method. Not built |
+| **Reading the account's whole stored history** | Chosen. The range grows to include what is found, and a row outside the period is an error |
 
-The options were compared by reasoning. The reproduction now lists both payments. What remains: a short stretch of displaced postings behind more than 1,000 others can be missed.
+The options were compared by reasoning. The reproduction now lists both payments. What remains: a day's statement takes time in proportion to the account's lifetime, and pruned history cannot be searched.
 
 A posting in the first half window after an outage keeps its wrong date. If a bound lies in the outage, and the leader's timestamp puts the posting on its other side, the statement fails.
 An archive of a replaced chain can never pass a quorum round, so it serves a period that ends in its finalized blocks without one.

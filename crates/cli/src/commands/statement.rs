@@ -13,7 +13,7 @@ use mesa_types::{Slot, WalletId};
 
 use crate::output::OutputFormat;
 use crate::user::account_history::{AccountHistory, parse_time};
-use crate::user::amount::{format_amount, parse_amount};
+use crate::user::amount::{format_amount, parse_decimal};
 use crate::user::catalog::{Catalog, describe_missing_account};
 use crate::user::format::{BYTE_ORDER_MARK, escape_for_display_in_spreadsheet, escape_for_spreadsheet};
 use crate::user::keys::OwnerArguments;
@@ -101,7 +101,7 @@ impl Ledger<'_> {
         let build_balance_row =
             |kind, balance| PostingRow { kind, balance: format(balance), ..PostingRow::default() };
         let opening = match &arguments.opening_balance {
-            Some(text) => parse_amount(text, decimals)?.into(),
+            Some(text) => parse_decimal(text, decimals)?.into(),
             None => (history.read_opening_balance(heights.start).await)
                 .context("cannot read the balance before the period; pass --opening-balance")?,
         };

@@ -182,3 +182,34 @@ fn statement_is_complete_or_fails_when_block_times_are_wrong() {
         "outage",
     );
 }
+
+#[test]
+fn statement_finds_a_displaced_posting_more_than_a_page_beyond_either_bound() {
+    fn set_timestamp(page: &mut Value, timestamp_ms: u64) {
+        let records = page["items"].as_array_mut().unwrap().iter_mut();
+        records
+            .filter(|record| record["reference"] == "row 1020")
+            .for_each(|record| record["timestampMs"] = json!(timestamp_ms));
+    }
+    let shell = Shell::start(1);
+    let rows: String = (0..2040).map(|index| format!("2,1,EUR,row {index:04}\n")).collect();
+    shell.write_file("pay.csv", format!("wallet,amount,asset,reference\n{rows}"));
+    shell.run_text("payout pay.csv --key alice");
+    assert_detected(
+        &shell,
+        &[
+            (
+                "statement bob --asset EUR --to 2001-01-01",
+                "getHistory",
+                |page| set_timestamp(page, 1),
+                "disordered",
+            ),
+            (
+                "statement bob --asset EUR --from 2999-01-01",
+                "getHistory",
+                |page| set_timestamp(page, 1 << 46),
+                "disordered",
+            ),
+        ],
+    );
+}

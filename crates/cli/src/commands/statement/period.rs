@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, ensure};
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{GetBlock, GetRawBlocks};
-use mesa_api::{ErrorCode, TransactionRecord};
+use mesa_api::{ErrorCode, Page, TransactionRecord};
 
 use crate::user::account_history::AccountHistory;
 use crate::user::format::format_time;
@@ -33,16 +33,11 @@ pub async fn find_period_heights(
         genesis.name
     );
     // `findHeight` bisects, so after a step of many validators' clocks it may return any of several crossings.
-    let (period, mut heights) = (from.unwrap_or(0)..to.unwrap_or(u64::MAX), first_height..end_height);
-    while let Some(height) =
-        find_outlier(history, heights.end..history.get_end_height(), true, &period).await?
-    {
-        heights.end = height + 1;
-    }
-    while let Some(height) = find_outlier(history, 1..heights.start, false, &period).await? {
-        heights.start = height;
-    }
-    Ok(heights)
+    let period = from.unwrap_or(0)..to.unwrap_or(u64::MAX);
+    let first_outlier = find_farthest_outlier(history, 1..first_height, false, &period).await?;
+    let last_outlier =
+        find_farthest_outlier(history, end_height..history.get_end_height(), true, &period).await?;
+    Ok(first_outlier.unwrap_or(first_height)..last_outlier.map_or(end_height, |height| height + 1))
 }
 
 /// Returns the first height at or after `time_ms`. Fails if that time is within an outage, and one of the account's
@@ -53,7 +48,7 @@ async fn find_bound(history: &AccountHistory<'_>, time_ms: Option<u64>) -> anyho
         (history.client, history.get_options(), history.find_height(time_ms).await?);
     let preceding_heights = height.saturating_sub(MAX_LAG_BLOCKS).max(1)..height;
     if height < history.get_end_height()
-        && let Some(record) = read_stored_records(history, preceding_heights, false, 1).await?.pop()
+        && let Some(record) = read_stored_page(history, preceding_heights, false, 1, None).await?.items.pop()
     {
         let request = GetRawBlocks { first_height: record.height, limit: Some(1), omit_receipts: true };
         let block =
@@ -73,38 +68,40 @@ async fn find_bound(history: &AccountHistory<'_>, time_ms: Option<u64>) -> anyho
     Ok(Some(height))
 }
 
-/// Returns the height of a transaction in `heights` that is dated in `period`. From one end of `heights`, it reads a
-/// whole page, and then one transaction at each doubled distance.
-async fn find_outlier(
+/// Reads every stored transaction in `heights`, and returns the height of the last one read that is dated in `period`.
+async fn find_farthest_outlier(
     history: &AccountHistory<'_>,
     heights: Range<u64>,
     oldest_first: bool,
     period: &Range<u64>,
 ) -> anyhow::Result<Option<u64>> {
-    let Range { start, end } = heights;
-    let distances = std::iter::successors(Some(0u64), |distance| distance.checked_mul(2)?.checked_add(1));
-    for distance in distances.take_while(|distance| *distance < end - start) {
-        let heights = if oldest_first { start + distance..end } else { start..end - distance };
-        let limit = if distance == 0 { MAX_PAGE_ITEMS } else { 1 };
-        let records = read_stored_records(history, heights, oldest_first, limit).await?;
-        if let Some(record) = records.iter().rfind(|record| period.contains(&record.timestamp_ms)) {
-            return Ok(Some(record.height));
+    let (mut height, mut cursor) = (None, None);
+    loop {
+        let page = read_stored_page(history, heights.clone(), oldest_first, MAX_PAGE_ITEMS, cursor).await?;
+        let outlier = page.items.iter().rfind(|record| period.contains(&record.timestamp_ms));
+        (height, cursor) = (outlier.map(|record| record.height).or(height), page.next_cursor);
+        if cursor.is_none() {
+            return Ok(height);
         }
     }
-    Ok(None)
 }
 
-/// Reads one page. History before the period may be pruned, so a backward read that reaches it returns nothing.
-async fn read_stored_records(
+/// Reads one page. History before the period may be pruned, so a backward read ends where it is unavailable.
+async fn read_stored_page(
     history: &AccountHistory<'_>,
     heights: Range<u64>,
     oldest_first: bool,
-    limit: usize,
-) -> anyhow::Result<Vec<TransactionRecord>> {
-    match history.read_page(heights, oldest_first, limit, None).await {
-        Err(error) if !oldest_first && error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
-            Ok(Vec::new())
+    mut limit: usize,
+    cursor: Option<String>,
+) -> anyhow::Result<Page<TransactionRecord>> {
+    while limit > 0 {
+        match history.read_page(heights.clone(), oldest_first, limit, cursor.clone()).await {
+            // One unavailable record fails its whole page.
+            Err(error) if !oldest_first && error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
+                limit /= 2
+            }
+            page => return Ok(page?),
         }
-        page => Ok(page?.items),
     }
+    Ok(Page { items: Vec::new(), next_cursor: None })
 }
