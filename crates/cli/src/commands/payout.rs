@@ -14,7 +14,7 @@ use mesa_types::{AssetId, Instruction, Leg, WalletId};
 use crate::output::OutputFormat;
 use crate::payout::DecimalSeparator;
 use crate::payout::earlier_payments::{Transfer, find_earlier_payments, report_earlier_payments};
-use crate::payout::results::{Summary, count_rows, format_summary, write_results};
+use crate::payout::results::{Summary, count_rows, format_summary, has_unresolved_row, write_results};
 use crate::payout::sheet::{Payment, Row, SheetOptions, parse_sheet, report_line_errors};
 use crate::user::account_history::parse_time;
 use crate::user::catalog::describe_missing_account;
@@ -105,14 +105,14 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
             });
         }
         journal.mark_pending(&payout.sender.state)?;
-        let result = payout.pay_rows(&mut journal, options, &mut summary).await;
-        let attempts = journal.get_contents().index_rows();
-        if attempts.is_empty() {
+        let result = payout.pay_rows(&mut journal, options, &result_path, &mut summary).await;
+        if !journal.get_contents().has_begun() {
             journal.mark_reported(&payout.sender.state);
             return result;
         }
+        let attempts = journal.get_contents().index_rows();
         count_rows(&payout.rows, &attempts, &mut summary);
-        write_results(&payout.rows, &payout.sender.catalog, &attempts, &result_path)?;
+        write_results(&payout.rows, &payout.sender.catalog, &attempts, &result_path, false)?;
         summary.result_file = Some(result_path.to_string_lossy().into_owned());
         output.print_result(&summary, || format_summary(&summary))?;
         let remaining_count = summary.unpaid + summary.unresolved;
@@ -175,17 +175,17 @@ impl<'a> Payout<'a> {
 
     fn open_journal(&self, path: &Path, result_path: &Path) -> anyhow::Result<Journal> {
         let (state, payer) = (&self.sender.state, self.sender.wallet.get_id());
-        if let Some(id) = &self.arguments.id {
-            return state.open_payout(payer, id);
-        }
-        let mut journal = state.open_payout(payer, &path.canonicalize()?.to_string_lossy())?;
-        if journal.get_contents().attempts.is_empty() {
+        let id = self.arguments.id.as_deref();
+        let mut journal = state.open_payout(payer, id.unwrap_or(&path.canonicalize()?.to_string_lossy()))?;
+        if id.is_none() && !journal.get_contents().has_begun() {
             journal.import_payout_journal(&path.with_added_extension("journal"), payer)?;
         }
         ensure!(
-            !journal.get_contents().attempts.is_empty() || !result_path.exists(),
+            journal.get_contents().has_begun()
+                || !result_path.exists()
+                || id.is_some() && !has_unresolved_row(result_path)?,
             "{} exists, but the state directory has no journal of this file for wallet {payer}, so rows may be paid already; \
-             use the --key and --state-dir of that run, or remove the result file to check the rows against the ledger",
+             use the path, --id, --key and --state-dir of that run, or remove the result file to check the rows against the ledger",
             result_path.display()
         );
         Ok(journal)
@@ -419,6 +419,7 @@ impl<'a> Payout<'a> {
         &self,
         journal: &mut Journal,
         options: DuplicateOptions,
+        result_path: &Path,
         summary: &mut Summary,
     ) -> anyhow::Result<()> {
         let Sender { wallet, state, .. } = &self.sender;
@@ -432,6 +433,14 @@ impl<'a> Payout<'a> {
         if !skipped.is_empty() {
             journal.append_record(Record::Signed(skipped))?;
         }
+        // After an interruption, this stops a run that has the file's directory but not the journal.
+        write_results(
+            &self.rows,
+            &self.sender.catalog,
+            &journal.get_contents().index_rows(),
+            result_path,
+            true,
+        )?;
         let progress = start_progress_bar("Paying", transfers.len());
         wallet.observe_chain_nonce(first_nonce);
         for (batch, expected_nonce) in transfers.chunks(BATCH_ROWS).zip((first_nonce..).step_by(BATCH_ROWS)) {

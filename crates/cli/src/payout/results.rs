@@ -68,12 +68,22 @@ pub fn count_rows(rows: &[(u64, RowKey)], attempts: &HashMap<&RowKey, &Attempt>,
     summary.already_paid -= summary.paid;
 }
 
-/// Writes the result file, with one line for each of `rows`.
+/// Whether the result file at `path` has a row whose outcome was unknown.
+pub fn has_unresolved_row(path: &Path) -> anyhow::Result<bool> {
+    let mut reader = csv::Reader::from_path(path)?;
+    let Some(index) = reader.byte_headers()?.iter().position(|title| title == b"status") else {
+        return Ok(false);
+    };
+    Ok(reader.byte_records().flatten().any(|record| &record[index] == b"unresolved"))
+}
+
+/// Writes the result file, with one line for each of `rows`. While the payout `is_running`, no row counts as unpaid.
 pub fn write_results(
     rows: &[(u64, RowKey)],
     catalog: &Catalog,
     attempts: &HashMap<&RowKey, &Attempt>,
     path: &Path,
+    is_running: bool,
 ) -> anyhow::Result<()> {
     let mut file = PendingFile::create(path)?;
     file.get_writer().write_all(BYTE_ORDER_MARK)?;
@@ -82,6 +92,7 @@ pub fn write_results(
         let (attempt, asset) = (attempts.get(row), catalog.get_asset(row.payment.asset)?);
         let (status, detail, slot) = match attempt {
             Some(Attempt { ending: Some(Ending::Applied { slot }), .. }) => ("paid", "", Some(*slot)),
+            _ if is_running => ("unresolved", "the payout is running or was interrupted", None),
             Some(Attempt { ending: Some(Ending::Unapplied { cause }), .. }) => {
                 ("unpaid", cause.as_str(), None)
             }

@@ -262,3 +262,17 @@ fn resumed_payout_keeps_its_identity_and_the_rows_that_it_pays_again() {
         assert_eq!(shell.run_json(&format!("payout {date} --key alice"))["paid"], 1);
     }
 }
+
+#[test]
+fn interrupted_payout_is_not_restarted_without_its_journal() {
+    let shell = Shell::start(1);
+    for (name, id_option) in [("first.csv", ""), ("second.csv", "--id may")] {
+        write_list(&shell, name, &["2,1,EUR,wage", "2,20,EUR,wage"]);
+        let arguments = format!("{name} --pay-again {id_option}");
+        interrupt_payout(&shell, &arguments, true);
+        let command = format!("payout {arguments} --key alice");
+        shell.assert_failure(&format!("{command} --state-dir other"), "rows may be paid already");
+        shell.run_text(&command);
+    }
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000042.00");
+}

@@ -95,6 +95,11 @@ impl Contents {
         Ok(())
     }
 
+    /// Whether a run has passed its checks, so that it may have written a result file.
+    pub fn has_begun(&self) -> bool {
+        self.options.is_some() || !self.attempts.is_empty()
+    }
+
     /// Returns the latest attempt of each payout row.
     pub fn index_rows(&self) -> HashMap<&RowKey, &Attempt> {
         self.attempts.iter().filter_map(|attempt| Some((attempt.row.as_ref()?, attempt))).collect()
@@ -175,9 +180,9 @@ impl Journal {
 
     /// Records that the user has been told the outcomes. A failure costs only a `mesa resolve`.
     pub fn mark_reported(mut self, state: &StateDirectory) {
-        if self.contents.payout_id.is_none() || self.contents.attempts.is_empty() {
+        if self.contents.payout_id.is_none() || !self.contents.has_begun() {
             std::fs::remove_file(&self.path).ok();
-        } else if self.contents.list_unresolved().is_empty() {
+        } else if self.contents.list_unresolved().is_empty() || self.chain_id != state.chain_id {
             self.set_extension(ENDED_EXTENSION, state).ok();
         }
     }

@@ -86,3 +86,15 @@ fn corrupt_foreign_locked_and_unreadable_journals_are_refused() {
     std::fs::create_dir(&path).unwrap();
     assert_error(state.open_interrupted(PAYER), "cannot lock");
 }
+
+#[test]
+fn reported_payout_without_an_ending_stays_interrupted_until_a_restore() {
+    let directory = tempfile::tempdir().unwrap();
+    let (root, state) = (directory.path(), open_state(directory.path()));
+    import_text(root, &PAYOUT_V1[..PAYOUT_V1.len() - 5], PAYER).unwrap().mark_pending(&state).unwrap();
+    let successor = StateDirectory::open(root, ChainId::ZERO, Some(state.chain_id)).unwrap();
+    for (current, expected_count) in [(&state, 1), (&successor, 0)] {
+        state.open_interrupted(PAYER).unwrap().1.remove(0).mark_reported(current);
+        assert_eq!(state.open_interrupted(PAYER).unwrap().1.len(), expected_count);
+    }
+}
