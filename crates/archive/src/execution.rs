@@ -90,3 +90,32 @@ impl Execution {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use mesa_testnet::{NetworkDirectory, TestNetwork};
+
+    use super::*;
+    use crate::sources::Sources;
+
+    #[test]
+    fn transactions_and_confirmations_are_verified_with_a_library() {
+        let temporary = tempfile::tempdir().unwrap();
+        let network = NetworkDirectory::new(temporary.path());
+        let genesis = TestNetwork::new_local(1).write_genesis(&network).unwrap();
+        let settings = NodeSettings {
+            genesis: &genesis,
+            genesis_file: &network.get_genesis_path(),
+            genesis_snapshot_file: &network.get_snapshot_path(),
+            data_directory: &temporary.path().join("archive"),
+            tuning: &Default::default(),
+            stagger_index: 0,
+        };
+        let directory = DataDirectory::open(settings.data_directory, genesis.compute_chain_id()).unwrap();
+        let checker = Execution::start(&settings, &directory).unwrap().0.guard.get_checker();
+        // The text includes the address of the verifying function.
+        assert_eq!(format!("{checker:?}"), format!("{:?}", checker.with_library_verifier()));
+        let sources = Sources::new(mesa_crypto::Committee::new(&genesis).unwrap(), &[&String::new()]);
+        assert_eq!(sources.committee.quorum_backend.get_name(), "ed25519-zebra");
+    }
+}

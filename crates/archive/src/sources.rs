@@ -1,13 +1,12 @@
 //! Fetches blocks from untrusted nodes, one node at a time, and verifies them against confirmations.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use mesa_api::methods::{GetRawBlocks, GetStatus};
 use mesa_api::{RawBlock, ReadMethod, ReadOptions, Response};
 use mesa_client::Connection;
-use mesa_crypto::Committee;
+use mesa_crypto::{Backend, Committee};
 use mesa_storage::{BlockSummary, StoredBlock};
 use mesa_types::{ChainId, Slot, ValidatorId};
 use mesa_validator::node_parts::{BatchBlock, verify_batch};
@@ -72,7 +71,7 @@ impl Endpoint {
 }
 
 pub(crate) struct Sources {
-    committee: Arc<Committee>,
+    pub committee: Committee,
     endpoints: Vec<Endpoint>,
     index: usize,
     turn_start_time: Instant,
@@ -83,7 +82,8 @@ pub(crate) struct Sources {
 
 impl Sources {
     /// `addresses` must not be empty.
-    pub fn new(committee: Arc<Committee>, addresses: &[&String]) -> Self {
+    pub fn new(mut committee: Committee, addresses: &[&String]) -> Self {
+        committee.quorum_backend = Backend::LIBRARY;
         Self {
             committee,
             endpoints: addresses.iter().map(|address| Endpoint::new(address, None)).collect(),

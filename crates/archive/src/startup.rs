@@ -27,7 +27,7 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     let core_count = config.tuning.get_core_count();
     start_worker_pool(core_count)?;
     let genesis = read_genesis(&config.genesis_file)?;
-    let committee = Arc::new(Committee::new(&genesis)?);
+    let committee = Committee::new(&genesis)?;
     let chain_id = committee.get_chain_id();
     check_validator_addresses(&config.validator_addresses, committee.get_stakes())?;
     tracing::info!(%chain_id, core_count, "starting an archive");

@@ -9,7 +9,7 @@ use mesa_types::{
     SigningDomain, ValidatorId, build_signed_message,
 };
 
-use crate::{SignatureCheck, SignatureShare, bls, is_weak_key, verify_signature, verify_signatures};
+use crate::{Backend, SignatureCheck, SignatureShare, VerdictScope, bls, is_weak_key, verify_signature};
 
 /// The validators of one chain.
 #[derive(Clone, Debug)]
@@ -21,6 +21,8 @@ pub struct Committee {
     bls_keys: Option<bls::KeyTable>,
     total_stake: u64,
     quorum_stake: u64,
+    /// Verifies the Ed25519 shares of quorum signatures.
+    pub quorum_backend: Backend,
 }
 
 /// Why a genesis does not define a committee.
@@ -86,6 +88,7 @@ impl Committee {
             stakes,
             keys,
             bls_keys,
+            quorum_backend: Backend::get_fastest(),
         })
     }
 
@@ -246,7 +249,7 @@ impl Committee {
                 digest: *digest,
             })
             .collect();
-        verify_signatures(&checks)
+        self.quorum_backend.verify_signatures(&checks, VerdictScope::All)
     }
 
     fn collect_signers(

@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use crossbeam_channel::{Sender, TrySendError, bounded};
-use mesa_auditor::Auditor;
+use mesa_auditor::{Auditor, BlockChecker};
 use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, Block, BlockId, ChainId};
 use parking_lot::Mutex;
@@ -31,6 +31,7 @@ pub struct Guard {
     status: Arc<Mutex<GuardStatus>>,
     arrival: ArrivalVerifier,
     auditor: Arc<Mutex<Auditor>>,
+    checker: BlockChecker,
     is_stopping: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -63,6 +64,7 @@ impl Guard {
             status,
             arrival: verifier.arrival.clone(),
             auditor,
+            checker,
             is_stopping: is_stopping.clone(),
             threads: Vec::new(),
         };
@@ -114,6 +116,11 @@ impl Guard {
             return Err(CommandError::QueueFull);
         }
         self.send_command(Command::Prove(ProofRequest { account_id, reply: Box::new(reply) }))
+    }
+
+    /// Returns the checker with which the auditor verifies signatures.
+    pub fn get_checker(&self) -> BlockChecker {
+        self.checker
     }
 
     /// Passes the auditor to `inspect`, which no block can overlap. Call it before the first block.

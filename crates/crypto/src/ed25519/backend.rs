@@ -14,6 +14,9 @@ pub struct Backend {
 }
 
 impl Backend {
+    /// The third-party library.
+    pub const LIBRARY: Self = Self { name: "ed25519-zebra", verify: portable::verify_signatures };
+
     /// Lists the backends that this CPU can run, fastest first. `MESA_DISABLE_AVX512=1` omits AVX-512.
     pub fn list_supported() -> Vec<Self> {
         let mut backends = Vec::new();
@@ -25,11 +28,11 @@ impl Backend {
         if avx2::is_supported() {
             backends.push(Self { name: "avx2-fma", verify: avx2::verify_signatures });
         }
-        backends.extend([Self { name: "ed25519-zebra", verify: portable::verify_signatures }]);
+        backends.extend([Self::LIBRARY]);
         backends
     }
 
-    pub(super) fn get_fastest() -> Self {
+    pub(crate) fn get_fastest() -> Self {
         static FASTEST: LazyLock<Backend> = LazyLock::new(|| Backend::list_supported()[0]);
         *FASTEST
     }
