@@ -122,3 +122,9 @@ but a refusal is then no outcome. A submission also changed validator after ever
 Each changed validator once. Without a fault, neither changed it with 16 ms or 1,000 ms slots, nor in the tests' link that delays every answer by 600 ms.
 Each further frozen validator in the list adds 300 ms.
 A validator that answers probes but has lost its peers is left only when it refuses or a timeout passes.
+
+## A run without its journal
+
+Version 1's journal moved with the CSV file. With the journal in the state directory, an interrupted `--pay-again` run that was repeated in a new container, or after its directory was renamed,
+would have paid every row again. The result file is now written before the first batch, and the existing check for a result file without a journal refuses that run. A new `--id` is accepted
+only if that file has no `unresolved` row. A separate marker file would have been one more format, and would have left an earlier run's statuses in the result file.
