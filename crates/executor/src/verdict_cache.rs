@@ -85,6 +85,10 @@ impl VerdictCache {
             checks.extend(select_checks(authorizations, id.0, assignment));
             batch_indices.resize(checks.len(), batch_index);
         }
+        // Divided checks run at high rates, where the lookups would cost more than their rare hits save.
+        if assignment.is_none() {
+            self.remove_verified(&mut checks, &mut batch_indices);
+        }
         if self.insert_if_valid(&checks) {
             return Vec::new();
         }

@@ -12,6 +12,7 @@ use mesa_auditor::BlockChecker;
 use mesa_types::block::Entries;
 use mesa_types::{Block, ChainId};
 use parking_lot::{Condvar, Mutex};
+use rayon::prelude::*;
 
 use crate::division::{ArrivalRate, Division};
 use crate::status::GuardStatus;
@@ -26,7 +27,7 @@ const MAX_QUEUED_BATCHES: usize = 2048;
 /// The last bytes of an entry, which belong to its signature. A collision can cost time, but changes no verdict.
 type Fingerprint = [u8; 8];
 
-/// Queues batches for verification. No method waits for a signature check.
+/// Queues batches for verification. Only [`Self::verify_now`] waits for a signature check.
 #[derive(Clone)]
 pub struct ArrivalVerifier(Arc<Shared>);
 
@@ -107,6 +108,17 @@ impl ArrivalVerifier {
                 report_invalid: Box::new(report_invalid),
             },
         )
+    }
+
+    /// Returns for each of `batches` whether the primary's verifier accepts all its signatures. It verifies only
+    /// those that the primary's cache lacks, and adds them to it.
+    pub fn verify_now(&self, batches: &[&[u8]]) -> Vec<bool> {
+        let chunks = batches.par_chunks(batches.len().div_ceil(rayon::current_num_threads()).max(1));
+        let verify_chunk = |chunk: &[&[u8]]| {
+            let invalid_indices = self.0.caches.primary.verify_batches(&self.0.chain_id, chunk, None);
+            (0..chunk.len()).map(move |index| !invalid_indices.contains(&index))
+        };
+        chunks.flat_map_iter(verify_chunk).collect()
     }
 
     pub(crate) fn set_division(&self, division: Arc<Division>) {

@@ -5,18 +5,15 @@ use mesa_crypto::{SignatureCheck, verify_signatures};
 use mesa_mempool::{Outbox, OutboxError, PendingTransaction, SenderState};
 use mesa_rpc::{Admission, Refusal, Unavailable};
 use mesa_storage::{ChainStore, ReadLevel, StateView};
-use mesa_types::block::Entries;
 use mesa_types::{
     AssetId, ChainId, Envelope, SigningDomain, Slot, Transaction, TransactionBody, TransactionId,
 };
 use parking_lot::{Mutex, MutexGuard};
-use rayon::prelude::*;
 
 /// About one leader window, after which a full mempool has room again.
 pub(crate) const OVERLOADED: Unavailable = Unavailable::Overloaded { retry_after_ms: 100 };
 /// The number of insertions after which the outbox is released, so that a large batch does not delay the lane.
 const INSERTIONS_PER_LOCK: usize = 128;
-const SIGNATURES_PER_TASK: usize = 1_024;
 
 /// Validates `transactions` and inserts the valid ones into `outbox`. Returns one result per transaction.
 pub(crate) fn admit_transactions(
@@ -100,22 +97,6 @@ fn append_checks(
         digest: id.0,
     }));
     id
-}
-
-/// Returns for each of `payloads` whether its well-formed transactions have only valid signatures.
-pub(crate) fn verify_payloads(chain_id: &ChainId, payloads: &[&[u8]]) -> Vec<bool> {
-    let mut checks = Vec::new();
-    let mut append_payload = |payload| {
-        let first_check = checks.len();
-        for transaction in Entries::new(payload).filter_map(|entry| Transaction::decode(entry).ok()) {
-            append_checks(chain_id, &transaction, &mut checks);
-        }
-        first_check..checks.len()
-    };
-    let check_ranges: Vec<_> = payloads.iter().map(|payload| append_payload(payload)).collect();
-    let verdicts: Vec<bool> =
-        checks.par_chunks(SIGNATURES_PER_TASK).flat_map_iter(verify_signatures).collect();
-    check_ranges.into_iter().map(|range| !verdicts[range].contains(&false)).collect()
 }
 
 /// Returns each valid entry with its sender. The outbox checks nonces that are not yet consumed, and fees.

@@ -14,11 +14,10 @@ use mesa_network::NetworkHandle;
 use mesa_replica::Outbound;
 use mesa_rpc::{Admission, RpcServer};
 use mesa_storage::{ChainStore, ReadLevel};
-use mesa_types::{Block, ChainId, ExecutedBlock, ValidatorId, WalletId};
+use mesa_types::{Block, ExecutedBlock, ValidatorId, WalletId};
 use parking_lot::Mutex;
 
 use crate::Tuning;
-use crate::admission::verify_payloads;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::mempool_frames::FrameQueue;
@@ -158,7 +157,6 @@ pub(crate) fn create_mempool(
 pub(crate) struct MempoolService {
     pub handle: MempoolHandle,
     pub events: Receiver<Event>,
-    pub chain_id: ChainId,
     pub router: Router,
     pub inbox: Inbox,
     pub server: RpcServer,
@@ -277,9 +275,7 @@ impl MempoolService {
     fn build_block(&mut self, template: &BlockTemplate) {
         let start = Instant::now();
         let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let packed = self
-            .mempool
-            .pack_block(template, timestamp_ms, |payloads| verify_payloads(&self.chain_id, payloads));
+        let packed = self.mempool.pack_block(template, timestamp_ms, |parts| self.verifier.verify_now(parts));
         self.inbox.post_local(Input::PayloadReady(self.router.routes.record_packed(packed)));
         self.metrics.observe_stage(Stage::Pack, start.elapsed());
     }

@@ -152,7 +152,6 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         events: mempool_events,
         server,
         verifier: execution.guard.get_arrival_verifier(),
-        chain_id,
         router: router.clone(),
         inbox: inbox.clone(),
         metrics: metrics.clone(),

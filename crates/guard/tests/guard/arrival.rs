@@ -60,3 +60,23 @@ fn a_batch_beyond_the_queue_limit_is_dropped() {
     assert!(!test.guard.get_arrival_verifier().verify_ahead(vec![1; 9 << 20].into(), || {}));
     assert_eq!(test.guard.get_status().dropped_batch_count, 1);
 }
+
+#[test]
+fn a_leader_finds_the_invalid_batch_and_its_block_reuses_the_verdicts() {
+    let mut chain = build_genesis();
+    let test = TestGuard::start(&chain);
+    let verify_block = |block: &Block| {
+        let batches = split_block(block, 30);
+        test.guard.get_arrival_verifier().verify_now(&Vec::from_iter(batches.iter().map(|batch| &batch[..])))
+    };
+    let expected = append_noops(&mut chain, 300, false);
+    assert_eq!(verify_block(&expected.block), [true; 10]);
+    test.assert_executes(&expected);
+    assert_eq!(test.guard.get_status().cached_signature_count, 300);
+
+    let forged = append_noops(&mut chain, 300, true);
+    // The second call finds the valid batches in the cache.
+    for _ in 0..2 {
+        assert_eq!(verify_block(&forged.block), Vec::from_iter((0..10).map(|index| index != 9)));
+    }
+}
