@@ -17,10 +17,10 @@ use rayon::prelude::*;
 use crate::division::{ArrivalRate, Division};
 use crate::status::GuardStatus;
 
-/// About 1,000 transfers. A larger group saves under 10% per signature, and occupies a worker for longer.
-const GROUP_BYTES: usize = 160 << 10;
-/// A smaller group starts only this long after the previous one, because each has a fixed cost of about 200 us.
-const GROUP_INTERVAL: Duration = Duration::from_millis(5);
+/// About 3,000 transfers. A larger group saves little per signature, and a block would wait longer for it.
+const GROUP_BYTES: usize = 480 << 10;
+/// A smaller group starts only this long after the previous one, because each has a fixed cost of about 0.5 ms.
+const GROUP_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_QUEUED_BATCHES: usize = 2048;
 
