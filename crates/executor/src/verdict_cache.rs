@@ -62,7 +62,7 @@ impl VerdictCache {
 
     /// Verifies the signatures of `batches`, which have the framing of a payload, on the calling thread. With
     /// `assignment`, it skips the unassigned ones. Returns the indexes of the batches with an invalid signature, and
-    /// caches the verified signatures of the others.
+    /// caches the verified signatures of the others. It does not decode, so a malformed entry may count as invalid.
     pub fn verify_batches(
         &self,
         chain_id: &ChainId,
@@ -71,10 +71,11 @@ impl VerdictCache {
     ) -> Vec<usize> {
         let (mut bodies, mut signed_entries) = (Vec::new(), Vec::new());
         for (batch_index, batch) in batches.iter().enumerate() {
-            for transaction in Entries::new(batch).filter_map(|entry| Transaction::decode(entry).ok()) {
-                if select_checks(transaction.authorizations, [0; 32], assignment).next().is_some() {
-                    bodies.push(transaction.body_bytes);
-                    signed_entries.push((batch_index, transaction.authorizations));
+            for (body_bytes, authorizations) in Entries::new(batch).filter_map(Transaction::peek_signed_parts)
+            {
+                if select_checks(authorizations, [0; 32], assignment).next().is_some() {
+                    bodies.push(body_bytes);
+                    signed_entries.push((batch_index, authorizations));
                 }
             }
         }

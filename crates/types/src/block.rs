@@ -174,7 +174,21 @@ impl<'a> Iterator for Entries<'a> {
         let (length, frames) = self.remainder.split_first_chunk()?;
         let (entry, remainder) = frames.split_at_checked(usize::from(u16::from_le_bytes(*length)))?;
         self.remainder = remainder;
+        prefetch_frames(remainder);
         Some(entry)
+    }
+}
+
+/// Starts loading the frames that follow the first few of `frames`. Each frame's offset depends on the previous length,
+/// so a scan of bytes that another core wrote would otherwise wait for one cache miss per frame.
+#[inline]
+#[allow(unsafe_code, reason = "a prefetch has no safe interface")]
+fn prefetch_frames(_frames: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in [2048, 2112, 2176, 2240] {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: a prefetch is a hint; it does not fault or change memory, whatever the address.
+        unsafe { _mm_prefetch(_frames.as_ptr().wrapping_add(offset).cast(), _MM_HINT_T0) };
     }
 }
 

@@ -55,6 +55,8 @@ impl<T: BorshSerialize, const MAX: usize, const INLINE: usize> BorshSerialize fo
 impl<T: BorshDeserialize, const MAX: usize, const INLINE: usize> BorshDeserialize
     for ShortList<T, MAX, INLINE>
 {
+    // Out of line, returning each list through memory costs more than decoding it.
+    #[inline(always)]
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let count = usize::from(u8::deserialize_reader(reader)?);
         if count > MAX {
