@@ -19,6 +19,9 @@ use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, 
 use crate::records::EventBudget;
 use crate::state::{format_cursor, parse_cursor, resolve_page_size};
 
+/// A page ends once the old blocks that are hashed for it have this many receipts.
+const PAGE_HASHED_RECEIPT_TARGET: usize = 1 << 20;
+
 /// A read of the chain up to the block `context`.
 pub(crate) trait HistoryRead: ReadMethod {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output>;
@@ -31,6 +34,7 @@ pub(crate) fn read_history<M: HistoryRead>(
 ) -> RpcResult<Response<M::Output>> {
     retry_outdated(|| {
         let context = backend.get_context(commitment);
+        backend.reference.check_context(context)?;
         Ok(Response { context, value: method.read_chain(backend, context)? })
     })
 }
@@ -51,12 +55,15 @@ fn convert_page(
 ) -> RpcResult<Page<TransactionRecord>> {
     let mesa_storage::Page { records, mut next_cursor, .. } =
         page.map_err(|error| backend.convert_storage_error(error))?;
-    let (mut items, mut budget) = (Vec::new(), EventBudget::new());
+    let (mut items, mut budget, mut hashed_count) = (Vec::<TransactionRecord>::new(), EventBudget::new(), 0);
     for record in &records {
-        let item = backend.convert_record(record)?;
+        let (item, block_receipt_count) = backend.build_checked_record(record)?;
+        if items.last().is_none_or(|previous| previous.height != item.height) {
+            hashed_count += block_receipt_count;
+        }
         budget.charge_record(&item);
         items.push(item);
-        if budget.is_spent() {
+        if budget.is_spent() || hashed_count >= PAGE_HASHED_RECEIPT_TARGET {
             next_cursor = Some(record.get_location());
             break;
         }
@@ -79,8 +86,12 @@ impl HistoryRead for GetTransaction {
                 format!("the history lacks heights {gap:?}, which may hold transaction {}", self.id);
             return Err(RpcError::new(ErrorCode::HistoryUnavailable, message));
         }
-        let record = record.filter(|record| record.block.height <= context.height);
-        record.map(|record| backend.build_checked_record(context, Some(self.id), &record)).transpose()
+        match record.filter(|record| record.block.height <= context.height) {
+            Some(record) if record.get_receipt().get_id() != self.id => Err(backend
+                .report_contradiction(format!("the lookup of {} returned another transaction", self.id))),
+            Some(record) => Ok(Some(backend.build_checked_record(&record)?.0)),
+            None => backend.reference.check_not_executed(context.height, &self.id.0).map(|()| None),
+        }
     }
 }
 
@@ -96,7 +107,7 @@ impl HistoryRead for GetTransactionByNonce {
         let lookup = backend.store.find_by_nonce(self.wallet, self.nonce);
         let record = backend.check_nonce_record((self.wallet, self.nonce), lookup)?;
         (record.block.height <= context.height)
-            .then(|| backend.build_checked_record(context, None, &record))
+            .then(|| Ok(backend.build_checked_record(&record)?.0))
             .transpose()
     }
 }

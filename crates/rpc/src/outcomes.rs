@@ -35,10 +35,14 @@ impl Backend {
         target: Option<&Arc<OutcomeTarget>>,
     ) -> Unwatched {
         let (mut unwatched, mut watched) = (Unwatched::default(), Vec::with_capacity(results.len()));
-        let mut unchecked = Vec::new();
+        let (mut unchecked, admitted) = (Vec::new(), Vec::from_iter(results.iter().flatten().copied()));
+        let stream_id = target.map_or(0, |target| target.sink.as_ptr().addr());
         for (offset, (bytes, result)) in (0..).zip(transactions.iter().zip(results)) {
             let sequence = first_sequence.wrapping_add(offset);
-            let submission = self.reference.decode_submission(sequence, bytes);
+            let submission = self
+                .reference
+                .decode_submission(sequence, bytes)
+                .map(|decoded| decoded.with_stream_id(stream_id));
             let id = submission.map(|submission| submission.get_key().id);
             match (submission, result.err()) {
                 (None, Some(refusal))
@@ -67,6 +71,7 @@ impl Backend {
         }
         if let Some(target) = target.filter(|_| !watched.is_empty()) {
             unwatched.ended = self.tracker.watch_transactions(self, watched, target);
+            self.tracker.refuse_missed_drops(&*self.node, target, admitted);
         }
         let (submissions, refusals): (Vec<_>, Vec<_>) = unchecked.into_iter().unzip();
         let audits = self.audit_nonces(&submissions, Commitment::Confirmed);
@@ -75,6 +80,13 @@ impl Backend {
             match (&audits, refusal) {
                 (Err(error), _) => unwatched.refused.push((sequence, id, error.clone())),
                 (Ok((_, audits)), _) if !is_open(&audits[index]) => unwatched.ended.push(submission),
+                (_, Some(Refusal::Expired { .. })) => {
+                    let description = format!(
+                        "admission refused {:?} as expired, but it can still apply",
+                        submission.get_key()
+                    );
+                    unwatched.refused.push((sequence, id, self.report_contradiction(description)))
+                }
                 (_, Some(refusal)) => unwatched.refused.push((sequence, id, refusal.into())),
                 (_, None) => unwatched.pending.push(submission),
             }

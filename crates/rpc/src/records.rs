@@ -5,29 +5,37 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::RESPONSE_EVENT_TARGET;
-use mesa_api::{Commitment, Context, RpcError, TransactionRecord, TransactionStatus};
+use mesa_api::{Commitment, RpcError, TransactionRecord, TransactionStatus};
 use mesa_served_check::{AuditedStatus, Execution, Reference, Submission, VerifiedReceipts};
-use mesa_storage::ReadLevel;
-use mesa_types::{
-    Block, BlockResult, Hash, ReceiptList, ReceiptView, Slot, Transaction, TransactionId, WalletId,
-};
+use mesa_storage::{BlockSummary, ReadLevel};
+use mesa_types::{BlockHeader, BlockResult, Hash, ReceiptList, ReceiptView, Slot, Transaction, WalletId};
 
 use crate::backend::{Backend, RpcResult, retry_outdated};
 
 /// Each takes 8 bytes per receipt.
 const MAX_VERIFIED_BLOCKS: usize = 64;
 
-/// Requires that the auditor's code hashes the `receipts` of `block` to `result_hash`.
+/// Requires that the auditor's code hashes the `receipts` of the block with `header` to `result_hash`.
 pub(crate) fn verify_receipts(
     reference: &Reference,
-    block: &Block,
+    header: &BlockHeader,
     result: &BlockResult,
     receipts: &ReceiptList,
     result_hash: Hash,
 ) -> RpcResult<VerifiedReceipts> {
     let receipts = Vec::from_iter(receipts.iter().map(|receipt| receipt.as_bytes()));
     let hashes = [result.parent_result_hash.0, result.state_hash.0];
-    reference.verify_receipts(&block.get_header().encode(), hashes, &receipts, result_hash.0)
+    reference.verify_receipts(&header.encode(), hashes, &receipts, result_hash.0)
+}
+
+fn build_execution(record: &mesa_storage::TransactionRecord) -> Execution<'_> {
+    Execution {
+        slot: record.block.slot.0,
+        height: record.block.height,
+        entry_index: record.index,
+        entry: &record.entry,
+        receipt: record.get_receipt().as_bytes(),
+    }
 }
 
 /// The block of a [`TransactionRecord`].
@@ -117,17 +125,20 @@ impl Backend {
         submission: Submission,
         record: &mesa_storage::TransactionRecord,
     ) -> RpcResult<AuditedStatus> {
-        let execution = Execution {
-            slot: record.block.slot.0,
-            height: record.block.height,
-            entry_index: record.index,
-            entry: &record.entry,
-            receipt: record.get_receipt().as_bytes(),
-        };
+        self.run_receipt_check(record.block.height, |verified| {
+            self.reference.audit_execution(submission, build_execution(record), verified)
+        })
+    }
+
+    /// Runs `check` of receipts at `height`, with the verified ones if the reference no longer retains that block.
+    pub fn run_receipt_check<T>(
+        &self,
+        height: u64,
+        check: impl Fn(Option<&VerifiedReceipts>) -> RpcResult<T>,
+    ) -> RpcResult<T> {
         retry_outdated(|| {
-            let is_needed = self.reference.needs_verified_receipts(&execution);
-            let verified = is_needed.then(|| self.load_verified_receipts(execution.height)).transpose()?;
-            self.reference.audit_execution(submission, execution, verified.as_deref())
+            let is_needed = self.reference.needs_verified_receipts(height);
+            check(is_needed.then(|| self.load_verified_receipts(height)).transpose()?.as_deref())
         })
     }
 
@@ -136,42 +147,30 @@ impl Backend {
         if let Some((_, verified)) = self.verified_blocks.lock().iter().find(|entry| entry.0 == height) {
             return Ok(verified.clone());
         }
-        let stored = self.store.read_block(height).map_err(|error| self.convert_storage_error(error))?;
-        let stored = stored.ok_or_else(|| {
+        let stored = self.store.read_receipts(height).map_err(|error| self.convert_storage_error(error))?;
+        let (BlockSummary { header, result }, receipts) = stored.ok_or_else(|| {
             self.report_contradiction(format!("the block of a record at height {height} is not stored"))
         })?;
-        let result_hash = stored.result.compute_hash();
-        let verified = Arc::new(verify_receipts(
-            &self.reference,
-            &stored.block,
-            &stored.result,
-            &stored.receipts,
-            result_hash,
-        )?);
+        let verified =
+            Arc::new(verify_receipts(&self.reference, &header, &result, &receipts, result.compute_hash())?);
         let mut blocks = self.verified_blocks.lock();
         blocks.push_front((height, verified.clone()));
         blocks.truncate(MAX_VERIFIED_BLOCKS);
         Ok(verified)
     }
 
-    /// Converts the `record` of a lookup, which may have asked for `id`, and compares it with the auditor's receipt.
+    /// Converts `record` and compares it with the auditor's receipt. Also returns the size in receipts of a block that
+    /// had to be hashed for this, or 0.
     pub fn build_checked_record(
         &self,
-        context: Context,
-        id: Option<TransactionId>,
         record: &mesa_storage::TransactionRecord,
-    ) -> RpcResult<TransactionRecord> {
+    ) -> RpcResult<(TransactionRecord, usize)> {
         let served = self.convert_record(record)?;
-        let submission = self.reference.decode_submission(0, &record.entry).ok_or_else(|| {
-            self.report_contradiction(format!(
-                "entry {} at height {} is malformed",
-                record.index, served.height
-            ))
+        let hashed_count = self.run_receipt_check(served.height, |verified| {
+            self.reference.check_record(&served, build_execution(record), verified)?;
+            Ok(verified.map_or(0, VerifiedReceipts::count_receipts))
         })?;
-        let (audit, status) =
-            (self.audit_record(submission, record)?, TransactionStatus::Executed(served.clone().into()));
-        self.reference.check_status(context, id.or(Some(served.receipt.id)), &status, Some(&audit))?;
-        Ok(served)
+        Ok((served, hashed_count))
     }
 
     /// Fails unless `receipt` is that of `entry` and consumed a nonce.

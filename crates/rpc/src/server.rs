@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use mesa_api::Watermark;
 use mesa_api::methods::{GetGenesis, GetStatus, Method};
-use mesa_api::{RpcError, Watermark};
 use mesa_served_check::Reference;
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::block::FIRST_RULES_VERSION;
@@ -15,7 +15,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use crate::admission::AdmissionQueue;
-use crate::backend::{Backend, RETRY_AFTER_MS};
+use crate::backend::Backend;
 use crate::block_time::BlockClock;
 use crate::dispatch::handle_message;
 use crate::fair_queue::QueueId;
@@ -169,8 +169,7 @@ impl RpcServer {
     /// Sends `overloaded` to the clients that await `transactions`, which the mempool admitted and then dropped. That is
     /// no ending: a forwarded copy may still apply. It does not wait for any client.
     pub fn notify_dropped(&self, transactions: &[Admission]) {
-        let error = RpcError::from_full_queue("the mempool", RETRY_AFTER_MS);
-        self.backend.tracker.refuse_transactions(transactions, &error);
+        self.backend.tracker.handle_dropped(transactions);
     }
 
     /// Reports the store's finalized block. Call it after the store has finalized one.

@@ -177,10 +177,7 @@ impl StateRead for GetWallet {
 
     fn check_value(&self, reference: &Reference, height: u64, value: Option<&Self::Output>) -> RpcResult<()> {
         reference.check_nonce(height, self.wallet.0, value.map(|wallet| wallet.nonce))?;
-        value.into_iter().flat_map(|wallet| &wallet.accounts).try_for_each(|account| {
-            // Another wallet's account must not be listed.
-            reference.check_account(height, account.id.0, (account.wallet == self.wallet).then_some(account))
-        })
+        reference.check_wallet_accounts(height, self.wallet.0, value.map_or(&[], |wallet| &wallet.accounts))
     }
 }
 

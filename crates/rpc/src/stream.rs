@@ -16,7 +16,7 @@ use crate::outbox::Outbox;
 use crate::peer::Resource;
 use crate::statuses::{FinalStatus, LOOKUP_BATCH_SIZE};
 use crate::submission::unwrap_transactions;
-use crate::tracker::{Ending, FinalitySink, OutcomeSink, OutcomeTarget};
+use crate::tracker::{Ending, FinalitySink, OutcomeSink};
 
 /// Reports the streamed transactions of one connection.
 pub(crate) struct TransactionStream {
@@ -51,8 +51,7 @@ impl TransactionStream {
             (params.first_sequence, unwrap_transactions(params.transactions)?);
         let (peer, transaction_count) = (&self.outbox.peer, transactions.len());
         let sink = Arc::downgrade(self) as _;
-        let target =
-            Arc::new(OutcomeTarget { sink, peer: peer.clone(), accepts_early: params.early_outcomes });
+        let target = backend.tracker.create_target(sink, peer, params.early_outcomes);
         let (stream, job_backend, permit) = (self.clone(), backend.clone(), Arc::new(permit));
         let handle_slice = move |first_index, transactions: &[Bytes], results| {
             let first_sequence = first_sequence.wrapping_add(first_index);
@@ -139,8 +138,10 @@ impl TransactionStream {
 
     /// Sends `outcomes` if they equal `audits`, and otherwise refuses their transactions.
     fn report_outcomes(&self, outcomes: BlockOutcomes, audits: &[AuditedStatus]) {
-        if let Err(error) = self.reference.check_outcomes(&outcomes, audits) {
-            return self.report_refusals(audits.iter().map(|audit| (audit.get_sequence(), error.clone())));
+        let stream_id = std::ptr::from_ref(self).addr();
+        if let Err(error) = self.reference.check_outcomes(stream_id, &outcomes, audits) {
+            let own_audits = audits.iter().filter(|audit| audit.get_stream_id() == stream_id);
+            return self.report_refusals(own_audits.map(|audit| (audit.get_sequence(), error.clone())));
         }
         let mut finality = self.finality.lock();
         finality.uncovered_height = finality.uncovered_height.max(Some(outcomes.height));

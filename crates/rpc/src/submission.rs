@@ -162,11 +162,9 @@ pub(crate) async fn submit_and_wait(
     let (sender, mut endings) = mpsc::unbounded_channel();
     let waiter = Arc::new(Waiter(sender));
 
-    let target =
-        OutcomeTarget { sink: Arc::downgrade(&waiter) as _, peer: peer.clone(), accepts_early: false };
+    let target = backend.tracker.create_target(Arc::downgrade(&waiter) as _, peer, false);
     // What the confirmed chain says. A status is reported once it also holds at `commitment`.
-    let (mut results, mut budget) =
-        admit_transactions(backend, peer, transactions, Some(target.into())).await?;
+    let (mut results, mut budget) = admit_transactions(backend, peer, transactions, Some(target)).await?;
     let watched_count = results.iter().filter(|result| result.is_none()).count();
     let wait = async {
         for _ in 0..watched_count {

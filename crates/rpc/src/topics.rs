@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use mesa_api::{BlockSummary, Commitment, LevelChange, Topic, Trade, Update, list_event_accounts};
+use mesa_served_check::Execution;
 use mesa_storage::{ChainStore, StoredBlock};
 use mesa_types::{
     AccountId, Block, BlockHeader, BlockResult, Event, ExecutedBlock, Instruction, MarketId, ReceiptList,
@@ -135,20 +136,23 @@ impl IndexedBlock {
         if indexes.is_empty() {
             return Ok(None);
         }
-        let position =
-            backend.locate_block(block.get_header().slot, block.get_header().height, commitment)?;
+        let BlockHeader { slot, height, .. } = *block.get_header();
+        let position = backend.locate_block(slot, height, commitment)?;
         let (mut entries, mut next_index) = (block.iter_entries(), 0);
         let transactions = indexes.into_iter().map(|index| {
             // The block receipt has no entry.
             let entry = entries.nth((index - next_index) as usize).unwrap_or_default();
             next_index = index + 1;
-            position.build_record(
-                index,
-                entry,
-                receipts.get(index as usize).expect("the index is a receipt's"),
-            )
+            let receipt = receipts.get(index as usize).expect("the index is a receipt's");
+            let record = position.build_record(index, entry, receipt);
+            let execution =
+                Execution { slot: slot.0, height, entry_index: index, entry, receipt: receipt.as_bytes() };
+            backend.run_receipt_check(height, |verified| {
+                backend.reference.check_record(&record, execution, verified)
+            })?;
+            Ok(record)
         });
-        Ok(Some(Update::Transactions { transactions: transactions.collect() }))
+        Ok(Some(Update::Transactions { transactions: transactions.collect::<RpcResult<_>>()? }))
     }
 
     fn collect_trades(&self) -> Vec<Trade> {

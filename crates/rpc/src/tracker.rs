@@ -4,6 +4,7 @@
 //! accepts only nonces that it read at or after the last matched block. A block is therefore either visible to that read
 //! or matched afterwards, and no outcome is lost.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -14,11 +15,11 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::Admission;
-use crate::backend::{Backend, RpcResult};
+use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult};
 use crate::peer::{Peer, Resource};
 use crate::records::verify_receipts;
 use crate::statuses::has_ended;
+use crate::{Admission, Node};
 
 /// The table is divided, so that no rehash or sweep of a large one delays a block's outcomes.
 const SHARD_COUNT: usize = 64;
@@ -53,7 +54,9 @@ pub(crate) struct OutcomeTarget {
     /// Holds each watcher as an awaited transaction.
     pub peer: Arc<Peer>,
     /// Whether an outcome may precede the store's copy of its block.
-    pub accepts_early: bool,
+    accepts_early: bool,
+    /// [`Tracker::drop_count`] before the batch was admitted.
+    drop_count: u64,
 }
 
 /// Receives the finalized height.
@@ -221,6 +224,8 @@ impl Table {
 
 pub(crate) struct Tracker {
     table: Mutex<Table>,
+    /// The number of calls of [`Self::handle_dropped`].
+    drop_count: AtomicU64,
     finality_sinks: Mutex<Vec<Weak<dyn FinalitySink>>>,
 }
 
@@ -233,7 +238,18 @@ impl Tracker {
         };
         let shards = std::array::from_fn(build_shard);
         let table = Table { shards, watcher_count: 0, height: 0, sweep_index: 0, has_early_watchers: false };
-        Self { table: table.into(), finality_sinks: Mutex::default() }
+        Self { table: table.into(), drop_count: AtomicU64::new(0), finality_sinks: Mutex::default() }
+    }
+
+    /// Call it before the node gets the transactions.
+    pub fn create_target(
+        &self,
+        sink: Weak<dyn OutcomeSink>,
+        peer: &Arc<Peer>,
+        accepts_early: bool,
+    ) -> Arc<OutcomeTarget> {
+        let drop_count = self.drop_count.load(Ordering::SeqCst);
+        Arc::new(OutcomeTarget { sink, peer: peer.clone(), accepts_early, drop_count })
     }
 
     /// Fails unless `peer` may await `count` more transactions. Its share of the submission queue bounds the overshoot.
@@ -319,15 +335,30 @@ impl Tracker {
     ) {
         // After a failure, the watchers wait for this validator's own execution.
         if let Ok(early) =
-            verify_receipts(reference, &block.block, &block.result, &block.receipts, result_hash)
+            verify_receipts(reference, block.block.get_header(), &block.result, &block.receipts, result_hash)
         {
             let matches = self.table.lock().match_block(block, |watcher| watcher.target.accepts_early);
             Deliveries::from_matches(reference, block, matches, Some(&early)).deliver_endings(block);
         }
     }
 
-    /// Removes the watchers of `transactions`, and sends each `error`.
-    pub fn refuse_transactions(&self, transactions: &[Admission], error: &RpcError) {
+    pub fn handle_dropped(&self, transactions: &[Admission]) {
+        self.drop_count.fetch_add(1, Ordering::SeqCst);
+        self.refuse_transactions(transactions);
+    }
+
+    /// Refuses those of `admitted` whose drop was reported before `target` watched them.
+    pub fn refuse_missed_drops(&self, node: &dyn Node, target: &OutcomeTarget, mut admitted: Vec<Admission>) {
+        if self.drop_count.load(Ordering::SeqCst) != target.drop_count {
+            // A transaction that left the mempool because of a confirmed block has no watcher any more.
+            admitted.retain(|admission| node.find_pending(&admission.id).is_none());
+            self.refuse_transactions(&admitted);
+        }
+    }
+
+    /// Removes the watchers of `transactions`, and sends each a retryable error.
+    fn refuse_transactions(&self, transactions: &[Admission]) {
+        let error = RpcError::from_full_queue("the mempool", RETRY_AFTER_MS);
         let (mut table, mut refused) = (self.table.lock(), Vec::new());
         for &Admission { id, envelope: Envelope { wallet, nonce, .. } } in transactions {
             let shard = table.get_shard(wallet, nonce);

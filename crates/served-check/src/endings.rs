@@ -13,7 +13,7 @@ use mesa_auditor::{BlockHeader, Hash, Head, Receipt, compute_receipts_hash};
 use mesa_types::{Slot, TransactionId, WalletId};
 use serde_json::json;
 
-use crate::block::compute_block_id;
+use crate::block::{Position, compute_block_id};
 use crate::expected::encode_record;
 use crate::reference::Reference;
 use crate::verdict::{CheckResult, Failure, compare_json, ensure_correct, require_known};
@@ -24,13 +24,19 @@ const SUBJECT: &str = "a transaction's outcome";
 #[derive(Clone, Copy, Debug)]
 pub struct Submission {
     sequence: u64,
+    stream_id: usize,
     key: TransactionKey,
 }
 
 impl Submission {
     /// Wraps the `key` of a lookup.
     pub fn from_key(key: TransactionKey) -> Self {
-        Self { sequence: 0, key }
+        Self { sequence: 0, stream_id: 0, key }
+    }
+
+    /// Names the only stream in which the sequence number is valid.
+    pub fn with_stream_id(self, stream_id: usize) -> Self {
+        Self { stream_id, ..self }
     }
 
     /// Returns the number in the stream, or the index in the call.
@@ -61,6 +67,13 @@ pub struct VerifiedReceipts {
     receipt_hashes: Vec<u64>,
 }
 
+impl VerifiedReceipts {
+    /// Returns the number of receipts that were hashed.
+    pub fn count_receipts(&self) -> usize {
+        self.receipt_hashes.len()
+    }
+}
+
 #[derive(Clone, Debug)]
 enum Outcome {
     Open,
@@ -82,6 +95,11 @@ impl AuditedStatus {
     /// Returns the number under which the client awaits the transaction.
     pub fn get_sequence(&self) -> u64 {
         self.submission.sequence
+    }
+
+    /// Returns the argument of [`Submission::with_stream_id`].
+    pub fn get_stream_id(&self) -> usize {
+        self.submission.stream_id
     }
 
     /// Whether the transaction can still apply.
@@ -108,7 +126,7 @@ impl Reference {
             nonce: transaction.nonce,
             expiry_slot: Slot(transaction.expiry_slot),
         };
-        Some(Submission { sequence, key })
+        Some(Submission { sequence, stream_id: 0, key })
     }
 
     /// Returns whether `submission` is open or expired at `context`, or `None` if its nonce is consumed there.
@@ -153,12 +171,56 @@ impl Reference {
         })
     }
 
-    /// Whether `execution` needs the [`VerifiedReceipts`] of its block. Reading a whole block is spared for the usual
-    /// old receipt, whose code 0 is corroborated by events beyond the fee, which no failed transaction has.
-    pub fn needs_verified_receipts(&self, execution: &Execution<'_>) -> bool {
-        execution.height <= self.get_base_height()
-            && Receipt::decode(execution.receipt)
-                .is_none_or(|receipt| receipt.code != 0 || receipt.event_count <= 1)
+    /// Whether a check of a receipt at `height` needs the [`VerifiedReceipts`] of its block.
+    pub fn needs_verified_receipts(&self, height: u64) -> bool {
+        height <= self.get_base_height()
+    }
+
+    /// Compares the position and the receipt of `execution` with `verified`, or else with the retained block.
+    fn compare_receipt(
+        &self,
+        execution: Execution<'_>,
+        verified: Option<&VerifiedReceipts>,
+    ) -> CheckResult<Head> {
+        let Execution { slot, height, entry_index, receipt, .. } = execution;
+        let (head, is_equal) = match verified {
+            Some(VerifiedReceipts { head, receipt_hashes }) => {
+                (*head, receipt_hashes.get(entry_index as usize) == Some(&self.hasher.hash_one(receipt)))
+            }
+            None => {
+                let block = require_known(self.find_block(height))?;
+                (block.head, block.get_receipt_bytes(entry_index) == Some(receipt))
+            }
+        };
+        ensure_correct!(
+            is_equal && (slot, height) == (head.slot, head.height),
+            "receipt {entry_index} at slot {slot} and height {height} is {}, expected that of receipts_hash {}",
+            hex::encode(receipt),
+            hex::encode(head.receipts_hash)
+        );
+        Ok(head)
+    }
+
+    /// Checks the `record` of a lookup, a page or a subscription, which was built from `execution`.
+    pub fn check_record(
+        &self,
+        record: &TransactionRecord,
+        execution: Execution<'_>,
+        verified: Option<&VerifiedReceipts>,
+    ) -> Result<(), RpcError> {
+        self.run_check(SUBJECT, || {
+            let block_id = self.compare_receipt(execution, verified)?.block_id;
+            ensure_correct!(
+                record.transaction.0.is_empty() == (record.receipt.id.0 == block_id),
+                "the record is {record:?}, expected an empty transaction only for the block receipt"
+            );
+            self.compare_record(
+                record,
+                execution.slot,
+                (execution.height, execution.entry_index),
+                execution.receipt,
+            )
+        })
     }
 
     /// Checks that `execution` consumed the nonce of `submission`, as that transaction or as another one.
@@ -171,32 +233,16 @@ impl Reference {
         self.run_check(SUBJECT, || {
             let (Execution { slot, height, entry_index, entry, receipt: bytes }, key) =
                 (execution, submission.key);
-            let block = self.find_block(height);
-            let audited = match verified {
-                Some(VerifiedReceipts { head, receipt_hashes }) => {
-                    Some((head, receipt_hashes.get(entry_index as usize) == Some(&self.hasher.hash_one(bytes))))
-                }
-                None => block.as_ref().map(|block| (&block.head, block.get_receipt_bytes(entry_index) == Some(bytes))),
-            };
-            match audited {
-                Some((head, is_equal)) => ensure_correct!(
-                    is_equal && (slot, height) == (head.slot, head.height),
-                    "receipt {entry_index} at slot {slot} and height {height} is {}, expected that of receipts_hash {}",
-                    hex::encode(bytes),
-                    hex::encode(head.receipts_hash)
-                ),
-                // Only the history has the receipts of older blocks.
-                None => {
-                    let is_old = height <= self.get_base_height();
-                    require_known((is_old && !self.needs_verified_receipts(&execution)).then_some(()))?
-                }
-            }
+            self.compare_receipt(execution, verified)?;
             let has_same_nonce = |id: &Hash| {
                 let other = self.decode_submission(0, entry).map(|other| other.key);
-                other.is_some_and(|other| (other.id.0, other.wallet, other.nonce) == (*id, key.wallet, key.nonce))
+                other.is_some_and(|other| {
+                    (other.id.0, other.wallet, other.nonce) == (*id, key.wallet, key.nonce)
+                })
             };
-            let receipt = Receipt::decode(bytes)
-                .filter(|receipt| !receipt.is_rejected() && (*receipt.id == key.id.0 || has_same_nonce(receipt.id)));
+            let receipt = Receipt::decode(bytes).filter(|receipt| {
+                !receipt.is_rejected() && (*receipt.id == key.id.0 || has_same_nonce(receipt.id))
+            });
             let Some(Receipt { id, code, .. }) = receipt else {
                 return Err(Failure::Wrong(format!(
                     "entry {entry_index} at height {height} did not consume the nonce of {key:?}"
@@ -222,7 +268,18 @@ impl Reference {
             let ending = audit.filter(|audit| audit.has_ended_at(context.slot, context.height));
             let is_equal = match (status, ending) {
                 (TransactionStatus::Refused { .. }, _) => true,
-                (TransactionStatus::Executed(record), Some(ending)) => self.compare_record(record, ending)?,
+                (
+                    TransactionStatus::Executed(record),
+                    Some(AuditedStatus {
+                        slot,
+                        height,
+                        outcome: Outcome::Executed { entry_index, receipt, .. },
+                        ..
+                    }),
+                ) => {
+                    self.compare_record(record, *slot, (*height, *entry_index), receipt)?;
+                    !record.transaction.0.is_empty()
+                }
                 (TransactionStatus::Superseded, Some(ending)) => {
                     matches!(ending.outcome, Outcome::Superseded)
                 }
@@ -237,24 +294,41 @@ impl Reference {
         })
     }
 
-    fn compare_record(&self, record: &TransactionRecord, audit: &AuditedStatus) -> CheckResult<bool> {
-        let Outcome::Executed { entry_index, ref receipt, .. } = audit.outcome else { return Ok(false) };
+    /// Compares the JSON of `record` with the checked `receipt` at `position`.
+    fn compare_record(
+        &self,
+        record: &TransactionRecord,
+        slot: u64,
+        position: Position,
+        receipt: &[u8],
+    ) -> CheckResult {
         let (entry, receipt) = (&record.transaction.0, require_known(Receipt::decode(receipt))?);
-        compare_json(
-            "record",
-            &json!(record),
-            &encode_record(audit.slot, (audit.height, entry_index), entry, &receipt),
-        )?;
-        self.check_finality(record.commitment, audit.height)?;
-        Ok(self.decode_submission(0, entry).is_some_and(|served| served.key.id == audit.submission.key.id))
+        compare_json("record", &json!(record), &encode_record(slot, position, entry, &receipt))?;
+        let entry_id = self.decode_submission(0, entry).map(|served| served.key.id.0);
+        // The block receipt has no entry.
+        ensure_correct!(
+            !receipt.is_rejected() && (entry.is_empty() || entry_id == Some(*receipt.id)),
+            "the record at {position:?} has the receipt of {}, expected the execution of its entry",
+            hex::encode(receipt.id)
+        );
+        self.check_finality(record.commitment, position.0)
     }
 
-    /// Checks that a stream's notification lists exactly the endings of `audits`, in their order.
-    pub fn check_outcomes(&self, actual: &BlockOutcomes, audits: &[AuditedStatus]) -> Result<(), RpcError> {
+    /// Checks that a notification of the stream `stream_id` lists exactly the endings of `audits`, in their order.
+    pub fn check_outcomes(
+        &self,
+        stream_id: usize,
+        actual: &BlockOutcomes,
+        audits: &[AuditedStatus],
+    ) -> Result<(), RpcError> {
         self.run_check(SUBJECT, || {
             let mut expected =
                 BlockOutcomes { slot: actual.slot, height: actual.height, ..Default::default() };
             for audit in audits {
+                ensure_correct!(
+                    audit.get_stream_id() == stream_id,
+                    "an ending is reported to stream {stream_id}, expected {audit:?}"
+                );
                 ensure_correct!(
                     audit.has_ended_at(actual.slot, actual.height) && audit.height <= actual.height,
                     "an ending is reported at height {}, expected {audit:?}",

@@ -1,7 +1,7 @@
 //! The auditor's balances and nonces at each height that the server can name, readable without the auditor's thread.
 //!
-//! A record comes from the newest retained block that wrote it, or else from the base, which holds each wallet's nonce,
-//! each seat, and a randomly keyed 32-bit hash of each account.
+//! A record comes from the newest retained block that wrote it, or else from the base, which holds each wallet's nonce
+//! and account count, each seat, and randomly keyed hashes of each account and of recent transaction ids.
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
@@ -12,8 +12,9 @@ use bytemuck::{Pod, cast_slice, pod_read_unaligned};
 use foldhash::quality::RandomState;
 use mesa_api::{AccountInfo, Commitment, Context, ErrorCode, RpcError, SeatInfo};
 use mesa_auditor::records::{Account, Seat, Wallet};
-use mesa_auditor::{Auditor, Hash, Head, Table, TableChanges};
+use mesa_auditor::{Auditor, Hash, Head, Receipt, Table, TableChanges};
 use parking_lot::{Mutex, RwLock};
+use serde::Deserialize;
 use serde_json::json;
 
 use crate::block::AuditedBlock;
@@ -23,6 +24,8 @@ use crate::verdict::{CheckResult, Failure, Mismatch, compare_json, ensure_correc
 
 /// A finalized read can be checked until this many later blocks are finalized.
 pub(crate) const RETAINED_FINALIZED_BLOCKS: u64 = 4;
+/// On average, an executed id is overwritten after this many later ones.
+const ID_HASH_COUNT: usize = 1 << 22;
 
 /// Receives each answer that was refused, on the thread that checked it.
 pub type MismatchHandler = Box<dyn Fn(Mismatch) + Send + Sync>;
@@ -32,6 +35,10 @@ struct Base {
     head: Head,
     account_hashes: Vec<u32>,
     nonces: Vec<u64>,
+    /// By wallet.
+    account_counts: Vec<u32>,
+    /// The hash of an executed id is at the index of its low bits.
+    id_hashes: Vec<u64>,
     /// Keyed by market and wallet.
     seats: HashMap<(u32, u32), Seat>,
 }
@@ -56,6 +63,18 @@ fn find_written<R: Pod>(block: &AuditedBlock, table: Table, id: u32) -> Option<R
     Some(pod_read_unaligned(find_changes(block, table)?.find_record(id)?.1))
 }
 
+/// Returns the owners of the accounts from `first_id` on, which `block` has opened.
+fn iter_new_owners(block: &AuditedBlock, first_id: usize) -> impl Iterator<Item = u32> {
+    (first_id as u32..).map_while(|id| Some(find_written::<Account>(block, Table::Accounts, id)?.wallet))
+}
+
+/// Returns the ids of the transactions that consumed a nonce in `block`.
+fn iter_executed_ids(block: &AuditedBlock) -> impl Iterator<Item = &Hash> {
+    let receipts = block.get_state().into_iter().flat_map(|state| state.result.iter_receipts());
+    let executed = receipts.filter_map(Receipt::decode).filter(|receipt| !receipt.is_rejected());
+    executed.map(|receipt| receipt.id).filter(|id| **id != block.head.block_id)
+}
+
 /// The spare capacity is never touched until the table grows, and spares the committer a copy then.
 fn build_column<R: Pod, T>(table_bytes: &[u8], convert: impl Fn(&R) -> T) -> Vec<T> {
     let records: &[R] = cast_slice(table_bytes);
@@ -76,6 +95,24 @@ fn hash_account(hasher: &RandomState, account: &Account) -> u32 {
     hasher.hash_one((account.wallet, account.asset, account.balance, account.held)) as u32
 }
 
+/// Returns the id and the hash of `account` as a client reads them from its JSON.
+fn hash_served_account(hasher: &RandomState, account: &AccountInfo) -> Option<(u32, u32)> {
+    #[derive(Deserialize)]
+    struct Fields<'a> {
+        id: u32,
+        wallet: u32,
+        asset: u32,
+        balance: &'a str,
+        held: &'a str,
+    }
+    let text = serde_json::to_string(account).ok()?;
+    let Fields { id, wallet, asset, balance, held } = serde_json::from_str(&text).ok()?;
+    Some((
+        id,
+        hasher.hash_one((wallet, asset, balance.parse::<u64>().ok()?, held.parse::<u64>().ok()?)) as u32,
+    ))
+}
+
 impl Reference {
     /// Starts at the head of `auditor`, which counts as finalized.
     pub fn new(auditor: &Auditor, handle_mismatch: MismatchHandler) -> Arc<Self> {
@@ -87,10 +124,15 @@ impl Reference {
         let account_hashes =
             build_column(auditor.get_table_bytes(Table::Accounts), |account| hash_account(&hasher, account));
         let nonces = build_column(auditor.get_table_bytes(Table::Wallets), |wallet: &Wallet| wallet.nonce);
+        let mut account_counts = build_column(auditor.get_table_bytes(Table::Wallets), |_: &Wallet| 0);
+        for account in cast_slice::<_, Account>(auditor.get_table_bytes(Table::Accounts)) {
+            account_counts[account.wallet as usize] += 1;
+        }
+        let id_hashes = vec![0; ID_HASH_COUNT];
         Arc::new(Self {
             chain_id: head.chain_id,
             hasher,
-            base: Base { head, account_hashes, nonces, seats }.into(),
+            base: Base { head, account_hashes, nonces, account_counts, id_hashes, seats }.into(),
             blocks: Mutex::default(),
             finalized_height: head.height.into(),
             handle_mismatch,
@@ -112,11 +154,21 @@ impl Reference {
 
     /// Moves the blocks that are no longer retained into the base.
     pub(crate) fn finalize_height(&self, height: u64) {
-        self.finalized_height.store(height, Ordering::Release);
+        // The store answers at `previous_height` until this call returns, however far `height` is above it.
+        let previous_height = self.finalized_height.swap(height, Ordering::AcqRel);
         let blocks = self.blocks.lock().clone();
-        for block in blocks.iter().take_while(|block| block.head.height + RETAINED_FINALIZED_BLOCKS <= height)
-        {
+        let is_outdated =
+            |block: &&Arc<AuditedBlock>| block.head.height + RETAINED_FINALIZED_BLOCKS <= previous_height + 1;
+        for block in blocks.iter().take_while(is_outdated) {
             let mut base = self.base.write();
+            let wallet_count = block.get_state().map_or(0, |state| state.wallet_count as usize);
+            base.account_counts.resize(wallet_count, 0);
+            for wallet in iter_new_owners(block, base.account_hashes.len()) {
+                base.account_counts[wallet as usize] += 1;
+            }
+            for hash in iter_executed_ids(block).map(|id| self.hasher.hash_one(id)) {
+                base.id_hashes[hash as usize % ID_HASH_COUNT] = hash;
+            }
             base.head = block.head;
             for changes in block.get_state().iter().flat_map(|state| state.result.iter_changes()) {
                 match changes.table {
@@ -219,12 +271,61 @@ impl Reference {
                 |block| Some(Some(hash_account(&self.hasher, &find_written(block, Table::Accounts, id)?))),
                 |base| base.account_hashes.get(id as usize).copied(),
             )?;
-            let hash_served = |&AccountInfo { id, wallet, asset, balance, held }| {
-                (id.0, self.hasher.hash_one((wallet.0, asset.0, balance, held)) as u32)
-            };
             ensure_correct!(
-                actual.map(hash_served) == expected.map(|hash| (id, hash)),
-                "account {id} at height {height} is {actual:?}, expected the auditor's record"
+                actual.map(|account| hash_served_account(&self.hasher, account))
+                    == expected.map(|hash| Some((id, hash))),
+                "account {id} at height {height} is {}, expected the auditor's record",
+                json!(actual)
+            );
+            Ok(())
+        })
+    }
+
+    /// Checks that `actual` lists exactly the accounts of `wallet` at `height`, by ascending asset.
+    pub fn check_wallet_accounts(
+        &self,
+        height: u64,
+        wallet: u32,
+        actual: &[AccountInfo],
+    ) -> Result<(), RpcError> {
+        actual.iter().try_for_each(|account| self.check_account(height, account.id.0, Some(account)))?;
+        self.run_check("a wallet's list of accounts", || {
+            let blocks = self.blocks.lock().clone();
+            let read_counts = |base: &Base| {
+                (
+                    base.account_hashes.len(),
+                    base.account_counts.get(wallet as usize).map_or(0, |count| *count as usize),
+                )
+            };
+            let (mut next_id, mut expected) = self.find_value(height, |_| None, read_counts)?;
+            for block in blocks.iter().take_while(|block| block.head.height <= height) {
+                for owner in iter_new_owners(block, next_id) {
+                    (next_id, expected) = (next_id + 1, expected + usize::from(owner == wallet));
+                }
+            }
+            ensure_correct!(
+                actual.len() == expected
+                    && actual.iter().all(|account| account.wallet.0 == wallet)
+                    && actual.is_sorted_by(|left, right| left.asset < right.asset),
+                "wallet {wallet} at height {height} has accounts {actual:?}, expected {expected} of its own"
+            );
+            Ok(())
+        })
+    }
+
+    /// Fails if transaction `id` is known to have executed up to `height`. Only recent ids are known.
+    pub fn check_not_executed(&self, height: u64, id: &Hash) -> Result<(), RpcError> {
+        self.run_check("a transaction's absence", || {
+            let hash = self.hasher.hash_one(id);
+            let is_executed = self.find_value(
+                height,
+                |block| iter_executed_ids(block).any(|other| other == id).then_some(true),
+                |base| base.id_hashes[hash as usize % ID_HASH_COUNT] == hash,
+            )?;
+            ensure_correct!(
+                !is_executed,
+                "transaction {} has no record at height {height}, expected one",
+                hex::encode(id)
             );
             Ok(())
         })

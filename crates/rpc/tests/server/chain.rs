@@ -46,6 +46,8 @@ pub struct Controls {
     pub unavailable: Option<Unavailable>,
     /// Changes each block between the executors and the store.
     pub store_fault: Option<fn(&mut ExecutedBlock)>,
+    /// Replaces `ROOT_DEPTH`.
+    pub root_depth: Option<u64>,
 }
 
 pub struct TestChain {
@@ -59,8 +61,8 @@ pub struct TestChain {
     /// The answers that were refused. A test that expects some takes them.
     pub mismatches: Arc<Mutex<Vec<Mismatch>>>,
     executor: Mutex<Executor>,
-    auditor: Mutex<Auditor>,
-    feed: Arc<Feed>,
+    pub auditor: Mutex<Auditor>,
+    pub feed: Arc<Feed>,
     genesis_account_count: u32,
     committee: Committee,
     _directory: tempfile::TempDir,
@@ -264,7 +266,8 @@ impl TestChain {
     /// Records a confirmation of `executed` and finalizes its root in the store. Returns the root.
     fn finalize_root(&self, executed: &ExecutedBlock) -> mesa_types::BlockId {
         let header = executed.block.get_header();
-        let root = self.store.get_recent_block(header.height.saturating_sub(ROOT_DEPTH));
+        let root_depth = self.controls.lock().root_depth.unwrap_or(ROOT_DEPTH);
+        let root = self.store.get_recent_block(header.height.saturating_sub(root_depth));
         let root = root.map_or(self.genesis.compute_result(), |block| block.result);
         let vote = Vote {
             slot: header.slot,

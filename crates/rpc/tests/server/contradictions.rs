@@ -5,10 +5,12 @@ use std::sync::Arc;
 use mesa_api::{BlockOutcomes, Commitment, Context, ErrorCode, TransactionKey, TransactionStatus};
 use mesa_client::{StreamEvent, open_stream};
 use mesa_served_check::Execution;
-use mesa_types::{Code, Envelope, ExecutedBlock, ReceiptList, Slot};
+use mesa_types::{
+    AccountId, AssetId, Code, Envelope, Event, ExecutedBlock, Instruction, ReceiptList, Slot, WalletId,
+};
 use serde_json::json;
 
-use crate::chain::TestChain;
+use crate::chain::{TestChain, derive_key};
 use crate::support::*;
 
 #[tokio::test]
@@ -251,7 +253,7 @@ async fn executed_transaction_passes_with_no_other_ending() {
     let superseded = BlockOutcomes { superseded: vec![9], superseded_ids: vec![id.into()], ..empty.clone() };
     let expired = BlockOutcomes { expired: vec![9], expired_ids: vec![id.into()], ..empty };
     assert!(
-        [superseded, expired].iter().all(|outcomes| reference.check_outcomes(outcomes, &audits).is_err())
+        [superseded, expired].iter().all(|outcomes| reference.check_outcomes(0, outcomes, &audits).is_err())
     );
 
     // Nor does a transaction expire before its signed slot.
@@ -290,4 +292,130 @@ async fn wrong_code_in_the_history_is_refused_at_every_age() {
             fixture.confirm_empty_blocks(20);
         }
     }
+}
+
+#[tokio::test]
+async fn wrong_event_is_refused_at_every_age_in_every_method() {
+    let fixture = Fixture::start().await;
+    let batch = [fixture.sign_transfer(1, 0, 5)];
+    fixture.chain.controls.lock().store_fault = Some(|block| {
+        let mut receipts = ReceiptList::default();
+        for receipt in block.receipts.iter() {
+            let mut events = Vec::from_iter(receipt.iter_events());
+            if let [_, _, Event::Credit(credit)] = &mut events[..] {
+                credit.balance += 1;
+            }
+            receipts.push(receipt.get_id(), receipt.get_code(), 0, &events);
+        }
+        block.receipts = receipts;
+    });
+    fixture.chain.confirm_block(&batch);
+    let key = fixture.compute_key(&batch[0]);
+    for _ in 0..2 {
+        for (method, mut params) in [
+            ("getTransaction", json!({ "id": key.id })),
+            ("getTransactionByNonce", json!({ "wallet": 1, "nonce": 0 })),
+            ("lookUpTransaction", json!({ "key": key })),
+            ("getHistory", json!({ "account": 3 })),
+            ("findTransactions", json!({ "reference": "invoice" })),
+        ] {
+            params["commitment"] = "confirmed".into();
+            assert_refused(&fixture, method, params).await;
+        }
+        let mut session = fixture.get_server().open_internal_session();
+        let topic = json!({ "type": "accounts", "accounts": [7] });
+        let params =
+            json!({ "subscription": 1, "topic": topic, "commitment": "confirmed", "afterHeight": 0 });
+        let request = json!({ "jsonrpc": "2.0", "id": 1, "method": "subscribe", "params": params });
+        assert!(session.send_message(request.to_string().into()).await);
+        session.receive_message().await.unwrap();
+        let notification: serde_json::Value =
+            serde_json::from_slice(&session.receive_message().await.unwrap()).unwrap();
+        assert_eq!(notification["params"]["error"]["data"]["name"], "internal_error", "{notification}");
+        assert!(fixture.chain.mismatches.lock().pop().is_some());
+        fixture.confirm_empty_blocks(50);
+    }
+}
+
+#[tokio::test]
+async fn wallet_without_one_of_its_accounts_is_refused() {
+    let chain = TestChain::with_load_fault("test", 4, 0, |tables| {
+        tables.accounts[5].previous_account = AccountId::NONE
+    });
+    let fixture = Fixture::start_on(chain, build_config()).await;
+    assert_refused(&fixture, "getWallet", json!({ "wallet": 2 })).await;
+    let instructions = [
+        Instruction::OpenWallet { key: derive_key(4).get_public_key() },
+        Instruction::OpenAccount { wallet: WalletId(4), asset: AssetId(1) },
+    ];
+    for (nonce, instruction) in (0..).zip(instructions) {
+        fixture.chain.confirm_block(&[fixture.sign_instruction(1, nonce, instruction)]);
+        for _ in 0..10 {
+            let response =
+                fixture.call_json("getWallet", json!({ "wallet": 4, "commitment": "confirmed" })).await;
+            let account_count = response["result"]["value"]["accounts"].as_array().map(Vec::len);
+            assert_eq!(account_count, Some(nonce as usize + 1), "{response}");
+            fixture.confirm_empty_blocks(1);
+        }
+    }
+}
+
+#[tokio::test]
+async fn executed_transaction_that_the_index_lacks_is_not_null() {
+    let fixture = Fixture::start().await;
+    let batch = [fixture.sign_transfer(1, 7, 5), fixture.sign_transfer(2, 0, 5)];
+    // A rejected entry is not indexed.
+    fixture.chain.controls.lock().store_fault = Some(|block| replace_second_code(block, Code::WrongNonce));
+    let block_id = fixture.chain.store_block(&batch).block.get_id();
+    fixture.chain.controls.lock().store_fault = None;
+    let [rejected_id, executed_id] = batch.map(|bytes| json!(fixture.compute_key(&bytes).id));
+    for _ in 0..2 {
+        assert_refused(&fixture, "getTransaction", json!({ "id": executed_id, "commitment": "confirmed" }))
+            .await;
+        for id in [&rejected_id, &json!(block_id)] {
+            let response =
+                fixture.call_json("getTransaction", json!({ "id": id, "commitment": "confirmed" })).await;
+            assert_eq!(response["result"].get("value"), Some(&json!(null)), "{response}");
+        }
+        fixture.confirm_empty_blocks(20);
+    }
+}
+
+#[tokio::test]
+async fn outcome_passes_only_in_its_own_stream() {
+    let fixture = Fixture::start().await;
+    let envelope = Envelope { expiry_slot: Slot(0), ..build_envelope(1, 0) };
+    let reference = &fixture.chain.reference;
+    let submission =
+        reference.decode_submission(9, &fixture.sign_envelope(envelope, Instruction::Noop)).unwrap();
+    let slot = fixture.chain.store_block(&[]).block.get_header().slot;
+    let context = Context { slot, height: 1, commitment: Commitment::Confirmed };
+    let audits = [reference.audit_nonce(submission.with_stream_id(1), context).unwrap().unwrap()];
+    let expired_ids = vec![submission.get_key().id.into()];
+    let outcomes = BlockOutcomes { slot, height: 1, expired: vec![9], expired_ids, ..Default::default() };
+    assert_eq!(
+        [1, 2].map(|stream_id| reference.check_outcomes(stream_id, &outcomes, &audits).is_ok()),
+        [true, false]
+    );
+    assert!(fixture.chain.mismatches.lock().pop().is_some());
+}
+
+#[tokio::test]
+async fn admission_cannot_expire_a_transaction_before_its_signed_slot() {
+    let fixture = Fixture::start().await;
+    fixture.chain.controls.lock().refusal =
+        Some(mesa_rpc::Refusal::Expired { expiry_slot: Slot(1), current_slot: Slot(2) });
+    let statuses = fixture.submit_transactions(&[fixture.sign_transfer(1, 0, 5)]).await;
+    let [TransactionStatus::Refused { error }] = &statuses[..] else { panic!("statuses are {statuses:?}") };
+    assert_eq!(error.get_name(), ErrorCode::InternalError);
+}
+
+#[tokio::test]
+async fn finalized_read_is_answered_while_many_blocks_are_finalized_at_once() {
+    let fixture = Fixture::start().await;
+    fixture.chain.controls.lock().root_depth = Some(30);
+    fixture.confirm_empty_blocks(20);
+    fixture.chain.feed.finalize_block(&fixture.chain.store_block(&[]).block.get_id().0);
+    let response = fixture.call_json("getBalance", json!({ "account": 7 })).await;
+    assert_eq!(response["result"]["context"]["height"], 0, "{response}");
 }

@@ -419,3 +419,19 @@ async fn dropped_transaction_gets_a_retryable_refusal() {
     };
     assert_eq!((error.get_name(), count_awaited()), (ErrorCode::Overloaded, 0));
 }
+
+#[tokio::test]
+async fn transaction_dropped_before_it_is_watched_gets_a_retryable_refusal() {
+    let fixture = Fixture::start().await;
+    let batch = [fixture.sign_transfer(1, 0, 5), fixture.sign_transfer(2, 0, 5)];
+    fixture.chain.controls.lock().submit_hook = Some(Arc::new(|chain, _| {
+        let (_, (admission, _)) = chain.pending.lock().pop_first().unwrap();
+        chain.servers.lock()[0].notify_dropped(&[admission]);
+    }));
+    let (mut sender, mut receiver) = open_stream(&fixture.server.address).await.unwrap();
+    sender.send_transactions(0, &batch).await.unwrap();
+    let event = tokio::time::timeout(TEST_TIMEOUT, receiver.receive_event()).await.unwrap().unwrap();
+    let StreamEvent::Refusals(refusals) = event else { panic!("the event is {event:?}") };
+    assert_eq!((refusals.sequences, refusals.error.get_name()), (vec![0], ErrorCode::Overloaded));
+    assert_eq!(fixture.get_usage(mesa_rpc::Resource::AwaitedTransactions), 1);
+}

@@ -216,26 +216,30 @@ impl BlockFiles {
         Ok(bytes)
     }
 
-    pub fn read_block(&self, row: &Row) -> Result<StoredBlock> {
-        let BlockMetadata { summary, confirmation, receipts_checksum } = self.read_metadata(row)?;
-        let describe_damage = |reason: &dyn ToString| {
-            StorageError::from_corruption(
-                &self.data.reader.path,
-                format!("block {}: {}", summary.header.height, reason.to_string()),
-            )
-        };
-        let receipts = self.data.read_at(row.get_receipts_offset(), row.receipts_bytes as usize)?;
-        if compute_checksum(&receipts) != receipts_checksum {
-            return Err(describe_damage(&"the receipts have an invalid checksum"));
+    fn describe_damage(&self, summary: &BlockSummary, reason: impl std::fmt::Display) -> StorageError {
+        StorageError::from_corruption(
+            &self.data.reader.path,
+            format!("block {}: {reason}", summary.header.height),
+        )
+    }
+
+    pub fn read_receipts(&self, row: &Row) -> Result<(BlockMetadata, ReceiptList)> {
+        let metadata = self.read_metadata(row)?;
+        let bytes = self.data.read_at(row.get_receipts_offset(), row.receipts_bytes as usize)?;
+        if compute_checksum(&bytes) != metadata.receipts_checksum {
+            return Err(self.describe_damage(&metadata.summary, "the receipts have an invalid checksum"));
         }
+        let receipts =
+            ReceiptList::decode(bytes).map_err(|error| self.describe_damage(&metadata.summary, error))?;
+        Ok((metadata, receipts))
+    }
+
+    pub fn read_block(&self, row: &Row) -> Result<StoredBlock> {
+        let (BlockMetadata { summary, confirmation, .. }, receipts) = self.read_receipts(row)?;
         let payload = self.read_payload(row, 0, row.payload_bytes as usize)?.into();
-        Ok(StoredBlock {
-            block: Block::new(&self.chain_id, summary.header, payload)
-                .map_err(|error| describe_damage(&error))?,
-            result: summary.result,
-            receipts: ReceiptList::decode(receipts).map_err(|error| describe_damage(&error))?,
-            confirmation,
-        })
+        let block = Block::new(&self.chain_id, summary.header, payload)
+            .map_err(|error| self.describe_damage(&summary, error))?;
+        Ok(StoredBlock { block, result: summary.result, receipts, confirmation })
     }
 
     fn read_chunk(&self, height: u64, row: &Row, chunk_index: usize) -> Result<ChunkContent> {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_types::{AccountId, Confirmation};
+use mesa_types::{AccountId, Confirmation, ReceiptList};
 
 use super::keys::{IndexScan, Query};
 use super::volume::Volume;
@@ -109,6 +109,17 @@ impl ChainStore {
             confirmation: entry.confirmation.get().cloned(),
         };
         self.read_height(height, |entry| Ok(copy_block(entry)), |volume, row| volume.files.read_block(row))
+    }
+
+    /// Reads a block's header, result and receipts, which spares its payload.
+    pub fn read_receipts(&self, height: u64) -> Result<Option<(BlockSummary, ReceiptList)>> {
+        self.read_height(
+            height,
+            |entry| Ok((entry.get_summary(), entry.executed.receipts.clone())),
+            |volume, row| {
+                volume.files.read_receipts(row).map(|(metadata, receipts)| (metadata.summary, receipts))
+            },
+        )
     }
 
     /// Reads a block's header and result.
