@@ -13,7 +13,7 @@ use crate::commitment::{Commit, Commitment, encode_commit, hash_market, hash_sta
 use crate::indexes::{Counts, iter_payer_wallets};
 use crate::invariants::Violation;
 use crate::merkle::{DEPTH, compute_root, hash_records};
-use crate::records::{Global, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, Record};
+use crate::records::{Account, Global, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, Record, Wallet};
 use crate::state::{Book, State, Table};
 use crate::table::LoggedTable;
 use crate::{Hash, ZERO};
@@ -22,8 +22,9 @@ use scan::Scan;
 const MAGIC: [u8; 8] = *b"MESASNAP";
 const VERSION: u32 = 1;
 const LOAD_STEP_BYTES: usize = 64 << 20;
-/// The address space of full tables of wallets and accounts with their trees, rounded up.
-const PROBED_ADDRESS_BYTES: usize = 256 * MAX_TABLE_LENGTH;
+/// The address space of full tables of wallets and accounts with their trees: a leaf per wallet, and a third of a node per
+/// leaf of each tree.
+const PROBED_ADDRESS_BYTES: usize = (size_of::<Wallet>() + size_of::<Account>() + 54) * MAX_TABLE_LENGTH;
 /// The streaming scan hashes one subtree of this height at a time.
 const CHUNK_HEIGHT: usize = 6;
 const CHUNK_LENGTH: usize = 1 << (2 * CHUNK_HEIGHT);
