@@ -29,8 +29,10 @@ impl BlockChecker {
             }
             entry_ranges.push(start..entry_bytes.len());
         }
-        let entries = self.decode_entries(&entry_bytes, u64::MAX);
-        let signatures = list_signatures(&entries, &entry_bytes, assignment);
+        let mut signatures = Vec::with_capacity(entry_bytes.len());
+        self.decode_entries(&entry_bytes, u64::MAX, |start, entries| {
+            signatures.extend(list_signatures(start, entries, &entry_bytes, assignment));
+        });
         if self.verifier.verify_all(&signatures) {
             cache.insert_verified(&signatures);
             return rejected_indexes;

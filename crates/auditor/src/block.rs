@@ -15,9 +15,9 @@ pub const LATEST_RULES_VERSION: u8 = 3;
 const HEADER_BYTES: usize = 121;
 const MAX_PAYLOAD_BYTES: usize = 4_194_304;
 const MAX_ENTRIES: usize = 32_768;
-/// Entries are decoded and hashed this many at a time, so that both steps find them in the L2 cache.
+/// Entries are decoded, hashed and looked up this many at a time, so that each step finds them in the L2 cache.
 const DECODE_ENTRY_COUNT: usize = 1024;
-const PREFETCH_DISTANCE_BYTES: usize = 2048;
+const PREFETCH_BYTES: usize = 2048;
 const SIGNATURE_COST: u64 = 100;
 const OPEN_ACCOUNT_COST: u64 = 2000;
 
@@ -215,20 +215,24 @@ impl BlockChecker {
         assignment: Option<&SignatureAssignment>,
         cache: Option<&VerdictCache>,
     ) -> Result<CheckedBlock, BlockError> {
-        let (mut block, entry_bytes) = self.decode_block(header, payload)?;
-        let mut signatures = list_signatures(&block.entries, &entry_bytes, assignment);
-        if let Some(cache) = cache {
-            cache.retain_misses(&mut signatures);
-        }
-        let mut unverified_counts = vec![0u8; block.entries.len()];
-        signatures.iter().for_each(|signature| unverified_counts[signature.entry_index] += 1);
+        let (mut block, entry_bytes) = self.split_block(header, payload)?;
+        let (mut signatures, mut unverified_counts) = (Vec::new(), vec![0u8; entry_bytes.len()]);
+        block.entries = self.decode_entries(&entry_bytes, self.block_cost_limit, |start, entries| {
+            let mut unverified = list_signatures(start, entries, &entry_bytes, assignment);
+            if let Some(cache) = cache {
+                cache.retain_misses(&mut unverified);
+            }
+            unverified.iter().for_each(|signature| unverified_counts[signature.entry_index] += 1);
+            signatures.append(&mut unverified);
+            for (entry, unverified_count) in entries.iter_mut().zip(&unverified_counts[start..]) {
+                entry.has_valid_signatures = *unverified_count == 0;
+            }
+        });
         let ends_at_invalid = block.header.version > 1;
         for entry_index in select_valid_signatures(self.verifier, &signatures, thread_count, ends_at_invalid)
         {
             unverified_counts[entry_index] -= 1;
-        }
-        for (entry, unverified_count) in block.entries.iter_mut().zip(unverified_counts) {
-            entry.has_valid_signatures = unverified_count == 0;
+            block.entries[entry_index].has_valid_signatures = unverified_counts[entry_index] == 0;
         }
         Ok(block)
     }
@@ -241,17 +245,20 @@ impl BlockChecker {
         payload: &[u8],
         verdicts: &[bool],
     ) -> Result<CheckedBlock, BlockError> {
-        let (mut block, _) = self.decode_block(header, payload)?;
+        let (mut block, entry_bytes) = self.split_block(header, payload)?;
         if verdicts.len() != block.entry_count {
             return Err(BlockError::VerdictCount { expected: block.entry_count, actual: verdicts.len() });
         }
-        for (entry, verdict) in block.entries.iter_mut().zip(verdicts) {
-            entry.has_valid_signatures = *verdict;
-        }
+        block.entries = self.decode_entries(&entry_bytes, self.block_cost_limit, |start, entries| {
+            for (entry, verdict) in entries.iter_mut().zip(&verdicts[start..]) {
+                entry.has_valid_signatures = *verdict;
+            }
+        });
         Ok(block)
     }
 
-    fn decode_block<'a>(
+    /// Returns the block without its entries, and their bytes.
+    fn split_block<'a>(
         &self,
         header_bytes: &[u8],
         payload: &'a [u8],
@@ -265,26 +272,29 @@ impl BlockChecker {
             return Err(BlockError::PayloadHash { expected: header.payload_hash, actual: payload_hash });
         }
         let entry_bytes = split_payload(payload)?;
-        let entries = self.decode_entries(&entry_bytes, self.block_cost_limit);
         let block_id =
             blake3::Hasher::new_keyed(&self.chain_id).update(&[0xB1]).update(header_bytes).finalize().into();
-        Ok((CheckedBlock { block_id, header, entry_count: entry_bytes.len(), entries }, entry_bytes))
+        Ok((
+            CheckedBlock { block_id, header, entry_count: entry_bytes.len(), entries: Vec::new() },
+            entry_bytes,
+        ))
     }
 
-    /// Decodes entries and computes their ids, until their static costs reach `cost_limit`.
-    pub(crate) fn decode_entries(&self, entry_bytes: &[&[u8]], cost_limit: u64) -> Vec<Entry> {
+    /// Decodes entries and computes their ids, until their static costs reach `cost_limit`. `visit_chunk` receives
+    /// the index of each chunk's first entry, and the chunk.
+    pub(crate) fn decode_entries(
+        &self,
+        entry_bytes: &[&[u8]],
+        cost_limit: u64,
+        mut visit_chunk: impl FnMut(usize, &mut [Entry]),
+    ) -> Vec<Entry> {
         let mut entries = Vec::with_capacity(entry_bytes.len());
-        let mut static_cost = 0;
+        let mut remaining_cost = cost_limit;
         for chunk in entry_bytes.chunks(DECODE_ENTRY_COUNT) {
             let start = entries.len();
-            for bytes in chunk {
-                if static_cost < cost_limit {
-                    let entry = Entry::decode(bytes);
-                    static_cost += entry.static_cost;
-                    entries.push(entry);
-                }
-            }
+            append_entries(&mut entries, chunk, &mut remaining_cost);
             self.compute_ids(&mut entries[start..], chunk);
+            visit_chunk(start, &mut entries[start..]);
         }
         entries
     }
@@ -298,18 +308,31 @@ impl BlockChecker {
     }
 }
 
-/// Lists the signatures that `assignment` selects, or all of them, in the order of `entries`.
+fn append_entries(entries: &mut Vec<Entry>, entry_bytes: &[&[u8]], remaining_cost: &mut u64) {
+    for bytes in entry_bytes {
+        if *remaining_cost == 0 {
+            break;
+        }
+        let entry = Entry::decode(bytes);
+        *remaining_cost = remaining_cost.saturating_sub(entry.static_cost);
+        entries.push(entry);
+    }
+}
+
+/// Lists the signatures that `assignment` selects, or all of them, in the order of `entries`, which begin at index `start`
+/// of `entry_bytes`.
 pub(crate) fn list_signatures<'a>(
-    entries: &'a [Entry],
+    start: usize,
+    entries: &[Entry],
     entry_bytes: &[&'a [u8]],
     assignment: Option<&SignatureAssignment>,
 ) -> Vec<BlockSignature<'a>> {
     let mut signatures = Vec::with_capacity(entries.len());
-    for (entry_index, (entry, bytes)) in entries.iter().zip(entry_bytes).enumerate() {
+    for (entry_index, (entry, bytes)) in (start..).zip(entries.iter().zip(&entry_bytes[start..])) {
         for signer in entry.split_body(bytes).1 {
             if assignment.is_none_or(|assignment| assignment.is_assigned(bytemuck::from_bytes(&signer[..32])))
             {
-                signatures.push(BlockSignature { signer, transaction_id: &entry.id, entry_index });
+                signatures.push(BlockSignature { signer, transaction_id: entry.id, entry_index });
             }
         }
     }
@@ -318,13 +341,19 @@ pub(crate) fn list_signatures<'a>(
 
 pub(crate) fn split_payload(payload: &[u8]) -> Result<Vec<&[u8]>, BlockError> {
     let mut cursor = Cursor(payload);
-    let mut entries = Vec::new();
+    let (mut entries, mut prefetched_length) = (Vec::new(), 0);
     while !cursor.0.is_empty() {
         if entries.len() == MAX_ENTRIES {
             return Err(BlockError::TooManyEntries);
         }
         // Each length's address depends on the previous length, so their cache misses would not overlap.
-        (0..3).for_each(|line| prefetch_item(cursor.0, PREFETCH_DISTANCE_BYTES + 64 * line));
+        if prefetched_length < payload.len() - cursor.0.len() + PREFETCH_BYTES {
+            (prefetched_length..)
+                .step_by(64)
+                .take(PREFETCH_BYTES / 64)
+                .for_each(|offset| prefetch_item(payload, offset));
+            prefetched_length += PREFETCH_BYTES;
+        }
         let entry = cursor.read_u16().and_then(|length| cursor.read_bytes(length.into()));
         entries.push(entry.ok_or(BlockError::TruncatedEntry(entries.len()))?);
     }

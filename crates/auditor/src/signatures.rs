@@ -167,19 +167,20 @@ pub fn verify_signatures_with_library(items: &[SignedDigest]) -> Vec<bool> {
 pub struct BlockSignature<'a> {
     /// The public key and the signature.
     pub signer: &'a [u8; SIGNER_BYTES],
-    pub transaction_id: &'a Hash,
+    pub transaction_id: Hash,
     pub entry_index: usize,
 }
 
 /// A signature and the first bytes of its key.
-type KeyedSignature<'a> = (u32, BlockSignature<'a>);
+type KeyedSignature<'a> = (u32, &'a BlockSignature<'a>);
 
-/// A key is decoded and multiplied once per run of equal keys, so those belong together.
-fn sort_by_key_prefix<'a>(signatures: &[BlockSignature<'a>]) -> Vec<KeyedSignature<'a>> {
+/// A key is decoded and multiplied once per run of equal keys, so those belong together. A prefix of 18 bits takes two
+/// passes, and a collision only splits a run.
+fn sort_by_key_prefix<'a>(signatures: &'a [BlockSignature<'a>]) -> Vec<KeyedSignature<'a>> {
     let get_key_prefix =
-        |signature: &BlockSignature| bytemuck::pod_read_unaligned::<u32>(&signature.signer[..4]) >> 5;
+        |signature: &BlockSignature| bytemuck::pod_read_unaligned::<u32>(&signature.signer[..4]) >> 14;
     let mut signatures: Vec<KeyedSignature> =
-        signatures.iter().map(|signature| (get_key_prefix(signature), *signature)).collect();
+        signatures.iter().map(|signature| (get_key_prefix(signature), signature)).collect();
     sort_by_index(&mut signatures, |signature| signature.0);
     signatures
 }
@@ -189,7 +190,7 @@ fn sort_by_key_prefix<'a>(signatures: &[BlockSignature<'a>]) -> Vec<KeyedSignatu
 /// omitted.
 pub fn select_valid_signatures<'a>(
     verifier: Verifier,
-    signatures: &[BlockSignature<'a>],
+    signatures: &'a [BlockSignature<'a>],
     thread_count: usize,
     ends_at_invalid: bool,
 ) -> Vec<usize> {
@@ -257,7 +258,7 @@ fn list_items(signatures: &[KeyedSignature]) -> Vec<SignedMessage> {
     for (item, (_, signature)) in items.iter_mut().zip(signatures) {
         item.key.copy_from_slice(&signature.signer[..32]);
         item.signature.copy_from_slice(&signature.signer[32..]);
-        item.message[6..].copy_from_slice(signature.transaction_id);
+        item.message[6..].copy_from_slice(&signature.transaction_id);
     }
     items
 }

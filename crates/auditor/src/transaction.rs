@@ -131,8 +131,9 @@ impl<'a> TransactionView<'a> {
         let reference_length = if has_reference { cursor.read_bounded(35)? } else { 0 };
         let reference = cursor.read_bytes(reference_length.into())?;
         let body = &entry[..entry.len() - cursor.0.len()];
-        let mut sender = Signer { wallet, key: [0; 32] };
-        for signer in std::iter::once(&mut sender).chain(&mut cosigners) {
+        let sender = Signer { wallet, key: cursor.read_array()? };
+        cursor.read_bytes(64)?;
+        for signer in &mut cosigners {
             signer.key = cursor.read_array()?;
             cursor.read_bytes(64)?;
         }
@@ -203,6 +204,8 @@ fn read_new_order(cursor: &mut Cursor) -> Option<NewOrder> {
     })
 }
 
+/// Inlined, because copying the result from the stack stalls on store forwarding.
+#[inline(always)]
 fn read_instruction(cursor: &mut Cursor) -> Option<Instruction> {
     use Instruction::*;
     let instruction = match cursor.read_u8()? {

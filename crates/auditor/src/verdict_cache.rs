@@ -84,7 +84,7 @@ fn prefetch_buckets(buckets: &[Bucket], digests: &[Hash]) {
 fn compute_digests(signatures: &[BlockSignature]) -> [Hash; CHUNK_LENGTH] {
     let (mut inputs, mut digests) = ([[0; 128]; CHUNK_LENGTH], [ZERO; CHUNK_LENGTH]);
     for (input, signature) in inputs.iter_mut().zip(signatures) {
-        input[..32].copy_from_slice(signature.transaction_id);
+        input[..32].copy_from_slice(&signature.transaction_id);
         input[32..].copy_from_slice(signature.signer);
     }
     KERNELS.tree_nodes.hash_many(
