@@ -1,17 +1,18 @@
 //! The stateful second stage: execution, hashing and undo.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::{Scope, ThreadPool, ThreadPoolBuilder};
 
 use crate::block::{BlockChecker, CheckedBlock};
 use crate::commitment::Commitment;
 use crate::fault::Fault;
-use crate::invariants::{Execution, Summaries, Violation, merge_verdicts};
+use crate::invariants::{Execution, Summaries, Verdict, Violation, merge_verdicts};
 use crate::receipts::Receipts;
 use crate::signatures::Verifier;
 use crate::snapshot::{self, SnapshotError};
@@ -30,6 +31,11 @@ static HASH_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
         ThreadPoolBuilder::new().num_threads(3).thread_name(|index| format!("auditor-hash-{index}"));
     builder.build().expect("cannot start the auditor's hashing threads")
 });
+
+/// Spawns `task` if `is_parallel`, and otherwise runs it.
+fn start_task<'scope>(scope: &Scope<'scope>, is_parallel: bool, task: impl FnOnce() + Send + 'scope) {
+    if is_parallel { scope.spawn(|_| task()) } else { task() }
+}
 
 /// The last executed block. It is also the header of a snapshot (specification section 7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -163,10 +169,12 @@ impl Auditor {
             });
         }
         let receipts = programs::run_block(&mut self.state, block, self.fault);
-        let changes = Arc::new(self.state.take_changes());
-        let receipts_hash = self.check_and_hash(block, &changes, &receipts).map_err(|violation| {
+        let (changes, verdict) = self.check_and_hash(block, &receipts);
+        let changes = Arc::new(changes);
+        self.state.clear_logs();
+        let receipts_hash = verdict.map_err(|violation| {
             self.revert_changes(&changes);
-            ExecuteError::Violation(violation)
+            ExecuteError::Violation(*violation)
         })?;
         self.head = Head {
             chain_id: parent.chain_id,
@@ -189,41 +197,32 @@ impl Auditor {
         })
     }
 
-    /// Checks the invariants, updates the commitment and the summaries in either case, and returns the receipts hash.
-    fn check_and_hash(
-        &mut self,
-        block: &CheckedBlock,
-        changes: &StateChanges,
-        receipts: &Receipts,
-    ) -> Result<Hash, Violation> {
+    /// Checks the invariants, and updates the commitment and the summaries in either case. Returns the block's changes and
+    /// the receipts hash.
+    fn check_and_hash(&mut self, block: &CheckedBlock, receipts: &Receipts) -> (StateChanges, Verdict<Hash>) {
         let (state, Commitment { wallets, accounts, minor }) = (&self.state, &mut self.commitment);
-        let execution = Execution { state, changes, block, receipts, fault: self.fault };
-        let (mut payment_verdict, mut market_verdict, mut receipts_hash) = (Ok(()), Ok(()), ZERO);
-        let tasks: [&mut (dyn FnMut() + Send); 3] = [
-            &mut || payment_verdict = execution.check_payments(),
-            &mut || accounts.update_records(&state.accounts, &changes.accounts.indexes),
-            &mut || {
-                wallets.update_records(&state.wallets, &changes.wallets.indexes);
-                receipts_hash = receipts.compute_hash();
-            },
-        ];
-        // These read what the programs have left in this core's cache.
-        let mut run_local_tasks = || {
-            market_verdict = execution.check_totals_and_markets(&mut self.summaries);
-            minor.update_tables(state, changes);
-        };
-        if receipts.bytes.len() < MIN_PARALLEL_RECEIPT_BYTES {
-            run_local_tasks();
-            tasks.into_iter().for_each(|task| task());
-        } else {
-            HASH_POOL.in_place_scope(|scope| {
-                tasks.into_iter().for_each(|task| scope.spawn(|_| task()));
-                run_local_tasks();
+        let (wallet_writes, account_writes) = (state.wallets.list_writes(), state.accounts.list_writes());
+        let (mut payment_verdict, mut receipts_hash, changes) = (Ok(()), ZERO, OnceCell::new());
+        let is_parallel = receipts.bytes.len() >= MIN_PARALLEL_RECEIPT_BYTES;
+        let market_verdict = HASH_POOL.in_place_scope(|scope| {
+            // The trees take longest and need only the indexes, so they start first.
+            start_task(scope, is_parallel, || {
+                accounts.update_records(&state.accounts, &account_writes.indexes)
             });
-        }
-        merge_verdicts([market_verdict, payment_verdict])
-            .map(|()| receipts_hash)
-            .map_err(|violation| *violation)
+            start_task(scope, is_parallel, || {
+                wallets.update_records(&state.wallets, &wallet_writes.indexes);
+                receipts_hash = receipts.compute_hash();
+            });
+            let changes = changes.get_or_init(|| state.collect_changes(&wallet_writes, &account_writes));
+            let execution = Execution { state, changes, block, receipts, fault: self.fault };
+            let payment_verdict = &mut payment_verdict;
+            start_task(scope, is_parallel, move || *payment_verdict = execution.check_payments());
+            // These read what the programs have left in this core's cache.
+            minor.update_tables(state, changes);
+            execution.check_totals_and_markets(&mut self.summaries)
+        });
+        let verdict = merge_verdicts([market_verdict, payment_verdict]).map(|()| receipts_hash);
+        (changes.into_inner().expect("the scope has collected the changes"), verdict)
     }
 
     fn revert_changes(&mut self, changes: &StateChanges) {

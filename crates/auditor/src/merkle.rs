@@ -9,15 +9,13 @@ use rayon::prelude::*;
 use crate::column::Column;
 use crate::cpu::KERNELS;
 use crate::message_hash::{BLAKE3_IV, CHUNK_END_AND_ROOT, CHUNK_START};
-use crate::prefetch::prefetch_item;
+use crate::prefetch::{PREFETCH_LENGTH, prefetch_item};
 use crate::records::is_vacant;
 use crate::{Hash, ZERO};
 
 pub const DEPTH: usize = 16;
 /// Inputs per call of `hash_many`: a multiple of every SIMD width.
 const BATCH_LENGTH: usize = 16;
-/// How many inputs ahead of the hashed one a prefetch is issued.
-const PREFETCH_DISTANCE: usize = 2 * BATCH_LENGTH;
 /// Nodes per task of a full build.
 const TASK_LENGTH: usize = 16_384;
 
@@ -67,11 +65,13 @@ fn hash_padded_records<T: Pod, const N: usize>(
     let mut buffers = [[0; N]; BATCH_LENGTH];
     for start in (0..count).step_by(BATCH_LENGTH) {
         let positions = start..count.min(start + BATCH_LENGTH);
-        for (buffer, position) in buffers.iter_mut().zip(positions.clone()) {
-            if position + PREFETCH_DISTANCE < count {
-                prefetch_item(records, get_index(position + PREFETCH_DISTANCE));
-                prefetch_item(leaves, get_index(position + PREFETCH_DISTANCE));
+        if start.is_multiple_of(PREFETCH_LENGTH) {
+            for position in start..count.min(start + PREFETCH_LENGTH) {
+                prefetch_item(records, get_index(position));
+                prefetch_item(leaves, get_index(position));
             }
+        }
+        for (buffer, position) in buffers.iter_mut().zip(positions.clone()) {
             buffer[..size_of::<T>()].copy_from_slice(bytemuck::bytes_of(&records[get_index(position)]));
         }
         let outputs = hash_batch(&buffers.each_ref()[..positions.len()]);
@@ -90,11 +90,13 @@ fn hash_nodes(nodes: &mut [Hash], children: &[Hash], count: usize, get_index: im
     let mut inputs = [&last_group; BATCH_LENGTH];
     for start in (0..count).step_by(BATCH_LENGTH) {
         let positions = start..count.min(start + BATCH_LENGTH);
-        for (input, position) in inputs.iter_mut().zip(positions.clone()) {
-            if position + PREFETCH_DISTANCE < count {
-                prefetch_item(groups, get_index(position + PREFETCH_DISTANCE));
-                prefetch_item(nodes, get_index(position + PREFETCH_DISTANCE));
+        if start.is_multiple_of(PREFETCH_LENGTH) {
+            for position in start..count.min(start + PREFETCH_LENGTH) {
+                prefetch_item(groups, get_index(position));
+                prefetch_item(nodes, get_index(position));
             }
+        }
+        for (input, position) in inputs.iter_mut().zip(positions.clone()) {
             *input = groups.get(get_index(position)).unwrap_or(&last_group);
         }
         let outputs = hash_batch(&inputs[..positions.len()]);

@@ -6,6 +6,7 @@
 use pulp::{Simd, WithSimd};
 
 use crate::cpu::KERNELS;
+use crate::prefetch::prefetch_slice;
 use crate::{Hash, ZERO};
 
 const LANE_COUNT: usize = 16;
@@ -13,6 +14,8 @@ const BLOCK_BYTES: usize = 64;
 const CHUNK_BLOCKS: usize = 16;
 /// Fewer messages than this are hashed faster one at a time.
 const MIN_USED_LANES: usize = 3;
+/// In messages. Receipts come from the cache of another core.
+const PREFETCH_DISTANCE: usize = 24;
 
 pub const BLAKE3_IV: [u32; 8] =
     [0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19];
@@ -48,6 +51,7 @@ pub fn hash_messages<'a>(
             hash_group(&[index]);
             continue;
         };
+        prefetch_slice(get_message((index + PREFETCH_DISTANCE).min(count - 1)));
         indexes[*length] = index;
         *length = (*length + 1) % LANE_COUNT;
         if *length == 0 {

@@ -2,6 +2,9 @@
 
 use bytemuck::Pod;
 
+/// This many scattered items of a large table are prefetched together, so that their page table walks overlap.
+pub const PREFETCH_LENGTH: usize = 128;
+
 /// Starts to load the first and the last cache line of `items[index]`, if that exists.
 #[inline]
 pub fn prefetch_item<T: Pod>(items: &[T], index: usize) {

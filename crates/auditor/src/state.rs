@@ -5,7 +5,7 @@ use bytemuck::Pod;
 use crate::column::Column;
 use crate::indexes::{Counts, HoldIndex, OrderIndex, SeatIndex, iter_payer_wallets};
 use crate::records::{Account, Asset, Global, Hold, Market, Order, Record, Seat, Wallet};
-use crate::table::{Changes, LoggedTable};
+use crate::table::{Changes, LoggedTable, Writes};
 
 /// Names one of the state's tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -139,26 +139,39 @@ pub struct StateChanges {
 }
 
 impl State {
-    pub fn take_changes(&mut self) -> StateChanges {
-        let markets = self.markets.take_changes();
+    pub fn collect_changes(&self, wallet_writes: &Writes, account_writes: &Writes) -> StateChanges {
+        let markets = self.markets.list_changes();
         let mut books = Vec::new();
-        for (market, book) in (0..).zip(&mut self.books) {
+        for (market, book) in (0..).zip(&self.books) {
             let write_count = book.seats.get_log_length() + book.orders.get_log_length();
             if write_count > 0 || markets.indexes.binary_search(&market).is_ok() {
                 books.push(BookChanges {
                     market,
-                    seats: book.seats.take_changes(),
-                    orders: book.orders.take_changes(),
+                    seats: book.seats.list_changes(),
+                    orders: book.orders.list_changes(),
                 });
             }
         }
         StateChanges {
-            wallets: self.wallets.take_changes(),
-            accounts: self.accounts.take_changes(),
-            assets: self.assets.take_changes(),
-            holds: self.holds.take_changes(),
+            wallets: self.wallets.collect_changes(wallet_writes),
+            accounts: self.accounts.collect_changes(account_writes),
+            assets: self.assets.list_changes(),
+            holds: self.holds.list_changes(),
             markets,
             books,
+        }
+    }
+
+    /// Ends a block.
+    pub fn clear_logs(&mut self) {
+        self.wallets.clear_log();
+        self.accounts.clear_log();
+        self.assets.clear_log();
+        self.holds.clear_log();
+        self.markets.clear_log();
+        for book in &mut self.books {
+            book.seats.clear_log();
+            book.orders.clear_log();
         }
     }
 

@@ -6,6 +6,7 @@ use std::ops::Deref;
 use bytemuck::Pod;
 
 use crate::column::Column;
+use crate::prefetch::{PREFETCH_LENGTH, prefetch_item};
 use crate::radix_sort::sort_by_index;
 
 /// Lookup structures that are a function of a table's records.
@@ -44,12 +45,30 @@ impl<T: Pod> Changes<T> {
     }
 }
 
+/// The first write to each record in a table's log.
+pub struct Writes {
+    /// Ascending and distinct.
+    pub indexes: Vec<u32>,
+    log_positions: Vec<u32>,
+}
+
+fn gather_records<T: Pod>(records: &[T], indexes: &[u32]) -> Vec<T> {
+    let mut values = Vec::with_capacity(indexes.len());
+    for indexes in indexes.chunks(PREFETCH_LENGTH) {
+        indexes.iter().for_each(|index| prefetch_item(records, *index as usize));
+        values.extend(indexes.iter().map(|index| records[*index as usize]));
+    }
+    values
+}
+
 pub struct LoggedTable<T, I = ()> {
     records: Column<T>,
     lookup: I,
-    /// The overwritten values, in write order, since the last `take_changes`. Of consecutive writes to one record,
+    /// The overwritten values, in write order, since the last `clear_log`. Of consecutive writes to one record,
     /// only the first is logged, unless the savepoint lies between them.
-    log: Vec<(u32, T)>,
+    log: Vec<T>,
+    /// The index of each record in `log`. One list of pairs would misalign the records, which stalls their copies.
+    log_indexes: Vec<u32>,
     /// A length of `log`.
     savepoint: usize,
     old_length: u32,
@@ -61,7 +80,14 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
         for (index, record) in records.iter().enumerate() {
             lookup.insert(index as u32, record);
         }
-        Self { old_length: records.len() as u32, records, lookup, log: Vec::new(), savepoint: 0 }
+        Self {
+            old_length: records.len() as u32,
+            records,
+            lookup,
+            log: Vec::new(),
+            log_indexes: Vec::new(),
+            savepoint: 0,
+        }
     }
 
     pub fn get_lookup(&self) -> &I {
@@ -82,10 +108,9 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
     #[inline]
     pub fn update_record<R>(&mut self, index: u32, change: impl FnOnce(&mut T) -> R) -> R {
         let record = &mut self.records[index as usize];
-        // Logging a local copy stalls on store forwarding. With capacity reserved, the compiler makes none.
-        if self.log[self.savepoint..].last().is_none_or(|last_write| last_write.0 != index) {
-            self.log.reserve(1);
-            self.log.push((index, *record));
+        if self.log_indexes[self.savepoint..].last() != Some(&index) {
+            self.log_indexes.push(index);
+            self.log.extend_from_slice(std::slice::from_ref(record));
         }
         let old = *record;
         let output = change(record);
@@ -101,7 +126,8 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
         self.records.resize(index + 1);
         self.records[index] = record;
         self.lookup.insert(index as u32, &record);
-        self.log.push((index as u32, T::zeroed()));
+        self.log.push(T::zeroed());
+        self.log_indexes.push(index as u32);
         index as u32
     }
 
@@ -123,25 +149,55 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
 
     /// Undoes the updates since `set_savepoint`. None of them may be an append.
     pub fn revert_to_savepoint(&mut self) {
-        for (index, old) in self.log.split_off(self.savepoint).into_iter().rev() {
+        for (index, old) in self
+            .log_indexes
+            .split_off(self.savepoint)
+            .into_iter()
+            .zip(self.log.split_off(self.savepoint))
+            .rev()
+        {
             self.update_record(index, |record| *record = old);
         }
         self.log.truncate(self.savepoint);
+        self.log_indexes.truncate(self.savepoint);
     }
 
-    /// Ends a block: empties the log and returns the first overwritten value of each record.
-    pub fn take_changes(&mut self) -> Changes<T> {
+    pub fn list_writes(&self) -> Writes {
         let mut writes: Vec<(u32, u32)> =
-            self.log.iter().enumerate().map(|(position, entry)| (entry.0, position as u32)).collect();
+            self.log_indexes.iter().copied().zip(0..self.log.len() as u32).collect();
         sort_by_index(&mut writes, |write| write.0);
-        writes.dedup_by_key(|write| write.0);
-        let indexes = writes.iter().map(|write| write.0).collect();
-        let before = writes.iter().map(|write| self.log[write.1 as usize].1).collect();
-        let after = writes.iter().map(|write| self.records[write.0 as usize]).collect();
+        // Unlike `Vec::dedup`, the loop has no data-dependent branch.
+        let (mut indexes, mut log_positions) = (vec![0; writes.len()], vec![0; writes.len()]);
+        let (mut length, mut previous_index) = (0, u32::MAX);
+        for (index, position) in writes {
+            (indexes[length], log_positions[length]) = (index, position);
+            length += usize::from(index != previous_index);
+            previous_index = index;
+        }
+        indexes.truncate(length);
+        log_positions.truncate(length);
+        Writes { indexes, log_positions }
+    }
+
+    /// `writes` is the result of `list_writes` for the current log.
+    pub fn collect_changes(&self, writes: &Writes) -> Changes<T> {
+        Changes {
+            old_length: self.old_length,
+            indexes: writes.indexes.clone(),
+            before: gather_records(&self.log, &writes.log_positions),
+            after: gather_records(&self.records, &writes.indexes),
+        }
+    }
+
+    pub fn list_changes(&self) -> Changes<T> {
+        self.collect_changes(&self.list_writes())
+    }
+
+    /// Ends a block.
+    pub fn clear_log(&mut self) {
         self.log.clear();
-        self.savepoint = 0;
-        let old_length = std::mem::replace(&mut self.old_length, self.records.len() as u32);
-        Changes { old_length, indexes, before, after }
+        self.log_indexes.clear();
+        (self.savepoint, self.old_length) = (0, self.records.len() as u32);
     }
 
     /// Undoes the latest block that has not been undone.

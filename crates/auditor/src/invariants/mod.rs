@@ -119,7 +119,14 @@ pub fn merge_verdicts(verdicts: impl IntoIterator<Item = Verdict>) -> Verdict {
 #[inline(always)]
 fn expect_event(events: &mut Events, expected: Event) -> Verdict {
     let actual = events.next();
-    ensure_invariant!(7, actual == Some(expected), "the next event is {actual:?}, expected {expected:?}");
+    // The derived comparison is not inlined, although the variant of `expected` is a constant.
+    let is_equal = match (actual, expected) {
+        (Some(Event::Fee(actual)), Event::Fee(expected))
+        | (Some(Event::Debit(actual)), Event::Debit(expected))
+        | (Some(Event::Credit(actual)), Event::Credit(expected)) => actual == expected,
+        _ => actual == Some(expected),
+    };
+    ensure_invariant!(7, is_equal, "the next event is {actual:?}, expected {expected:?}");
     Ok(())
 }
 

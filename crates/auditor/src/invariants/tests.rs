@@ -48,7 +48,8 @@ pub(super) fn check_block(
     block: &CheckedBlock,
     receipts: &Receipts,
 ) -> Option<u8> {
-    let changes = &state.take_changes();
+    let changes = &state.collect_changes(&state.wallets.list_writes(), &state.accounts.list_writes());
+    state.clear_logs();
     let execution = Execution { state, changes, block, receipts, fault: None };
     let verdicts = [execution.check_totals_and_markets(summaries), execution.check_payments()];
     merge_verdicts(verdicts).err().map(|violation| violation.invariant)
