@@ -154,9 +154,12 @@ impl Shared {
     }
 
     pub fn run_maintenance_thread(&self, requests: Receiver<()>) -> Result<()> {
+        let mut next_compaction_sequence = 0;
         for () in requests {
             self.stop.check_signal()?;
-            while self.history.maintain_volumes(self.get_history_height(), &self.stop)? {}
+            while self.history.maintain_volumes(self.get_history_height(), &self.stop)?
+                || self.history.compact_log(&mut next_compaction_sequence, &self.stop)?
+            {}
         }
         Ok(())
     }

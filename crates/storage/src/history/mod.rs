@@ -330,6 +330,20 @@ impl History {
         Ok(has_worked)
     }
 
+    /// Compacts at most one log segment from `next_sequence`, below the older snapshot, where a start does not read it.
+    /// Returns whether it did. A failure only costs space, so it does not stop the store.
+    pub fn compact_log(&self, next_sequence: &mut u64, stop: &StopSignal) -> Result<bool> {
+        let Context { directory, log, .. } = &*self.context;
+        let result = directory.list_snapshot_heights().and_then(|mut heights| {
+            let height = heights.pop().unwrap_or(0);
+            log.compact_next_segment(next_sequence, height, self.config.min_compaction_bytes, stop)
+        });
+        stop.check_signal()?;
+        Ok(result
+            .inspect_err(|error| tracing::warn!(%error, "cannot compact a log segment"))
+            .unwrap_or(false))
+    }
+
     fn prune_volumes(&self, first_retained_height: u64) -> Result<()> {
         let mut volumes = self.volumes.write();
         let expired_count =

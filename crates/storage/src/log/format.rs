@@ -33,13 +33,20 @@ impl SegmentName {
         directory.join(format!("{:012}-{:016}.segment", self.sequence, self.prior_height))
     }
 
-    /// Returns the segments in `directory`, oldest first.
+    pub fn get_compacted_path(&self, directory: &Path) -> PathBuf {
+        self.get_path(directory).with_extension("compacted")
+    }
+
+    /// Returns the segments in `directory`, compacted or not, oldest first.
     pub fn list_segments(directory: &Path) -> Result<Vec<Self>> {
         let parse_name = |name: &String| {
-            let (sequence, prior_height) = name.strip_suffix(".segment")?.split_once('-')?;
+            let stem = name.strip_suffix(".segment").or(name.strip_suffix(".compacted"))?;
+            let (sequence, prior_height) = stem.split_once('-')?;
             Some(Self { sequence: sequence.parse().ok()?, prior_height: prior_height.parse().ok()? })
         };
-        Ok(files::list_names(directory)?.iter().filter_map(parse_name).collect())
+        let mut names: Vec<_> = files::list_names(directory)?.iter().filter_map(parse_name).collect();
+        names.dedup();
+        Ok(names)
     }
 }
 

@@ -1,5 +1,7 @@
 //! The block log: proposals, the signer's safety state and confirmations in one append-only sequence.
 
+mod compacted;
+mod compaction;
 mod format;
 mod integrity;
 mod reader;

@@ -1,6 +1,8 @@
 //! Concurrent reads of the proposals in the log.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -11,6 +13,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::LogRecord;
+use super::compacted::{CompactedSegment, RecordGroup};
 use super::format::{DecodedRecord, PROPOSAL_PREFIX_BYTES, SegmentName, decode_record};
 use crate::DataDirectory;
 use crate::background::remove_file_gradually;
@@ -28,6 +31,10 @@ pub(crate) struct RecordLocation {
 }
 
 impl RecordLocation {
+    pub(super) fn get_range(&self) -> Range<usize> {
+        self.offset as usize..self.offset as usize + self.length as usize
+    }
+
     /// Returns the segment offset of the last `byte_count` bytes of this proposal, if it has that many.
     pub fn get_suffix_offset(&self, byte_count: usize) -> Option<u64> {
         let start = (self.length as usize).checked_sub(byte_count)?;
@@ -38,47 +45,65 @@ impl RecordLocation {
 /// Reads records that are mostly in log order, through one buffer.
 pub(crate) struct SequentialLogReader {
     reader: LogReader,
-    /// The segment of the last record.
+    /// The segment of the last record, unless it is compacted.
     segment: Option<(SegmentName, DirectReader)>,
+    /// The group of the last record, if its segment is compacted.
+    group: Option<RecordGroup>,
+    compacted_byte_count: u64,
 }
 
 impl SequentialLogReader {
     pub fn new(reader: LogReader) -> Self {
-        Self { reader, segment: None }
+        Self { reader, segment: None, group: None, compacted_byte_count: 0 }
     }
 
     /// Returns the bytes of the record at `location`, with its frame, if they are valid.
     pub fn verify_record(&mut self, location: &RecordLocation) -> Result<&[u8]> {
-        let bytes = read_ahead(&self.reader, &mut self.segment, location)?;
-        decode_record(bytes, |_| Bytes::new())
-            .map(|_| bytes)
-            .ok_or_else(|| self.reader.describe_damage(location))
+        let (reader, bytes) = self.read_ahead(location)?;
+        decode_record(bytes, |_| Bytes::new()).map(|_| bytes).ok_or_else(|| reader.describe_damage(location))
     }
 
     pub fn take_read_byte_count(&mut self) -> u64 {
-        self.segment.as_mut().map_or(0, |(_, file)| file.take_read_byte_count())
+        std::mem::take(&mut self.compacted_byte_count)
+            + self.segment.as_mut().map_or(0, |(_, file)| file.take_read_byte_count())
     }
 
     fn read_record(&mut self, location: &RecordLocation) -> Result<LogRecord> {
-        let bytes = read_ahead(&self.reader, &mut self.segment, location)?;
-        self.reader.decode_at(location, Bytes::copy_from_slice(bytes))
+        let (reader, bytes) = self.read_ahead(location)?;
+        reader.decode_at(location, Bytes::copy_from_slice(bytes))
     }
-}
 
-/// Reads the bytes at `location` through `segment`, which it replaces if that is another one.
-fn read_ahead<'a>(
-    reader: &LogReader,
-    segment: &'a mut Option<(SegmentName, DirectReader)>,
-    location: &RecordLocation,
-) -> Result<&'a [u8]> {
-    let file = match segment.take() {
-        Some((name, file)) if name == location.segment => file,
-        previous => {
-            DirectReader::open_reusing(&reader.get_segment_path(location), previous.map(|(_, file)| file))?
+    /// Opens the segment of `location`, or reads its group if the segment is compacted.
+    fn seek_record(&mut self, location: &RecordLocation) -> Result<()> {
+        if self.segment.as_ref().is_some_and(|(name, _)| *name == location.segment)
+            || self.group.as_ref().is_some_and(|group| group.find_record(location).is_some())
+        {
+            return Ok(());
         }
-    };
-    let length = location.length as usize;
-    segment.insert((location.segment, file)).1.read_ahead(location.offset, length, length + READ_AHEAD_BYTES)
+        self.group = None;
+        let previous_file = self.segment.take().map(|(_, file)| file);
+        match DirectReader::open_reusing(&self.reader.get_segment_path(location), previous_file) {
+            Err(StorageError::Io { kind: ErrorKind::NotFound, .. }) => {
+                let mut segment = self.reader.open_compacted(location)?;
+                let group = segment.read_group_at(location.offset);
+                self.compacted_byte_count += segment.file.take_read_byte_count();
+                self.group = Some(group?);
+            }
+            result => self.segment = Some((location.segment, result?)),
+        }
+        Ok(())
+    }
+
+    /// Returns the bytes at `location`, with the reader that decodes them.
+    fn read_ahead(&mut self, location: &RecordLocation) -> Result<(&LogReader, &[u8])> {
+        self.seek_record(location)?;
+        let length = location.length as usize;
+        let bytes = match &mut self.segment {
+            Some((_, file)) => Some(file.read_ahead(location.offset, length, length + READ_AHEAD_BYTES)?),
+            None => self.group.as_ref().and_then(|group| group.find_record(location)),
+        };
+        Ok((&self.reader, bytes.ok_or_else(|| self.reader.describe_damage(location))?))
+    }
 }
 
 /// The records that opening the log has verified. Each is read when it is needed, so memory stays bounded.
@@ -114,11 +139,13 @@ struct ProposalIndex {
 pub struct LogReader {
     pub(super) directory: DataDirectory,
     index: Arc<Mutex<ProposalIndex>>,
+    /// The group that [`Self::read_range`] last decompressed.
+    cached_group: Arc<Mutex<Option<Arc<RecordGroup>>>>,
 }
 
 impl LogReader {
     pub(super) fn new(directory: &DataDirectory) -> Self {
-        Self { directory: directory.clone(), index: Arc::default() }
+        Self { directory: directory.clone(), index: Arc::default(), cached_group: Arc::default() }
     }
 
     /// Reads the proposal of `block_id`.
@@ -140,15 +167,32 @@ impl LogReader {
         self.index.lock().locations.get(block_id).copied()
     }
 
-    /// Reads `length` bytes at `offset` of the segment that has `location`.
+    /// Reads `length` bytes at `offset` of the segment. They must be part of the record at `location`.
     pub(crate) fn read_range(
         &self,
         location: &RecordLocation,
         offset: u64,
         length: usize,
     ) -> Result<Vec<u8>> {
-        let mut reader = DirectReader::open(&self.get_segment_path(location))?;
-        Ok(reader.read_range(offset, length)?.to_vec())
+        match DirectReader::open(&self.get_segment_path(location)) {
+            Err(StorageError::Io { kind: ErrorKind::NotFound, .. }) => {}
+            result => return Ok(result?.read_range(offset, length)?.to_vec()),
+        }
+        let cached_group = self.cached_group.lock().clone();
+        let group = match cached_group.filter(|group| group.find_record(location).is_some()) {
+            Some(group) => group,
+            None => Arc::new(self.open_compacted(location)?.read_group_at(location.offset)?),
+        };
+        *self.cached_group.lock() = Some(group.clone());
+        let find_bytes = || {
+            group.find_record(location)?.get(offset.checked_sub(location.offset)? as usize..)?.get(..length)
+        };
+        find_bytes().map(<[u8]>::to_vec).ok_or_else(|| self.describe_damage(location))
+    }
+
+    fn open_compacted(&self, location: &RecordLocation) -> Result<CompactedSegment> {
+        let name = location.segment;
+        CompactedSegment::open(&name.get_compacted_path(&self.directory.get_log_path()), name)
     }
 
     /// Reads the proposal at `location`.
@@ -195,6 +239,7 @@ impl LogReader {
             .take_while(|pair| pair[1].prior_height <= height)
         {
             remove_file_gradually(&pair[0].get_path(&log_path))?;
+            remove_file_gradually(&pair[0].get_compacted_path(&log_path))?;
         }
         Ok(())
     }

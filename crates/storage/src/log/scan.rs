@@ -4,17 +4,19 @@
 //! of the file). An invalid batch is therefore a torn tail only if it has an absent sector and nothing shows that
 //! its fdatasync returned: no later batch, no later segment and no watermark beyond it.
 
+use std::io::ErrorKind;
 use std::path::Path;
 
 use bytes::Bytes;
 
+use super::compacted::CompactedSegment;
 use super::format::{
     DecodedRecord, FRAME_BYTES, SECTOR_BYTES, SegmentHeader, SegmentName, Watermark, decode_record,
 };
 use super::{LogReader, RecordLocation, StoredSafetyState, WATERMARK_FILE};
 use crate::DataDirectory;
 use crate::direct_io::DirectReader;
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::files::Metadata;
 
 /// The content of the segments that can hold records above a height.
@@ -55,7 +57,13 @@ impl LogScan {
                 scan.defects.push((sequence, format!("log segment {sequence} is missing")));
             }
             expected_sequence = name.sequence + 1;
-            let mut file = DirectReader::open_reusing(&name.get_path(&log_path), previous_file)?;
+            let mut file = match DirectReader::open_reusing(&name.get_path(&log_path), previous_file.take()) {
+                Err(StorageError::Io { kind: ErrorKind::NotFound, .. }) => {
+                    scan.read_compacted(directory, *name, above_height, reader)?;
+                    continue;
+                }
+                result => result?,
+            };
             let length = file.get_length()? as usize;
             scan.read_segment(directory, *name, file.read_range(0, length)?, above_height, reader)?;
             previous_file = Some(file);
@@ -88,12 +96,8 @@ impl LogScan {
     ) -> Result<()> {
         let path = name.get_path(&directory.get_log_path());
         self.max_height = self.max_height.max(name.prior_height);
-        let header = match SegmentHeader::decode(segment, &path) {
-            Err(error) if error.is_damage() => {
-                self.defects.push((name.sequence, error.to_string()));
-                return Ok(());
-            }
-            result => result?,
+        let Some(header) = self.note_damage(name, SegmentHeader::decode(segment, &path))? else {
+            return Ok(());
         };
         directory.check_chain_id(&path, header.chain_id)?;
         if header.sequence != name.sequence {
@@ -132,6 +136,49 @@ impl LogScan {
         Ok(())
     }
 
+    /// Only a start from genesis, or from a snapshot that was restored from a backup, reaches a compacted segment.
+    fn read_compacted(
+        &mut self,
+        directory: &DataDirectory,
+        name: SegmentName,
+        above_height: u64,
+        reader: &LogReader,
+    ) -> Result<()> {
+        // The segment had later safety states than any that was read, so only a later segment can supply one.
+        (self.tail, self.safety_state) = (None, None);
+        self.max_height = self.max_height.max(name.prior_height);
+        let path = name.get_compacted_path(&directory.get_log_path());
+        let Some(mut segment) = self.note_damage(name, CompactedSegment::open(&path, name))? else {
+            return Ok(());
+        };
+        directory.check_chain_id(&path, segment.index.header.chain_id)?;
+        for group in segment.iter_groups() {
+            let Some(group) = self.note_damage(name, group)? else { continue };
+            for (location, bytes) in group.iter_records() {
+                match decode_record(bytes, |_| Bytes::new()) {
+                    Some((record, _)) => self.add_record(record, location, above_height, reader),
+                    None => self.report_defect(
+                        name,
+                        &path,
+                        format!("the record at offset {} is invalid", location.offset),
+                    ),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Records a defect of the segment `name` and returns `None` if `result` is damage.
+    fn note_damage<T>(&mut self, name: SegmentName, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(error) if error.is_damage() => {
+                self.defects.push((name.sequence, error.to_string()));
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
     fn report_defect(&mut self, name: SegmentName, path: &Path, reason: String) {
         self.defects.push((name.sequence, format!("{} is corrupt: {reason}", path.display())));
     }
@@ -154,6 +201,23 @@ impl LogScan {
             }
         }
     }
+}
+
+/// Returns the proposals and confirmations before the first invalid batch of `segment`, and the offset of that batch.
+pub(super) fn list_chain_records(
+    segment: &[u8],
+    name: SegmentName,
+    header: &SegmentHeader,
+) -> (Vec<RecordLocation>, usize) {
+    let (mut locations, mut offset) = (Vec::new(), SECTOR_BYTES);
+    while let Some(length) = header.decode_batch_length(segment, offset)
+        && let Some(records) = decode_batch(segment, name, offset + FRAME_BYTES, length)
+    {
+        let chain_records = records.iter().filter(|(record, _)| matches!(record, DecodedRecord::Chain(_)));
+        locations.extend(chain_records.map(|(_, location)| location));
+        offset += (FRAME_BYTES + length).next_multiple_of(SECTOR_BYTES);
+    }
+    (locations, offset)
 }
 
 /// Decodes the `length` bytes of records at `offset`. Proposals are returned without their bytes.

@@ -258,3 +258,97 @@ fn a_directory_has_one_process_and_one_chain() {
     let other = DataDirectory::open(temporary.path(), ChainId::ZERO).unwrap();
     assert!(matches!(BlockLog::open(&other, 0), Err(StorageError::WrongChain { actual: CHAIN_ID, .. })));
 }
+
+/// Compacts every segment without a record above `height`, and continues after a failure.
+fn compact_segments(fixture: &Fixture, height: u64) {
+    let (reader, mut next_sequence) = (LogReader::new(&fixture.directory), 0);
+    while reader.compact_next_segment(&mut next_sequence, height, 0, &Default::default()) != Ok(false) {}
+}
+
+fn list_extensions(files: &Files) -> Vec<&str> {
+    files.keys().filter_map(|name| Some(name.split_once('.')?.1)).collect()
+}
+
+#[test]
+fn a_crash_at_any_step_of_a_compaction_loses_nothing() {
+    let fixture = Fixture::new();
+    let (before, _) = fixture.write_batches(6, 4000).pop().unwrap();
+    compact_segments(&fixture, 3);
+    let after = fixture.read_files();
+    assert_eq!(list_extensions(&after), ["compacted", "segment", "segment"]);
+    let (name, bytes) = after.first_key_value().unwrap();
+    let temporary_files =
+        [0, bytes.len() / 2, bytes.len()].map(|length| ("compaction.tmp", &bytes[..length]));
+    for (name, bytes) in temporary_files.into_iter().chain([(name.as_str(), &bytes[..])]) {
+        let mut files = before.clone();
+        files.insert(name.into(), bytes.into());
+        assert_intact_through(&fixture.recover_from(&files), 6);
+        compact_segments(&fixture, 3);
+        assert!(fixture.read_files() == after, "the crash left {} bytes of {name}", bytes.len());
+        assert_intact_through(&fixture.open(0).1, 6);
+    }
+    fixture.open(4).0.get_reader().prune_segments(4).unwrap();
+    assert_eq!(list_extensions(&fixture.read_files()), ["segment"]);
+}
+
+#[test]
+fn a_segment_stays_if_it_is_damaged_or_has_large_blocks_or_the_write_fails() {
+    let fixture = Fixture::new();
+    let (files, range) = fixture.write_batches(4, 4000).pop().unwrap();
+    let name = files.keys().next().unwrap();
+    for offset in (0..range.end).step_by(SECTOR_BYTES) {
+        let mut changed = files[name].clone();
+        changed[offset] ^= 1;
+        for segment in [changed, files[name][..offset + 300].to_vec()] {
+            let mut damaged = files.clone();
+            damaged.insert(name.clone(), segment);
+            fs::write(fixture.directory.get_log_path().join(name), &damaged[name]).unwrap();
+            compact_segments(&fixture, 4);
+            assert!(fixture.read_files() == damaged, "the damage is at offset {offset}");
+        }
+    }
+    fixture.recover_from(&files);
+    let temporary_path = fixture.directory.get_log_path().join("compaction.tmp");
+    fs::create_dir(&temporary_path).unwrap();
+    compact_segments(&fixture, 4);
+    fs::remove_dir(temporary_path).unwrap();
+    assert!(fixture.read_files() == files);
+
+    let (mut log, _) = fixture.open(0);
+    log.append_records(&[build_proposal(5, 100_000)]).unwrap();
+    log.start_segment().unwrap();
+    compact_segments(&fixture, 5);
+    assert_eq!(list_extensions(&fixture.read_files()), ["compacted", "segment", "segment"]);
+}
+
+#[test]
+fn any_damage_to_a_compacted_segment_is_reported() {
+    let fixture = Fixture::new();
+    fixture.write_batches(4, 4000);
+    compact_segments(&fixture, 4);
+    let mut files = fixture.read_files();
+    let (name, bytes) = files.pop_first().unwrap();
+    for offset in 0..bytes.len() {
+        let mut changed = bytes.clone();
+        changed[offset] ^= 0x10;
+        for damaged in [changed, bytes[..offset].to_vec()] {
+            files.insert(name.clone(), damaged);
+            let recovered = fixture.recover_from(&files);
+            assert!(is_lost(&recovered), "the damage is at offset {offset}");
+            assert_eq!(recovered.records, [3, 4].map(|height| build_proposal(height, 1200)));
+        }
+    }
+}
+
+#[test]
+fn a_state_before_a_compacted_segment_is_never_the_latest() {
+    let fixture = Fixture::new();
+    let (mut before, _) = fixture.write_batches(6, 4000).pop().unwrap();
+    compact_segments(&fixture, 4);
+    let second_segment = fixture.read_files().into_iter().nth(1).unwrap();
+    let files = Files::from([before.pop_first().unwrap(), second_segment]);
+    assert_eq!(list_extensions(&files), ["segment", "compacted"]);
+    let recovered = fixture.recover_from(&files);
+    assert!(is_lost(&recovered));
+    assert_eq!(recovered.records.len(), 4);
+}

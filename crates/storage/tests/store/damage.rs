@@ -270,3 +270,44 @@ fn a_directory_belongs_to_its_first_owner() {
     }
     bind_owner(first).unwrap();
 }
+
+#[test]
+fn compacted_segments_serve_every_read_and_their_damage_is_repaired() {
+    // The second segment has several groups.
+    let model = ChainModel::new(100, 300);
+    for damage in ["deleted", "truncated", "flipped"] {
+        let path = write_directory(&model, SNAPSHOT_HEIGHT);
+        let segment_path = find_file(path.path(), "1");
+        let config = StoreConfig { min_compaction_bytes: 0, ..build_scrub_config(Duration::from_millis(1)) };
+        // The first start compacts while it reads and scrubs, and the second one finds compacted segments.
+        for _ in 0..2 {
+            let node = Node::start(path.path(), &model, config.clone());
+            wait_until(|| {
+                let is_compacted = !segment_path.exists();
+                for height in (1..=SNAPSHOT_HEIGHT).filter(|height| height % 7 != 0) {
+                    assert_eq!(node.store.read_proposal(height), Ok(Some(model.build_proposal(height))));
+                    assert_eq!(node.store.read_block(height), Ok(Some(model.build_stored_block(height))));
+                }
+                is_compacted
+            });
+            wait_for_scrub(&node.store);
+            assert_eq!(node.store.get_health().detected_damage_count, 0);
+        }
+        let file_path = segment_path.with_extension("compacted");
+        let bytes = std::fs::read(&file_path).unwrap();
+        match damage {
+            "deleted" => std::fs::remove_file(file_path).unwrap(),
+            "truncated" => std::fs::write(file_path, &bytes[..bytes.len() - 1]).unwrap(),
+            _ => invert_bytes(&file_path, [bytes.len() - 1]),
+        }
+        let needs_scrub = damage == "flipped";
+        let mut node = Node::start(path.path(), &model, if needs_scrub { config } else { build_config() });
+        if needs_scrub {
+            wait_for_scrub(&node.store);
+        }
+        let damaged = node.store.list_backfill_heights();
+        assert_eq!(damaged.last().unwrap().end, SNAPSHOT_HEIGHT / 2 + 1, "{damage}");
+        assert_eq!(damaged[0].start == SNAPSHOT_HEIGHT / 4 + 2, damage == "deleted", "{damage}: {damaged:?}");
+        repair_and_check(&mut node, &model);
+    }
+}
