@@ -25,6 +25,8 @@ pub struct StoreConfig {
     pub history_retention_blocks: Option<u64>,
     /// Whether pruning also waits for [`crate::ChainStore::set_archived_height`].
     pub prunes_only_archived: bool,
+    /// The history keeps the confirmation of an empty block only once per this many heights.
+    pub empty_confirmation_interval: u64,
     /// A shorter log segment is not compacted. A full one has 128 MiB.
     pub min_compaction_bytes: u64,
     /// The number of index entries that are kept in memory before they are written as a sorted run.
@@ -46,6 +48,7 @@ impl Default for StoreConfig {
             ancestor_slot_span: 0,
             history_retention_blocks: None,
             prunes_only_archived: false,
+            empty_confirmation_interval: 16,
             min_compaction_bytes: 64 << 20,
             index_memory_entries: 1 << 21,
             scrub_bytes_per_second: 32 << 20,

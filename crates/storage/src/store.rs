@@ -102,7 +102,7 @@ impl ChainStore {
             shared.run_snapshot_thread(captures, history, write_rate)
         })?;
         store.spawn_thread("storage-history", move |shared| {
-            shared.run_history_thread(history_queue);
+            shared.run_history_thread(history_queue, config.empty_confirmation_interval);
             Ok(())
         })?;
         store.spawn_thread("storage-prune", move |shared| {

@@ -131,21 +131,29 @@ impl Shared {
         });
     }
 
-    pub fn run_history_thread(&self, queue: Receiver<Task>) {
+    pub fn run_history_thread(&self, queue: Receiver<Task>, empty_confirmation_interval: u64) {
+        let mut next_confirmation_height = 0;
         self.consume_queue(queue, |entry| {
             let executed = &*entry.executed;
+            let height = executed.block.get_header().height;
+            // A result hash covers its parent's, so a later confirmation proves an empty block too.
+            let needs_confirmation =
+                executed.block.get_entry_count() > 0 || height >= next_confirmation_height;
+            let confirmation = entry.confirmation.get().filter(|_| needs_confirmation);
+            if confirmation.is_some() {
+                next_confirmation_height = height + empty_confirmation_interval;
+            }
             let parts = BlockParts {
                 block: &executed.block,
                 result: &executed.result,
                 receipts: &executed.receipts,
-                confirmation: entry.confirmation.get(),
+                confirmation,
             };
             self.history.store_blocks(
                 &[parts],
                 entry.index.get().map(|index| index.get_entries()),
                 &self.stop,
             )?;
-            let height = executed.block.get_header().height;
             self.history_height.store(height, Ordering::Release);
 
             self.log.evict_below(height.saturating_sub(INDEXED_FINALIZED_PROPOSALS));

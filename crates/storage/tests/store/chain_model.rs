@@ -192,11 +192,12 @@ fn draw_state_delta(random: &mut Random, state: &StateTables, height: u64) -> St
     }
 }
 
-/// Settings that never start a snapshot or a scrub and that flush the index often.
+/// Settings that never start a snapshot or a scrub, keep every confirmation and flush the index often.
 pub fn build_config() -> StoreConfig {
     StoreConfig {
         snapshot_interval_blocks: u64::MAX,
         snapshot_period_slots: 1,
+        empty_confirmation_interval: 1,
         index_memory_entries: 300,
         scrub_bytes_per_second: 0,
         ..StoreConfig::default()

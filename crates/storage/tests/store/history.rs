@@ -155,6 +155,29 @@ fn reads_match_the_model_while_runs_are_flushed_and_merged() {
 }
 
 #[test]
+fn empty_blocks_share_a_confirmation_and_stay_provable() {
+    let (path, model, interval) = (tempfile::tempdir().unwrap(), ChainModel::new(400, 1), 4);
+    let config = StoreConfig { empty_confirmation_interval: interval, ..build_config() };
+    let mut node = Node::start(path.path(), &model, config);
+    node.advance_to(&model, 400);
+    node.store.flush().unwrap();
+    let (mut last_confirmed_height, mut omitted_count) = (1, 0);
+    for height in 2..=300 {
+        let mut expected = model.build_stored_block(height);
+        if expected.block.get_entry_count() == 0 && height < last_confirmed_height + interval {
+            omitted_count += u64::from(expected.confirmation.take().is_some());
+        } else if expected.confirmation.is_some() {
+            last_confirmed_height = height;
+        }
+        assert_eq!(node.store.read_block(height), Ok(Some(expected)));
+        let proof = node.store.read_confirmation_proof(height).unwrap().unwrap();
+        assert!(proof.results.len() as u64 <= interval + 1);
+        assert_eq!(proof.results.last().unwrap().compute_hash(), proof.confirmation.vote.result_hash);
+    }
+    assert!(omitted_count > 50);
+}
+
+#[test]
 fn replay_after_each_crash_restores_the_same_history() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(160, 12));
     for height in (10..=160).step_by(15) {
