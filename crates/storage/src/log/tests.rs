@@ -352,3 +352,13 @@ fn a_state_before_a_compacted_segment_is_never_the_latest() {
     assert!(is_lost(&recovered));
     assert_eq!(recovered.records.len(), 4);
 }
+
+/// The fixture is the log of `write_batches(4, 4000)` after `compact_segments`. Every later release must read it.
+#[test]
+fn the_committed_compacted_segment_is_read() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/compacted-log-version-1");
+    let names = crate::files::list_names(&path).unwrap();
+    let files = names.iter().map(|name| (name.clone(), fs::read(path.join(name)).unwrap())).collect();
+    assert_eq!(list_extensions(&files), ["compacted", "segment"]);
+    assert_intact_through(&Fixture::new().recover_from(&files), 4);
+}
