@@ -1,5 +1,6 @@
 //! A chain of the first release activates the latest rules version.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -82,4 +83,37 @@ fn blocks_of_version_1_replay_and_pass_the_audit_after_the_activation() {
     let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(report["start_height"], 0);
     assert!(report["confirmed_height"].as_u64().unwrap() >= blocks.len() as u64, "{report}");
+}
+
+/// The fixture is the directory of a one-validator `mesa cluster` of commit 772eec4, which was killed after two payments,
+/// the second of them above its newest snapshot. Only its ports are changed, to free ones.
+#[test]
+fn a_network_directory_of_772eec4_resumes_with_its_configuration() {
+    let mut cluster = LocalCluster::create(PROGRAM, TestNetwork::new_local(1)).unwrap();
+    cluster.wipe_validator(0).unwrap();
+    let (path, config) = (cluster.get_directory().get_path(), cluster.get_config(0));
+    copy_directory(
+        &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/recovery/fixtures/network-772eec4"),
+        path,
+    );
+    for name in ["validator-0/key.json", "wallets/alice.json"] {
+        std::fs::set_permissions(path.join(name), PermissionsExt::from_mode(0o600)).unwrap();
+    }
+    let addresses = [config.rpc_listen, config.peer_listen, config.monitoring_listen.unwrap()];
+    for name in ["validator-0/config.toml", "peers.json"] {
+        let text = std::fs::read_to_string(path.join(name)).unwrap();
+        let replace_address = |part: &str| match part.strip_prefix("127.0.0.1:1570") {
+            Some(index) => addresses[index.parse::<usize>().unwrap()].to_string(),
+            None => part.to_owned(),
+        };
+        std::fs::write(path.join(name), Vec::from_iter(text.split('"').map(replace_address)).join("\""))
+            .unwrap();
+    }
+    let payments = serde_json::from_slice(&std::fs::read(path.join("payments.json")).unwrap()).unwrap();
+    let mut network = PaymentCluster::resume(cluster, payments);
+    network.confirm_payments(0);
+    network.assert_has_payments(0);
+    let codes: Vec<_> = list_blocks(&network).into_iter().flat_map(|(_, codes)| codes).collect();
+    assert_eq!(codes, [Code::Applied; 2 + PAYMENTS_PER_BATCH]);
+    assert!(!std::fs::read_to_string(network.cluster.get_log_path(0)).unwrap().contains("damaged"));
 }
