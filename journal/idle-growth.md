@@ -1,6 +1,7 @@
 # The disk growth of an idle validator
 
-**Status: measured and designed, not built.** An idle validator still grows by 21 to 32 GB a day. The target is 2 GB, which at 62.5 blocks a second is 370 bytes per block.
+**Status: a sixth to a seventh of the former growth, and the target is missed.** At 10 ms slots an idle validator grows by 6.6 to 7.7 GB a day. The target is 2 GB, or 231 bytes per block.
+The sections up to [What was built](#what-was-built) are the first study, at 16 ms slots.
 
 ## What an empty block costs
 
@@ -30,7 +31,7 @@ The first three were computed by transforming the recorded segments offline. The
 
 | Option | Bytes per block, Ed25519 / BLS | GB a day |
 | --- | --- | --- |
-| Today | 5,886 / 3,943 | 31.8 / 21.3 |
+| No change | 5,886 / 3,943 | 31.8 / 21.3 |
 | A. Compress each state with the previous one as the dictionary (states fall to 338 / 208) | 2,319 / 1,735 | 12.5 / 9.4 |
 | B. Compress closed segments (zlib 6: 706 / 453) | 1,381 / 974 | 7.5 / 5.3 |
 | B, and compress the history's `data` too (283 / 169) | 1,098 / 731 | 5.9 / 3.9 |
@@ -43,7 +44,7 @@ The first guess was that superseded states and padding were the whole problem. T
 A was rejected although it is the smallest change. It gains a factor of 2.5, makes the signer's state depend on a chain of earlier records, and changes the format on the voting path. C makes it pointless.
 B breaks the rows' offsets into the log, and signatures and hashes do not compress.
 
-## The design: C, D and E
+## The first design, not built: C, D and E
 
 1. History version 2 stores the leader and its signature, and the payload of any block under 4 KiB. `Row::is_payload_in_log` already allows a payload in `data`.
 2. A segment below the older snapshot is deleted once no durable row points into it. A segment with one large block stays whole, so a second step copies the payloads out of segments that are under half live.
@@ -55,3 +56,39 @@ Step 3 is the risk: catch-up, the scrub and the repair of damaged history all as
 It needs the simulator's disk model and the damage tests extended first. A format change on the recovery path without those tests was judged worse than a disk that fills with a week's warning.
 
 Slower blocks when idle would divide every figure by the same factor, but change rule P1 and the meaning of expiry slots.
+
+## What was built
+
+The first study was wrong twice. B need not break the rows' offsets, if the compacted file stores each record with its old offset. And although a signature or hash does not compress,
+its repetitions do: a block id is logged seven times, and a confirmation twice.
+
+- **F. Compaction.** A segment below the older snapshot is rewritten without safety states and padding, in Zstandard groups of 256 KiB. Every proposal and confirmation survives byte for byte, so the risks of step 3 do not arise:
+  rows, wire formats and the voting path are unchanged, a start from genesis still replays the log, and old directories shrink too.
+- **D, in the history only.** An empty block keeps its confirmation once per 16 heights. The field was already optional.
+
+`mesa cluster --chain scheme=S --chain slot_duration_ms=10 --tuning core_count=1`, 4 validators on loopback, with a load average of 40 to 110 on 32 cores. Each log figure is one whole segment (25,000 to 36,000 blocks),
+and each `data` figure covers over 25,000 blocks. It is one run per scheme. The compacted segments ranged from 429 to 455 bytes per block with Ed25519 and from 304 to 315 with BLS.
+
+| Bytes per block, Ed25519 / BLS | Log | Row | `data` | Total | GB a day |
+| --- | --- | --- | --- | --- | --- |
+| 772eec4 | 5,331 / 4,019 | 109 | 667 / 565 | 6,107 / 4,693 | 52.8 / 40.5 |
+| D alone (summed) | 5,331 / 4,019 | 109 | 355 / 349 | 5,795 / 4,477 | 50.1 / 38.7 |
+| F alone (summed) | 429 / 304 | 109 | 667 / 565 | 1,205 / 978 | 10.4 / 8.4 |
+| F and D | 429 / 304 | 109 | 355 / 349 | 893 / 762 | 7.7 / 6.6 |
+
+The figures for 40 validators are computed. With BLS, the default there, a certificate grows by 4 bytes of signer set: 6.6 GB a day, or 7.5 if the logged confirmation is never the same aggregate as the one in the next proposal.
+With Ed25519 it grows by 24 signatures, 1,536 bytes: at least 22 GB.
+
+At 500,000 tx/s a segment has over 32 KiB per height, which its length and the names show, so it costs one `stat` and is never read. Each maintenance request also lists `log/`. No load run measured that.
+Deflate was not tried: a confirmation repeats the hashes of its root from 32 blocks earlier, which is at the edge of a 32 KiB window.
+
+Both clusters were written by 772eec4, and three validators of each were upgraded in turn. Each was killed at a random time, with the temporary file present, and with both files present. Then all four were killed at once.
+Afterwards `mesa audit` of both builds passed, the proofs of old payments verified, and the scrub found nothing. A validator without snapshots replayed its compacted log from genesis, and a 772eec4 validator with an empty disk caught up from the others.
+A flipped bit lost one group, 277 or 370 blocks, which peers supplied. After a downgrade, 772eec4 fetched the compacted heights from peers.
+
+## What remains
+
+No lossless change reaches 231 bytes while every proposal keeps its proofs: the leader's signature, one BLS certificate, the block id and the result hash are 224 bytes. The rest needs both of these:
+
+1. Drop the proofs and confirmations of most empty blocks from the log. Storage treats proposals as opaque, and catch-up of older builds must be shown to work without them.
+2. A history version that stores runs of empty blocks in groups, without a row each (E). Rows and `data` are now 460 of the bytes.
