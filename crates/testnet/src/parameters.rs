@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 const DEFAULT_BLOCK_COST_LIMIT: u64 = 8_000_000;
-const FULL_MESH_SLOT_DURATION_MS: u64 = 16;
+const FULL_MESH_SLOT_DURATION_MS: u64 = 10;
 /// An excluded leader still leads in the first rotation of each epoch (rule S2), so that should be a small share.
 const ROTATIONS_PER_EPOCH: u64 = 8;
 const MIN_EPOCH_WINDOWS: u64 = 128;
