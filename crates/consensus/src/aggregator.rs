@@ -146,11 +146,13 @@ impl<S: Statement> SignatureAggregator<S> {
             if !is_enough(entry.claimed.get_stake()) || is_verified {
                 return None;
             }
-            // Short of the stake only through overlaps, the selection may still hold a forged aggregate that
-            // displaces valid parts, so it is verified in that case too.
             let invalid_count = self.invalid_count;
-            if let Some(aggregate) = self.verify_parts(statement, &keys) {
-                return is_enough(stake).then_some(aggregate);
+            if !is_enough(stake) {
+                // Parts overlap, and a forged one may displace valid ones. A valid batch is charged to nobody, and
+                // this one would form no quorum, so each part is verified alone.
+                self.list_verified_signers(statement);
+            } else if let Some(aggregate) = self.verify_parts(statement, &keys) {
+                return Some(aggregate);
             }
             // Each further pass needs a dropped part, so the loop ends whatever the authenticator answers.
             if self.invalid_count == invalid_count {
@@ -178,7 +180,7 @@ impl<S: Statement> SignatureAggregator<S> {
     }
 
     /// Verifies every part of `statement`, and returns the validators that really signed it.
-    fn list_verified_signers(&mut self, statement: &S) -> Vec<ValidatorId> {
+    pub fn list_verified_signers(&mut self, statement: &S) -> Vec<ValidatorId> {
         let parts = self.get_entry(statement).into_iter().flat_map(|entry| &entry.parts);
         let unverified: Vec<_> = parts.filter(|(_, part)| !part.is_verified).map(|(key, _)| *key).collect();
         for key in unverified {

@@ -19,6 +19,8 @@ pub(crate) enum Account {
     Shares,
     /// The certificates in messages.
     Messages,
+    /// Requests for blocks and restart replies. Each costs as much as one signature, and is never refunded.
+    Requests,
 }
 
 /// Completed verifications.
@@ -29,6 +31,8 @@ pub(crate) struct Work {
 }
 
 impl Work {
+    pub const REQUEST: Self = Self { cost: BASE_COST + 1, has_invalid_signature: false };
+
     /// Adds the verification of one signature or aggregate.
     pub fn add_verification(self, signer_count: usize, is_valid: bool) -> Self {
         Self {
@@ -43,7 +47,7 @@ impl Work {
         match (self.has_invalid_signature, account) {
             (false, _) => (protocol.slot_duration / 2 * self.cost / (BASE_COST + 1)).min(timeout / 2),
             (true, Account::Proofs | Account::Shares) => timeout / 2,
-            (true, Account::Proposals | Account::Messages) => timeout * 5,
+            (true, Account::Proposals | Account::Messages | Account::Requests) => timeout * 5,
         }
     }
 }
@@ -51,7 +55,7 @@ impl Work {
 /// One peer's accounts. Each is a token bucket that is counted in time: its debt falls by one second per second.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Budget {
-    repaid_at: [Duration; 4],
+    repaid_at: [Duration; 5],
 }
 
 impl Budget {

@@ -126,6 +126,15 @@ impl Core {
         if is_share && !self.admit_input(from, Account::Shares) {
             return;
         }
+        if matches!(
+            message,
+            Message::BlockRequest(_) | Message::RangeRequest(_) | Message::RestartRequest { .. }
+        ) {
+            if !self.admit_input(from, Account::Requests) {
+                return;
+            }
+            self.charge_work(from, Account::Requests, Work::REQUEST);
+        }
         self.verify_certificates(from, Account::Messages, |core| {
             core.record_message(from, &message);
             core.handle_message(from, message);

@@ -156,7 +156,7 @@ impl Core {
         let statements: Vec<Timeout> =
             self.timeouts.iter_claims(window).map(|(statement, _)| *statement).collect();
         let (mut signers, mut groups) = (Tally::new(stakes), Vec::new());
-        for statement in statements {
+        for &statement in &statements {
             let is_new = |claimed: &Tally| claimed.iter().any(|signer| !signers.contains(signer));
             if !self
                 .timeouts
@@ -180,6 +180,9 @@ impl Core {
                 groups,
                 certificate: (*certificate).clone(),
             }));
+        } else {
+            // These batches formed no certificate. Verifying each part alone charges its sender and drops false claims.
+            statements.iter().for_each(|statement| drop(self.timeouts.list_verified_signers(statement)));
         }
     }
 
