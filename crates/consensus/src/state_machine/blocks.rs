@@ -218,7 +218,6 @@ impl Core {
     }
 
     pub(super) fn link_own_proposal(&mut self, proposal: Proposal) {
-        self.record_own_version(proposal.block.get_header());
         self.link_proposal(proposal, self.get_draft_time());
     }
 
@@ -228,6 +227,7 @@ impl Core {
             return false;
         }
         if self.tree.insert(proposal.clone(), received_at).is_ok() {
+            self.record_block_version(proposal.leader, proposal.block.get_header());
             self.outputs.push(Output::StoreProposal(proposal));
             true
         } else {

@@ -40,7 +40,11 @@ impl Core {
 
     /// Returns the number of slots of `window` up to our last ACK or our highest certificate.
     fn count_received_blocks(&self, window: Window) -> u64 {
-        let slot = self.state.last_acked.slot.max(self.state.highest_certificate.get_slot());
+        // Our ACK of a raised version does not suggest that a quorum acks it too (U1).
+        let acked = self.tree.get(self.state.last_acked.block_id);
+        let is_raise = acked.is_some_and(|node| node.rules_version > self.get_anchor().rules_version);
+        let acked_slot = if is_raise { Slot::GENESIS } else { self.state.last_acked.slot };
+        let slot = acked_slot.max(self.state.highest_certificate.get_slot());
         get_next_slot(slot).0.saturating_sub(get_first_slot(window).0).min(Slot::PER_WINDOW)
     }
 

@@ -1,5 +1,6 @@
 //! Announces, raises and enforces the rules version (U1 to U4).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mesa_types::{BlockHeader, Slot, ValidatorId};
@@ -21,6 +22,9 @@ const POLL_LEAD_WINDOWS: u64 = 3;
 /// that announce an approval and then refuse their ACKs therefore waste ever fewer windows.
 const RAISE_RETRY_TIMEOUTS: u32 = 50;
 const MAX_RAISE_RETRY_DOUBLINGS: u32 = 6;
+/// All leaders wait this many window timeouts after a raise. After one false announcement, every approver's raise would
+/// otherwise fail in turn.
+const RAISE_INTERVAL_TIMEOUTS: u32 = 15;
 
 #[derive(Clone, Default)]
 pub(super) struct Upgrade {
@@ -28,7 +32,8 @@ pub(super) struct Upgrade {
     approved_version: u8,
     next_announcement_at: Duration,
     last_polled_window: Window,
-    raise_count: u32,
+    /// Each leader's number of raises, and when it may raise again.
+    raises: BTreeMap<ValidatorId, (u32, Duration)>,
     next_raise_at: Duration,
 }
 
@@ -42,6 +47,7 @@ impl Upgrade {
     pub fn set_approval(&mut self, config: &Config, rules_version: u8) {
         self.approved_version = rules_version.min(config.supported_rules_version);
         (self.next_announcement_at, self.next_raise_at) = Default::default();
+        self.raises.remove(&config.validator);
     }
 }
 
@@ -104,6 +110,7 @@ impl Core {
             status.approved_stake_percent = (stake * 100 / u128::from(stakes.get_total_stake())) as u8;
             let peers = self.config.repair_peers.iter().copied();
             status.outdated_peers = peers.filter(|peer| !announcements.has_support(*peer, version)).collect();
+            status.outdated_peers.sort_unstable();
         }
         status
     }
@@ -149,7 +156,8 @@ impl Core {
             return self.config.supported_rules_version;
         }
         let (inherited, stakes) = (self.get_inherited_version(parent), &self.protocol.stakes);
-        if !is_first_slot(slot) || self.now < self.upgrade.next_raise_at {
+        let (_, retry_at) = self.upgrade.raises.get(&self.config.validator).copied().unwrap_or_default();
+        if !is_first_slot(slot) || self.now < self.upgrade.next_raise_at.max(retry_at) {
             return inherited;
         }
         (inherited..=self.config.supported_rules_version)
@@ -159,14 +167,20 @@ impl Core {
             .unwrap_or(inherited)
     }
 
-    /// Postpones our next raise if our own block with `header` is one (U3).
-    pub(super) fn record_own_version(&mut self, header: &BlockHeader) {
+    /// Postpones our next raise if the block with `header` is one (U3). A raise before its leader's retry time has no
+    /// effect, so faulty leaders cannot postpone the activation forever.
+    pub(super) fn record_block_version(&mut self, leader: ValidatorId, header: &BlockHeader) {
         let parent = self.tree.get(header.parent_id);
-        if parent.is_some_and(|parent| header.rules_version > self.get_inherited_version(parent)) {
-            let timeout_count =
-                RAISE_RETRY_TIMEOUTS << self.upgrade.raise_count.min(MAX_RAISE_RETRY_DOUBLINGS);
-            self.upgrade.next_raise_at = self.now + self.protocol.window_timeout * timeout_count;
-            self.upgrade.raise_count += 1;
+        if parent.is_none_or(|parent| header.rules_version <= self.get_inherited_version(parent)) {
+            return;
+        }
+        let (raise_count, retry_at) = self.upgrade.raises.entry(leader).or_default();
+        if *retry_at <= self.now {
+            let timeout = self.protocol.window_timeout;
+            *retry_at =
+                self.now + timeout * (RAISE_RETRY_TIMEOUTS << MAX_RAISE_RETRY_DOUBLINGS.min(*raise_count));
+            *raise_count += 1;
+            self.upgrade.next_raise_at = self.now + timeout * RAISE_INTERVAL_TIMEOUTS;
         }
     }
 
