@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use mesa_consensus::{Config, MAX_FULL_MESH_VALIDATORS, Protocol};
 use mesa_overlay::Grid;
-use mesa_types::ValidatorId;
+use mesa_types::{Hash, ValidatorId};
 
 /// How consensus messages, proposals and transactions travel. Repair and state sync always go directly.
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +58,7 @@ pub fn build_core_config(
         shared_read_interval: tuning.shared_read_interval.unwrap_or(defaults.shared_read_interval),
         ..defaults
     };
-    match topology {
+    let mut config = match topology {
         Topology::Mesh => Config {
             uses_early_timeouts: tuning.uses_early_timeouts,
             uses_collectors: tuning.uses_collectors.unwrap_or(common.uses_collectors),
@@ -75,5 +75,10 @@ pub fn build_core_config(
             read_round_interval: 2 * slot_duration,
             ..common
         },
-    }
+    };
+    // Peers are asked in this order, so faulty ones cannot arrange to receive consecutive requests.
+    config
+        .repair_peers
+        .sort_by_cached_key(|peer| Hash::digest(&[&nonce_seed.to_le_bytes(), &peer.0.to_le_bytes()]));
+    config
 }
