@@ -244,6 +244,27 @@ fn silent_connection_is_replaced() {
 }
 
 #[test]
+fn a_restarted_process_is_accepted_after_its_host_failed_silently() {
+    let (mut configs, proxy_listener) = (build_configs(2), bind_listener());
+    let (restarted_config, proxy_address) =
+        (configs[1].0.clone(), proxy_listener.local_addr().unwrap().to_string());
+    let generation =
+        start_proxy(proxy_listener, std::mem::replace(&mut configs[1].0.addresses[0], proxy_address));
+    configs[0].0.options.idle_timeout_ms = 1_000;
+    configs[0].0.neighbors = Some(Vec::new());
+    let (failed, peer) = (Node::start(configs.pop().unwrap()), Node::start(configs.pop().unwrap()));
+    wait_until(|| peer.handle.is_connected(ValidatorId(1)));
+    generation.fetch_add(1, Ordering::SeqCst);
+    drop(failed);
+    let restarted = Node::start((restarted_config, bind_listener()));
+    wait_until(|| {
+        restarted.send_text(0, "restarted");
+        !peer.frames.is_empty()
+    });
+    peer.expect_text(1, "restarted");
+}
+
+#[test]
 fn invalid_configuration_names_the_values() {
     let get_error = |change_config: fn(&mut TransportConfig)| {
         let (mut config, listener) = build_configs(2).remove(0);
