@@ -51,6 +51,8 @@ pub struct Report {
     pub proven_offenses: BTreeSet<(ValidatorId, Offense)>,
     /// The number of apparent conflicts that had an invalid signature.
     pub forged_conflict_count: u64,
+    /// The number of range requests that a Byzantine validator has stalled.
+    pub stalled_range_count: u64,
     /// The number of erased disks.
     pub wipe_count: u64,
     /// The largest sampled buffers of an honest core.

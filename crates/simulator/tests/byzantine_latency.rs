@@ -1,5 +1,7 @@
 //! What Byzantine validators do to the latency of other validators' clients, among 40, in virtual time.
 
+mod variants;
+
 use mesa_mempool::LaneFault;
 use mesa_simulator::{BehaviorKind, Scenario, Simulation, from_millis};
 use rayon::prelude::*;
