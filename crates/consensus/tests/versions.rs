@@ -96,3 +96,27 @@ fn only_consecutive_misses_demote_and_at_most_a_third_of_stake() {
     assert_eq!(list_demoted(|leader, index| leader.0 == 3 && (1..=2).contains(&index)), [3]);
     assert_eq!(list_demoted(|leader, index| leader.0 >= 3 && index < 2).len(), 2);
 }
+
+#[test]
+fn another_forks_leader_does_not_displace_the_block_of_a_slot() {
+    let mut harness = start(7);
+    let sign_first = |rules_version| {
+        harness.sign_block(&BlockTemplate { rules_version, ..harness.build_template(4, None) }, 0)
+    };
+    let (parent, raised_parent) = (sign_first(1), sign_first(2));
+    let sign_child = |parent, leader: ValidatorId, timestamp_ms| {
+        let proposal = harness.sign_block(&harness.build_template(8, Some(parent)), timestamp_ms);
+        let signature = harness.build_authenticator(leader.0).sign_proposal(proposal.block.get_id());
+        Proposal { leader, signature, ..proposal }
+    };
+    let (leader, other_leader) =
+        (harness.protocol.get_base_leader(2), harness.protocol.get_shuffled_leader(2));
+    assert_ne!(leader, other_leader);
+    let [first, second, third] =
+        [0, 1, 2].map(|timestamp_ms| sign_child(&raised_parent, other_leader, timestamp_ms));
+    let honest = sign_child(&parent, leader, 0);
+    let are_stored = [parent, raised_parent, first, second, third, honest].map(|proposal| {
+        harness.receive_proposal(&proposal).iter().any(|output| matches!(output, Output::StoreProposal(_)))
+    });
+    assert_eq!(are_stored, [true, true, true, true, false, true]);
+}
