@@ -55,7 +55,9 @@ pub use events::{Event, Events, OrderEvent, Posting, Receipt};
 pub use fault::Fault;
 pub use genesis::{ConfirmationError, Genesis, GenesisError, Vote};
 pub use invariants::Violation;
-pub use receipts::{compute_receipts_hash, get_code_name};
+pub use receipts::{
+    combine_receipt_subtree_roots, compute_receipt_subtree_root, compute_receipts_hash, get_code_name,
+};
 pub use signatures::{
     SignedDigest, get_backend_name, get_false_batch_failure_count, verify_signatures,
     verify_signatures_with_library,

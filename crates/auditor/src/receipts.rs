@@ -6,6 +6,7 @@ use crate::message_hash::hash_messages;
 use crate::records::{Hold, Order};
 
 const RECEIPT_HEADER_BYTES: usize = 40;
+const SUBTREE_HEIGHT: usize = 3;
 /// The initial capacity per receipt. A transfer takes 103 bytes, and a replacement of ten quotes 741.
 const TYPICAL_RECEIPT_BYTES: usize = 176;
 
@@ -182,4 +183,35 @@ impl Receipts {
 /// Returns the `receipts_hash` of a block's `receipts`, the block receipt last.
 pub fn compute_receipts_hash(receipts: &[&[u8]]) -> Hash {
     compute_root(&hash_messages(None, receipts.len(), |index| receipts[index]), DEPTH)
+}
+
+/// Returns the node of the receipts' tree above at most 64 `receipts`, whose first index is a multiple of 64.
+pub fn compute_receipt_subtree_root(receipts: &[&[u8]]) -> Hash {
+    assert!(receipts.len() <= 1 << (2 * SUBTREE_HEIGHT), "{} receipts exceed one subtree", receipts.len());
+    compute_root(&hash_messages(None, receipts.len(), |index| receipts[index]), SUBTREE_HEIGHT)
+}
+
+/// Returns the `receipts_hash` above the results of [`compute_receipt_subtree_root`], in order. Trailing roots of zero
+/// bytes do not change it.
+pub fn combine_receipt_subtree_roots(roots: &[Hash]) -> Hash {
+    compute_root(roots, DEPTH - SUBTREE_HEIGHT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn subtree_roots_combine_to_the_receipts_hash() {
+        let bytes = Vec::from_iter(0..=255);
+        for count in [0, 1, 64, 65, 257] {
+            let receipts = Vec::from_iter((0..count).map(|length| &bytes[..length]));
+            let roots = Vec::from_iter(receipts.chunks(64).map(compute_receipt_subtree_root));
+            assert_eq!(
+                combine_receipt_subtree_roots(&roots),
+                compute_receipts_hash(&receipts),
+                "count {count}"
+            );
+        }
+    }
 }
