@@ -15,9 +15,9 @@ use crate::accesses::AccessList;
 use crate::schedule::{Schedule, Strategy, plan_block};
 use crate::verdict_cache::{VerdictCache, select_checks};
 
-/// Each batch has a fixed cost of about 100 us. Past the maximum, the cost per signature falls by 3% at most.
+/// Each batch has a fixed cost of about 100 us. The verifier splits a batch above the maximum.
 const MIN_BATCH_ENTRIES: usize = 192;
-const MAX_BATCH_ENTRIES: usize = 2048;
+const MAX_BATCH_ENTRIES: usize = 4096;
 /// How many entries ahead the decoder acquires the memory that it will write.
 const PREFETCH_DISTANCE: usize = 8;
 /// A smaller block is prepared on the calling thread.

@@ -8,7 +8,7 @@ use mesa_types::transaction::Authorization;
 use mesa_types::{ChainId, SigningDomain, Transaction};
 use parking_lot::RwLock;
 
-/// 36 MiB, and half a second at 500,000 signatures per second.
+/// 36 MiB, and two seconds at 125,000 signatures per second.
 const DEFAULT_CAPACITY: usize = 1 << 18;
 const BUCKETS_PER_CHECK: usize = 4;
 
@@ -60,36 +60,24 @@ impl VerdictCache {
         Self(RwLock::new(CheckRing { checks, capacity, next_index: 0, buckets }))
     }
 
-    /// Verifies the signatures of `batches`, which have the framing of a payload, on the calling thread. With
-    /// `assignment`, it skips the unassigned ones. Returns the indexes of the batches with an invalid signature, and
-    /// caches the verified signatures of the others. It does not decode, so a malformed entry may count as invalid.
-    pub fn verify_batches(
-        &self,
-        chain_id: &ChainId,
-        batches: &[&[u8]],
-        assignment: Option<&SignatureAssignment>,
-    ) -> Vec<usize> {
+    /// Verifies the uncached signatures of `batches`, which have the framing of a payload, on the calling thread.
+    /// Returns the indexes of the batches with an invalid signature, and caches the signatures of the others.
+    pub fn verify_batches(&self, chain_id: &ChainId, batches: &[&[u8]]) -> Vec<usize> {
         let (mut bodies, mut signed_entries) = (Vec::new(), Vec::new());
         for (batch_index, batch) in batches.iter().enumerate() {
-            for (body_bytes, authorizations) in Entries::new(batch).filter_map(Transaction::peek_signed_parts)
-            {
-                if select_checks(authorizations, [0; 32], assignment).next().is_some() {
-                    bodies.push(body_bytes);
-                    signed_entries.push((batch_index, authorizations));
-                }
+            for transaction in Entries::new(batch).filter_map(|entry| Transaction::decode(entry).ok()) {
+                bodies.push(transaction.body_bytes);
+                signed_entries.push((batch_index, transaction.authorizations));
             }
         }
         let (mut checks, mut batch_indices) = (Vec::with_capacity(bodies.len()), Vec::new());
         for ((batch_index, authorizations), id) in
             signed_entries.into_iter().zip(hash_keyed_inputs(&chain_id.0, &bodies))
         {
-            checks.extend(select_checks(authorizations, id.0, assignment));
+            checks.extend(select_checks(authorizations, id.0, None));
             batch_indices.resize(checks.len(), batch_index);
         }
-        // Divided checks run at high rates, where the lookups would cost more than their rare hits save.
-        if assignment.is_none() {
-            self.remove_verified(&mut checks, &mut batch_indices);
-        }
+        self.remove_verified(&mut checks, &mut batch_indices);
         if self.insert_if_valid(&checks) {
             return Vec::new();
         }
@@ -171,7 +159,7 @@ mod tests {
     fn a_change_to_any_byte_of_a_cached_transaction_misses() {
         let (chain, cache) = (Chain::new(24, |_| {}), VerdictCache::default());
         let entries = sign_noops(&chain);
-        cache.verify_batches(&CHAIN_ID, &[chain.build_block(&entries).get_payload()], None);
+        cache.verify_batches(&CHAIN_ID, &[chain.build_block(&entries).get_payload()]);
         assert_eq!(list_misses(&cache, &entries), [0; 0]);
         for byte_index in 0..entries[5].len() {
             let mut changed = entries.clone();
@@ -183,20 +171,13 @@ mod tests {
     }
 
     #[test]
-    fn unassigned_invalid_and_evicted_signatures_miss() {
+    fn invalid_and_evicted_signatures_miss() {
         let chain = Chain::new(24, |_| {});
         let mut entries = sign_noops(&chain);
         let payload = chain.build_block(&entries).get_payload().clone();
 
-        let (cache, assignment) = (VerdictCache::default(), SignatureAssignment::new(&[1; 40], 0));
-        cache.verify_batches(&CHAIN_ID, &[&payload], Some(&assignment));
-        let is_skipped = |wallet: &usize| !assignment.is_assigned(&mesa_differential::get_key(*wallet));
-        let skipped = Vec::from_iter((0..24).filter(is_skipped));
-        assert!(!skipped.is_empty());
-        assert_eq!(list_misses(&cache, &entries), skipped);
-
         let cache = VerdictCache::with_capacity(16);
-        cache.verify_batches(&CHAIN_ID, &[&payload], None);
+        cache.verify_batches(&CHAIN_ID, &[&payload]);
         assert_eq!(list_misses(&cache, &entries[..8]).len(), 8);
         assert_eq!(cache.0.read().checks.len(), 16);
 
@@ -204,7 +185,7 @@ mod tests {
         let blocks = Vec::from_iter(entries.chunks(8).map(|batch| chain.build_block(batch)));
         let (cache, batches) =
             (VerdictCache::default(), Vec::from_iter(blocks.iter().map(|block| &block.get_payload()[..])));
-        assert_eq!(cache.verify_batches(&CHAIN_ID, &batches, None), [1]);
+        assert_eq!(cache.verify_batches(&CHAIN_ID, &batches), [1]);
         assert_eq!(list_misses(&cache, &entries), Vec::from_iter(8..16));
     }
 }

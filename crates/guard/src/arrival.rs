@@ -77,7 +77,6 @@ pub(crate) struct Batch {
 
 struct Group {
     batches: Vec<Batch>,
-    division: Option<Arc<Division>>,
     /// The batches that the executor which finished first has rejected.
     invalid_indices: Mutex<Option<Vec<usize>>>,
 }
@@ -89,15 +88,20 @@ impl ArrivalVerifier {
         Self(Arc::new(Shared { chain_id, checker, caches, status, queue, group_finished }))
     }
 
-    /// Queues `entries`, which has the framing of a payload. Returns false if the queue is full: the block then
-    /// verifies them. `report_invalid` runs at most once, on a worker, if either executor rejects the batch.
+    /// Queues `entries`, which has the framing of a payload. Returns false if the queue is full or the checks are
+    /// divided: the block then verifies them. `report_invalid` runs at most once, on a worker, if either executor
+    /// rejects the queued batch.
     pub fn verify_ahead(&self, entries: Bytes, report_invalid: impl Fn() + Send + Sync + 'static) -> bool {
         let mut iterator = Entries::new(&entries);
         let Some(first) = iterator.next() else { return true };
         let (entry_count, last) = iterator.fold((1, first), |(count, _), entry| (count + 1, entry));
         let fingerprints = [first, last].map(get_fingerprint);
-        let queue = &mut *self.0.queue.lock();
-        queue.rate.record_entries(entry_count, Instant::now());
+        let (queue, now) = (&mut *self.0.queue.lock(), Instant::now());
+        queue.rate.record_entries(entry_count, now);
+        // At such rates CPU time is the limit, and verifying with the block takes a sixth less of it.
+        if queue.division.as_ref().is_some_and(|division| division.applies_at(queue.rate, now)) {
+            return false;
+        }
         self.push_batch(
             queue,
             Batch {
@@ -115,7 +119,7 @@ impl ArrivalVerifier {
     pub fn verify_now(&self, batches: &[&[u8]]) -> Vec<bool> {
         let chunks = batches.par_chunks(batches.len().div_ceil(rayon::current_num_threads()).max(1));
         let verify_chunk = |chunk: &[&[u8]]| {
-            let invalid_indices = self.0.caches.primary.verify_batches(&self.0.chain_id, chunk, None);
+            let invalid_indices = self.0.caches.primary.verify_batches(&self.0.chain_id, chunk);
             (0..chunk.len()).map(move |index| !invalid_indices.contains(&index))
         };
         chunks.flat_map_iter(verify_chunk).collect()
@@ -201,15 +205,12 @@ impl ArrivalVerifier {
                 batches.push(batch);
             }
             (queue.byte_count, queue.last_start_time) = (queue.byte_count - byte_count, Some(now));
-            let division = queue.division.clone().filter(|division| division.applies_at(queue.rate, now));
-            let group = Arc::new(Group { batches, division, invalid_indices: Mutex::default() });
-            self.spawn_job(&group, |shared, batches, division| {
-                let assignment = division.map(|division| &division.primary);
-                shared.caches.primary.verify_batches(&shared.chain_id, batches, assignment)
+            let group = Arc::new(Group { batches, invalid_indices: Mutex::default() });
+            self.spawn_job(&group, |shared, batches| {
+                shared.caches.primary.verify_batches(&shared.chain_id, batches)
             });
-            self.spawn_job(&group, |shared, batches, division| {
-                let assignment = division.map(|division| &division.auditor);
-                shared.checker.verify_batches(batches, assignment, &shared.caches.auditor)
+            self.spawn_job(&group, |shared, batches| {
+                shared.checker.verify_batches(batches, None, &shared.caches.auditor)
             });
             queue.running.push(group);
         }
@@ -218,12 +219,12 @@ impl ArrivalVerifier {
     fn spawn_job(
         &self,
         group: &Arc<Group>,
-        verify_batches: impl FnOnce(&Shared, &[&[u8]], Option<&Division>) -> Vec<usize> + Send + 'static,
+        verify_batches: impl FnOnce(&Shared, &[&[u8]]) -> Vec<usize> + Send + 'static,
     ) {
         let (verifier, group) = (self.clone(), group.clone());
         rayon::spawn(move || {
             let batches = Vec::from_iter(group.batches.iter().map(|batch| &batch.entries[..]));
-            let invalid_indices = verify_batches(&verifier.0, &batches, group.division.as_deref());
+            let invalid_indices = verify_batches(&verifier.0, &batches);
             let other_indices = group.invalid_indices.lock().replace(invalid_indices.clone());
             if let Some(other_indices) = other_indices {
                 verifier.finish_group(&group, invalid_indices.into_iter().chain(other_indices).collect());

@@ -19,7 +19,8 @@ use crate::status::GuardStatus;
 
 /// The number of blocks that are verified at once.
 pub(crate) const VERIFIER_THREAD_COUNT: usize = 3;
-/// The entries that justify the wake-up of a further worker, if their signatures are cached and if they are not.
+/// The entries that justify the wake-up of a further worker: if their signatures are cached or arrive at a rate that
+/// divides the checks, and otherwise.
 const CACHED_ENTRIES_PER_THREAD: usize = 1024;
 const UNCACHED_ENTRIES_PER_THREAD: usize = 192;
 
@@ -165,7 +166,7 @@ impl Verifier {
         let (mut prepared, mut checked) = (None, None);
         let (store_prepared, store_checked) =
             (|result| prepared = Some(result), |result| checked = Some(result));
-        self.run_stages(input, Some(division), store_prepared, store_checked);
+        self.run_stages(StageInput { caches: None, ..input }, Some(division), store_prepared, store_checked);
         let (prepared, checked) = prepared.zip(checked).expect("`run_stages` passes on both results");
         let has_primary_rejection = prepared.0.has_invalid_signature();
         #[cfg(feature = "fault-injection")]
@@ -211,14 +212,13 @@ impl Verifier {
             );
             let (header, payload) = (block.get_header().encode(), block.get_payload());
             let checked = match (caches, division.map(|division| &division.auditor)) {
-                (Some(caches), assignment) => self.checker.check_block_with_cache(
-                    &header,
-                    payload,
-                    thread_count,
-                    assignment,
-                    &caches.auditor,
-                ),
-                (None, _) => self.checker.check_block_on_threads(&header, payload, thread_count),
+                (_, Some(assignment)) => {
+                    self.checker.check_assigned_signatures(&header, payload, thread_count, assignment)
+                }
+                (Some(caches), None) => {
+                    self.checker.check_block_with_cache(&header, payload, thread_count, None, &caches.auditor)
+                }
+                (None, None) => self.checker.check_block_on_threads(&header, payload, thread_count),
             };
             handle_checked((checked, start_time.elapsed()));
         });

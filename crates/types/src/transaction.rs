@@ -16,8 +16,6 @@ pub const TRANSACTION_VERSION: u8 = 1;
 pub const MAX_SIGNERS: usize = 32;
 /// An upper bound on the length of a well-formed transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 8192;
-/// The offset of the cosigner count.
-const ENVELOPE_END: usize = 33;
 
 /// The fixed-offset start of a transaction, which is all that ordering needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -210,19 +208,10 @@ impl<'a> Transaction<'a> {
         })
     }
 
-    /// Returns the `body_bytes` and `authorizations` that [`Self::decode`] gives for a well-formed `entry`. It reads
-    /// only the version and the number of cosigners.
-    #[inline]
-    pub fn peek_signed_parts(entry: &'a [u8]) -> Option<(&'a [u8], &'a [Authorization])> {
-        let signer_count = 1 + usize::from(*entry.get(ENVELOPE_END)?);
-        let (body_bytes, remainder) =
-            entry.split_at(entry.len().checked_sub(signer_count * size_of::<Authorization>())?);
-        (entry[0] == TRANSACTION_VERSION).then(|| (body_bytes, bytemuck::cast_slice(remainder)))
-    }
-
     /// Returns the wallet whose keys `entry` may change. It reads only the instruction's tag, and validates nothing.
     #[inline]
     pub fn peek_key_change(entry: &[u8]) -> Option<WalletId> {
+        const ENVELOPE_END: usize = 33;
         /// The length of an element of `cosigners`, `writes` and `reads`.
         const ELEMENT_LENGTHS: [usize; 3] = [4, 5, 5];
         /// The tags of `rotate_key` and `set_trade_key`.
@@ -236,26 +225,5 @@ impl<'a> Transaction<'a> {
     /// Computes the transaction id.
     pub fn compute_id(&self, chain_id: &ChainId) -> TransactionId {
         TransactionId(chain_id.hash_keyed(self.body_bytes))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn peeked_signed_parts_equal_the_decoded_ones() {
-        let envelope = Envelope::peek(&[TRANSACTION_VERSION; ENVELOPE_END]).unwrap();
-        for cosigner_count in 0..MAX_SIGNERS as u32 {
-            let cosigners = ShortList::try_from_iter((0..cosigner_count).map(WalletId)).unwrap();
-            let mut entry = TransactionBody::new(envelope, cosigners, Instruction::Noop).encode();
-            let authorization_length = (1 + cosigner_count as usize) * size_of::<Authorization>();
-            entry.extend((0..authorization_length).map(|index| index as u8));
-            let Transaction { body_bytes, authorizations, .. } = Transaction::decode(&entry).unwrap();
-            assert_eq!(Transaction::peek_signed_parts(&entry), Some((body_bytes, authorizations)));
-            for length in 0..authorization_length {
-                assert_eq!(Transaction::peek_signed_parts(&entry[..length]), None);
-            }
-        }
     }
 }

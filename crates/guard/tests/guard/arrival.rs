@@ -38,19 +38,30 @@ fn a_signature_is_verified_once_and_a_recheck_ignores_the_cache() {
 
 #[test]
 fn only_the_batch_with_an_invalid_signature_is_reported() {
+    let mut chain = build_genesis();
+    let test = TestGuard::start(&chain);
+    let expected = append_noops(&mut chain, 300, true);
+    let (sender, reports) = crossbeam_channel::unbounded();
+    for (index, batch) in split_block(&expected.block, 30).into_iter().enumerate() {
+        let sender = sender.clone();
+        test.guard.get_arrival_verifier().verify_ahead(batch, move || sender.send(index).unwrap());
+    }
+    test.assert_executes(&expected);
+    assert_eq!(reports.recv_timeout(std::time::Duration::from_secs(120)), Ok(9));
+    drop((sender, test));
+    assert_eq!(reports.iter().count(), 0);
+}
+
+#[test]
+fn divided_checks_are_left_to_the_block_which_rejects_an_invalid_signature() {
     for roles in [[true, false], [false, true], [true, true]] {
         let mut chain = build_genesis();
         let test = start_guard(&chain, &find_config(roles, 1));
         let expected = append_noops(&mut chain, 300, true);
-        let (sender, reports) = crossbeam_channel::unbounded();
-        for (index, batch) in split_block(&expected.block, 30).into_iter().enumerate() {
-            let sender = sender.clone();
-            test.guard.get_arrival_verifier().verify_ahead(batch, move || sender.send(index).unwrap());
-        }
+        assert!(!test.guard.get_arrival_verifier().verify_ahead(expected.block.get_payload().clone(), || {}));
         test.assert_executes(&expected);
-        assert_eq!(reports.recv_timeout(std::time::Duration::from_secs(120)), Ok(9), "{roles:?}");
-        drop((sender, test));
-        assert_eq!(reports.iter().count(), 0, "{roles:?}");
+        let status = test.guard.get_status();
+        assert_eq!((status.cached_signature_count, status.dropped_batch_count), (0, 0), "{roles:?}");
     }
 }
 

@@ -207,7 +207,7 @@ mod forged_signature {
             let config =
                 DivisionConfig { validator_index, ..find_config([true; 2], DEFAULT_MIN_DIVIDED_SIGNATURES) };
             let test = start_with_faults(&genesis, &config, &["forged-signature"]);
-            // Half of the validators verify on arrival, at a rate above their threshold.
+            // Half of the validators divide because of the arrival rate, and the others because of the block size.
             if validator_index % 2 == 0 {
                 test.guard
                     .divide_signature_checks(&DivisionConfig { min_signature_count: 1, ..config })
