@@ -98,12 +98,7 @@ impl WithSimd for MessageGroup<'_> {
                 }
                 lengths[lane] = remaining.len().min(BLOCK_BYTES) as u32;
             }
-            let mut words = [[0; LANE_COUNT]; 16];
-            for (lane, block) in blocks.iter().enumerate() {
-                for (word, value) in words.iter_mut().zip(block) {
-                    word[lane] = *value;
-                }
-            }
+            let words = transpose_blocks(blocks);
             let flags = (u8::from(self.key.is_some()) * KEYED_HASH)
                 | (u8::from(block_index == 0) * CHUNK_START)
                 | (u8::from(block_index + 1 == block_count) * CHUNK_END_AND_ROOT);
@@ -111,6 +106,20 @@ impl WithSimd for MessageGroup<'_> {
         }
         chaining_values
     }
+}
+
+/// Each pass moves the even words before the odd ones, which compiles to shuffles. A direct transposition compiles to
+/// gathers, which are slower.
+#[inline(always)]
+fn transpose_blocks(mut words: [Lanes; 16]) -> [Lanes; 16] {
+    for _ in 0..4 {
+        let inputs = words;
+        let (even_words, odd_words) = words.as_flattened_mut().split_at_mut(128);
+        for (index, pair) in inputs.as_flattened().as_chunks::<2>().0.iter().enumerate() {
+            (even_words[index], odd_words[index]) = (pair[0], pair[1]);
+        }
+    }
+    words
 }
 
 /// The compression function with counter 0. The compiler vectorizes the loop over the lanes.

@@ -3,6 +3,7 @@
 use bytemuck::Zeroable;
 
 use super::{Outcome, require_condition};
+use crate::prefetch::prefetch_item;
 use crate::receipts::{Code, EventTag, Receipts};
 use crate::records::{BUY, MAX_MARKET_ORDERS, Market, Order, Seat};
 use crate::state::Book;
@@ -143,11 +144,14 @@ impl MarketContext<'_> {
         let orders = &self.book.orders;
         let mut queue = Vec::with_capacity(self.book.seats[seat as usize].order_count as usize);
         for index in orders.get_lookup().iter_seat(seat) {
-            let order = &orders[index as usize];
-            if is_selected(order) {
-                queue.push((order.sequence, index));
-            }
+            prefetch_item(orders, index as usize);
+            queue.push((0, index));
         }
+        queue.retain_mut(|(sequence, index)| {
+            let order = &orders[*index as usize];
+            *sequence = order.sequence;
+            is_selected(order)
+        });
         queue.sort_unstable();
         for (_, index) in queue {
             self.cancel_order(index);
