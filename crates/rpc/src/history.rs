@@ -90,9 +90,21 @@ impl HistoryRead for GetTransaction {
             Some(record) if record.get_receipt().get_id() != self.id => Err(backend
                 .report_contradiction(format!("the lookup of {} returned another transaction", self.id))),
             Some(record) => Ok(Some(backend.build_checked_record(&record)?.0)),
-            None => backend.reference.check_not_executed(context.height, &self.id.0).map(|()| None),
+            None => {
+                backend.reference.load_earlier_ids(|height| read_executed_ids(backend, height))?;
+                backend.reference.check_not_executed(context.height, &self.id.0).map(|()| None)
+            }
         }
     }
+}
+
+/// Reads the ids of the transactions that consumed a nonce at `height`, without any index.
+fn read_executed_ids(backend: &Backend, height: u64) -> RpcResult<Vec<[u8; 32]>> {
+    let stored = backend.store.read_receipts(height).map_err(|error| backend.convert_storage_error(error))?;
+    let entry_receipts =
+        stored.iter().flat_map(|(_, receipts)| receipts.iter().take(receipts.len().saturating_sub(1)));
+    let executed = entry_receipts.filter(|receipt| !receipt.get_code().is_rejection());
+    Ok(executed.map(|receipt| receipt.get_id().0).collect())
 }
 
 impl HistoryRead for GetTransactionByNonce {

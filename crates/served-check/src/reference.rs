@@ -26,6 +26,9 @@ use crate::verdict::{CheckResult, Failure, Mismatch, compare_json, ensure_correc
 pub(crate) const RETAINED_FINALIZED_BLOCKS: u64 = 4;
 /// On average, an executed id is overwritten after this many later ones.
 const ID_HASH_COUNT: usize = 1 << 22;
+/// The ids before the first head are loaded from at most this many blocks, and until there are this many.
+const MAX_EARLIER_BLOCKS: usize = 1 << 14;
+const EARLIER_ID_TARGET: usize = 1 << 20;
 
 /// Receives each answer that was refused, on the thread that checked it.
 pub type MismatchHandler = Box<dyn Fn(Mismatch) + Send + Sync>;
@@ -43,6 +46,13 @@ struct Base {
     seats: HashMap<(u32, u32), Seat>,
 }
 
+impl Base {
+    fn insert_ids<'a>(&mut self, hasher: &RandomState, ids: impl Iterator<Item = &'a Hash>) {
+        ids.map(|id| hasher.hash_one(id))
+            .for_each(|hash| self.id_hashes[hash as usize % ID_HASH_COUNT] = hash);
+    }
+}
+
 /// Checks answers before they are sent. A wrong one fails with `internal_error`, and one whose height is not retained
 /// with `timeout`.
 pub struct Reference {
@@ -52,6 +62,8 @@ pub struct Reference {
     /// The confirmed blocks above the base, oldest first. A reader clones the `Arc`, so its search holds no lock.
     blocks: Mutex<Arc<VecDeque<Arc<AuditedBlock>>>>,
     finalized_height: AtomicU64,
+    /// The height of the first head, or 0 after [`Self::load_earlier_ids`].
+    unloaded_height: Mutex<u64>,
     handle_mismatch: MismatchHandler,
 }
 
@@ -135,6 +147,7 @@ impl Reference {
             base: Base { head, account_hashes, nonces, account_counts, id_hashes, seats }.into(),
             blocks: Mutex::default(),
             finalized_height: head.height.into(),
+            unloaded_height: head.height.into(),
             handle_mismatch,
         })
     }
@@ -166,9 +179,7 @@ impl Reference {
             for wallet in iter_new_owners(block, base.account_hashes.len()) {
                 base.account_counts[wallet as usize] += 1;
             }
-            for hash in iter_executed_ids(block).map(|id| self.hasher.hash_one(id)) {
-                base.id_hashes[hash as usize % ID_HASH_COUNT] = hash;
-            }
+            base.insert_ids(&self.hasher, iter_executed_ids(block));
             base.head = block.head;
             for changes in block.get_state().iter().flat_map(|state| state.result.iter_changes()) {
                 match changes.table {
@@ -311,6 +322,24 @@ impl Reference {
             );
             Ok(())
         })
+    }
+
+    /// Adds the ids that executed shortly before the first head, once. `read_ids` returns those at a height.
+    pub fn load_earlier_ids(
+        &self,
+        read_ids: impl Fn(u64) -> Result<Vec<Hash>, RpcError>,
+    ) -> Result<(), RpcError> {
+        let (mut unloaded_height, mut id_count) = (self.unloaded_height.lock(), 0);
+        for height in (1..=*unloaded_height).rev().take(MAX_EARLIER_BLOCKS) {
+            let ids = read_ids(height)?;
+            self.base.write().insert_ids(&self.hasher, ids.iter());
+            id_count += ids.len();
+            if id_count >= EARLIER_ID_TARGET {
+                break;
+            }
+        }
+        *unloaded_height = 0;
+        Ok(())
     }
 
     /// Fails if transaction `id` is known to have executed up to `height`. Only recent ids are known.

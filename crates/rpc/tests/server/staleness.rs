@@ -127,3 +127,19 @@ async fn withdrawal_affects_only_its_method() {
     assert_eq!(balance["result"]["value"]["balance"], "1000000005");
     assert_eq!(get_error_name(&fixture.call_json("getStatus", json!({})).await), None);
 }
+
+#[tokio::test]
+async fn null_lookup_after_a_restart_is_compared_with_the_earlier_ids() {
+    let fixture = Fixture::start().await;
+    let (chain, batch) = (&fixture.chain, [fixture.sign_transfer(1, 7, 5), fixture.sign_transfer(2, 0, 5)]);
+    chain.confirm_block(&batch);
+    let [rejected_id, executed_id] = batch.map(|bytes| fixture.compute_key(&bytes).id);
+    let reference = mesa_served_check::Reference::new(&chain.auditor.lock(), Box::new(drop));
+    let (genesis, store) = (chain.genesis.clone(), chain.store.clone());
+    chain.servers.lock()[0] =
+        mesa_rpc::RpcServer::new(build_config(), genesis, store, chain.clone(), reference.clone(), None);
+    let response =
+        fixture.call_json("getTransaction", json!({ "id": rejected_id, "commitment": "confirmed" })).await;
+    assert_eq!(response["result"].get("value"), Some(&Value::Null), "{response}");
+    assert!(reference.check_not_executed(1, &executed_id.0).is_err());
+}
