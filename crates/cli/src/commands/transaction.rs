@@ -105,7 +105,8 @@ async fn find_record(
             (None, None) => (
                 "unknown",
                 format!(
-                    "{absence}, and has no record in the state directory; if it was sent from elsewhere, it may still apply"
+                    "is not in the validator's index up to slot {}, and has no record in the state directory; if it was sent from elsewhere, it may have applied or may still apply, so look it up there",
+                    context.slot
                 ),
             ),
             (None, Some(transaction)) => match client.find_outcome(transaction).await?.value {

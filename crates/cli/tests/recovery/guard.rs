@@ -146,7 +146,7 @@ fn a_validator_with_a_local_bug_stops_alone_and_recovers() {
     let payment = sign_payment(&network);
     inject_fault(&network, "wrong-receipt", 3..4);
     network.confirm_payments(0);
-    wait_until_halted(&mut network, 3);
+    assert_eq!(wait_until_halted(&mut network, 3).node.auditor, AuditorState::Mismatch);
     assert!(submit_payment(&network, 3, &payment).contains("halted"));
     network.confirm_payments(1);
     network.wait_for_blocks(1, 1);
@@ -154,6 +154,17 @@ fn a_validator_with_a_local_bug_stops_alone_and_recovers() {
     network.cluster.kill_validator(3).unwrap();
     network.cluster.restart_validator(3).unwrap();
     network.assert_votes(3);
+}
+
+#[test]
+fn a_halt_by_consensus_is_not_reported_as_a_mismatch_of_the_auditor() {
+    let mut network = start_cluster();
+    // The guard passes the wrong result, so only the other validators' votes halt this one.
+    ["remove-gate", "wrong-receipt"].into_iter().for_each(|kind| inject_fault(&network, kind, 3..4));
+    network.confirm_payments(0);
+    let status = network.cluster.wait_until_status(3, |status| status.node.halt_reason.is_some()).unwrap();
+    assert!(status.node.halt_reason.unwrap().contains("voted for another result"));
+    assert_eq!(status.node.auditor, AuditorState::Agreeing);
 }
 
 #[test]

@@ -10,7 +10,11 @@ mod upgrade;
 use std::path::Path;
 use std::process::Command;
 
+use mesa_client::Connection;
+use mesa_client::api::methods::GetTransaction;
+use mesa_client::api::{ErrorCode, ReadOptions};
 use mesa_testnet::{LocalCluster, TestNetwork};
+use mesa_types::{Slot, TransactionId};
 use mesa_validator::Tuning;
 
 use self::support::*;
@@ -55,6 +59,16 @@ fn a_wiped_validator_syncs_a_snapshot_when_peers_have_pruned() {
     std::fs::remove_file(program).unwrap();
     network.wait_for_log_line(3, "a restart is required");
     network.cluster.wait_until_ready().unwrap();
+    let lookup = network.runtime.block_on(async {
+        let connection = Connection::connect(&network.cluster.get_rpc_address(0)).await?;
+        connection
+            .read(
+                &GetTransaction { id: TransactionId([1; 32]) },
+                ReadOptions::CONFIRMED.with_min_slot(Slot(0)),
+            )
+            .await
+    });
+    assert_eq!(lookup.unwrap_err().get_code(), Some(ErrorCode::HistoryUnavailable));
     network.cluster.kill_validator(0).unwrap();
     network.confirm_payments(3);
 }
