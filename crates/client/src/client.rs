@@ -130,11 +130,28 @@ impl Client {
         method: &M,
         options: ReadOptions,
     ) -> Result<Response<M::Output>, ClientError> {
-        self.retry_call(|connection| async move {
-            let response = connection.read(method, options).await?;
-            check_response(&self.get_genesis().chain_id, method, Some(options), &response).map(|()| response)
-        })
-        .await
+        self.retry_call(|connection| self.read_checked(connection, method, options)).await
+    }
+
+    /// Like [`Self::read`], but asks each validator at most once.
+    pub async fn read_once<M: ReadMethod>(
+        &self,
+        method: &M,
+        options: ReadOptions,
+    ) -> Result<Response<M::Output>, ClientError> {
+        self.race_calls(|connection| self.read_checked(connection, method, options))
+            .await
+            .map(|(_, response)| response)
+    }
+
+    async fn read_checked<M: ReadMethod>(
+        &self,
+        connection: Connection,
+        method: &M,
+        options: ReadOptions,
+    ) -> Result<Response<M::Output>, ClientError> {
+        let response = connection.read(method, options).await?;
+        check_response(&self.get_genesis().chain_id, method, Some(options), &response).map(|()| response)
     }
 
     /// Returns the slot that is about `duration` ahead of the confirmed slot.

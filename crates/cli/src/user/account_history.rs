@@ -63,6 +63,19 @@ impl AccountHistory<'_> {
         Ok(height.unwrap_or(u64::MAX).min(self.get_end_height()))
     }
 
+    /// `heights` must not be empty.
+    pub fn build_request(
+        &self,
+        heights: Range<u64>,
+        oldest_first: bool,
+        limit: usize,
+        cursor: Option<String>,
+    ) -> GetHistory {
+        let (min_height, max_height) = (Some(heights.start), Some(heights.end - 1));
+        let (account, limit) = (self.latest.value.id, Some(limit as u32));
+        GetHistory { account, min_height, max_height, oldest_first, cursor, limit }
+    }
+
     pub async fn read_page(
         &self,
         heights: Range<u64>,
@@ -73,9 +86,7 @@ impl AccountHistory<'_> {
         if heights.is_empty() {
             return Ok(Page { items: Vec::new(), next_cursor: None });
         }
-        let (min_height, max_height) = (Some(heights.start), Some(heights.end - 1));
-        let (account, limit) = (self.latest.value.id, Some(limit as u32));
-        let request = GetHistory { account, min_height, max_height, oldest_first, cursor, limit };
+        let request = self.build_request(heights, oldest_first, limit, cursor);
         Ok(self.client.read(&request, self.get_options()).await?.value)
     }
 

@@ -289,6 +289,11 @@ fn validators_prune_only_what_the_archive_has_stored() {
     archive.kill_process();
     network.confirm_payments(0);
     network.wait_for_blocks(0, 300);
+    // A statement's search for displaced postings ends at the pruned history.
+    let (address, time) = (network.cluster.get_rpc_address(0), jiff::Timestamp::now().to_string());
+    let output =
+        Command::new(PROGRAM).args(["statement", "2", "--rpc", &address, "--from", &time]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
     archive.start_process(&network.cluster, &[]);
     archive.assert_has_payments(&network);
     let mut second_archive = Archive::new();

@@ -94,13 +94,19 @@ async fn read_stored_page(
     mut limit: usize,
     cursor: Option<String>,
 ) -> anyhow::Result<Page<TransactionRecord>> {
-    while limit > 0 {
-        match history.read_page(heights.clone(), oldest_first, limit, cursor.clone()).await {
+    while limit > 0 && !heights.is_empty() {
+        let (request, options) = (
+            history.build_request(heights.clone(), oldest_first, limit, cursor.clone()),
+            history.get_options(),
+        );
+        // Pruned history does not return, so a retry would only wait for its timeout.
+        match history.client.read_once(&request, options).await {
+            Ok(response) => return Ok(response.value),
             // One unavailable record fails its whole page.
             Err(error) if !oldest_first && error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
                 limit /= 2
             }
-            page => return Ok(page?),
+            Err(_) => return Ok(history.client.read(&request, options).await?.value),
         }
     }
     Ok(Page { items: Vec::new(), next_cursor: None })
