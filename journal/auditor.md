@@ -194,3 +194,47 @@ Wrong guesses:
   No buffers are pooled.
 
 The caller's time will not fall much further without running one block's checks beside the next block's programs.
+
+## CPU at 400,000 tx/s
+
+The target was 0.25 core, or 0.6 us per transaction. **It was missed: the changes save about 0.3 us.** Four copies of the crates ran in one process, in random order on the same
+blocks of 6,000, at a load average of 60 to 115. Ratios are medians of paired blocks, and identical copies differed by up to 0.02 (0.03 for decoding alone). Signatures are those assigned to one of 40 validators,
+with a warm key cache.
+
+| Call | Before, us per transaction | Ratio after |
+| --- | --- | --- |
+| `execute_block`: CPU, the caller's CPU, elapsed | 2.49, 1.33, 1.82 | 0.94, 0.935, 0.91 |
+| `check_assigned_signatures` on 1, 2 and 4 threads, CPU | 1.46, 1.64, 1.86 | 0.91, 0.93, 0.91 |
+| `verify_batches`, 1,000 and 3,000 entries per call | 1.82, 1.61 | 0.90, 0.91; no gain with AVX2 |
+| `check_block_with_cache`, all hits | 0.34 | 0.86 |
+
+A batch has a fixed cost, so the caller's choice of threads or pool size matters more than all of these changes. Most single changes are below the noise of a whole
+call. Their figures are `perf` samples of the affected function, from one run.
+
+| Option | Before | After | Kept |
+| --- | --- | --- | --- |
+| Prefetch 128 Merkle nodes together, instead of 16 per batch | 4,104 | 3,450 | Yes |
+| The same, into the L2 cache only | 3,450 | 3,355 | No |
+| Store a node only when its parent is hashed | 3,998 | 4,236 | No |
+| Start the trees before collecting the changes (elapsed ratio) | 0.985 | 0.921 | Yes |
+| Prefetch receipts and the records of the changes, and deduplicate the log without branches (CPU ratio) | 0.98 to 1.00 | 0.945 | Yes |
+| Log indexes and values in two lists (`lower_balance` and `cancel_order`) | 1,111 | 751 | Yes; later runs confirmed only `cancel_order` |
+| Prefetch the spare capacity of logs and receipts (block loop) | 4,730 | 4,824 | No |
+| Prefetch the records of 64 or 128 entries, instead of 32 | 4,411 | 4,326, 4,402 | No |
+| Prefetch a seat's orders before selecting them | 1,546 | 1,073 | Yes |
+| Inline the comparison of postings | 631 | 137 | Yes |
+| Prefetch 32 entries together in `check_payments` | 3,264 | 3,532 | No |
+| Transpose message blocks with shuffles instead of gathers | 1,657 to 1,816 | 1,362 | Yes |
+| List and look up signatures per decoded chunk, and sort references (ratio with all hits) | 1.00 | 0.91 | Yes |
+| Inline `read_instruction` (ratio with all hits) | 0.90 | 0.84 | Yes |
+| Prefetch the start of each payload too | 980 | 726 | Yes |
+| Prefetch the source and destination of decoding | 1,024 | 1,068 | No |
+| Prefetch in `list_items`, and no branch on the assignment (ratio) | 0.92 | 0.92 | No |
+| A counting sort of the verifier's saves, and one row per step (ratio at 1,000) | 1.00 | 0.95 | Yes |
+| Save running sums with a vector blend | 11,451 | 11,054 | Yes |
+| Fold by 19 with `vpmullq` only | 11,639 to 11,959 | 11,293 | Yes; not measured on Intel |
+| No prefetch of points | 10,087 | 10,974 | No |
+
+The wrong guess was that a node's second access costs as much as its first. Presumably only the first misses the cache on the host's page table.
+
+Rejected on paper: 9-bit windows need under 5% fewer multiplications at 3,000 points and more at 1,000, and do not fill eight lanes. A key cache of 128 MiB would save about 0.03 us.
