@@ -81,7 +81,8 @@ pub enum Output {
     /// The next block of the chain is confirmed with our own result. The confirmation is of that block or of a
     /// descendant. Store it, without fsync, if `confirmation.vote.block_id` is the block's id.
     Confirmed(DecidedBlock),
-    /// A quorum has confirmed `block` before our executors ran it. [`Output::Confirmed`] follows once they agree.
+    /// A quorum has confirmed `block`, or a descendant, before our executors ran it. [`Output::Confirmed`] follows once
+    /// they agree.
     ConfirmedAhead { block: Block, confirmation: Box<Confirmation> },
     /// The next block of the chain is finalized. The confirmation's root is that block or a descendant.
     Finalized(DecidedBlock),

@@ -356,6 +356,28 @@ fn a_confirmation_that_precedes_execution_is_reported_once() {
 }
 
 #[test]
+fn unexecuted_ancestors_are_reported_with_the_confirmation_of_their_descendant() {
+    for rules_version in RULES_VERSIONS {
+        let mut harness = start_harness(rules_version);
+        let parent = harness.sign_block(&harness.build_template(4, None), 10);
+        let child = harness.sign_block(&harness.build_template(5, Some(&parent)), 10);
+        let (parent_id, block_id) = (parent.block.get_id(), child.block.get_id());
+        let (root_id, result_hash) = (harness.get_genesis_id(), Hash::ZERO);
+        let vote = Vote { slot: Slot(5), block_id, result_hash, root_id, root_result_hash: result_hash };
+        let (from, message) = (ValidatorId(1), build_confirmation(&harness, vote));
+        let proposals = [parent, child].map(|proposal| Input::Proposal { from, proposal });
+        for input in proposals.into_iter().chain([Input::Message { from, message }, Input::Tick]) {
+            harness.core.handle_input(harness.now, input);
+        }
+        let reported = std::iter::from_fn(|| harness.core.poll_output()).filter_map(|output| match output {
+            Output::ConfirmedAhead { block, confirmation } => Some((block.get_id(), confirmation.vote)),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(reported), [(parent_id, vote), (block_id, vote)]);
+    }
+}
+
+#[test]
 fn a_broadcast_vote_follows_the_unconfirmed_votes_that_only_collectors_received() {
     for rules_version in RULES_VERSIONS {
         let mut harness = Harness::start_version(SignatureScheme::Ed25519, 16, rules_version);

@@ -34,10 +34,12 @@ pub fn compute_state_hash(tables: &StateTables) -> Hash {
 
 /// Computes `receipts_hash`.
 pub fn compute_receipts_hash(receipts: &ReceiptList) -> Hash {
-    compute_root(receipts.len(), |range| {
-        let receipts = range.filter_map(|index| receipts.get(index));
-        mesa_crypto::hash_inputs(&Vec::from_iter(receipts.map(|receipt| receipt.as_bytes())))
-    })
+    compute_root(receipts.len(), |range| hash_receipts(receipts, range))
+}
+
+pub(crate) fn hash_receipts(receipts: &ReceiptList, range: Range<usize>) -> Vec<Hash> {
+    let receipts = range.filter_map(|index| receipts.get(index));
+    mesa_crypto::hash_inputs(&Vec::from_iter(receipts.map(|receipt| receipt.as_bytes())))
 }
 
 pub(crate) fn compute_market_leaf(market: &Market, seats: TableCommitment, orders: TableCommitment) -> Hash {
@@ -74,7 +76,12 @@ fn compute_root(leaf_count: usize, get_leaves: impl Fn(Range<usize>) -> Vec<Hash
 }
 
 /// Computes the ancestor `level_count` levels above `nodes`.
-fn reduce_levels(mut nodes: Vec<Hash>, level_count: usize) -> Hash {
+pub(crate) fn reduce_levels(nodes: Vec<Hash>, level_count: usize) -> Hash {
+    compute_ancestors(nodes, level_count).first().copied().unwrap_or_default()
+}
+
+/// Computes the level that is `level_count` levels above `nodes`.
+pub(crate) fn compute_ancestors(mut nodes: Vec<Hash>, level_count: usize) -> Vec<Hash> {
     let (mut parents, mut outputs) = (Vec::new(), [Hash::ZERO; BATCH_SIZE]);
     for _ in 0..level_count {
         nodes.resize(nodes.len().next_multiple_of(ARITY), Hash::ZERO);
@@ -86,5 +93,5 @@ fn reduce_levels(mut nodes: Vec<Hash>, level_count: usize) -> Hash {
         }
         std::mem::swap(&mut nodes, &mut parents);
     }
-    nodes.first().copied().unwrap_or_default()
+    nodes
 }

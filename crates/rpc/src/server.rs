@@ -10,7 +10,7 @@ use mesa_api::methods::{GetGenesis, GetStatus, Method};
 use mesa_served_check::Reference;
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::block::FIRST_RULES_VERSION;
-use mesa_types::{BlockHeader, ExecutedBlock, Genesis, Hash};
+use mesa_types::{Block, BlockHeader, ExecutedBlock, Genesis, Hash, ReceiptProof};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
@@ -155,15 +155,15 @@ impl RpcServer {
         self.backend.confirmed_tip.send_replace(self.backend.store.get_position(ReadLevel::Confirmed));
     }
 
-    /// Whether [`Self::notify_early_receipts`] may have a client to report to.
-    pub fn has_early_watchers(&self) -> bool {
-        self.backend.tracker.has_early_watchers()
+    /// Returns, for each receipt subtree of `block`, whether [`Self::notify_early_receipts`] would report from it.
+    pub fn find_awaited_subtrees(&self, block: &Block) -> Vec<bool> {
+        self.backend.tracker.find_awaited_subtrees(block)
     }
 
-    /// Reports outcomes to the streams that asked for early ones. A quorum confirmed `block` with `result_hash`, but
-    /// the store may lack it and its ancestors. Its delta is not read.
-    pub fn notify_early_receipts(&self, block: Arc<ExecutedBlock>, result_hash: Hash) {
-        self.backend.tracker.handle_early_receipts(&self.backend.reference, &block, result_hash);
+    /// Reports the outcomes in `proof` to the streams that asked for early ones. A quorum confirmed `block`, or a
+    /// descendant, with `result_hash`, but the store may lack it and its ancestors.
+    pub fn notify_early_receipts(&self, block: &Block, proof: &ReceiptProof, result_hash: Hash) {
+        self.backend.tracker.handle_early_receipts(&self.backend.reference, block, proof, result_hash);
     }
 
     /// Sends `overloaded` to the clients that await `transactions`, which the mempool admitted and then dropped. That is

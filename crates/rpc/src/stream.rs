@@ -7,7 +7,7 @@ use bytes::Bytes;
 use mesa_api::methods::StreamTransactions;
 use mesa_api::{BlockOutcomes, Commitment, Context, Refusals, RpcError, ServerMessage, Watermark};
 use mesa_served_check::{AuditedStatus, Reference, Submission};
-use mesa_types::{ExecutedBlock, ReceiptView};
+use mesa_types::{Block, ReceiptView};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -167,12 +167,8 @@ fn push_expired(outcomes: &mut BlockOutcomes, submission: &Submission) {
 }
 
 impl OutcomeSink for TransactionStream {
-    fn handle_endings(
-        &self,
-        block: &Arc<ExecutedBlock>,
-        endings: Vec<(Submission, Ending<'_>, AuditedStatus)>,
-    ) {
-        let header = block.block.get_header();
+    fn handle_endings(&self, block: &Block, endings: Vec<(Submission, Ending<'_>, AuditedStatus)>) {
+        let header = block.get_header();
         let mut outcomes = BlockOutcomes {
             slot: header.slot,
             height: header.height,
@@ -185,8 +181,7 @@ impl OutcomeSink for TransactionStream {
         let mut audits = Vec::with_capacity(endings.len());
         for (submission, ending, audit) in endings {
             match ending {
-                Ending::Executed { entry_index, .. } => {
-                    let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
+                Ending::Executed { entry_index, receipt, .. } => {
                     push_executed(&mut outcomes, submission.get_sequence(), receipt, entry_index);
                 }
                 Ending::Superseded => push_superseded(&mut outcomes, &submission),

@@ -10,7 +10,7 @@ use mesa_api::methods::{Submit, SubmitAndWait};
 use mesa_api::{Commitment, Response, RpcError, TransactionKey, TransactionStatus};
 use mesa_served_check::{AuditedStatus, Submission};
 use mesa_storage::{ReadLevel, StateView};
-use mesa_types::ExecutedBlock;
+use mesa_types::{Block, ReceiptView, Slot};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
@@ -96,7 +96,7 @@ pub(crate) async fn submit_transactions(
 
 /// How a block ended one transaction of a `submitAndWait` call.
 enum BlockEnding {
-    Executed { block: Arc<ExecutedBlock>, entry_index: u32, entry: Bytes },
+    Executed { slot: Slot, height: u64, entry_index: u32, entry: Bytes, receipt: Vec<u8> },
     Other(TransactionStatus),
 }
 
@@ -104,17 +104,15 @@ enum BlockEnding {
 struct Waiter(mpsc::UnboundedSender<(u64, BlockEnding, Option<AuditedStatus>)>);
 
 impl OutcomeSink for Waiter {
-    fn handle_endings(
-        &self,
-        block: &Arc<ExecutedBlock>,
-        endings: Vec<(Submission, Ending<'_>, AuditedStatus)>,
-    ) {
+    fn handle_endings(&self, block: &Block, endings: Vec<(Submission, Ending<'_>, AuditedStatus)>) {
         for (submission, ending, audit) in endings {
             let ending = match ending {
-                Ending::Executed { entry_index, entry } => BlockEnding::Executed {
-                    block: block.clone(),
+                Ending::Executed { entry_index, entry, receipt } => BlockEnding::Executed {
+                    slot: block.get_header().slot,
+                    height: block.get_header().height,
                     entry_index,
-                    entry: block.block.get_payload().slice_ref(entry),
+                    entry: block.get_payload().slice_ref(entry),
+                    receipt: receipt.as_bytes().into(),
                 },
                 Ending::Superseded => BlockEnding::Other(TransactionStatus::Superseded),
                 Ending::Expired => BlockEnding::Other(TransactionStatus::Expired),
@@ -133,14 +131,16 @@ impl OutcomeSink for Waiter {
 
 impl BlockEnding {
     fn into_status(self, backend: &Backend, budget: &mut EventBudget) -> TransactionStatus {
-        let (block, entry_index, entry) = match self {
-            Self::Executed { block, entry_index, entry } => (block, entry_index, entry),
+        let (slot, height, entry_index, entry, receipt) = match self {
+            Self::Executed { slot, height, entry_index, entry, receipt } => {
+                (slot, height, entry_index, entry, receipt)
+            }
             Self::Other(status) => return status,
         };
-        let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
-        let header = block.block.get_header();
         let status = budget.admit_record(|| {
-            let position = backend.locate_block(header.slot, header.height, Commitment::Confirmed)?;
+            let receipt =
+                ReceiptView::decode_prefix(&mut &receipt[..]).expect("the bytes are a receipt's copy");
+            let position = backend.locate_block(slot, height, Commitment::Confirmed)?;
             Ok(position.build_record(entry_index, &entry, receipt))
         });
         status.unwrap_or_else(|error| TransactionStatus::Refused { error })

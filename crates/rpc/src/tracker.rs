@@ -10,14 +10,15 @@ use std::time::{Duration, Instant};
 
 use mesa_api::{Commitment, Context, RpcError, TransactionKey, Watermark};
 use mesa_served_check::{AuditedStatus, Execution, Reference, Submission, VerifiedReceipts};
-use mesa_types::{Envelope, ExecutedBlock, Hash, Slot, WalletId};
+use mesa_types::{
+    Block, Envelope, ExecutedBlock, Hash, ReceiptProof, ReceiptSubtree, ReceiptView, Slot, WalletId,
+};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult};
 use crate::peer::{Peer, Resource};
-use crate::records::verify_receipts;
 use crate::statuses::has_ended;
 use crate::{Admission, Node};
 
@@ -30,7 +31,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How a confirmed block ended a transaction.
 pub(crate) enum Ending<'a> {
-    Executed { entry_index: u32, entry: &'a [u8] },
+    Executed { entry_index: u32, entry: &'a [u8], receipt: ReceiptView<'a> },
     Superseded,
     Expired,
 }
@@ -38,11 +39,7 @@ pub(crate) enum Ending<'a> {
 /// Receives the outcomes of watched transactions. The methods must not block.
 pub(crate) trait OutcomeSink: Send + Sync {
     /// `endings` says how `block` ended each transaction. The sink compares its answer with the audits.
-    fn handle_endings(
-        &self,
-        block: &Arc<ExecutedBlock>,
-        endings: Vec<(Submission, Ending<'_>, AuditedStatus)>,
-    );
+    fn handle_endings(&self, block: &Block, endings: Vec<(Submission, Ending<'_>, AuditedStatus)>);
 
     /// The server no longer reports on these sequence numbers. Their transactions may still apply.
     fn handle_refusals(&self, refusals: Vec<(u64, RpcError)>);
@@ -69,8 +66,8 @@ struct Watcher {
     target: Arc<OutcomeTarget>,
 }
 
-/// A watcher, with the index and the bytes of the entry that consumed its nonce.
-type Match<'a> = (Watcher, u32, &'a [u8]);
+/// A watcher, with the index, the bytes and the receipt of the entry that consumed its nonce.
+type Match<'a> = (Watcher, u32, &'a [u8], ReceiptView<'a>);
 
 /// The endings of one block, grouped by the address of their sink.
 #[derive(Default)]
@@ -85,17 +82,19 @@ struct Delivery<'a> {
 impl<'a> Deliveries<'a> {
     fn from_matches(
         reference: &Reference,
-        block: &ExecutedBlock,
+        block: &Block,
         matches: Vec<Match<'a>>,
         early: Option<&VerifiedReceipts>,
     ) -> Self {
-        let (mut deliveries, header) = (Self::default(), block.block.get_header());
+        let (mut deliveries, header) = (Self::default(), block.get_header());
         let (slot, height) = (header.slot.0, header.height);
-        for (watcher, entry_index, entry) in matches {
-            let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
+        for (watcher, entry_index, entry, receipt) in matches {
             let is_executed = receipt.get_id() == watcher.submission.get_key().id;
-            let ending =
-                if is_executed { Ending::Executed { entry_index, entry } } else { Ending::Superseded };
+            let ending = if is_executed {
+                Ending::Executed { entry_index, entry, receipt }
+            } else {
+                Ending::Superseded
+            };
             let execution = Execution { slot, height, entry_index, entry, receipt: receipt.as_bytes() };
             let audit = reference.audit_execution(watcher.submission, execution, early);
             deliveries.push_ending(watcher, ending, audit);
@@ -117,7 +116,7 @@ impl<'a> Deliveries<'a> {
         }
     }
 
-    fn deliver_endings(self, block: &Arc<ExecutedBlock>) {
+    fn deliver_endings(self, block: &Block) {
         for Delivery { target, endings, refusals } in self.0.into_values() {
             target.peer.release_amount(Resource::AwaitedTransactions, endings.len() + refusals.len());
             if let Some(sink) = target.sink.upgrade() {
@@ -153,24 +152,25 @@ impl Table {
         &mut self.shards[u64::from(wallet.0).wrapping_add(nonce) as usize % SHARD_COUNT]
     }
 
-    /// Removes the watchers that `is_selected` accepts and whose nonce `block` consumed.
+    /// Removes the watchers that `is_selected` accepts and whose nonce `block` consumed, as far as `get_receipt` shows.
     fn match_block<'a>(
         &mut self,
-        block: &'a ExecutedBlock,
+        block: &'a Block,
+        get_receipt: impl Fn(usize) -> Option<ReceiptView<'a>>,
         is_selected: impl Fn(&Watcher) -> bool,
     ) -> Vec<Match<'a>> {
         let mut matches = Vec::new();
-        for (entry_index, entry) in (0..).zip(block.block.iter_entries()) {
+        for (entry_index, entry) in (0..).zip(block.iter_entries()) {
             if matches.len() == self.watcher_count {
                 break;
             }
+            let Some(receipt) = get_receipt(entry_index as usize) else { continue };
             let Some(Envelope { wallet, nonce, .. }) = Envelope::peek(entry) else { continue };
             let shard = self.get_shard(wallet, nonce);
             let Some(watchers) = shard.watchers.remove(&(wallet, nonce)) else { continue };
-            let receipt = block.receipts.get(entry_index as usize).expect("each entry has a receipt");
             for watcher in watchers {
                 if !receipt.get_code().is_rejection() && is_selected(&watcher) {
-                    matches.push((watcher, entry_index, entry));
+                    matches.push((watcher, entry_index, entry, receipt));
                 } else {
                     shard.watchers.entry((wallet, nonce)).or_default().push(watcher);
                 }
@@ -295,15 +295,28 @@ impl Tracker {
         transactions
     }
 
-    pub fn has_early_watchers(&self) -> bool {
-        self.table.lock().has_early_watchers
+    pub fn find_awaited_subtrees(&self, block: &Block) -> Vec<bool> {
+        let mut subtree_mask = vec![false; block.get_entry_count().div_ceil(ReceiptSubtree::RECEIPT_COUNT)];
+        let mut table = self.table.lock();
+        if table.has_early_watchers {
+            for (index, entry) in block.iter_entries().enumerate() {
+                if let Some(Envelope { wallet, nonce, .. }) = Envelope::peek(entry)
+                    && let Some(watchers) = table.get_shard(wallet, nonce).watchers.get(&(wallet, nonce))
+                    && watchers.iter().any(|watcher| watcher.target.accepts_early)
+                {
+                    subtree_mask[index / ReceiptSubtree::RECEIPT_COUNT] = true;
+                }
+            }
+        }
+        subtree_mask
     }
 
     pub fn handle_confirmed(&self, backend: &Backend, block: &Arc<ExecutedBlock>) {
-        let header = block.block.get_header();
+        let ExecutedBlock { block, receipts, .. } = &**block;
+        let header = block.get_header();
         let mut table = self.table.lock();
         table.height = header.height;
-        let matches = table.match_block(block, |_| true);
+        let matches = table.match_block(block, |index| receipts.get(index), |_| true);
         let expired = table.sweep_watchers(header.slot);
         drop(table);
         let mut deliveries = Deliveries::from_matches(&backend.reference, block, matches, None);
@@ -330,14 +343,16 @@ impl Tracker {
     pub fn handle_early_receipts(
         &self,
         reference: &Reference,
-        block: &Arc<ExecutedBlock>,
+        block: &Block,
+        proof: &ReceiptProof,
         result_hash: Hash,
     ) {
         // After a failure, the watchers wait for this validator's own execution.
-        if let Ok(early) =
-            verify_receipts(reference, block.block.get_header(), &block.result, &block.receipts, result_hash)
+        if let Ok(early) = reference.verify_receipt_proof(&block.get_header().encode(), proof, result_hash.0)
         {
-            let matches = self.table.lock().match_block(block, |watcher| watcher.target.accepts_early);
+            let get_receipt = |index| proof.get_receipt(index);
+            let matches =
+                self.table.lock().match_block(block, get_receipt, |watcher| watcher.target.accepts_early);
             Deliveries::from_matches(reference, block, matches, Some(&early)).deliver_endings(block);
         }
     }

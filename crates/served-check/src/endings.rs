@@ -9,8 +9,11 @@ use mesa_api::{
     BlockOutcomes, Context, IdPrefix, RpcError, TransactionKey, TransactionRecord, TransactionStatus,
 };
 use mesa_auditor::transaction::TransactionView;
-use mesa_auditor::{BlockHeader, Hash, Head, Receipt, compute_receipts_hash};
-use mesa_types::{Slot, TransactionId, WalletId};
+use mesa_auditor::{
+    BlockHeader, Hash, Head, Receipt, combine_receipt_subtree_roots, compute_receipt_subtree_root,
+    compute_receipts_hash,
+};
+use mesa_types::{BlockResult, ReceiptProof, ReceiptSubtree, Slot, TransactionId, WalletId};
 use serde_json::json;
 
 use crate::block::{Position, compute_block_id};
@@ -64,13 +67,14 @@ pub struct Execution<'a> {
 /// The receipts of a confirmed block that the auditor has not executed yet, or no longer retains.
 pub struct VerifiedReceipts {
     head: Head,
-    receipt_hashes: Vec<u64>,
+    /// By subtree. An omitted subtree is empty.
+    receipt_hashes: Vec<Vec<u64>>,
 }
 
 impl VerifiedReceipts {
     /// Returns the number of receipts that were hashed.
     pub fn count_receipts(&self) -> usize {
-        self.receipt_hashes.len()
+        self.receipt_hashes.iter().map(Vec::len).sum()
     }
 }
 
@@ -156,19 +160,76 @@ impl Reference {
         result_hash: Hash,
     ) -> Result<VerifiedReceipts, RpcError> {
         self.run_check(SUBJECT, || {
-            let BlockHeader { slot, height, .. } = require_known(BlockHeader::decode(header_bytes).ok())?;
-            let (chain_id, receipts_hash) = (self.chain_id, compute_receipts_hash(receipts));
-            let block_id = compute_block_id(&chain_id, header_bytes);
-            let head =
-                Head { chain_id, slot, height, block_id, parent_result_hash, state_hash, receipts_hash };
-            ensure_correct!(
-                head.compute_result_hash() == result_hash,
-                "the receipts at height {height} do not yield result_hash {}",
-                hex::encode(result_hash)
-            );
-            let receipt_hashes = receipts.iter().map(|receipt| self.hasher.hash_one(receipt)).collect();
+            let hashes = [parent_result_hash, state_hash, compute_receipts_hash(receipts)];
+            let head = self.verify_head(header_bytes, hashes, &[], result_hash)?;
+            let subtrees = receipts.chunks(ReceiptSubtree::RECEIPT_COUNT);
+            Ok(VerifiedReceipts {
+                head,
+                receipt_hashes: subtrees.map(|receipts| self.hash_receipts(receipts)).collect(),
+            })
+        })
+    }
+
+    /// Does the same for the receipts in a peer's `proof`.
+    pub fn verify_receipt_proof(
+        &self,
+        header_bytes: &[u8],
+        proof: &ReceiptProof,
+        result_hash: Hash,
+    ) -> Result<VerifiedReceipts, RpcError> {
+        self.run_check(SUBJECT, || {
+            let (mut roots, mut receipt_hashes) = (Vec::new(), Vec::new());
+            for subtree in &proof.subtrees {
+                let receipts = Vec::from_iter(subtree.receipts.iter().map(|receipt| receipt.as_bytes()));
+                ensure_correct!(
+                    receipts.len() <= ReceiptSubtree::RECEIPT_COUNT,
+                    "a subtree has {} receipts, expected at most {}",
+                    receipts.len(),
+                    ReceiptSubtree::RECEIPT_COUNT
+                );
+                roots.push(if receipts.is_empty() {
+                    subtree.root.0
+                } else {
+                    compute_receipt_subtree_root(&receipts)
+                });
+                receipt_hashes.push(self.hash_receipts(&receipts));
+            }
+            let BlockResult { parent_result_hash, state_hash, .. } = proof.result;
+            let hashes = [parent_result_hash.0, state_hash.0, combine_receipt_subtree_roots(&roots)];
+            let head = self.verify_head(header_bytes, hashes, &proof.descendants, result_hash)?;
             Ok(VerifiedReceipts { head, receipt_hashes })
         })
+    }
+
+    fn hash_receipts(&self, receipts: &[&[u8]]) -> Vec<u64> {
+        receipts.iter().map(|receipt| self.hasher.hash_one(receipt)).collect()
+    }
+
+    /// Requires that the block's result, followed by those of its `descendants`, hashes to `result_hash`.
+    fn verify_head(
+        &self,
+        header_bytes: &[u8],
+        [parent_result_hash, state_hash, receipts_hash]: [Hash; 3],
+        descendants: &[BlockResult],
+        result_hash: Hash,
+    ) -> CheckResult<Head> {
+        let BlockHeader { slot, height, .. } = require_known(BlockHeader::decode(header_bytes).ok())?;
+        let (chain_id, block_id) = (self.chain_id, compute_block_id(&self.chain_id, header_bytes));
+        let head = Head { chain_id, slot, height, block_id, parent_result_hash, state_hash, receipts_hash };
+        // A result hash covers the slot and the height only through `block_id`.
+        let confirmed = descendants.iter().fold(head, |parent, result| Head {
+            parent_result_hash: parent.compute_result_hash(),
+            block_id: result.block_id.0,
+            state_hash: result.state_hash.0,
+            receipts_hash: result.receipts_hash.0,
+            ..parent
+        });
+        ensure_correct!(
+            confirmed.compute_result_hash() == result_hash,
+            "the receipts at height {height} do not yield result_hash {}",
+            hex::encode(result_hash)
+        );
+        Ok(head)
     }
 
     /// Whether a check of a receipt at `height` needs the [`VerifiedReceipts`] of its block.
@@ -185,7 +246,10 @@ impl Reference {
         let Execution { slot, height, entry_index, receipt, .. } = execution;
         let (head, is_equal) = match verified {
             Some(VerifiedReceipts { head, receipt_hashes }) => {
-                (*head, receipt_hashes.get(entry_index as usize) == Some(&self.hasher.hash_one(receipt)))
+                let index = entry_index as usize;
+                let subtree = receipt_hashes.get(index / ReceiptSubtree::RECEIPT_COUNT);
+                let hash = subtree.and_then(|hashes| hashes.get(index % ReceiptSubtree::RECEIPT_COUNT));
+                (*head, hash == Some(&self.hasher.hash_one(receipt)))
             }
             None => {
                 let block = require_known(self.find_block(height))?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use mesa_network::Channel;
 use mesa_replica::{ReceiptEvent, ReceiptHost};
-use mesa_types::{ExecutedBlock, Hash, ValidatorId};
+use mesa_types::{Block, ExecutedBlock, Hash, ReceiptProof, ReceiptSubtree, ValidatorId};
 
 use crate::checkers::Violation;
 use crate::process::Running;
@@ -18,7 +18,7 @@ struct SimulatedHost<'a> {
     is_connected: &'a dyn Fn(ValidatorId) -> bool,
     has_clients: bool,
     frames: Vec<(ValidatorId, Channel, Bytes)>,
-    early_results: Vec<ExecutedBlock>,
+    early_results: Vec<(Block, ReceiptProof)>,
 }
 
 impl ReceiptHost for SimulatedHost<'_> {
@@ -30,8 +30,9 @@ impl ReceiptHost for SimulatedHost<'_> {
         self.store.get_recent_block(height)
     }
 
-    fn has_early_watchers(&self) -> bool {
-        self.has_clients
+    fn find_awaited_subtrees(&self, block: &Block) -> Vec<bool> {
+        // The checker hashes all receipts, including the block receipt.
+        vec![self.has_clients; (block.get_entry_count() + 1).div_ceil(ReceiptSubtree::RECEIPT_COUNT)]
     }
 
     fn is_connected(&self, peer: ValidatorId) -> bool {
@@ -44,11 +45,12 @@ impl ReceiptHost for SimulatedHost<'_> {
 
     fn publish_early_receipts(
         &mut self,
-        executed: ExecutedBlock,
+        block: Block,
+        proof: ReceiptProof,
         _result_hash: Hash,
         _fetch_duration: Duration,
     ) {
-        self.early_results.push(executed);
+        self.early_results.push((block, proof));
     }
 }
 
@@ -66,9 +68,9 @@ impl Simulation {
         receipts.handle_event(reading, event, &mut host);
         let SimulatedHost { frames, early_results, .. } = host;
         frames.into_iter().for_each(|(to, channel, frame)| self.send_frame(index, to, channel, frame));
-        for executed in early_results.iter().filter(|_| self.processes[index].is_honest) {
+        for (block, proof) in early_results.iter().filter(|_| self.processes[index].is_honest) {
             self.report.early_outcome_count += 1;
-            self.checkers.agreement.check_early_receipts(index, executed)?;
+            self.checkers.agreement.check_early_receipts(index, block, proof)?;
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ pub mod instruction;
 pub mod limits;
 pub mod merkle;
 pub mod receipt;
+mod receipt_proof;
 pub mod signing;
 pub mod state;
 pub mod transaction;
@@ -25,6 +26,7 @@ pub use ids::{
 };
 pub use instruction::{Funding, Instruction, Leg, Quote, Reference, Resource, SelfTrade, Side, TimeInForce};
 pub use receipt::{Code, Event, ReceiptList, ReceiptView};
+pub use receipt_proof::{ReceiptProof, ReceiptSubtree};
 pub use signing::{PublicKey, Signature, SigningDomain, build_signed_message};
 pub use state::StateDelta;
 pub use transaction::{Envelope, MalformedTransaction, Transaction, TransactionBody};

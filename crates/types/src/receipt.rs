@@ -221,6 +221,18 @@ pub struct ReceiptList {
     end_offsets: Vec<u32>,
 }
 
+impl BorshSerialize for ReceiptList {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        BorshSerialize::serialize(&self.bytes, writer)
+    }
+}
+
+impl BorshDeserialize for ReceiptList {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        Self::decode(Vec::deserialize_reader(reader)?).map_err(std::io::Error::other)
+    }
+}
+
 impl ReceiptList {
     /// Validates concatenated receipts.
     pub fn decode(bytes: Vec<u8>) -> Result<Self, MalformedReceipt> {

@@ -201,8 +201,11 @@ impl Core {
             let Some(node) = self.tree.get(*block_id).filter(|node| self.tree.is_confirmed(node)) else {
                 break;
             };
-            self.execution.reported_ahead_slot = *slot;
-            if node.result_hash.is_none() && node.height > self.execution.reported_height {
+            let previous_slot = std::mem::replace(&mut self.execution.reported_ahead_slot, *slot);
+            let is_unreported =
+                |node: &&Node| node.slot > previous_slot && node.height > self.execution.reported_height;
+            let unreported = Vec::from_iter(self.tree.iter_ancestors(node).take_while(is_unreported));
+            for node in unreported.into_iter().rev().filter(|node| node.result_hash.is_none()) {
                 let confirmation = Box::new(confirmation.clone());
                 self.outputs.push(Output::ConfirmedAhead { block: node.clone_block(), confirmation });
             }

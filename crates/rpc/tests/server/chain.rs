@@ -288,11 +288,23 @@ impl TestChain {
         root.block_id
     }
 
-    pub fn notify_early_receipts(&self, block: &Arc<ExecutedBlock>) {
-        self.servers
-            .lock()
-            .iter()
-            .for_each(|server| server.notify_early_receipts(block.clone(), block.result.compute_hash()));
+    /// Gives each server a proof of the subtrees that it awaits, changed by `edit_proof`. The confirmation is that of
+    /// the last of `descendants`, or else of `block`.
+    pub fn notify_early_receipts(
+        &self,
+        ExecutedBlock { block, result, receipts, .. }: &ExecutedBlock,
+        descendants: &[mesa_types::BlockResult],
+        edit_proof: impl Fn(&mut mesa_types::ReceiptProof),
+    ) {
+        let roots = mesa_ledger::compute_subtree_roots(receipts);
+        for server in self.servers.lock().iter() {
+            let subtrees =
+                mesa_ledger::select_subtrees(receipts, &roots, &server.find_awaited_subtrees(block));
+            let mut proof =
+                mesa_types::ReceiptProof { result: *result, descendants: descendants.into(), subtrees };
+            edit_proof(&mut proof);
+            server.notify_early_receipts(block, &proof, descendants.last().unwrap_or(result).compute_hash());
+        }
     }
 
     pub fn notify_servers(&self, block: &Arc<ExecutedBlock>) {

@@ -181,6 +181,48 @@ fn replace_second_code(block: &mut ExecutedBlock, code: Code) {
 }
 
 #[tokio::test]
+async fn only_a_true_receipt_proof_yields_an_early_outcome() {
+    let faults: [Option<fn(&mut mesa_types::ReceiptProof)>; _] = [
+        None,
+        Some(|proof| proof.subtrees.swap(0, 1)),
+        Some(|proof| proof.subtrees.truncate(2)),
+        Some(|proof| proof.subtrees[0].root.0[0] ^= 1),
+        Some(|proof| {
+            proof.subtrees[1].receipts.push(mesa_types::TransactionId([1; 32]), Code::Applied, 0, &[])
+        }),
+        Some(|proof| {
+            let receipts = std::mem::take(&mut proof.subtrees[1].receipts);
+            receipts.iter().take(63).for_each(|receipt| proof.subtrees[1].receipts.push_encoded(receipt));
+        }),
+        Some(|proof| proof.descendants.clear()),
+    ];
+    for fault in faults {
+        let fixture = Fixture::start().await;
+        let batch = Vec::from_iter((0..150).map(|nonce| fixture.sign_transfer(1, nonce, 1)));
+        let (mut sender, mut receiver) = open_stream(&fixture.server.address).await.unwrap();
+        sender.send_transactions(0, &batch[..1]).await.unwrap();
+        sender.set_early_outcomes(true);
+        sender.send_transactions(70, &batch[70..71]).await.unwrap();
+        wait_until(|| fixture.get_usage(mesa_rpc::Resource::AwaitedTransactions) == 2).await;
+        let block = fixture.chain.store_block(&batch);
+        let descendants = [(); 2].map(|()| fixture.chain.store_block(&[]).result);
+        fixture.chain.notify_early_receipts(&block, &descendants, |proof| {
+            assert_eq!(
+                Vec::from_iter(proof.subtrees.iter().map(|subtree| subtree.receipts.len())),
+                [0, 64, 0]
+            );
+            fault.inspect(|fault| fault(proof));
+        });
+        fixture.chain.notify_servers(&block);
+        let StreamEvent::Outcomes(outcomes) = receiver.receive_event().await.unwrap() else {
+            panic!("expected outcomes")
+        };
+        assert_eq!(outcomes.entry_indexes, if fault.is_some() { vec![0, 70] } else { vec![70] });
+        assert_eq!(fixture.chain.mismatches.lock().pop().is_some(), fault.is_some());
+    }
+}
+
+#[tokio::test]
 async fn wrong_receipt_reaches_no_stream() {
     for (fault, is_early) in [repeat_first_receipt, fail_second_receipt]
         .into_iter()
@@ -197,7 +239,7 @@ async fn wrong_receipt_reaches_no_stream() {
         if is_early {
             let mut fetched = (*block).clone();
             fault(&mut fetched);
-            fixture.chain.notify_early_receipts(&fetched.into());
+            fixture.chain.notify_early_receipts(&fetched, &[], |_| ());
         }
         fixture.chain.notify_servers(&block);
         let StreamEvent::Outcomes(outcomes) = receiver.receive_event().await.unwrap() else {

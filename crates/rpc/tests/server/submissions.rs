@@ -119,7 +119,7 @@ async fn early_receipts_end_only_the_transactions_that_asked_for_them_and_expire
     assert!(matches!(receive_event(&mut receiver).await, StreamEvent::Refusals(_)));
 
     let block = fixture.chain.store_block(&[late, early]);
-    fixture.chain.notify_early_receipts(&block);
+    fixture.chain.notify_early_receipts(&block, &[], |_| ());
     fixture.chain.notify_servers(&block);
     for expected in [(vec![2], vec![1], vec![]), (vec![0], vec![0], vec![3])] {
         let StreamEvent::Outcomes(outcomes) = receive_event(&mut receiver).await else {

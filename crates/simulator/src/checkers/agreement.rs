@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use mesa_types::{Block, BlockHeader, BlockId, ExecutedBlock, Hash, Vote};
+use mesa_types::{Block, BlockHeader, BlockId, Hash, ReceiptList, ReceiptProof, Vote};
 
 use super::Violation;
 use crate::ledger::LedgerState;
@@ -13,7 +13,7 @@ pub(crate) struct Agreement {
     states: Vec<LedgerState>,
     headers: Vec<BlockHeader>,
     /// By height, the reports of blocks that were confirmed ahead, and that no honest validator has confirmed yet.
-    early_reports: BTreeMap<u64, Vec<(usize, BlockId, Hash)>>,
+    early_reports: BTreeMap<u64, Vec<(usize, BlockId, Option<Hash>)>>,
     pub early_report_count: u64,
     pub finalized_height: u64,
 }
@@ -55,19 +55,20 @@ impl Agreement {
         }
         let reports = self.early_reports.remove(&header.height).unwrap_or_default();
         for (process, block_id, result_hash) in
-            reports.into_iter().chain([(process, block.get_id(), result_hash)])
+            reports.into_iter().chain([(process, block.get_id(), Some(result_hash))])
         {
             self.check_result(process, header.height, block_id, result_hash)?;
         }
         Ok(())
     }
 
-    /// Checks a block that `process` has not executed, from which it may report early outcomes.
+    /// Checks a block that `process` has not executed, from which it may report early outcomes. It has no
+    /// `result_hash` if only a descendant's confirmation is known.
     pub fn check_confirmed_ahead(
         &mut self,
         process: usize,
         block: &Block,
-        result_hash: Hash,
+        result_hash: Option<Hash>,
     ) -> Result<(), Violation> {
         let height = block.get_header().height;
         if height < self.states.len() as u64 {
@@ -81,11 +82,14 @@ impl Agreement {
     pub fn check_early_receipts(
         &mut self,
         process: usize,
-        executed: &ExecutedBlock,
+        block: &Block,
+        proof: &ReceiptProof,
     ) -> Result<(), Violation> {
-        let receipts_hash = mesa_ledger::compute_receipts_hash(&executed.receipts);
-        let result = mesa_types::BlockResult { receipts_hash, ..executed.result };
-        self.check_confirmed_ahead(process, &executed.block, result.compute_hash())
+        let mut receipts = ReceiptList::default();
+        (0..).map_while(|index| proof.get_receipt(index)).for_each(|receipt| receipts.push_encoded(receipt));
+        let receipts_hash = mesa_ledger::compute_receipts_hash(&receipts);
+        let result = mesa_types::BlockResult { receipts_hash, ..proof.result };
+        self.check_confirmed_ahead(process, block, Some(result.compute_hash()))
     }
 
     fn check_result(
@@ -93,13 +97,16 @@ impl Agreement {
         process: usize,
         height: u64,
         block_id: BlockId,
-        result_hash: Hash,
+        result_hash: Option<Hash>,
     ) -> Result<(), Violation> {
         let state = &self.states[height as usize];
         if block_id != state.block_id {
             return Err(Violation::Agreement { process, height, expected: state.block_id, actual: block_id });
         }
-        (result_hash == state.result_hash).then_some(()).ok_or(Violation::WrongResult { process, height })
+        result_hash
+            .is_none_or(|hash| hash == state.result_hash)
+            .then_some(())
+            .ok_or(Violation::WrongResult { process, height })
     }
 
     /// Checks the finalization of `block_id`, after which the executors of `process` hold `state`.
@@ -112,7 +119,7 @@ impl Agreement {
     ) -> Result<(), Violation> {
         let height = state.height;
         self.finalized_height = self.finalized_height.max(height);
-        self.check_result(process, height, block_id, state.result_hash)?;
+        self.check_result(process, height, block_id, Some(state.result_hash))?;
         // Fresh reads rely on a quorum having voted for a root at or above every finalized block.
         let is_root = |state: &LedgerState| {
             (state.block_id, state.result_hash) == (vote.root_id, vote.root_result_hash)
