@@ -24,8 +24,9 @@ use crate::verdict::{CheckResult, Failure, Mismatch, compare_json, ensure_correc
 
 /// A finalized read can be checked until this many later blocks are finalized.
 pub(crate) const RETAINED_FINALIZED_BLOCKS: u64 = 4;
-/// On average, an executed id is overwritten after this many later ones.
-const ID_HASH_COUNT: usize = 1 << 22;
+/// Together the queues hold the last 4M executed ids. With few queues, a block's writes are sequential.
+const ID_QUEUE_COUNT: usize = 64;
+const ID_QUEUE_CAPACITY: usize = 1 << 16;
 /// The ids before the first head are loaded from at most this many blocks, and until there are this many.
 const MAX_EARLIER_BLOCKS: usize = 1 << 14;
 const EARLIER_ID_TARGET: usize = 1 << 20;
@@ -40,16 +41,21 @@ struct Base {
     nonces: Vec<u64>,
     /// By wallet.
     account_counts: Vec<u32>,
-    /// The hash of an executed id is at the index of its low bits.
-    id_hashes: Vec<u64>,
+    /// The hashes of executed ids, by their low bits.
+    id_hashes: Vec<VecDeque<u64>>,
     /// Keyed by market and wallet.
     seats: HashMap<(u32, u32), Seat>,
 }
 
 impl Base {
-    fn insert_ids<'a>(&mut self, hasher: &RandomState, ids: impl Iterator<Item = &'a Hash>) {
-        ids.map(|id| hasher.hash_one(id))
-            .for_each(|hash| self.id_hashes[hash as usize % ID_HASH_COUNT] = hash);
+    fn insert_id_hashes(&mut self, hashes: Vec<u64>) {
+        for hash in hashes {
+            let queue = &mut self.id_hashes[hash as usize % ID_QUEUE_COUNT];
+            if queue.len() == ID_QUEUE_CAPACITY {
+                queue.pop_front();
+            }
+            queue.push_back(hash);
+        }
     }
 }
 
@@ -140,7 +146,8 @@ impl Reference {
         for account in cast_slice::<_, Account>(auditor.get_table_bytes(Table::Accounts)) {
             account_counts[account.wallet as usize] += 1;
         }
-        let id_hashes = vec![0; ID_HASH_COUNT];
+        let id_hashes =
+            Vec::from_iter((0..ID_QUEUE_COUNT).map(|_| VecDeque::with_capacity(ID_QUEUE_CAPACITY)));
         Arc::new(Self {
             chain_id: head.chain_id,
             hasher,
@@ -173,13 +180,14 @@ impl Reference {
         let is_outdated =
             |block: &&Arc<AuditedBlock>| block.head.height + RETAINED_FINALIZED_BLOCKS <= previous_height + 1;
         for block in blocks.iter().take_while(is_outdated) {
+            let id_hashes = iter_executed_ids(block).map(|id| self.hasher.hash_one(id)).collect();
             let mut base = self.base.write();
+            base.insert_id_hashes(id_hashes);
             let wallet_count = block.get_state().map_or(0, |state| state.wallet_count as usize);
             base.account_counts.resize(wallet_count, 0);
             for wallet in iter_new_owners(block, base.account_hashes.len()) {
                 base.account_counts[wallet as usize] += 1;
             }
-            base.insert_ids(&self.hasher, iter_executed_ids(block));
             base.head = block.head;
             for changes in block.get_state().iter().flat_map(|state| state.result.iter_changes()) {
                 match changes.table {
@@ -331,9 +339,9 @@ impl Reference {
     ) -> Result<(), RpcError> {
         let (mut unloaded_height, mut id_count) = (self.unloaded_height.lock(), 0);
         for height in (1..=*unloaded_height).rev().take(MAX_EARLIER_BLOCKS) {
-            let ids = read_ids(height)?;
-            self.base.write().insert_ids(&self.hasher, ids.iter());
-            id_count += ids.len();
+            let id_hashes = Vec::from_iter(read_ids(height)?.iter().map(|id| self.hasher.hash_one(id)));
+            id_count += id_hashes.len();
+            self.base.write().insert_id_hashes(id_hashes);
             if id_count >= EARLIER_ID_TARGET {
                 break;
             }
@@ -349,7 +357,7 @@ impl Reference {
             let is_executed = self.find_value(
                 height,
                 |block| iter_executed_ids(block).any(|other| other == id).then_some(true),
-                |base| base.id_hashes[hash as usize % ID_HASH_COUNT] == hash,
+                |base| base.id_hashes[hash as usize % ID_QUEUE_COUNT].contains(&hash),
             )?;
             ensure_correct!(
                 !is_executed,
