@@ -76,8 +76,8 @@ and each `data` figure covers over 25,000 blocks. It is one run per scheme. The 
 | F alone (summed) | 429 / 304 | 109 | 667 / 565 | 1,205 / 978 | 10.4 / 8.4 |
 | F and D | 429 / 304 | 109 | 355 / 349 | 893 / 762 | 7.7 / 6.6 |
 
-The figures for 40 validators are computed. With BLS, the default there, a certificate grows by 4 bytes of signer set: 6.6 GB a day, or 7.5 if the logged confirmation is never the same aggregate as the one in the next proposal.
-With Ed25519 it grows by 24 signatures, 1,536 bytes: at least 22 GB.
+The figures for 40 validators are computed. With BLS a certificate grows by 4 bytes of signer set: 6.6 GB a day, or 7.5 if the logged confirmation is never the same aggregate as the one in the next proposal.
+With Ed25519, the default up to 64 validators, it grows by 24 signatures, 1,536 bytes: at least 22 GB.
 
 At 500,000 tx/s a segment has over 32 KiB per height, which its length and the names show, so it costs one `stat` and is never read. Each maintenance request also lists `log/`. No load run measured that.
 Deflate was not tried: a confirmation repeats the hashes of its root from 32 blocks earlier, which is at the edge of a 32 KiB window.
