@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use mesa_api::methods::{GetHolds, GetWallet};
 use mesa_api::{AssetInfo, HoldInfo, ReadOptions};
 use mesa_client::Client;
+use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
 use mesa_types::{AccountId, Instruction, Slot, WalletId};
 use serde_json::json;
 
@@ -129,6 +130,13 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
             Command::Place { payment, expires_in, signer } => {
                 let sender = signer.open_sender(&network).await?;
                 let leg = payment.resolve_leg(&sender).await?;
+                let slot_duration_ms = sender.get_client().get_genesis().genesis.slot_duration_ms;
+                let max_lifetime = Duration::from_millis(MAX_HOLD_LIFETIME_SLOTS * slot_duration_ms);
+                ensure!(
+                    expires_in <= max_lifetime,
+                    "--expires-in is too long, expected at most {}h with this chain's {slot_duration_ms} ms slots",
+                    max_lifetime.as_secs() / 3600
+                );
                 let expiry_slot = sender.get_client().estimate_slot_after(expires_in).await?;
                 sender
                     .execute_instruction(
