@@ -16,7 +16,7 @@ use crate::measurements::{find_longest_gap, list_confirmation_times};
 use crate::report::FaultReport;
 
 /// An in-process fault starts this many slots ahead, so that every validator has the request before then.
-const INJECTION_LEAD_SLOTS: u64 = 20;
+const INJECTION_LEAD_SLOTS: u64 = 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 

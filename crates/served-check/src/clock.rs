@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use mesa_auditor::BlockHeader;
 use serde::Deserialize;
 
-/// About 70 minutes of blocks at the default slot duration.
+/// About 44 minutes of blocks at 10 ms slots.
 const MAX_KNOWN_TIMES: usize = 1 << 18;
 
 /// The fields of `genesis.json` that block times depend on.

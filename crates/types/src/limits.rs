@@ -2,7 +2,7 @@
 
 /// The maximum number of live holds.
 pub const MAX_LIVE_HOLDS: usize = 1 << 22;
-/// The maximum distance from a block's slot to the `expiry_slot` of a hold that it places: 49 days at 16 ms.
+/// The maximum distance from a block's slot to the `expiry_slot` of a hold that it places: 31 days at 10 ms.
 pub const MAX_HOLD_LIFETIME_SLOTS: u64 = 1 << 28;
 /// The number of resting orders at which a market is full.
 pub const MAX_MARKET_ORDERS: usize = 250_000;

@@ -15,7 +15,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 /// The distance from the current slot to the first slot of an injected fault.
-const INJECTION_SLOT_OFFSET: u64 = 25;
+const INJECTION_SLOT_OFFSET: u64 = 40;
 
 /// A kind of fault. Those from `Stall` on need a build with the `fault-injection` feature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

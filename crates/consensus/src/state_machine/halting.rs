@@ -15,7 +15,7 @@ use crate::statement::{Signed, Veto};
 use crate::tree::Node;
 use crate::window::Window;
 
-/// A dissenter whose result a re-run has refuted causes no re-run for this many windows: about 2 hours at 16 ms slots.
+/// A dissenter whose result a re-run has refuted causes no re-run for this many windows: about an hour at 10 ms slots.
 const IGNORED_DISSENT_WINDOWS: u64 = 100_000;
 
 #[derive(Clone, Default)]
