@@ -151,7 +151,7 @@ impl Verifier {
         let input = StageInput { block, strategy, caches, max_thread_count, start_time };
         match division.and_then(|division| self.verify_assigned(input, division)) {
             Some((prepared, checked)) => {
-                self.status.lock().divided_block_count += 1;
+                self.count_divided_block(block);
                 send_checked(checked);
                 send_prepared(prepared);
             }
@@ -173,6 +173,12 @@ impl Verifier {
         let has_primary_rejection = has_primary_rejection
             && self.first_forged_slot.lock().is_none_or(|slot| input.block.get_header().slot < slot);
         (!has_primary_rejection && !has_invalid_signature(&checked.0)).then_some((prepared, checked))
+    }
+
+    fn count_divided_block(&self, block: &Block) {
+        let mut status = self.status.lock();
+        status.divided_block_count += 1;
+        status.divided_slot = status.divided_slot.max(block.get_header().slot);
     }
 
     fn count_signatures(&self, prepared: &PreparedBlock) {

@@ -137,8 +137,11 @@ fn only_blocks_from_the_threshold_are_divided() {
     let mut chain = build_genesis();
     let test = start_guard(&chain, &find_config([true, false], DEFAULT_MIN_DIVIDED_SIGNATURES));
     for (entry_count, expected_count) in [(800, 0), (1999, 0), (2000, 1)] {
-        test.assert_executes(&append_noops(&mut chain, entry_count, false));
-        assert_eq!(test.guard.get_status().divided_block_count, expected_count);
+        let expected = append_noops(&mut chain, entry_count, false);
+        test.assert_executes(&expected);
+        let status = test.guard.get_status();
+        assert_eq!(status.divided_block_count, expected_count);
+        assert_eq!(status.divided_slot == expected.block.get_header().slot, expected_count == 1);
     }
 }
 
