@@ -155,7 +155,13 @@ impl Pool {
         self.lanes.get(&origin).map_or(0, |lane| lane.recent_bytes)
     }
 
-    /// Returns the pending bytes that `origin` may have. The limit follows what blocks take from its lane, so a backlog
+    /// Returns the length of about the last [`RECENT_BLOCK_COUNT`] blocks.
+    pub fn get_recent_block_bytes(&self) -> usize {
+        self.recent_bytes
+    }
+
+    /// Returns the pending bytes that `origin` may have while blocks are full.
+    /// The limit follows what blocks take from its lane, so a backlog
     /// waits in the outbox, where it is shared among wallets.
     pub fn get_send_limit(&self, origin: ValidatorId) -> usize {
         self.base_bytes + self.get_recent_bytes(origin)

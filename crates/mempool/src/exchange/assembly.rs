@@ -12,7 +12,7 @@ use super::store::BatchStore;
 use super::wire::{Batch, BatchId, FrameHeader, Layout};
 use crate::{Action, BATCH_LIFETIME_SLOTS, Destination, LaneCounters};
 
-/// A request waits for half a slot, and for another half per this many missing batches.
+/// A request waits for a slot, and for another half per this many missing batches.
 const BATCHES_PER_DELAY_STEP: usize = 8;
 const MAX_DELAY_STEPS: usize = 4;
 /// An incomplete proposal whose batches are longer is dropped, and consensus fetches the whole block.
@@ -76,7 +76,7 @@ impl Assembler {
         // A batch that the leader has is almost always on its way here too. If many are, this validator is the slow
         // one, and a second copy would slow it further.
         let delay =
-            self.slot_duration / 2 * (1 + missing_count / BATCHES_PER_DELAY_STEP).min(MAX_DELAY_STEPS) as u32;
+            self.slot_duration / 2 * (2 + missing_count / BATCHES_PER_DELAY_STEP).min(MAX_DELAY_STEPS) as u32;
         self.proposals.push(IncompleteProposal {
             leader,
             arrival_slot: slot,

@@ -29,6 +29,8 @@ const MAX_BATCH_BYTES: usize = 128 << 10;
 const _: () = assert!(crate::BATCH_BYTES + mesa_types::transaction::MAX_TRANSACTION_BYTES < MAX_BATCH_BYTES);
 /// A shorter batch is sent directly, since its frames cost more than its bytes.
 pub(crate) const MIN_RELAYED_BYTES: usize = 8 << 10;
+/// Relays get this long before their origin replaces them. A shorter time adds copies to an uplink that is merely slow.
+const RELAY_TIMEOUT_SLOTS: u64 = 2 * Slot::PER_WINDOW;
 /// The number of validators that one copy of a batch may serve: the relay and its targets.
 pub(crate) const MAX_RELAY_GROUP_SIZE: usize = 10;
 
@@ -144,8 +146,10 @@ impl Exchange {
 
     /// Sends our batch `id` to every peer if its relays have had time, and `leader` still finds no quorum for it.
     fn bypass_relays(&mut self, leader: ValidatorId, id: &BatchId) {
-        if let Some(batch) =
-            self.store.get(id).filter(|batch| batch.slot.0 < self.next_slot.0.saturating_sub(1))
+        if let Some(batch) = self
+            .store
+            .get(id)
+            .filter(|batch| batch.slot.0 < self.next_slot.0.saturating_sub(RELAY_TIMEOUT_SLOTS))
             && self.is_target(leader)
             && self.relayed_ids.remove(id)
         {
