@@ -19,10 +19,11 @@ use crate::status::GuardStatus;
 
 /// The number of blocks that are verified at once.
 pub(crate) const VERIFIER_THREAD_COUNT: usize = 3;
-/// The entries that justify the wake-up of a further worker: if their signatures are cached or arrive at a rate that
-/// divides the checks, and otherwise.
+/// The entries that justify the wake-up of a further worker, if their signatures are cached and if they are not.
 const CACHED_ENTRIES_PER_THREAD: usize = 1024;
 const UNCACHED_ENTRIES_PER_THREAD: usize = 192;
+/// The same if the checks are divided. CPU time is then the limit, and each worker's batch has a fixed cost.
+const DIVIDED_ENTRIES_PER_THREAD: usize = 4096;
 
 /// The result of the primary's stateless stage, and its duration.
 type Prepared = (PreparedBlock, Duration);
@@ -166,7 +167,9 @@ impl Verifier {
         let (mut prepared, mut checked) = (None, None);
         let (store_prepared, store_checked) =
             (|result| prepared = Some(result), |result| checked = Some(result));
-        self.run_stages(StageInput { caches: None, ..input }, Some(division), store_prepared, store_checked);
+        let max_thread_count = 1 + input.block.get_entry_count() / DIVIDED_ENTRIES_PER_THREAD;
+        let input = StageInput { caches: None, max_thread_count, ..input };
+        self.run_stages(input, Some(division), store_prepared, store_checked);
         let (prepared, checked) = prepared.zip(checked).expect("`run_stages` passes on both results");
         let has_primary_rejection = prepared.0.has_invalid_signature();
         #[cfg(feature = "fault-injection")]
