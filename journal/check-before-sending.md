@@ -26,7 +26,7 @@ Transactions that nobody awaits cost only the update of their records' hashes.
 
 The first version trusted any receipt below the retained blocks. A wrong code was then refused for about half a second, and sent on the client's next retry. Hashing the whole block for each old lookup
 would read megabytes for one record. It is therefore done only for a receipt that reports a failure or has no event beyond its fee, which covers a changed code in both directions.
-Wrong events in an old applied receipt remain sampled. So does an id that the index has lost, because an id alone names no nonce.
+Wrong events in an old applied receipt remained sampled, as did an id that the index has lost, until [planted bugs](rare-planted-bugs.md) used both gaps.
 
 ## The reaction
 
