@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
-use mesa_types::{BlockId, ChainId, Slot};
+use mesa_types::block::{FIRST_RULES_VERSION, MAX_SUPPORTED_RULES_VERSION};
+use mesa_types::{BlockHeader, BlockId, ChainId, Slot};
 
 use crate::authenticator::Authenticator;
 use crate::config::Protocol;
@@ -18,8 +18,8 @@ use crate::statement::{Ack, BlockCertificate, TimeoutCertificate, encode};
 use crate::verification::Verifier;
 use crate::window::{get_next_slot, get_window, is_first_slot};
 
-/// The first byte of an encoded [`RestartPoint`]. Version 1 named the acked block without proving it.
-const RESTART_POINT_VERSION: u8 = 2;
+/// The first byte of an encoded [`RestartPoint`]. Version 2 did not prove the active rules version.
+const RESTART_POINT_VERSION: u8 = 3;
 
 /// What one survivor contributes. Nothing in it is trusted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,6 +31,8 @@ pub struct RestartPoint {
     /// Its last acked block and that block's ancestors in the same window, oldest first. It is empty unless the
     /// block is above `certificate`.
     pub acked_chain: Vec<Proposal>,
+    /// The header of the block of `certificate`, if the survivor has it. It proves that its rules version is approved.
+    pub certified_header: Option<BlockHeader>,
 }
 
 /// Why restart points give no [`RestartPlan`].
@@ -47,6 +49,8 @@ pub enum RestartError {
     InvalidBlock { slot: Slot },
     #[error("the restart points name {actual} acked blocks, expected at most {MAX_RESTART_BLOCKS}")]
     TooManyBlocks { actual: usize },
+    #[error("an acked block has rules version {actual}, expected at most the certified {expected}")]
+    UnprovenRulesVersion { actual: u8, expected: u8 },
 }
 
 impl RestartPoint {
@@ -66,25 +70,40 @@ impl RestartPoint {
             next_id = needs_parent.then_some(header.parent_id);
             acked_chain.insert(0, proposal.clone());
         }
+        let certified_id = state.highest_certificate.get_block_id();
+        let certified = stored.iter().find(|proposal| proposal.block.get_id() == certified_id);
         Ok(Self {
             certificate: state.highest_certificate.clone(),
             timeout_certificate: state.highest_timeout_certificate.clone(),
             acked_chain,
+            certified_header: certified.map(|proposal| *proposal.block.get_header()),
         })
     }
 
     /// Encodes the point for transfer between operators.
     pub fn encode(&self) -> Vec<u8> {
         let chain: Vec<Vec<u8>> = self.acked_chain.iter().map(|proposal| proposal.encode().into()).collect();
-        encode(&(RESTART_POINT_VERSION, &self.certificate, &self.timeout_certificate, chain))
+        encode(&(
+            RESTART_POINT_VERSION,
+            &self.certificate,
+            &self.timeout_certificate,
+            chain,
+            &self.certified_header,
+        ))
     }
 
     /// Decodes the output of [`RestartPoint::encode`].
     pub fn decode(chain_id: &ChainId, bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (certificate, timeout_certificate, chain): (_, _, Vec<Vec<u8>>) =
+        let (certificate, timeout_certificate, chain, certified_header): (_, _, Vec<Vec<u8>>, _) =
             BorshDeserialize::try_from_slice(strip_version(bytes, RESTART_POINT_VERSION)?)?;
         let acked_chain = chain.into_iter().map(|bytes| Proposal::decode(chain_id, bytes.into()));
-        Ok(Self { certificate, timeout_certificate, acked_chain: acked_chain.collect::<Result<_, _>>()? })
+        let acked_chain = acked_chain.collect::<Result<_, _>>()?;
+        Ok(Self { certificate, timeout_certificate, acked_chain, certified_header })
+    }
+
+    fn find_certified_version(&self, chain_id: &ChainId) -> Option<u8> {
+        let header = self.certified_header?;
+        (header.compute_id(chain_id) == self.certificate.get_block_id()).then_some(header.rules_version)
     }
 
     fn verify_signatures(&self, verifier: Verifier) -> Result<(), RestartError> {
@@ -128,10 +147,14 @@ pub struct RestartPlan {
 
 impl RestartPlan {
     /// Verifies and merges the points of all survivors. An error comes with the index of the point that caused it.
+    ///
+    /// Only the operators know whether an uncertified raise of the rules version was approved (U1), so that is an error
+    /// without `approved_version`. Blocks above it are omitted.
     pub fn new(
         protocol: &Protocol,
         authenticator: &dyn Authenticator,
         points: &[RestartPoint],
+        approved_version: Option<u8>,
     ) -> Result<Self, (usize, RestartError)> {
         let verifier = Verifier { protocol, authenticator, meter: &Default::default() };
         for (index, point) in points.iter().enumerate() {
@@ -142,18 +165,34 @@ impl RestartPlan {
         let certificates = certificates.chain(timeout_certificates().map(|proof| &proof.certificate));
         let genesis = BlockCertificate::Genesis(BlockId(protocol.chain_id.0));
         let certificate = certificates.max_by_key(|certificate| certificate.get_slot()).unwrap_or(&genesis);
+        let certified_versions =
+            points.iter().filter_map(|point| point.find_certified_version(&protocol.chain_id));
+        let certified_version = match certificate {
+            // A chain's first block needs no approval.
+            BlockCertificate::Genesis(_) => MAX_SUPPORTED_RULES_VERSION,
+            _ => certified_versions.max().unwrap_or(FIRST_RULES_VERSION),
+        };
+        let max_version =
+            approved_version.unwrap_or(u8::MAX).max(certified_version).min(MAX_SUPPORTED_RULES_VERSION);
+        let get_version = |proposal: &&Proposal| proposal.block.get_header().rules_version;
         let (mut candidates, mut proposals) = (BTreeSet::new(), Vec::new());
         for (index, point) in points.iter().enumerate() {
             let is_uncertified =
                 |proposal: &&Proposal| proposal.block.get_header().slot > certificate.get_slot();
-            let is_supported = |proposal: &&Proposal| {
-                proposal.block.get_header().rules_version <= MAX_SUPPORTED_RULES_VERSION
-            };
+            let is_permitted = |proposal: &&Proposal| get_version(proposal) <= max_version;
             let uncertified: Vec<_> =
-                point.acked_chain.iter().filter(is_uncertified).take_while(is_supported).collect();
+                point.acked_chain.iter().filter(is_uncertified).take_while(is_permitted).collect();
             let (Some(first), Some(last)) = (uncertified.first(), uncertified.last()) else { continue };
             if !extends_confirmed_blocks(verifier, first, certificate, point) {
                 continue;
+            }
+            let raised_version =
+                uncertified.iter().map(get_version).max().filter(|version| *version > certified_version);
+            if let (Some(actual), None) = (raised_version, approved_version) {
+                return Err((
+                    index,
+                    RestartError::UnprovenRulesVersion { actual, expected: certified_version },
+                ));
             }
             candidates.insert(Ack { slot: last.block.get_header().slot, block_id: last.block.get_id() });
             if candidates.len() > MAX_RESTART_BLOCKS {

@@ -25,7 +25,7 @@ fn build_survivor() -> (Harness, [Proposal; 2], RestartPoint) {
 }
 
 fn build_plan(harness: &Harness, points: &[RestartPoint]) -> Result<RestartPlan, (usize, RestartError)> {
-    RestartPlan::new(&harness.protocol, &harness.build_authenticator(0), points)
+    RestartPlan::new(&harness.protocol, &harness.build_authenticator(0), points, None)
 }
 
 /// Restarts a validator without a disk from `points`, serves it `certified`, and returns the blocks that it acks.
@@ -151,9 +151,10 @@ fn a_restart_candidate_of_an_unsupported_version_is_not_acked() {
         certificate: harness.build_certificate(&certified),
         timeout_certificate: None,
         acked_chain: vec![candidate.clone()],
+        certified_header: Some(*certified.block.get_header()),
     };
     let point = RestartPoint::decode(&harness.protocol.get_chain_id(), &point.encode()).unwrap();
-    let plan = RestartPlan::new(&harness.protocol, &harness.build_authenticator(0), &[point]).unwrap();
+    let plan = build_plan(&harness, &[point]).unwrap();
     let state = plan.build_state(&harness.protocol.get_chain_id(), None);
     harness.core = harness.restore_state(Restore::from_genesis(&harness.protocol, Some(state))).unwrap();
     harness.handle_input(Input::StoredProposal(candidate.clone()));
@@ -161,4 +162,49 @@ fn a_restart_candidate_of_an_unsupported_version_is_not_acked() {
     (1..4).for_each(|peer| harness.reply_to_restart(peer));
     let is_acked = has_ack(&harness.receive_proposal(&certified));
     assert!(!is_acked, "a block of rules_version 255 was acked, expected a supported version (U1)");
+}
+
+#[test]
+fn a_restart_point_raises_the_rules_version_only_with_the_operators_approval() {
+    let harness = Harness::start_version(SignatureScheme::Ed25519, 4, 2);
+    let certified = harness.sign_block(&harness.build_template(7, None), 0);
+    let template = BlockTemplate { rules_version: 3, ..harness.build_template(8, Some(&certified)) };
+    let raise = harness.sign_block(&template, 0);
+    let build_point = |acked_chain, claimed: &Proposal| RestartPoint {
+        certificate: harness.build_certificate(&certified),
+        timeout_certificate: None,
+        acked_chain,
+        certified_header: Some(*claimed.block.get_header()),
+    };
+    let points = [build_point(Vec::new(), &certified), build_point(vec![raise.clone()], &raise)];
+    let expected = RestartError::UnprovenRulesVersion { actual: 3, expected: 2 };
+    assert_eq!(build_plan(&harness, &points).err(), Some((1, expected)));
+    for (version, expected) in [(2, Vec::new()), (3, vec![raise])] {
+        let plan =
+            RestartPlan::new(&harness.protocol, &harness.build_authenticator(0), &points, Some(version));
+        assert_eq!(plan.unwrap().get_proposals(), expected);
+    }
+}
+
+#[test]
+fn a_process_that_all_overlay_neighbors_refuse_does_not_start() {
+    for has_disk in [true, false] {
+        let configure = |config: &mut Config| config.restart_peers = Some([1, 2].map(ValidatorId).to_vec());
+        let mut harness = Harness::new(SignatureScheme::Ed25519, 10, configure);
+        if !has_disk {
+            let mut config = Config::new(harness.protocol.clone(), ValidatorId(0), NONCE);
+            configure(&mut config);
+            let (authenticator, restore) =
+                (Arc::new(harness.build_authenticator(0)), Restore::from_genesis(&harness.protocol, None));
+            harness.core = Core::new(config, authenticator, restore, harness.now).unwrap();
+        }
+        harness.handle_input(Input::ReplayFinished);
+        let initial_phase = harness.core.get_status().recovery;
+        (3..10).for_each(|peer| harness.reply_to_restart(peer));
+        harness.advance_time(1_000);
+        assert_eq!(harness.core.get_status().recovery, initial_phase);
+        harness.reply_to_restart(1);
+        harness.advance_time(1_000);
+        assert_ne!(harness.core.get_status().recovery, initial_phase);
+    }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, bail, ensure};
-use mesa_consensus::{CommitteeAuthenticator, Proposal, Protocol, RestartPlan, RestartPoint};
+use mesa_consensus::{CommitteeAuthenticator, Proposal, Protocol, RestartError, RestartPlan, RestartPoint};
 use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner, LogRecord, RecoveredLog};
 use mesa_types::{ChainId, Slot, ValidatorId};
 use serde::{Deserialize, Serialize};
@@ -80,14 +80,15 @@ pub fn export_restart_point(config: &Config) -> anyhow::Result<RestartExport> {
 }
 
 /// Sets a stopped validator to resume from the highest certificate of `exports`, and returns that slot.
-/// Every validator must be in exactly one of `exports` and `lost_validators`.
+/// Every validator must be in exactly one of `exports` and `lost_validators`. [`RestartPlan::new`] describes `approved_version`.
 pub fn apply_restart_points(
     config: &Config,
     exports: &[RestartExport],
     lost_validators: &[ValidatorId],
+    approved_version: Option<u8>,
 ) -> anyhow::Result<Slot> {
     let identity = Identity::load(config)?;
-    let plan = merge_exports(&identity, exports, lost_validators)?;
+    let plan = merge_exports(&identity, exports, lost_validators, approved_version)?;
     let slot = plan.get_certified_slot();
     let (mut log, stored) = open_log(config, &identity, u64::MAX)?;
     let existing = decode_safety_state(stored.safety_state, &identity.chain_id)?;
@@ -111,6 +112,7 @@ fn merge_exports(
     identity: &Identity,
     exports: &[RestartExport],
     lost_validators: &[ValidatorId],
+    approved_version: Option<u8>,
 ) -> anyhow::Result<RestartPlan> {
     let committee = &identity.committee;
     let mut unlisted: BTreeSet<_> =
@@ -143,6 +145,14 @@ fn merge_exports(
     let points = exports.iter().map(|export| decode_point(export).with_context(|| describe_export(export)));
     let points = points.collect::<anyhow::Result<Vec<_>>>()?;
     let authenticator = CommitteeAuthenticator::new(committee.clone(), identity.keys.clone());
-    RestartPlan::new(&Protocol::new(&identity.genesis), &authenticator, &points)
-        .map_err(|(index, error)| anyhow::Error::new(error).context(describe_export(&exports[index])))
+    match RestartPlan::new(&Protocol::new(&identity.genesis), &authenticator, &points, approved_version) {
+        Err((_, error @ RestartError::UnprovenRulesVersion { .. })) => {
+            bail!(
+                "{error}; every operator must pass --rules-version with the highest version that a quorum approved"
+            )
+        }
+        plan => {
+            plan.map_err(|(index, error)| anyhow::Error::new(error).context(describe_export(&exports[index])))
+        }
+    }
 }

@@ -36,6 +36,9 @@ enum Step {
         /// The genesis indexes of the validators that lost their disks.
         #[arg(long, required = true, value_name = "INDEX", value_delimiter = ',')]
         lost: Vec<ValidatorId>,
+        /// The highest rules version that a quorum approved, if the exports do not prove it. Every operator must pass the same one.
+        #[arg(long, value_name = "VERSION")]
+        rules_version: Option<u8>,
         /// The export of every survivor.
         #[arg(required = true)]
         files: Vec<PathBuf>,
@@ -95,9 +98,9 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
                 format!("validator {} has a certificate for slot {}", export.validator, export.certified_slot)
             })
         }
-        Step::Apply { config, lost, files } => {
+        Step::Apply { config, lost, rules_version, files } => {
             let exports = files.iter().map(read_export).collect::<anyhow::Result<Vec<_>>>()?;
-            let slot = apply_restart_points(&Config::load(&config)?, &exports, &lost)?;
+            let slot = apply_restart_points(&Config::load(&config)?, &exports, &lost, rules_version)?;
             output.print_result(&serde_json::json!({ "certified_slot": slot }), || {
                 format!("the validator will resume from slot {slot}")
             })

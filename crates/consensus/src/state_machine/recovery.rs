@@ -134,12 +134,17 @@ impl Core {
         let has_neighbor_quorum = replied_neighbor_stake * 3 > neighbor_stake * required_thirds;
         let has_all_replies = stake_with_self == stakes.get_total_stake()
             || (has_neighbor_quorum && replied_neighbor_stake == neighbor_stake);
-        if self.recovery.phase == RecoveryPhase::CollectingReplies {
+        // With an overlay, only neighbors stay connected to a running process with our key, so only they refuse us.
+        let has_neighbor_reply = (self.config.restart_peers.as_ref())
+            .is_none_or(|neighbors| neighbors.iter().any(|peer| self.recovery.replied.contains(*peer)));
+        if self.recovery.phase == RecoveryPhase::CollectingReplies && has_neighbor_reply {
             self.set_fence();
         }
         let (stakes, mut grace_deadline) = (&self.protocol.stakes, None);
         match self.recovery.phase {
-            RecoveryPhase::Starting if stakes.is_quorum(stake_with_self) || has_neighbor_quorum => {
+            RecoveryPhase::Starting
+                if (stakes.is_quorum(stake_with_self) && has_neighbor_reply) || has_neighbor_quorum =>
+            {
                 let deadline =
                     *self.recovery.grace_deadline.get_or_insert(self.now + self.protocol.window_timeout / 2);
                 if !has_all_replies && deadline > self.now {

@@ -15,7 +15,7 @@ use mesa_types::*;
 
 pub const SCHEMES: [SignatureScheme; 2] = [SignatureScheme::Ed25519, SignatureScheme::Bls];
 pub const RULES_VERSIONS: std::ops::RangeInclusive<u8> = FIRST_RULES_VERSION..=LATEST_RULES_VERSION;
-const NONCE: u64 = 7;
+pub const NONCE: u64 = 7;
 
 fn build_keys(validator: u16) -> ValidatorKeys {
     ValidatorKeys::from_seed(Hash::digest(&[&validator.to_le_bytes()]).0)
