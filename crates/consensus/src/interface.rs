@@ -29,6 +29,8 @@ pub enum Input {
     Durable { sequence: u64 },
     /// Answers [`Output::Execute`]: both executors computed `result_hash`.
     Executed { block_id: BlockId, result_hash: Hash },
+    /// The guard divided the signature checks of a block at `slot` (H2). It precedes that block's [`Input::Executed`].
+    ChecksDivided { slot: Slot },
     /// The executors disagree on a block, and the tie-break has started (H1).
     Vetoed { block_id: BlockId, auditor_result_hash: Hash },
     /// A re-run agreed with the auditor on `result_hash`. It answers [`Output::Recheck`], or follows

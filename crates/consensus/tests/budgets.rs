@@ -135,6 +135,28 @@ fn a_refuted_vetoer_causes_one_rerun_however_many_blocks_it_vetoes() {
 }
 
 #[test]
+fn an_agreeing_veto_causes_one_rerun_of_a_divided_block_and_silences_no_other_dissent() {
+    let (mut harness, mut parent) = (start(), None);
+    harness.handle_input(Input::ChecksDivided { slot: Slot(7) });
+    let steps = [(2, true, true), (2, true, false), (2, false, true), (3, true, true), (4, true, false)];
+    for (slot, (signer, agrees, is_rerun_expected)) in (4..).zip(steps) {
+        let proposal = harness.sign_block(&harness.build_template(slot, parent.as_ref()), 0);
+        harness.receive_proposal(&proposal);
+        harness.receive_message(1, Message::Certificate(harness.build_certificate(&proposal)));
+        let (block_id, result_hash) = (proposal.block.get_id(), Hash(proposal.block.get_id().0));
+        let auditor_result_hash = if agrees { result_hash } else { Hash::ZERO };
+        let veto = harness.sign_statement(signer, Veto { slot: Slot(slot), block_id, auditor_result_hash });
+        let outputs = harness.receive_message(signer, Message::Veto(veto));
+        let is_rerun = outputs.iter().any(|output| matches!(output, Output::Recheck(id) if *id == block_id));
+        assert_eq!(is_rerun, is_rerun_expected, "slot {slot}");
+        if is_rerun {
+            harness.handle_input(Input::TieBreakResolved { block_id, result_hash });
+        }
+        parent = Some(proposal);
+    }
+}
+
+#[test]
 fn copies_of_a_requested_invalid_block_exhaust_the_budget() {
     let mut harness = Harness::start(SignatureScheme::Ed25519, 40);
     let invalid = harness.sign_block(&BlockTemplate { height: 9, ..harness.build_template(4, None) }, 0);

@@ -96,7 +96,13 @@ impl Driver {
     fn handle_event(&mut self, event: Event) {
         match &event {
             Event::Guard(GuardEvent::Executed(executed)) => {
-                self.timer.record_stage(executed.block.get_header().slot, Stage::UntilExecuted)
+                let executed_slot = executed.block.get_header().slot;
+                self.timer.record_stage(executed_slot, Stage::UntilExecuted);
+                let slot = self.execution.guard.get_status().divided_slot;
+                if slot >= executed_slot {
+                    self.replica
+                        .handle_event(self.start.elapsed(), Event::Input(Input::ChecksDivided { slot }));
+                }
             }
             Event::Input(Input::Message { from, message }) => self.health.record_veto(*from, message),
             _ => {}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use mesa_types::{BlockId, Hash, ValidatorId};
+use mesa_types::{BlockId, Hash, Slot, ValidatorId};
 use rustc_hash::FxHashMap;
 
 use super::Core;
@@ -18,11 +18,20 @@ use crate::window::Window;
 /// A dissenter whose result a re-run has refuted causes no re-run for this many windows: about an hour at 10 ms slots.
 const IGNORED_DISSENT_WINDOWS: u64 = 100_000;
 
+/// Each kind is ignored separately, so that a truthful veto does not silence its signer's later dissent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Dissenter {
+    /// It claims another result than ours.
+    Differing(ValidatorId),
+    /// Its veto claims our result, for which we may have used only its auditor's signature verifier.
+    Agreeing(ValidatorId),
+}
+
 #[derive(Clone, Default)]
 struct Dispute {
     is_requested: bool,
     /// The validators that pay for the re-run if it refutes them. They could evict their dissent from an aggregator.
-    dissenters: BTreeSet<ValidatorId>,
+    dissenters: BTreeSet<Dissenter>,
 }
 
 #[derive(Clone, Default)]
@@ -30,7 +39,9 @@ pub(super) struct Disputes {
     /// The blocks that hold finalization until their re-run.
     open: BTreeMap<BlockId, Dispute>,
     /// Validators whose dissent was shown to be false, and the window from which it counts again.
-    ignored_until: FxHashMap<ValidatorId, Window>,
+    ignored_until: FxHashMap<Dissenter, Window>,
+    /// The highest slot of a block whose signature checks were divided.
+    pub divided_slot: Slot,
     /// Our veto, and when to resend it.
     own_veto: Option<(Signed<Veto>, Duration)>,
     /// The halt was read from disk, and its block has not failed again in this process.
@@ -153,7 +164,11 @@ impl Core {
 
     pub(super) fn handle_veto(&mut self, from: ValidatorId, signed: Signed<Veto>) {
         let Veto { block_id, auditor_result_hash, .. } = signed.statement;
-        if self.tree.get(block_id).is_some_and(|node| node.result_hash == Some(auditor_result_hash)) {
+        if self
+            .tree
+            .get(block_id)
+            .is_some_and(|node| node.result_hash == Some(auditor_result_hash) && !self.may_be_divided(node))
+        {
             self.counters.agreeing_veto_count += 1;
         } else if self.vetoes.insert(from, signed).is_some() {
             self.compare_results(block_id);
@@ -203,8 +218,13 @@ impl Core {
             || (can_open && self.has_counted_dissenter(node))
     }
 
-    /// Whether a validator that is not ignored claims another result than ours. A veto that claims our result is no
-    /// dissent: its signer's auditor agrees with both of our executors.
+    /// Unless this holds, a veto that claims our result is no dissent: its signer's auditor agrees with both of our
+    /// executors and both of our signature verifiers.
+    fn may_be_divided(&self, node: &Node) -> bool {
+        node.slot <= self.disputes.divided_slot && !node.is_rechecked
+    }
+
+    /// Whether `node` has a dissenter that is not ignored.
     fn has_counted_dissenter(&self, node: &Node) -> bool {
         let differs = |block_id, hash| block_id == node.id && Some(hash) != node.result_hash;
         let votes =
@@ -212,29 +232,49 @@ impl Core {
         let vetoes = self.vetoes.iter_claims(node.slot.0);
         let vetoes = vetoes.filter(|(veto, _)| differs(veto.block_id, veto.auditor_result_hash));
         let claims = votes.map(|(_, signers)| signers).chain(vetoes.map(|(_, signers)| signers));
-        claims.flat_map(Tally::iter).any(|dissenter| self.is_counted(dissenter))
+        let agreeing_claims = self.vetoes.iter_claims(node.slot.0).filter(|(veto, _)| {
+            (veto.block_id, Some(veto.auditor_result_hash)) == (node.id, node.result_hash)
+                && self.may_be_divided(node)
+        });
+        let agreeing = agreeing_claims.flat_map(|(_, signers)| signers.iter()).map(Dissenter::Agreeing);
+        claims
+            .flat_map(Tally::iter)
+            .map(Dissenter::Differing)
+            .chain(agreeing)
+            .any(|dissenter| self.is_counted(dissenter))
     }
 
-    fn is_counted(&self, dissenter: ValidatorId) -> bool {
+    fn is_counted(&self, dissenter: Dissenter) -> bool {
         self.disputes.ignored_until.get(&dissenter).is_none_or(|until| *until <= self.state.get_window())
     }
 
     /// Drops forged dissent for `block_id`, and returns the real dissenters. One valid signature per dissenter suffices.
-    fn list_verified_dissenters(&mut self, block_id: BlockId) -> BTreeSet<ValidatorId> {
-        let mut dissenters = BTreeSet::new();
-        let Some(&Node { slot, result_hash, .. }) = self.tree.get(block_id) else { return dissenters };
+    fn list_verified_dissenters(&mut self, block_id: BlockId) -> BTreeSet<Dissenter> {
+        let (mut differing, mut agreeing) = (BTreeSet::new(), BTreeSet::new());
+        let Some(node @ &Node { slot, result_hash, .. }) = self.tree.get(block_id) else {
+            return BTreeSet::new();
+        };
+        if self.may_be_divided(node) {
+            let agrees =
+                |veto: &Veto| (veto.block_id, Some(veto.auditor_result_hash)) == (block_id, result_hash);
+            self.vetoes.extend_verified_signers(slot.0, agrees, &mut agreeing);
+        }
         let differs = |id, hash| id == block_id && Some(hash) != result_hash;
         self.votes.extend_verified_signers(
             slot.0,
             |vote| differs(vote.block_id, vote.result_hash),
-            &mut dissenters,
+            &mut differing,
         );
         self.vetoes.extend_verified_signers(
             slot.0,
             |veto| differs(veto.block_id, veto.auditor_result_hash),
-            &mut dissenters,
+            &mut differing,
         );
-        dissenters
+        differing
+            .into_iter()
+            .map(Dissenter::Differing)
+            .chain(agreeing.into_iter().map(Dissenter::Agreeing))
+            .collect()
     }
 
     /// Whether an ancestor of `node` at or below `height` awaits its re-run.

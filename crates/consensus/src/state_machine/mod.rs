@@ -159,6 +159,7 @@ impl Core {
             Input::PayloadReady(block) => self.handle_payload(block),
             Input::Durable { sequence } => self.handle_durable(sequence),
             Input::Executed { block_id, result_hash } => self.handle_executed(block_id, result_hash),
+            Input::ChecksDivided { slot } => self.disputes.divided_slot = slot,
             Input::Vetoed { block_id, auditor_result_hash } => {
                 self.handle_local_veto(block_id, auditor_result_hash)
             }
