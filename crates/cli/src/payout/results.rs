@@ -68,13 +68,14 @@ pub fn count_rows(rows: &[(u64, RowKey)], attempts: &HashMap<&RowKey, &Attempt>,
     summary.already_paid -= summary.paid;
 }
 
-/// Whether the result file at `path` has a row whose outcome was unknown.
+/// Whether the result file at `path` may have a row whose outcome was unknown. A spreadsheet may have saved it with
+/// another delimiter or with further rows, so any unreadable row counts.
 pub fn has_unresolved_row(path: &Path) -> anyhow::Result<bool> {
     let mut reader = csv::Reader::from_path(path)?;
     let Some(index) = reader.byte_headers()?.iter().position(|title| title == b"status") else {
-        return Ok(false);
+        return Ok(true);
     };
-    Ok(reader.byte_records().flatten().any(|record| &record[index] == b"unresolved"))
+    Ok(!reader.byte_records().all(|record| record.is_ok_and(|record| &record[index] != b"unresolved")))
 }
 
 /// Writes the result file, with one line for each of `rows`. While the payout `is_running`, no row counts as unpaid.

@@ -272,6 +272,10 @@ fn interrupted_payout_is_not_restarted_without_its_journal() {
         interrupt_payout(&shell, &arguments, true);
         let command = format!("payout {arguments} --key alice");
         shell.assert_failure(&format!("{command} --state-dir other"), "rows may be paid already");
+        for saved_text in ["line;status\n2;unresolved\n", "line,status\n2,unresolved,a note\n"] {
+            shell.write_file(&name.replace(".csv", ".result.csv"), saved_text);
+            shell.assert_failure(&format!("{command} --state-dir other"), "rows may be paid already");
+        }
         shell.run_text(&command);
     }
     assert_eq!(shell.read_balance("bob", "EUR"), "1000042.00");
