@@ -52,7 +52,8 @@ pub(crate) fn run_block_server(
         while let Some((peer, height)) = pending.pop_height() {
             match store.read_proposal(height) {
                 Ok(Some(bytes)) => router.send_outbound(Outbound::StoredProposal { to: peer, bytes }),
-                Ok(None) => {}
+                // A peer can repeat a request for pruned blocks, and the store itself reports damage.
+                Ok(None) | Err(mesa_storage::StorageError::HistoryUnavailable { .. }) => {}
                 Err(error) => tracing::warn!(%peer, height, %error, "cannot serve a stored block"),
             }
             requests.try_iter().for_each(|request| pending.push_request(request));
