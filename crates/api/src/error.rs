@@ -108,13 +108,17 @@ define_objects! {
         /// The suggested delay before a retry.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub retry_after_ms: Option<u64>,
+        /// If the unavailable history is pruned: the highest block time that the node pruned, in Unix milliseconds.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub pruned_timestamp_ms: Option<u64>,
     }
 }
 
 impl RpcError {
     /// Builds an error without values.
     pub fn new(name: ErrorCode, message: impl Into<String>) -> Self {
-        let data = ErrorData { name, expected: None, actual: None, retry_after_ms: None };
+        let data =
+            ErrorData { name, expected: None, actual: None, retry_after_ms: None, pruned_timestamp_ms: None };
         Self { code: name as i32, message: message.into(), data }
     }
 

@@ -117,8 +117,10 @@ impl Backend {
         if let StorageError::Inconsistent { reason } = error {
             return self.report_contradiction(reason);
         }
-        if matches!(error, StorageError::HistoryUnavailable { .. }) {
-            return RpcError::new(ErrorCode::HistoryUnavailable, error.to_string());
+        if let StorageError::HistoryUnavailable { first_height, last_height } = error {
+            let mut error = RpcError::new(ErrorCode::HistoryUnavailable, error.to_string());
+            error.data.pruned_timestamp_ms = self.store.get_pruned_time(first_height..=last_height);
+            return error;
         }
         tracing::error!(%error, "an RPC read failed");
         RpcError::new(

@@ -1,22 +1,12 @@
-//! The time of a block, which a minority of leaders with wrong clocks cannot move (`journal/block-time.md`).
-//!
-//! Each of the last `window` headers estimates a block's time: its timestamp, plus one slot duration per block in
-//! between. Their median lies between two honest estimates. A block's time is the highest of the last `window`
-//! medians, so a faulty leader that changes its offset cannot make it descend. Only headers at or below a height are
-//! read, so the time is known at confirmation, never changes, and is equal on every validator.
+//! Serves block times and searches them. [`BlockTimeRule`] defines them.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use mesa_storage::{ChainStore, StorageError};
-use mesa_types::{BlockHeader, Genesis, Slot};
+use mesa_storage::{BlockTimeRule, ChainStore, StorageError};
+use mesa_types::{BlockHeader, Genesis};
 use parking_lot::Mutex;
 
-/// The bounds of the window, in leader windows. Below the maximum, it covers the whole leader rotation.
-const MIN_LEADER_WINDOWS: u64 = 8;
-const MAX_LEADER_WINDOWS: u64 = 64;
-/// The longest rotation that unequal stakes cause, in leader windows per validator.
-const UNEQUAL_STAKE_ROTATION_FACTOR: u64 = 8;
 /// Exceeds two windows plus the distance from the confirmed block to the finalized one.
 const CACHED_BLOCK_COUNT: usize = 1024;
 
@@ -28,9 +18,7 @@ struct RecentTimestamps {
 }
 
 pub(crate) struct BlockClock {
-    /// An odd number of blocks.
-    window: u64,
-    slot_duration_ms: u64,
+    rule: BlockTimeRule,
     recent: Mutex<RecentTimestamps>,
     /// Pairs of a height and its time, at the height modulo the length.
     cached_times: Mutex<Vec<Option<(u64, u64)>>>,
@@ -38,19 +26,8 @@ pub(crate) struct BlockClock {
 
 impl BlockClock {
     pub fn new(genesis: &Genesis) -> Self {
-        let validators = &genesis.validators;
-        let has_equal_stakes = validators.iter().all(|validator| validator.stake == validators[0].stake);
-        let factor = if has_equal_stakes { 1 } else { UNEQUAL_STAKE_ROTATION_FACTOR };
-        let window = match validators.len() as u64 {
-            1 => 1,
-            count => (count * factor).clamp(MIN_LEADER_WINDOWS, MAX_LEADER_WINDOWS) * Slot::PER_WINDOW + 1,
-        };
-        Self::with_window(window, genesis.slot_duration_ms)
-    }
-
-    fn with_window(window: u64, slot_duration_ms: u64) -> Self {
         let cached_times = Mutex::new(vec![None; CACHED_BLOCK_COUNT]);
-        Self { window, slot_duration_ms, recent: Mutex::default(), cached_times }
+        Self { rule: BlockTimeRule::new(genesis), recent: Mutex::default(), cached_times }
     }
 
     /// Keeps the timestamp of a confirmed block, so that the times of recent blocks need no read of the store.
@@ -71,7 +48,7 @@ impl BlockClock {
         if let Some((_, time)) = self.cached_times.lock()[cache_index].filter(|entry| entry.0 == height) {
             return Ok(time);
         }
-        let heights = self.list_input_heights(height);
+        let heights = self.rule.list_input_heights(height);
         let timestamps = match self.copy_recent_timestamps(&heights) {
             Some(timestamps) => timestamps,
             None => store.read_timestamps(heights.clone())?,
@@ -82,7 +59,7 @@ impl BlockClock {
                 last_height: height,
             });
         }
-        let time = self.compute_time(&timestamps);
+        let time = self.rule.compute_time(&timestamps);
         self.cached_times.lock()[cache_index] = Some((height, time));
         Ok(time)
     }
@@ -96,14 +73,14 @@ impl BlockClock {
     ) -> mesa_storage::Result<Option<u64>> {
         // Times ascend only from the first full window on.
         let is_reached = |height: u64| {
-            (height..=height.max(self.window.min(last_height))).try_fold(true, |is_reached, height| {
+            (height..=height.max(self.rule.window.min(last_height))).try_fold(true, |is_reached, height| {
                 Ok(is_reached && self.get_time(store, height)? >= timestamp_ms)
             })
         };
         // The heights without a time: each gap, and the blocks after it whose windows reach into it.
         let end_height = last_height + 1;
         let gaps = store.list_history_gaps().into_iter().filter(|gap| gap.start < end_height);
-        let gaps = gaps.map(|gap| gap.start..(gap.end + 2 * self.window - 2).min(end_height));
+        let gaps = gaps.map(|gap| gap.start..(gap.end + 2 * self.rule.window - 2).min(end_height));
         let (mut start, mut preceding_gap) = (1, None::<Range<u64>>);
         for gap in gaps.chain(std::iter::once(end_height..end_height)) {
             let (mut low, mut high) = (start, gap.start);
@@ -125,88 +102,11 @@ impl BlockClock {
         Ok(None)
     }
 
-    fn list_input_heights(&self, height: u64) -> Range<u64> {
-        (height + 2).saturating_sub(2 * self.window).max(1)..height + 1
-    }
-
     fn copy_recent_timestamps(&self, heights: &Range<u64>) -> Option<Vec<u64>> {
         let recent = self.recent.lock();
         let first_height = recent.end_height - recent.timestamps.len() as u64;
         let indexes =
             heights.start.checked_sub(first_height)? as usize..(heights.end - first_height) as usize;
         (heights.end <= recent.end_height).then(|| recent.timestamps.range(indexes).copied().collect())
-    }
-
-    /// Computes the time of the last of the consecutive blocks that have `timestamps`.
-    fn compute_time(&self, timestamps: &[u64]) -> u64 {
-        let get_elapsed_ms = |index: usize| index as i128 * i128::from(self.slot_duration_ms);
-        let get_offset = |index: usize| i128::from(timestamps[index]) - get_elapsed_ms(index);
-        let window = timestamps.len().min(self.window as usize);
-        let mut offsets: Vec<_> = (0..window).map(get_offset).collect();
-        offsets.sort_unstable();
-        let median_index = (window - 1) / 2;
-        let mut time = offsets[median_index] + get_elapsed_ms(window - 1);
-        for index in window..timestamps.len() {
-            offsets.remove(offsets.partition_point(|offset| *offset < get_offset(index - window)));
-            offsets.insert(offsets.partition_point(|offset| *offset < get_offset(index)), get_offset(index));
-            time = time.max(offsets[median_index] + get_elapsed_ms(index));
-        }
-        time.clamp(0, u64::MAX.into()) as u64
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const START_MS: u64 = 1_800_000_000_000;
-    const SLOT_DURATION_MS: u64 = 16;
-    const DAY_MS: u64 = 86_400_000;
-
-    /// Returns the times of the blocks from the first full window on, with their heights.
-    fn compute_times(window: u64, timestamps: &[u64]) -> Vec<(u64, u64)> {
-        let clock = BlockClock::with_window(window, SLOT_DURATION_MS);
-        let compute_time = |height| {
-            let heights = clock.list_input_heights(height);
-            (height, clock.compute_time(&timestamps[heights.start as usize - 1..heights.end as usize - 1]))
-        };
-        (window..=timestamps.len() as u64).map(compute_time).collect()
-    }
-
-    #[test]
-    fn faulty_third_of_the_leaders_cannot_move_or_reverse_the_time() {
-        let attacks: [fn(u64, u64) -> u64; 5] = [
-            |_, time| time + 2 * DAY_MS,
-            |_, _| 0,
-            |_, _| u64::MAX,
-            |height, _| if height / 50 % 2 == 0 { u64::MAX } else { 0 },
-            |height, time| time - 500 + height * 7919 % 1000,
-        ];
-        for (validator_count, window) in [(4, 33), (7, 33), (40, 161), (64, 257)] {
-            for (index, attack) in attacks.into_iter().enumerate() {
-                // Blocks take 1 ms more than a slot, and honest clocks differ by up to 10 ms.
-                let get_true_time = |height: u64| START_MS + height * (SLOT_DURATION_MS + 1);
-                let build_timestamp = |height: u64| match height / Slot::PER_WINDOW % validator_count {
-                    leader if leader < (validator_count - 1) / 3 => attack(height, get_true_time(height)),
-                    leader => get_true_time(height) + leader * 7 % 11,
-                };
-                let times = compute_times(window, &Vec::from_iter((1..=1500).map(build_timestamp)));
-                assert!(times.is_sorted_by_key(|(_, time)| time), "attack {index} on {validator_count}");
-                for (height, time) in times {
-                    let error_ms = time.abs_diff(get_true_time(height));
-                    assert!(error_ms <= window, "attack {index} moves height {height} by {error_ms} ms");
-                }
-            }
-        }
-    }
-
-    #[test]
-    fn time_passes_an_outage_within_half_a_window() {
-        let get_true_time =
-            |height| START_MS + height * SLOT_DURATION_MS + if height > 100 { DAY_MS } else { 0 };
-        for (height, time) in compute_times(33, &Vec::from_iter((1..=200).map(get_true_time))) {
-            let lag_ms = if (101..=116).contains(&height) { DAY_MS } else { 0 };
-            assert_eq!(time, get_true_time(height) - lag_ms, "height {height}");
-        }
     }
 }

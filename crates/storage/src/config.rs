@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use crate::StorageError;
+use crate::{BlockTimeRule, StorageError};
 
 /// The settings of a [`crate::ChainStore`].
 #[derive(Clone, Debug)]
@@ -25,6 +25,8 @@ pub struct StoreConfig {
     pub history_retention_blocks: Option<u64>,
     /// Whether pruning also waits for [`crate::ChainStore::set_archived_height`].
     pub prunes_only_archived: bool,
+    /// Gives the time that [`crate::ChainStore::get_pruned_time`] returns.
+    pub block_time_rule: BlockTimeRule,
     /// The history keeps the confirmation of an empty block only once per this many heights.
     pub empty_confirmation_interval: u64,
     /// A shorter log segment is not compacted. A full one has 128 MiB.
@@ -48,6 +50,7 @@ impl Default for StoreConfig {
             ancestor_slot_span: 0,
             history_retention_blocks: None,
             prunes_only_archived: false,
+            block_time_rule: BlockTimeRule { window: 1, slot_duration_ms: 0 },
             empty_confirmation_interval: 16,
             min_compaction_bytes: 64 << 20,
             index_memory_entries: 1 << 21,

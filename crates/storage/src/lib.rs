@@ -6,6 +6,7 @@
 //!   be rebuilt from a snapshot and the log.
 
 mod background;
+mod block_time;
 mod chain;
 mod checksum;
 mod config;
@@ -22,6 +23,7 @@ mod state;
 mod store;
 mod workers;
 
+pub use block_time::BlockTimeRule;
 pub use config::{SnapshotVerifier, StorageEvent, StoreConfig, StoreHooks};
 pub use direct_io::DirectReader;
 pub use directory::{DataDirectory, DirectoryOwner, StoredSnapshot};

@@ -1,6 +1,6 @@
 //! The read view of the confirmed chain, and the calls that advance it.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
@@ -241,6 +241,15 @@ impl ChainStore {
     /// Returns the ranges of finalized heights that the history lacks, pruned ones included, ascending.
     pub fn list_history_gaps(&self) -> Vec<Range<u64>> {
         self.shared.history.list_gaps(self.shared.get_history_height())
+    }
+
+    /// If the unavailable `heights` are the pruned history, returns the highest time of the blocks that this store
+    /// pruned, and of the blocks whose times depend on them.
+    pub fn get_pruned_time(&self, heights: RangeInclusive<u64>) -> Option<u64> {
+        let history = &self.shared.history;
+        let is_pruned = *heights.start() == 1
+            && *heights.end() < history.get_first_retained_height(self.shared.get_history_height());
+        history.pruned_time_ms.lock().filter(|_| is_pruned)
     }
 
     /// Limits pruning to the blocks up to `height`. The limit may fall, and is not kept across a restart.

@@ -19,6 +19,8 @@ pub type Alteration = fn(&mut Value);
 pub struct Faults {
     /// Alters the `value` of each response to a method, or the `update` of each `subscription` notification.
     pub alteration: Option<(&'static str, Alteration)>,
+    /// Alters each whole response to a method.
+    pub response_alteration: Option<(&'static str, Alteration)>,
     /// Requests for this method do not reach the validator.
     pub dropped_method: Option<&'static str>,
     /// No message reaches the client.
@@ -96,6 +98,9 @@ async fn relay_messages(
                     && method == name
                 {
                     alter(value);
+                }
+                if let Some((_, alter)) = faults.response_alteration.filter(|(name, _)| method == *name) {
+                    alter(&mut message);
                 }
                 if !faults.is_frozen {
                     delayed.push_back((Instant::now() + faults.delay, message.to_string()));

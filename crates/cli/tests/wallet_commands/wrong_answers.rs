@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::proxy::{Alteration, Proxy};
+use crate::proxy::{Alteration, Faults, Proxy};
 use crate::shell::Shell;
 
 /// The command, the method whose answer is altered, the alteration and the expected error.
@@ -212,4 +212,24 @@ fn statement_finds_a_displaced_posting_more_than_a_page_beyond_either_bound() {
             ),
         ],
     );
+}
+
+#[test]
+fn statement_fails_only_if_pruned_blocks_are_dated_in_its_period() {
+    fn report_pruned_history(response: &mut Value) {
+        let mut error = mesa_api::RpcError::new(mesa_api::ErrorCode::HistoryUnavailable, "pruned");
+        error.data.pruned_timestamp_ms = Some(4_102_444_800_000); // 2100-01-01
+        *response = json!({ "jsonrpc": "2.0", "id": response["id"], "error": error });
+    }
+    let shell = Shell::start(1);
+    shell.run_text("transfer --key alice --to bob --amount 5");
+    let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
+    proxy.set_faults(Faults {
+        response_alteration: Some(("getHistory", report_pruned_history)),
+        ..Faults::default()
+    });
+    let command =
+        format!("statement bob --asset EUR --opening-balance 1000000 --rpc {} --from", proxy.address);
+    shell.assert_failure(&format!("{command} 2100-01-01"), "pruned blocks dated up to 2100-01-01");
+    shell.run_text(&format!("{command} 2100-01-02"));
 }

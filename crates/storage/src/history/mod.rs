@@ -12,6 +12,7 @@ pub(crate) mod keys;
 mod lookup;
 mod manifest;
 pub(crate) mod memory;
+mod pruned_time;
 pub(crate) mod query;
 mod row;
 pub(crate) mod run;
@@ -73,6 +74,8 @@ pub(crate) struct History {
     volumes: RwLock<Vec<Arc<Volume>>>,
     /// No block above this height is pruned.
     archived_height: AtomicU64,
+    /// The highest time of a pruned block, or `None` if its file is damaged.
+    pub pruned_time_ms: Mutex<Option<u64>>,
     /// The record that is on the disk.
     scrub_record: Mutex<ScrubRecord>,
     /// Wakes the thread that calls [`Self::maintain_volumes`].
@@ -129,6 +132,7 @@ impl History {
             config,
             volumes,
             archived_height,
+            pruned_time_ms: Mutex::new(pruned_time::read_pruned_time(directory)?),
             scrub_record: Mutex::default(),
             maintenance_sender,
         };
@@ -315,6 +319,7 @@ impl History {
             let first_unarchived_height = self.archived_height.load(Ordering::Relaxed).saturating_add(1);
             self.prune_volumes(
                 self.get_first_retained_height(finalized_height).min(first_unarchived_height),
+                stop,
             )?;
         }
         let volumes = self.list_volumes();
@@ -344,11 +349,14 @@ impl History {
             .unwrap_or(false))
     }
 
-    fn prune_volumes(&self, first_retained_height: u64) -> Result<()> {
+    fn prune_volumes(&self, first_retained_height: u64, stop: &StopSignal) -> Result<()> {
+        let end_heights = self.list_volumes().into_iter().map(|volume| volume.get_heights().end);
+        let end_height = end_heights.rev().skip(1).find(|end| *end < first_retained_height).unwrap_or(0);
+        if end_height > 0 {
+            self.record_pruned_time(end_height, stop)?;
+        }
         let mut volumes = self.volumes.write();
-        let expired_count =
-            volumes.partition_point(|volume| volume.get_heights().end < first_retained_height);
-        let expired_count = expired_count.min(volumes.len().saturating_sub(1));
+        let expired_count = volumes.partition_point(|volume| volume.files.first_height < end_height);
         let expired: Vec<_> = volumes.drain(..expired_count).collect();
         let first_stored_height = volumes.first().map_or(1, |volume| volume.files.first_height);
         drop(volumes);

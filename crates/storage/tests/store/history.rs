@@ -297,6 +297,40 @@ fn pruning_keeps_the_retained_heights_and_does_not_backfill() {
 }
 
 #[test]
+fn the_highest_pruned_block_time_survives_a_restart() {
+    let model = ChainModel::new(200, 1);
+    // The wrong timestamp of height 50 is a median only in a window of one block.
+    for window in [1, 3] {
+        let (path, block_time_rule) =
+            (tempfile::tempdir().unwrap(), BlockTimeRule { window, slot_duration_ms: 20 });
+        let config = StoreConfig {
+            history_retention_blocks: Some(60),
+            prunes_only_archived: true,
+            block_time_rule,
+            ..build_config()
+        };
+        let mut node = Node::start(path.path(), &model, config.clone());
+        node.advance_to(&model, 200);
+        node.store.flush().unwrap();
+        node.store.set_archived_height(200);
+        wait_until(|| !node.store.list_history_gaps().is_empty());
+        let last_height = node.store.list_history_gaps()[0].end - 1;
+        let latest_block = model.get_block(if window == 1 { 50 } else { last_height + 2 * window - 2 });
+        let expected = Some(latest_block.block.get_header().timestamp_ms);
+        let actual = [1..=last_height, 1..=150, 130..=130].map(|heights| node.store.get_pruned_time(heights));
+        assert_eq!(actual, [expected, None, None]);
+        drop(node);
+        let read_after_restart = || {
+            let node = Node::start_with(path.path(), &model, config.clone(), Some(195), Box::new(|_| Ok(())));
+            node.store.get_pruned_time(1..=last_height)
+        };
+        assert_eq!(read_after_restart(), expected);
+        std::fs::write(path.path().join("history/pruned-time"), [0; 24]).unwrap();
+        assert_eq!(read_after_restart(), None);
+    }
+}
+
+#[test]
 fn an_archive_outage_adds_few_volumes_and_they_are_pruned_after_it() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(420, 1));
     let config =

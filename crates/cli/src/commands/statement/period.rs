@@ -5,7 +5,8 @@ use std::ops::Range;
 use anyhow::{Context, ensure};
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{GetBlock, GetRawBlocks};
-use mesa_api::{ErrorCode, Page, TransactionRecord};
+use mesa_api::{Page, TransactionRecord};
+use mesa_client::ClientError;
 
 use crate::user::account_history::AccountHistory;
 use crate::user::format::format_time;
@@ -48,7 +49,8 @@ async fn find_bound(history: &AccountHistory<'_>, time_ms: Option<u64>) -> anyho
         (history.client, history.get_options(), history.find_height(time_ms).await?);
     let preceding_heights = height.saturating_sub(MAX_LAG_BLOCKS).max(1)..height;
     if height < history.get_end_height()
-        && let Some(record) = read_stored_page(history, preceding_heights, false, 1, None).await?.items.pop()
+        && let Some(record) =
+            read_stored_page(history, preceding_heights, false, 1, None, time_ms).await?.items.pop()
     {
         let request = GetRawBlocks { first_height: record.height, limit: Some(1), omit_receipts: true };
         let block =
@@ -77,7 +79,9 @@ async fn find_farthest_outlier(
 ) -> anyhow::Result<Option<u64>> {
     let (mut height, mut cursor) = (None, None);
     loop {
-        let page = read_stored_page(history, heights.clone(), oldest_first, MAX_PAGE_ITEMS, cursor).await?;
+        let page =
+            read_stored_page(history, heights.clone(), oldest_first, MAX_PAGE_ITEMS, cursor, period.start)
+                .await?;
         let outlier = page.items.iter().rfind(|record| period.contains(&record.timestamp_ms));
         (height, cursor) = (outlier.map(|record| record.height).or(height), page.next_cursor);
         if cursor.is_none() {
@@ -86,13 +90,14 @@ async fn find_farthest_outlier(
     }
 }
 
-/// Reads one page. History before the period may be pruned, so a backward read ends where it is unavailable.
+/// Reads one page. A backward read ends at pruned history, which must be dated before `min_time_ms`.
 async fn read_stored_page(
     history: &AccountHistory<'_>,
     heights: Range<u64>,
     oldest_first: bool,
     mut limit: usize,
     cursor: Option<String>,
+    min_time_ms: u64,
 ) -> anyhow::Result<Page<TransactionRecord>> {
     while limit > 0 && !heights.is_empty() {
         let (request, options) = (
@@ -102,8 +107,15 @@ async fn read_stored_page(
         // Pruned history does not return, so a retry would only wait for its timeout.
         match history.client.read_once(&request, options).await {
             Ok(response) => return Ok(response.value),
-            // One unavailable record fails its whole page.
-            Err(error) if !oldest_first && error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
+            Err(ClientError::Rpc(error)) if !oldest_first && error.data.pruned_timestamp_ms.is_some() => {
+                let pruned_time_ms = error.data.pruned_timestamp_ms.unwrap_or_default();
+                ensure!(
+                    pruned_time_ms < min_time_ms,
+                    "the validator has pruned blocks dated up to {}, expected before {}; ask an archive",
+                    format_time(pruned_time_ms),
+                    format_time(min_time_ms)
+                );
+                // One unavailable record fails its whole page.
                 limit /= 2
             }
             Err(_) => return Ok(history.client.read(&request, options).await?.value),

@@ -1,0 +1,117 @@
+//! The time of a block, which a minority of leaders with wrong clocks cannot move (`journal/block-time.md`).
+//!
+//! Each of the last `window` headers estimates a block's time: its timestamp, plus one slot duration per block in
+//! between. Their median lies between two honest estimates. A block's time is the highest of the last `window`
+//! medians, so a faulty leader that changes its offset cannot make it descend. Only headers at or below a height are
+//! read, so the time is known at confirmation, never changes, and is equal on every validator.
+
+use std::ops::Range;
+
+use mesa_types::{Genesis, Slot};
+
+/// The bounds of the window, in leader windows. Below the maximum, it covers the whole leader rotation.
+const MIN_LEADER_WINDOWS: u64 = 8;
+const MAX_LEADER_WINDOWS: u64 = 64;
+/// The longest rotation that unequal stakes cause, in leader windows per validator.
+const UNEQUAL_STAKE_ROTATION_FACTOR: u64 = 8;
+
+/// Derives block times from header timestamps.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockTimeRule {
+    /// An odd number of blocks.
+    pub window: u64,
+    /// The genesis parameter.
+    pub slot_duration_ms: u64,
+}
+
+impl BlockTimeRule {
+    /// Returns the rule of the chain of `genesis`.
+    pub fn new(genesis: &Genesis) -> Self {
+        let validators = &genesis.validators;
+        let has_equal_stakes = validators.iter().all(|validator| validator.stake == validators[0].stake);
+        let factor = if has_equal_stakes { 1 } else { UNEQUAL_STAKE_ROTATION_FACTOR };
+        let window = match validators.len() as u64 {
+            1 => 1,
+            count => (count * factor).clamp(MIN_LEADER_WINDOWS, MAX_LEADER_WINDOWS) * Slot::PER_WINDOW + 1,
+        };
+        Self { window, slot_duration_ms: genesis.slot_duration_ms }
+    }
+
+    /// Returns the heights whose timestamps give the time of `height`.
+    pub fn list_input_heights(&self, height: u64) -> Range<u64> {
+        (height + 2).saturating_sub(2 * self.window).max(1)..height + 1
+    }
+
+    /// Computes the highest median of the `timestamps` of consecutive blocks.
+    pub fn compute_time(&self, timestamps: &[u64]) -> u64 {
+        let get_elapsed_ms = |index: usize| index as i128 * i128::from(self.slot_duration_ms);
+        let get_offset = |index: usize| i128::from(timestamps[index]) - get_elapsed_ms(index);
+        let window = timestamps.len().min(self.window as usize);
+        let mut offsets: Vec<_> = (0..window).map(get_offset).collect();
+        offsets.sort_unstable();
+        let median_index = (window - 1) / 2;
+        let mut time = offsets[median_index] + get_elapsed_ms(window - 1);
+        for index in window..timestamps.len() {
+            offsets.remove(offsets.partition_point(|offset| *offset < get_offset(index - window)));
+            offsets.insert(offsets.partition_point(|offset| *offset < get_offset(index)), get_offset(index));
+            time = time.max(offsets[median_index] + get_elapsed_ms(index));
+        }
+        time.clamp(0, u64::MAX.into()) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START_MS: u64 = 1_800_000_000_000;
+    const SLOT_DURATION_MS: u64 = 16;
+    const DAY_MS: u64 = 86_400_000;
+
+    /// Returns the times of the blocks from the first full window on, with their heights.
+    fn compute_times(window: u64, timestamps: &[u64]) -> Vec<(u64, u64)> {
+        let rule = BlockTimeRule { window, slot_duration_ms: SLOT_DURATION_MS };
+        let compute_time = |height| {
+            let heights = rule.list_input_heights(height);
+            (height, rule.compute_time(&timestamps[heights.start as usize - 1..heights.end as usize - 1]))
+        };
+        (window..=timestamps.len() as u64).map(compute_time).collect()
+    }
+
+    #[test]
+    fn faulty_third_of_the_leaders_cannot_move_or_reverse_the_time() {
+        let attacks: [fn(u64, u64) -> u64; 5] = [
+            |_, time| time + 2 * DAY_MS,
+            |_, _| 0,
+            |_, _| u64::MAX,
+            |height, _| if height / 50 % 2 == 0 { u64::MAX } else { 0 },
+            |height, time| time - 500 + height * 7919 % 1000,
+        ];
+        for (validator_count, window) in [(4, 33), (7, 33), (40, 161), (64, 257)] {
+            for (index, attack) in attacks.into_iter().enumerate() {
+                // Blocks take 1 ms more than a slot, and honest clocks differ by up to 10 ms.
+                let get_true_time = |height: u64| START_MS + height * (SLOT_DURATION_MS + 1);
+                let build_timestamp = |height: u64| match height / Slot::PER_WINDOW % validator_count {
+                    leader if leader < (validator_count - 1) / 3 => attack(height, get_true_time(height)),
+                    leader => get_true_time(height) + leader * 7 % 11,
+                };
+                let times = compute_times(window, &Vec::from_iter((1..=1500).map(build_timestamp)));
+                assert!(times.is_sorted_by_key(|(_, time)| time), "attack {index} on {validator_count}");
+                for (height, time) in times {
+                    let error_ms = time.abs_diff(get_true_time(height));
+                    assert!(error_ms <= window, "attack {index} moves height {height} by {error_ms} ms");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn time_passes_an_outage_within_half_a_window() {
+        let get_true_time =
+            |height| START_MS + height * SLOT_DURATION_MS + if height > 100 { DAY_MS } else { 0 };
+        for (height, time) in compute_times(33, &Vec::from_iter((1..=200).map(get_true_time))) {
+            let lag_ms = if (101..=116).contains(&height) { DAY_MS } else { 0 };
+            assert_eq!(time, get_true_time(height) - lag_ms, "height {height}");
+        }
+    }
+}
