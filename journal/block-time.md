@@ -30,7 +30,18 @@ With two of four clocks 30 days ahead for 10 s, a statement omitted a later paym
 | Storing the lowest and highest time of each range of blocks | Exact and fast, but needs a new stored column, its migration and a new method. Not built |
 | **Reading the account's whole stored history** | Chosen. The range grows to include what is found, and a row outside the period is an error |
 
-The options were compared by reasoning. The reproduction now lists both payments. What remains: a day's statement takes time in proportion to the account's lifetime (2.0 and 2.7 s for 60,000 transactions, over loopback on an overloaded machine), and pruned history cannot be searched.
+The options were compared by reasoning. The reproduction now lists both payments. What remains: a day's statement takes time in proportion to the account's lifetime (2.0 and 2.7 s for 60,000 transactions, over loopback on an overloaded machine).
+
+Pruned history cannot be searched, so a misdated posting in it was still omitted with exit status 0. These options were compared by reasoning:
+
+| Option | Why not |
+| --- | --- |
+| Failing, or requiring `--opening-balance`, whenever the search reaches pruned history | Breaks every dated statement on a pruning validator |
+| Storing the highest pruned header timestamp | One faulty leader could make statements fail forever |
+| Making `findHeight` fail up to the highest pruned block time | Would also stop payouts, which use it for `--since` |
+| **Storing that time, and returning it with `history_unavailable`** | Chosen. Pruning reads each row once more. An error without the time is a gap under repair, which now fails the statement too |
+
+A validator still cannot know the times of blocks that it never stored, or pruned before it kept that time.
 
 A posting in the first half window after an outage keeps its wrong date. If a bound lies in the outage, and the leader's timestamp puts the posting on its other side, the statement fails.
 An archive of a replaced chain can never pass a quorum round, so it serves a period that ends in its finalized blocks without one.

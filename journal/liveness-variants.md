@@ -79,5 +79,3 @@ The test requires only the window timeout.
 
 - A stored or certified block that breaks B1 halts nobody. Any validator can sign a copy of a block as its leader, so a halt would be an attack.
 - A restarted validator is refused only until its old connection's idle timeout: 2 s in a mesh and 12 s with an overlay. `network` has a test.
-- With an overlay, the validators that are not connected to the first process accept a second one, and they are a quorum.
-- An R4 export can raise the rules version to a supported one without approvals, because those may have been lost with the disks.

@@ -17,6 +17,9 @@ A faulty survivor exported a block of rules version 255. Everyone acked it, and 
 Checking B2 or the operator's approval on a candidate was rejected. Both depend on what one validator holds, so validators would ack different candidates and none would be certified.
 A false `confirmed` is harmless there: nobody signs TIMEOUT before the candidate is certified, so every later block extends it.
 
+That let a faulty survivor that led the last window raise the version to any supported one. Dropping every uncertified raise could lose a confirmed block, and a survivor's claim of an approval proves nothing.
+An export therefore carries its certified header, and the operators decide about a candidate above that version with one common argument.
+
 A certificate of a block that only a faulty survivor holds still stops the recovery. Ignoring it in the plan would not help, since the survivor can send it after the start.
 
 ## Two processes with one key
@@ -27,5 +30,8 @@ A second process with an empty disk passed R3, and its peers held evidence of do
 | --- | --- |
 | Repeat the R3 request, and halt on an own signature above the fence | Not built. It misses a first process that is cut off during the recovery and returns later, which is when operators start a replacement |
 | **Peers keep the connected process and refuse the other** | Chosen. The second gets no restart reply, and two processes cannot both hold a quorum of peers |
+
+With an overlay, the validators that are not connected to the first process are a quorum, so a start also needs one neighbor's reply. Requiring a third of the neighbors
+would tolerate a faulty one, but keep a validator down whenever failures concentrate in its row and column.
 
 The refused process logs the cause and keeps dialing. It does not exit, because a refusal proves nothing: a faulty peer can send one, and so does an honest one until a dead host's connection times out.

@@ -85,6 +85,7 @@ so TIMEOUTs had to count too: otherwise 13 consecutive dead leaders would each c
 | **Shuffle each rotation, and demote after two consecutive misses until the epoch ends** | Chosen. Runs do not repeat, predecessors vary, and P4 makes the second induced miss impossible through P3 |
 
 **Vetoes.** A veto that claims our own result re-runs nothing: 187 to 37 ms. A wrong one still stalls execution for about 170 ms, once per vetoer and 100,000 windows.
+With divided signature checks, the three executors may share one verifier, so such a veto re-runs the block after all. It has its own limit: with a shared one, a scheduler bug would silence every honest vetoer.
 Thirteen vetoers that take turns within one minute would exceed the budget. Removing that needs a re-run beside the executors' chain instead of a rollback.
 
 ## Wrong guesses and surprises
