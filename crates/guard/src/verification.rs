@@ -24,6 +24,8 @@ const CACHED_ENTRIES_PER_THREAD: usize = 1024;
 const UNCACHED_ENTRIES_PER_THREAD: usize = 192;
 /// The same if the checks are divided. CPU time is then the limit, and each worker's batch has a fixed cost.
 const DIVIDED_ENTRIES_PER_THREAD: usize = 4096;
+/// A longer entry counts as several, because it may have up to 32 signatures.
+const LONG_ENTRY_BYTES: usize = 256;
 
 /// The result of the primary's stateless stage, and its duration.
 type Prepared = (PreparedBlock, Duration);
@@ -167,7 +169,9 @@ impl Verifier {
         let (mut prepared, mut checked) = (None, None);
         let (store_prepared, store_checked) =
             (|result| prepared = Some(result), |result| checked = Some(result));
-        let max_thread_count = 1 + input.block.get_entry_count() / DIVIDED_ENTRIES_PER_THREAD;
+        let entry_count =
+            input.block.get_entry_count().max(input.block.get_payload().len() / LONG_ENTRY_BYTES);
+        let max_thread_count = 1 + entry_count / DIVIDED_ENTRIES_PER_THREAD;
         let input = StageInput { caches: None, max_thread_count, ..input };
         self.run_stages(input, Some(division), store_prepared, store_checked);
         let (prepared, checked) = prepared.zip(checked).expect("`run_stages` passes on both results");
