@@ -55,6 +55,7 @@ pub use events::{Event, Events, OrderEvent, Posting, Receipt};
 pub use fault::Fault;
 pub use genesis::{ConfirmationError, Genesis, GenesisError, Vote};
 pub use invariants::Violation;
+pub use mesa_auditor_ed25519::prefault_key_cache;
 pub use receipts::{
     combine_receipt_subtree_roots, compute_receipt_subtree_root, compute_receipts_hash, get_code_name,
 };

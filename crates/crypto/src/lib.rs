@@ -17,7 +17,7 @@ pub use assignment::SignatureAssignment;
 pub use committee::{Committee, CommitteeError, QuorumError};
 pub use ed25519::{
     Backend, SignatureCheck, VerdictScope, get_backend_name, get_false_batch_failure_count, is_weak_key,
-    verify_signature, verify_signatures, verify_signatures_in_scope,
+    prefault_key_cache, verify_signature, verify_signatures, verify_signatures_in_scope,
 };
 pub use hashing::{has_avx512_hashing, hash_inputs, hash_keyed_inputs};
 pub use key_file::{KeyFile, KeyFileError};

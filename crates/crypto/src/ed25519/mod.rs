@@ -14,6 +14,12 @@ use mesa_types::{PublicKey, Signature, SigningDomain, build_signed_message};
 pub use backend::Backend;
 pub use weak_keys::is_weak_key;
 
+/// Maps the 16 MiB cache of decoded keys, so that a load's first second takes no page faults on it.
+pub fn prefault_key_cache() {
+    #[cfg(target_arch = "x86_64")]
+    simd::root_cache::allocate_cache();
+}
+
 /// The claim that `public_key` signed `digest` in `domain`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SignatureCheck {

@@ -33,7 +33,7 @@ macro_rules! call_intrinsic {
 
 pub(super) mod avx2;
 pub(super) mod avx512;
-mod root_cache;
+pub(super) mod root_cache;
 mod scalar;
 
 const LANE_COUNT: usize = 8;

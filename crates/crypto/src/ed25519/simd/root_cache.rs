@@ -13,8 +13,12 @@ const ENTRY_COUNT: usize = 1 << 18;
 /// The number of misses that an entry survives after repeated hits.
 const MAX_HIT_COUNT: u64 = 3;
 
-/// The process's cache. It is allocated by the first large batch.
+/// The process's cache. It is allocated by [`allocate_cache`] or the first large batch.
 pub(super) static ROOT_CACHE: LazyLock<RootCache> = LazyLock::new(|| RootCache::new(ENTRY_COUNT));
+
+pub(in crate::ed25519) fn allocate_cache() {
+    LazyLock::force(&ROOT_CACHE);
+}
 
 /// The limbs of a field element, each within the bound of `field::Reduced`.
 pub(super) type Limbs = [u64; 5];
