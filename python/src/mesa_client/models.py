@@ -51,6 +51,7 @@ class ErrorData(_Model):
     expected: str | None = None
     actual: str | None = None
     retry_after_ms: int | None = None
+    pruned_timestamp_ms: int | None = None
 
 
 class ErrorObject(_Model):
