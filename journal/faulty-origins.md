@@ -11,7 +11,7 @@ The flood contains no invalid signature, because one would get it banned and mak
 ## Latency in the simulator
 
 Latency of other validators' clients: 40 validators, a 3 ms round trip, 250 tx/s, seed 1, the first 2.8 s of a new network.
-`cargo test -p mesa-simulator --test byzantine_latency faulty_origin -- --nocapture` prints the second column of figures and the last row.
+`cargo test -p mesa-simulator --test simulator faulty_origin -- --nocapture` prints the second column of figures and the last row.
 Consensus deadlines and the batch interval also changed between "before" and "after", so small differences are not gains of the fixes.
 
 | Fault | One, before: p99 ms | One, after | 13, before | 13, after |

@@ -3,10 +3,10 @@
 The accounting rule, catch-up deadlines, rules approvals and measured deadlines had each been tested against the attack that prompted it.
 A second reading looked for what each still leaves unpaid or unbounded. Four of five attacks worked and are fixed; the fifth is a limit.
 
-The tests are in `crates/simulator/tests/variants/`. Figures are virtual time with 40 validators, 16 ms slots, a 3 ms round trip and seed 1 unless stated.
+The tests are in `crates/simulator/tests/simulator/variants.rs`. Figures are virtual time with 40 validators, 16 ms slots, a 3 ms round trip and seed 1 unless stated.
 A p99 covers one rotation (2.8 s, 178 blocks), and is about 40 ms without faults.
 
-    cargo test -p mesa-simulator --test byzantine_latency variants -- --nocapture
+    cargo test -p mesa-simulator --test simulator variants -- --nocapture
 
 | Attack | Before | After, 1 faulty: p99 | After, 13 faulty: blocks in 1 s, and catch-up after a 1 s outage |
 | --- | --- | --- | --- |

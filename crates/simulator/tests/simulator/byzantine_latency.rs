@@ -1,13 +1,11 @@
 //! What Byzantine validators do to the latency of other validators' clients, among 40, in virtual time.
 
-mod variants;
-
 use mesa_mempool::LaneFault;
 use mesa_simulator::{BehaviorKind, Scenario, Simulation, from_millis};
 use rayon::prelude::*;
 
 /// Over one rotation, in which every validator leads once. A longer run has a lower p99, since leaders get demoted.
-const RUN_DURATION_MS: u64 = 2_800;
+pub const RUN_DURATION_MS: u64 = 2_800;
 /// Demoted leaders return and wrong vetoers are heard again after this long.
 const EPOCH_DURATION_MS: u64 = 320 * 4 * 16;
 

@@ -6,7 +6,7 @@ use mesa_simulator::{BehaviorKind, Fault, PayloadCosts, Scenario, Simulation, fr
 use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::{Hash, PayloadBuilder};
 
-use crate::RUN_DURATION_MS;
+use crate::byzantine_latency::RUN_DURATION_MS;
 
 /// In the order of the genesis, the faulty validators would be the next ones that it asks for blocks.
 const RESTARTED_VALIDATOR: usize = 5;

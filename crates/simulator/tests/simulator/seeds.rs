@@ -1,5 +1,7 @@
 //! Random scenarios. `mesa-simulator replay SEED` reproduces a failure.
 
+use std::time::Duration;
+
 use mesa_consensus::SafetyRule;
 use mesa_simulator::{Report, Scenario, Simulation, Size, Violation, generate_scenario};
 use rayon::prelude::*;
@@ -19,6 +21,17 @@ fn small_networks_keep_every_property() {
     assert!(reports.iter().any(|report| report.early_outcome_count > 0), "no seed used a peer's receipts");
     assert!(reports.iter().any(|report| report.decoded_proposal_count > 0), "no seed decoded shards");
     assert!(reports.iter().any(|report| report.discarded_shard_count > 0), "no seed refused a shard");
+}
+
+/// The slot duration of new networks. The other scenarios have 16 ms.
+#[test]
+fn networks_with_10_ms_slots_keep_every_property() {
+    (400..500).into_par_iter().for_each(|seed| {
+        let size = if seed % 50 == 0 { Size::Exactly(40) } else { Size::Small };
+        let scenario = Scenario { slot_duration: Duration::from_millis(10), ..generate_scenario(seed, size) };
+        let outcome = Simulation::new(scenario).run_to_completion();
+        outcome.unwrap_or_else(|violation| panic!("seed {seed} with {size:?} validators: {violation}"));
+    });
 }
 
 #[test]

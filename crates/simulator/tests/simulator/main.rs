@@ -1,0 +1,14 @@
+//! All simulations are in one binary, because `cargo test` runs binaries sequentially.
+
+mod activation;
+mod byzantine_latency;
+mod dissemination;
+mod evidence;
+mod incidents;
+mod model;
+mod overlay;
+mod performance;
+mod recovery;
+mod seeds;
+mod slow_validators;
+mod variants;
