@@ -11,7 +11,7 @@ use crate::backend::{Backend, RpcResult};
 use crate::finalized_reads::ReadResponder;
 use crate::freshness::ReadSemantics;
 use crate::history::read_history;
-use crate::large_messages::LargeMessage;
+use crate::large_messages::{LargeMessage, leave_runtime};
 use crate::peer::{Peer, Resource};
 use crate::request::{Call, MAX_MESSAGE_CHARACTERS, Message, parse_read_params};
 use crate::responder::{Reply, Responder};
@@ -27,7 +27,8 @@ const MAX_INLINE_RESULT_COUNT: usize = 128;
 /// Handles a message and returns its response, or `None` if it holds only notifications.
 pub(crate) async fn handle_message(backend: &Arc<Backend>, peer: &Arc<Peer>, text: &[u8]) -> Option<Reply> {
     let encode_error = |error| Responder::new(peer, None).encode_error(error);
-    let _large_text = LargeMessage::move_task(peer, text.len()).await;
+    let _request = LargeMessage::register_part(peer, text.len());
+    leave_runtime(peer).await;
     let message = match Message::parse(text) {
         Ok(message) => message,
         Err(error) => return Some(Reply::Single(encode_error(error))),

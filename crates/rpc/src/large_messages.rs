@@ -1,8 +1,9 @@
 //! Moves a connection's tasks off the runtime while it has a large message (`journal/rpc-fairness.md`).
 //!
 //! Reading, parsing, copying and writing a message cost time in proportion to its length, and the runtime's threads
-//! serve tasks in FIFO order. So while a [`LargeMessage`] of a connection exists, each poll of its tasks is a job of a
-//! low-priority pool, whose time is divided fairly. Sockets and timers stay registered with the runtime.
+//! serve tasks in FIFO order. So while a connection has a large message, each poll of its tasks is a job of a
+//! low-priority pool, whose time is divided fairly. Its requests in progress count as one message.
+//! Sockets and timers stay registered with the runtime.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -26,16 +27,22 @@ thread_local! {
     static IS_RUNTIME_POLL: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Keeps the tasks of a connection on the pool until it is dropped.
-pub(crate) struct LargeMessage(Arc<Peer>);
+/// Adds to the message bytes of a connection until it is dropped.
+pub(crate) struct LargeMessage {
+    peer: Arc<Peer>,
+    byte_count: usize,
+}
 
 impl LargeMessage {
+    /// Counts a request of any length, because concurrent requests cost as much as one of their total length.
+    pub fn register_part(peer: &Arc<Peer>, byte_count: usize) -> Self {
+        peer.message_bytes.fetch_add(byte_count, Relaxed);
+        Self { peer: peer.clone(), byte_count }
+    }
+
     /// Returns `None` if `byte_count` is small. It takes effect with the next poll of each task.
     pub fn register_message(peer: &Arc<Peer>, byte_count: usize) -> Option<Self> {
-        (byte_count > MAX_SMALL_MESSAGE_BYTES).then(|| {
-            peer.large_message_count.fetch_add(1, Relaxed);
-            Self(peer.clone())
-        })
+        (byte_count > MAX_SMALL_MESSAGE_BYTES).then(|| Self::register_part(peer, byte_count))
     }
 
     /// Like [`Self::register_message`], and continues the calling task of `peer` on the pool if the message is large.
@@ -48,12 +55,12 @@ impl LargeMessage {
 
 impl Drop for LargeMessage {
     fn drop(&mut self) {
-        self.0.large_message_count.fetch_sub(1, Relaxed);
+        self.peer.message_bytes.fetch_sub(self.byte_count, Relaxed);
     }
 }
 
 pub(crate) fn has_large_message(peer: &Peer) -> bool {
-    peer.large_message_count.load(Relaxed) > 0
+    peer.message_bytes.load(Relaxed) > MAX_SMALL_MESSAGE_BYTES
 }
 
 /// Ends the current poll if it runs on the runtime although `peer` has a large message.

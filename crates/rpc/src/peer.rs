@@ -85,8 +85,8 @@ pub(crate) struct Peer {
     /// The number of its transactions that one signature check takes at most.
     pub slice_size: AtomicUsize,
     pub proof_permits: Semaphore,
-    /// The number of its `LargeMessage` values.
-    pub large_message_count: AtomicUsize,
+    /// The total length of its `LargeMessage` values.
+    pub message_bytes: AtomicUsize,
     /// When the last request arrived, on the table's clock.
     activity_time_us: AtomicU64,
     /// Why the server closes the connection.
@@ -116,7 +116,7 @@ impl Peer {
             virtual_times: Default::default(),
             slice_size: INITIAL_SLICE_SIZE.into(),
             proof_permits: Semaphore::new(CONCURRENT_PROOF_LIMIT),
-            large_message_count: 0.into(),
+            message_bytes: 0.into(),
             activity_time_us: table.read_clock().into(),
             eviction: SetOnce::new(),
         })

@@ -318,6 +318,36 @@ async fn only_large_messages_leave_the_runtime() {
 }
 
 #[tokio::test]
+async fn concurrent_small_requests_leave_the_runtime_while_their_total_is_large() {
+    let fixture = Fixture::start().await;
+    let writes = record_writes(&fixture);
+    let is_answered_on_pool = async |socket: &mut Socket| {
+        let call = json!({ "jsonrpc": "2.0", "id": 0, "method": "getStatus" });
+        socket.send(call.to_string().into()).await.unwrap();
+        socket.next().await.unwrap().unwrap();
+        writes.lock().last().unwrap().1
+    };
+    let (mut heavy_socket, mut light_socket) = (open_socket(&fixture).await, open_socket(&fixture).await);
+    let transactions: Vec<_> = (0..320).map(|nonce| fixture.sign_transfer(1, nonce, 1)).collect();
+    for (range, expected) in [(0..32, false), (32..320, true)] {
+        for batch in transactions[range.clone()].chunks(8) {
+            let params = json!({ "transactions": encode_all(batch), "commitment": "confirmed" });
+            let call = json!({ "jsonrpc": "2.0", "id": 1, "method": "submitAndWait", "params": params });
+            heavy_socket.send(call.to_string().into()).await.unwrap();
+        }
+        wait_until(|| fixture.get_usage(Resource::AwaitedTransactions) == range.end as u64).await;
+        assert_eq!(is_answered_on_pool(&mut heavy_socket).await, expected, "transactions {range:?}");
+        assert!(!is_answered_on_pool(&mut light_socket).await);
+    }
+    fixture.chain.confirm_block(&transactions);
+    for batch in transactions.chunks(8) {
+        let response = heavy_socket.next().await.unwrap().unwrap();
+        assert_eq!(response.to_text().unwrap().matches(r#""executed""#).count(), batch.len());
+    }
+    assert!(!is_answered_on_pool(&mut heavy_socket).await);
+}
+
+#[tokio::test]
 async fn stream_with_large_batches_and_outcomes_stays_on_the_runtime() {
     let fixture = Fixture::start().await;
     let writes = record_writes(&fixture);
