@@ -77,7 +77,7 @@ Runs of one build differ by up to 40%, so only the 0.08 us for the id prefixes i
 | Make each poll a job of a second pool with its own fair queue | Chosen. It covers whatever the libraries do within a poll, for HTTP and WebSockets alike |
 | Select connections by the duration of their polls | Not built. On a busy machine a preempted poll looks long, and would demote a light client. Byte counts are exact |
 
-A connection is on the pool while it has a request or an unsent response over 32 KiB, or a batch of over 16 calls. Valid `streamTransactions` calls and their outcomes do not count.
+A connection is on the pool while its requests in progress total over 32 KiB, or it has an unsent response over 32 KiB, or a batch of over 16 calls. Valid `streamTransactions` calls and their outcomes do not count.
 A stream's first batch does pass through the pool if it is large, since its method is unknown before it is parsed.
 
 `mesa bench --wallets 3000 --seconds 8 --warmup-seconds 1 --rate 2000 --heavy-client large-batches --rpc ...` ran against a fresh `mesa cluster --tuning core_count=2` of four validators on loopback.
@@ -106,6 +106,30 @@ Streams are not slowed. At `--rate 30000` on tmpfs, the runtime thread used 780,
 The medians were 19, 28, 19 and 24 ms before, and 20, 27, 17 and 18 ms after. Three earlier pairs on disk, beside a compiler, had 18, 104 and 65 ms before, and 22, 6,488 and 87 ms after, on all validators alike.
 
 What remains on the runtime: reading the first large frame after a small one, and parsing it if the connection also streams. Large `submit` and `submitAndWait` calls now have the pool's low priority.
+
+## Many small requests
+
+`many-wallets` keeps up to 1,600 `submitAndWait` calls of 32 transactions in flight on one connection. No message of it is large, so their results were built, checked and encoded on the runtime,
+in front of every other connection. A connection's requests in progress now count as one message. Two options were not built. Encoding every result on a read thread costs a single payment a thread switch,
+and leaves the parsing and the records on the runtime. A total per address would demote every client of a proxy, so one address can still load the runtime from many connections of under 32 KiB each.
+
+`mesa bench --local 1 --tuning core_count=8 --wallets 3000 --seconds 5 --warmup-seconds 1 --rate 5000` ran in development builds on 32 shared cores, at load averages of up to 101.
+One run of each row had `--read-rate 500`. A finalized read needs the runtime but no new block, so it separates the two. Times are in ms.
+
+| Heavy client | Runs | Confirm p50 | Confirm p99 | Read p99 | CPU of the `rpc` threads |
+| --- | --- | --- | --- | --- | --- |
+| `many-wallets`, before | 4 | 76 to 88 | 241 to 392 | 124 | 3,870 to 5,950 |
+| `many-wallets`, after | 4 | 16 to 28 | 151 to 331 | 10 | 840 to 1,790 |
+| `hold-flood`, before | 2 | 13, 23 | 382, 258 | 6 | 1,560, 640 |
+| `hold-flood`, after | 2 | 23, 57 | 173, 341 | 11 | 1,440, 590 |
+| `large-batches`, after | 2 | 12, 13 | 22, 28 | 8 | 1,910, 1,240 |
+
+- Without a heavy client, p50 is 11 and p99 is 23. At 20,000 finalized reads/s, the reads' p50 and p99 are 2.7 and 10.5 before, and 2.5 and 9.0 after.
+- `many-wallets` itself gets less: 145,000 to 258,000 transactions against 256,000 to 406,000.
+- **The confirm p99 is still far over 1.5 times the control**, as it is beside `payment-flood` (380). Reads are fast, so it is not the runtime. An untested guess is that bursts of 16,000 or more
+  transactions make large blocks, which execute slowly on the loaded machine.
+- `hold-flood` and `large-batches` were already on the pool, and do not delay the runtime. `large-batches` is harmless on loopback, which points to the uplink on separate machines.
+  A cap on the rate of large responses was not built: it would have to be under that client's 80 MB/s, and would also cap audits and payouts. Fair queueing on the host's interface needs no such cap, but was not tried.
 
 ## Why JSON-RPC uses no library
 
