@@ -27,7 +27,10 @@ fn interrupted_transfer_blocks_its_repetition_until_it_is_resolved() {
     let shell = Shell::start(1);
     let id = interrupt_command(&shell, TRANSFER);
     shell.assert_failure(&format!("transaction {id}"), "can still apply");
-    shell.assert_failure(&format!("transaction {id} --state-dir other"), "it may still apply");
+    shell.assert_failure(
+        &format!("transaction {id} --state-dir other"),
+        "it may have applied or may still apply",
+    );
     shell.assert_failure(TRANSFER, &format!("`mesa resolve {id}`"));
     shell.assert_failure(&format!("resolve {id} --key bob"), "is wallet 1, expected wallet 2");
     assert_eq!(shell.run_json("resolve --key alice")[0]["status"], "applied");
