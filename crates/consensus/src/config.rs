@@ -112,7 +112,7 @@ pub struct Config {
     /// with an intact disk then needs replies from over 2/3 of their stake, or soon over 1/3, and asks everyone only
     /// if those do not come. `None` asks everyone. R3 always needs a real quorum.
     pub restart_peers: Option<Vec<ValidatorId>>,
-    /// Whether to abandon the windows of late leaders early (W4 to W6). It needs a full mesh, where lateness is observable.
+    /// Whether to abandon the windows of late leaders early (W4 to W7). It needs a full mesh, where lateness is observable.
     pub uses_early_timeouts: bool,
     /// Whether most ACKs and votes go through collectors instead of to everyone. It needs a full mesh.
     pub uses_collectors: bool,

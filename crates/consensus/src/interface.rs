@@ -25,6 +25,8 @@ pub enum Input {
     Tick,
     /// Answers [`Output::BuildPayload`] with [`BlockTemplate::build_block`].
     PayloadReady(Block),
+    /// The window that ends with this block omitted overdue entries of most lanes (W7).
+    Omission { block_id: BlockId },
     /// Every log write up to the [`Output::Persist`] with this `sequence` is on disk.
     Durable { sequence: u64 },
     /// Answers [`Output::Execute`]: both executors computed `result_hash`.

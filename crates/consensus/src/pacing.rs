@@ -18,6 +18,8 @@ const RETAINED_WINDOW_ENDS: usize = 32;
 /// A peer is late once its score reaches this value, so a single slow fsync does not count.
 const LATE_SCORE: usize = 2;
 const MAX_LATE_SCORE: usize = 4;
+/// W7 skips a leader for this many windows after its omission.
+const OMISSION_PENALTY_WINDOWS: u64 = 1_024;
 
 #[derive(Clone, Copy, Default)]
 struct PeerPace {
@@ -27,6 +29,8 @@ struct PeerPace {
     late_score: usize,
     /// How far behind its slots the last window that it led ended.
     overrun: Duration,
+    /// The last window in which it omitted overdue entries.
+    omission_window: Option<Window>,
 }
 
 /// Timing measurements on the *running clock*, which stops while this validator's thread, disk or executors are
@@ -166,6 +170,22 @@ impl Pacing {
     pub fn is_late(&self, peer: ValidatorId) -> bool {
         let pace = self.peers[peer.to_index()];
         pace.late_score + self.iter_overdue_windows(peer).take(LATE_SCORE).count() >= LATE_SCORE
+    }
+
+    /// Records that `leader` omitted overdue entries in `window`, unless W7 would then skip over 1/3 of stake.
+    pub fn record_omission(&mut self, stakes: &StakeTable, leader: ValidatorId, window: Window) {
+        let skipped =
+            stakes.iter_validators().filter(|peer| *peer == leader || self.is_censoring(*peer, window + 1));
+        if !stakes.exceeds_one_third(stakes.sum_stake(skipped)) {
+            self.peers[leader.to_index()].omission_window = Some(window);
+        }
+    }
+
+    /// W7: whether `window` is within the penalty for an earlier omission of `peer`.
+    pub fn is_censoring(&self, peer: ValidatorId, window: Window) -> bool {
+        let omission_window = self.peers[peer.to_index()].omission_window;
+        omission_window
+            .is_some_and(|start| (1..=OMISSION_PENALTY_WINDOWS).contains(&window.saturating_sub(start)))
     }
 
     /// Iterates over the windows that the peer has not finished and that ended longer ago than the tolerance.

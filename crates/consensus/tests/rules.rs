@@ -397,3 +397,28 @@ fn a_broadcast_vote_follows_the_unconfirmed_votes_that_only_collectors_received(
         assert_eq!(broadcast_slots, [vec![], vec![], vec![], vec![4, 5, 6, 7]]);
     }
 }
+
+#[test]
+fn w7_skips_at_most_one_third_of_stake_for_1024_windows() {
+    let mut harness = Harness::start(SignatureScheme::Ed25519, 4);
+    let proposals = (1..=4).map(|window| harness.sign_block(&harness.build_template(4 * window, None), 0));
+    let proposals = Vec::from_iter(proposals.filter(|proposal| proposal.leader != ValidatorId(0)).take(2));
+    for proposal in &proposals {
+        harness.receive_message(1, Message::Certificate(harness.build_certificate(proposal)));
+        harness.receive_proposal(proposal);
+        harness.handle_input(Input::Omission { block_id: proposal.block.get_id() });
+    }
+    assert_eq!(harness.core.get_status().usage.block_count, 2);
+    for (window, expected_skips) in [(1_000, [true, false]), (1_032, [false, false])] {
+        let proposal = harness.sign_block(&harness.build_template(4 * window, None), 0);
+        let outputs = harness.receive_message(1, Message::Certificate(harness.build_certificate(&proposal)));
+        let Some(Output::ViewChanged(view)) =
+            outputs.iter().rfind(|output| matches!(output, Output::ViewChanged(_)))
+        else {
+            panic!("the entry into window {window} changed no view")
+        };
+        let skips =
+            [0, 1].map(|index| view.leaders.iter().all(|(_, leader)| *leader != proposals[index].leader));
+        assert_eq!(skips, expected_skips, "in window {window}");
+    }
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use mesa_consensus::{Authenticator, MAX_FULL_MESH_VALIDATORS};
 use mesa_crypto::Committee;
-use mesa_types::{Block, ValidatorId};
+use mesa_types::{Block, BlockId, ValidatorId};
 
 use crate::Layout;
 
@@ -86,6 +86,8 @@ pub enum Action {
     Deliver { leader: ValidatorId, proposal: Bytes },
     /// Verify the signatures of the framed `entries` ahead of their block. It may be dropped.
     Verify { origin: ValidatorId, entries: Bytes },
+    /// Pass [`Input::Omission`](mesa_consensus::Input::Omission) with this block to consensus.
+    ReportOmission(BlockId),
 }
 
 /// A block of this validator.

@@ -7,11 +7,13 @@
 //! - `pool` holds the lanes' entries until the chain contains their nonces, and `packer` builds blocks from them.
 //! - `prediction` keeps each wallet's nonce at the chain tip in the [`WalletTable`], without executing blocks. Nonces
 //!   alone decide what is left of a lane, so duplicates, forks and repaired blocks need no further state.
+//! - `omission` detects the leaders that leave most lanes out of their blocks.
 //! - [`Mempool`] drives all of them from the outputs of consensus, in the validator and in the simulator.
 
 mod exchange;
 mod interface;
 mod mempool;
+mod omission;
 mod outbox;
 mod packer;
 mod pool;

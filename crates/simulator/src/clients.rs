@@ -11,7 +11,7 @@ use mesa_types::{
 };
 
 use crate::from_millis;
-use crate::ledger::{CLIENT_WALLET_COUNT, LedgerState};
+use crate::ledger::LedgerState;
 
 const RETRY_INTERVAL: Duration = from_millis(500);
 /// A wallet stops submitting at this many unconfirmed transactions. Two such wallets overfill an outbox.
@@ -28,7 +28,7 @@ struct Wallet {
 
 #[derive(Default)]
 pub(crate) struct Clients {
-    wallets: [Wallet; CLIENT_WALLET_COUNT],
+    wallets: Vec<Wallet>,
     /// The submission time and the latency of every confirmed transaction.
     pub latencies: Vec<(Duration, Duration)>,
 }
@@ -52,6 +52,7 @@ impl Clients {
         fallback: usize,
         is_running: impl Fn(usize) -> bool,
     ) -> (usize, Vec<PendingTransaction>) {
+        self.wallets.resize_with(self.wallets.len().max(index + 1), Wallet::default);
         let wallet = &mut self.wallets[index];
         let mut first_nonce = wallet.confirmed_nonce + wallet.submitted_at.len() as u64;
         let (process, since) = match wallet.connection {

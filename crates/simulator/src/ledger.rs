@@ -7,9 +7,10 @@ use mesa_types::{
     Block, BlockId, BlockResult, Code, Envelope, ExecutedBlock, Hash, ReceiptList, StateDelta, TransactionId,
 };
 
-pub(crate) const CLIENT_WALLET_COUNT: usize = 8;
+/// The limit of `Scenario::client_wallet_count`.
+const MAX_CLIENT_WALLET_COUNT: usize = 64;
 /// The wallets after the clients' belong to faulty origins.
-pub(crate) const WALLET_COUNT: usize = CLIENT_WALLET_COUNT + 13;
+pub(crate) const WALLET_COUNT: usize = MAX_CLIENT_WALLET_COUNT + 13;
 
 /// Every signature is valid except the one that faulty origins forge.
 pub(crate) fn has_valid_signatures(entry: &[u8]) -> bool {

@@ -11,7 +11,7 @@ use rand::Rng;
 
 use crate::checkers::Violation;
 use crate::clients::build_transaction;
-use crate::ledger::{CLIENT_WALLET_COUNT, WALLET_COUNT};
+use crate::ledger::WALLET_COUNT;
 use crate::network::draw_duration;
 use crate::simulation::{Event, Simulation};
 
@@ -34,7 +34,7 @@ impl Simulation {
         let interval = draw_duration(&mut self.random, self.scenario.transaction_interval * 2);
         self.schedule_event(self.now + interval, Event::SubmitTransaction);
         self.submit_to_faulty_origins()?;
-        let wallet = self.random.random_range(0..CLIENT_WALLET_COUNT);
+        let wallet = self.random.random_range(0..self.scenario.client_wallet_count);
         // Latency is measured for the clients of validators whose own links are not delayed.
         let is_undelayed = |simulation: &Self, index: usize| simulation.network.send_delays[index].is_zero();
         let Some(fallback) = self.choose_available_process(is_undelayed) else { return Ok(()) };
@@ -58,7 +58,7 @@ impl Simulation {
     /// Gives each origin with a lane fault a transaction of its own wallet, whose latency is not measured.
     fn submit_to_faulty_origins(&mut self) -> Result<(), Violation> {
         let origins = BTreeSet::from_iter(self.scenario.iter_lane_faults().map(|(origin, _)| origin));
-        for (origin, wallet) in origins.into_iter().zip(CLIENT_WALLET_COUNT..WALLET_COUNT) {
+        for (origin, wallet) in origins.into_iter().zip(self.scenario.client_wallet_count..WALLET_COUNT) {
             let Some(running) = &self.processes[origin].running else { continue };
             let sender = SenderState { nonce: running.store.confirmed.nonces[wallet], fee_funds: u64::MAX };
             let mut outbox = running.mempool.get_outbox().lock();

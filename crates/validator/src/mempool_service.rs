@@ -263,6 +263,7 @@ impl MempoolService {
                     self.router.send_outbound(Outbound::Transactions(destination, frame))
                 }
                 Action::Deliver { leader, proposal } => self.router.deliver_proposal(leader, proposal),
+                Action::ReportOmission(block_id) => self.inbox.post_local(Input::Omission { block_id }),
                 Action::Verify { origin, entries } => {
                     let events = self.handle.events.clone();
                     self.verifier

@@ -1,4 +1,4 @@
-//! Abandons the window of a late, dead or Byzantine leader before the window timeout (W4 to W6).
+//! Abandons the window of a late, dead or Byzantine leader before the window timeout (W4 to W7).
 //!
 //! An early TIMEOUT never affects safety. After more consecutive TIMEOUTs than faulty leaders can explain, every
 //! leader gets the whole timeout again, which preserves the liveness argument.
@@ -8,7 +8,7 @@ use std::time::Duration;
 use mesa_types::{BlockId, Slot, ValidatorId};
 
 use super::Core;
-use crate::window::{Window, get_first_slot, get_last_slot, get_next_slot};
+use crate::window::{Window, get_first_slot, get_last_slot, get_next_slot, get_window};
 
 impl Core {
     pub(super) fn are_early_timeouts_active(&self) -> bool {
@@ -34,7 +34,15 @@ impl Core {
                 || self.has_lost_early_parent(window)
         } else {
             self.peers.has_abandoned(leader, window)
+                || self.pacing.is_censoring(leader, window)
                 || (self.is_late(leader) && self.count_received_blocks(window) == 0)
+        }
+    }
+
+    /// Applies W7 to the leader of `block_id`.
+    pub(super) fn record_omission(&mut self, block_id: BlockId) {
+        if let Some(node) = self.tree.get(block_id) {
+            self.pacing.record_omission(&self.protocol.stakes, node.leader, get_window(node.slot));
         }
     }
 

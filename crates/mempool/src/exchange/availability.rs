@@ -68,6 +68,12 @@ impl Availability {
             || self.holders.get(&id).is_some_and(|holders| holders.stake >= self.committee.get_quorum_stake())
     }
 
+    /// Whether the suspect lanes have over 1/3 of stake. One of their origins is then honest, so receivers are slow.
+    pub fn suspects_honest_origin(&self) -> bool {
+        let stake: u64 = self.suspect_until.keys().map(|origin| self.committee.get_stake(*origin)).sum();
+        self.committee.get_total_stake() - stake < self.committee.get_quorum_stake()
+    }
+
     /// Keeps `batch`, which our block in `slot` names, for one request by each peer.
     pub fn record_named(&mut self, batch: &Batch, slot: Slot) {
         let named = NamedBatch {

@@ -168,9 +168,19 @@ impl Exchange {
         }
     }
 
+    /// Returns the lowest slot without a block when the stored batch `id` was sent, according to its origin.
+    pub fn get_batch_slot(&self, id: BatchId) -> Option<Slot> {
+        self.store.get(&id).map(|batch| batch.slot)
+    }
+
     /// Whether our next block may name the batch `id` of `origin`.
     pub fn is_available(&self, origin: ValidatorId, id: BatchId) -> bool {
-        self.store.get(&id).is_some() && self.availability.is_available(origin, id)
+        self.get_batch_slot(id).is_some_and(|slot| {
+            // Slow receivers may answer no query during our window, and W7 skips a leader that omits most lanes.
+            let is_old = self.next_slot.0.saturating_sub(slot.0) >= Slot::PER_WINDOW;
+            self.availability.is_available(origin, id)
+                || (is_old && self.availability.suspects_honest_origin())
+        })
     }
 
     /// Asks the peers which batches of suspect lanes they hold.

@@ -22,12 +22,13 @@ pub const LANE_VERSION: u8 = 3;
 /// A block holds about 1,500 transactions of [`build_transaction`].
 const BLOCK_COST_TARGET: u64 = 400_000;
 const SLOT_DURATION: Duration = Duration::from_millis(16);
-const UNCONFIRMED_BLOCK_COUNT: usize = 2;
 
 pub struct Network {
     pub mempools: Vec<Mempool>,
     pub ledger: Ledger,
     pub unconfirmed_blocks: VecDeque<Block>,
+    /// The number of blocks that stay unconfirmed.
+    pub unconfirmed_block_count: usize,
     pub next_slot: Slot,
     /// Whether a frame from the first validator to the second is lost, unless it is urgent.
     pub is_lost: fn(usize, usize) -> bool,
@@ -41,6 +42,8 @@ pub struct Network {
     pub packing_verification_count: usize,
     /// What the next leader proposes instead of packing a block.
     pub faulty_payload: Option<Bytes>,
+    /// The block of each [`Action::ReportOmission`].
+    pub omission_reports: Vec<BlockId>,
     pub chain_id: ChainId,
     rules_version: u8,
     confirmed_id: BlockId,
@@ -107,6 +110,7 @@ impl Network {
             mempools: (0..).zip(keys).map(build_mempool).collect(),
             ledger: Ledger::new(),
             unconfirmed_blocks: VecDeque::new(),
+            unconfirmed_block_count: 2,
             next_slot: Slot(4),
             is_lost: |_, _| false,
             sent_frames: Vec::new(),
@@ -115,6 +119,7 @@ impl Network {
             verified_ahead_bytes: 0,
             packing_verification_count: 0,
             faulty_payload: None,
+            omission_reports: Vec::new(),
             chain_id: committee.get_chain_id(),
             rules_version,
             confirmed_id: BlockId::ZERO,
@@ -204,6 +209,7 @@ impl Network {
                     assert_eq!(Some(&block), self.unconfirmed_blocks.back());
                     self.delivery_count += 1;
                 }
+                Action::ReportOmission(block_id) => self.omission_reports.push(block_id),
                 Action::Verify { entries, .. } => {
                     self.verified_ahead_bytes += if from == 0 { entries.len() } else { 0 }
                 }
@@ -275,7 +281,7 @@ impl Network {
         self.mempools.iter_mut().for_each(|mempool| mempool.insert_block(block.clone()));
         self.next_slot.0 += 1;
         self.publish_view();
-        if self.unconfirmed_blocks.len() > UNCONFIRMED_BLOCK_COUNT {
+        if self.unconfirmed_blocks.len() > self.unconfirmed_block_count {
             let executed = self.ledger.execute_block(self.unconfirmed_blocks.pop_front().unwrap());
             self.confirmed_id = executed.block.get_id();
             self.mempools.iter_mut().for_each(|mempool| mempool.handle_confirmed(&executed));

@@ -2,6 +2,7 @@
 
 mod activation;
 mod byzantine_latency;
+mod censorship;
 mod dissemination;
 mod evidence;
 mod incidents;

@@ -1,0 +1,130 @@
+//! Detects a window whose leader omitted entries that it must have received (`docs/lanes.md`).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use mesa_consensus::window::{get_next_slot, is_last_slot};
+use mesa_types::{Block, BlockHeader, BlockId, Envelope, Slot, Transaction};
+
+use crate::exchange::Exchange;
+use crate::mempool::MAX_UNCONFIRMED_FULL_BLOCKS;
+use crate::pool::Pool;
+use crate::wallet_table::Validity;
+use crate::{MempoolConfig, WalletTable};
+
+/// An entry is overdue after this many blocks. With fewer, a leader that receives batches 60 ms late is reported.
+const OVERDUE_BLOCK_COUNT: usize = 7;
+/// It must be this old too, because a faulty predecessor can send its blocks early.
+const OVERDUE_AGE: Duration = Duration::from_millis(65);
+/// Below the 32 unconfirmed blocks at which rule B3 requires an empty one.
+const MAX_SAMPLE_COUNT: usize = 16;
+/// The number of a lane's oldest batches whose first pending entry may be sampled.
+const SAMPLED_BATCH_COUNT: usize = 4;
+
+/// One packable entry per lane, at the arrival of a block.
+struct Sample {
+    block_id: BlockId,
+    payload_bytes: usize,
+    arrival_time: Duration,
+    /// The stake of the sampled lanes' origins.
+    stake: u64,
+    /// The entries that have been packable ever since, each with its origin's stake.
+    entries: Vec<(u64, Bytes)>,
+}
+
+#[derive(Default)]
+pub(crate) struct OmissionDetector {
+    /// The samples of consecutive blocks, newest first.
+    samples: VecDeque<Sample>,
+}
+
+/// Whether every leader that has `entry` may pack it after `tip`.
+fn is_packable(entry: &[u8], wallets: &WalletTable, tip: &BlockHeader) -> bool {
+    Envelope::peek(entry).is_some_and(|Envelope { wallet, nonce, .. }| {
+        nonce == wallets.predict_nonce(wallet)
+            && nonce < wallets.get_nonce_limit(wallet)
+            && !wallets.has_unpaid_fee(wallet)
+    }) && Transaction::decode(entry).is_ok_and(|transaction| {
+        wallets.check_transaction(&transaction, tip.slot, tip.rules_version) == Validity::Executed
+    })
+}
+
+/// Whether the entries of `tip` that consume a nonce use half of a block's cost or length.
+fn is_half_full(tip: &Block, wallets: &WalletTable, config: &MempoolConfig) -> bool {
+    let (mut nonces, mut cost, mut byte_count) = (HashSet::default(), 0, 0);
+    for entry in tip.iter_entries() {
+        let Ok(transaction) = Transaction::decode(entry) else { continue };
+        let Envelope { wallet, nonce, .. } = transaction.body.envelope;
+        if (wallets.get_nonce(wallet)..wallets.predict_nonce(wallet)).contains(&nonce)
+            && nonces.insert((wallet, nonce))
+        {
+            cost += transaction.compute_cost_bound();
+            byte_count += entry.len();
+        }
+    }
+    cost >= config.block_cost_target / 2 || byte_count >= config.max_block_bytes / 2
+}
+
+impl OmissionDetector {
+    /// Samples the lanes if `tip`, the last block that `wallets` covers, is new. Returns whether it ends a window that
+    /// omitted overdue entries.
+    pub fn check_tip(
+        &mut self,
+        now: Duration,
+        tip: &Block,
+        pool: &Pool,
+        wallets: &WalletTable,
+        exchange: &Exchange,
+    ) -> bool {
+        let (header, config) = (tip.get_header(), &exchange.config);
+        match self.samples.front().map(|sample| sample.block_id) {
+            Some(block_id) if block_id == tip.get_id() => return false,
+            Some(block_id) if block_id == header.parent_id => self.samples.truncate(MAX_SAMPLE_COUNT - 1),
+            _ => self.samples.clear(),
+        }
+        for sample in &mut self.samples {
+            sample.entries.retain(|(_, entry)| is_packable(entry, wallets, header));
+        }
+        let entries = Vec::from_iter(pool.iter_lanes().filter_map(|(origin, lane)| {
+            lane.iter_batches().take(SAMPLED_BATCH_COUNT).find_map(|batch| {
+                let entry = batch.get_entry_bytes(batch.iter_pending().next()?);
+                // A validator that catches up holds batches that were sent long after `tip`.
+                (exchange.get_batch_slot(batch.id?)? <= get_next_slot(header.slot)
+                    && is_packable(entry, wallets, header))
+                .then(|| (config.committee.get_stake(origin), batch.frames.slice_ref(entry)))
+            })
+        }));
+        self.samples.push_front(Sample {
+            block_id: tip.get_id(),
+            payload_bytes: tip.get_payload().len(),
+            arrival_time: now,
+            stake: entries.iter().map(|(stake, _)| stake).sum(),
+            entries,
+        });
+        is_last_slot(header.slot)
+            && self.has_overdue_lanes(now, config)
+            && !self.has_backpressure(header, config)
+            && !is_half_full(tip, wallets, config)
+    }
+
+    /// Whether most sampled lanes have an overdue entry, and their stake proves that one of the origins is honest.
+    fn has_overdue_lanes(&self, now: Duration, config: &MempoolConfig) -> bool {
+        let mut samples = self.samples.iter().skip(OVERDUE_BLOCK_COUNT);
+        samples.find(|sample| sample.arrival_time + OVERDUE_AGE <= now).is_some_and(|sample| {
+            let overdue_stake: u64 = sample.entries.iter().map(|(stake, _)| stake).sum();
+            overdue_stake > sample.stake / 2
+                && config.committee.get_total_stake() - overdue_stake < config.committee.get_quorum_stake()
+        })
+    }
+
+    /// Whether the unconfirmed blocks of earlier windows may have limited the payload of `tip`.
+    fn has_backpressure(&self, tip: &BlockHeader, config: &MempoolConfig) -> bool {
+        self.samples.iter().position(|sample| sample.block_id == tip.confirmed_id).is_none_or(|depth| {
+            let earlier_samples = self.samples.range(..depth).skip(Slot::PER_WINDOW as usize);
+            earlier_samples.map(|sample| sample.payload_bytes).sum::<usize>()
+                >= MAX_UNCONFIRMED_FULL_BLOCKS / 2 * config.estimate_full_block_bytes()
+        })
+    }
+}

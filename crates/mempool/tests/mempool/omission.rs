@@ -1,0 +1,87 @@
+//! Which windows the mempool reports to consensus for omitting entries.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::ledger::*;
+use crate::support::*;
+
+/// Gives each lane of `origins` an entry with `nonce`, and has the leaders propose `build_payload(index)` as the blocks
+/// with `indexes` of two windows. Returns the number of reports, all of which must name the last block.
+fn count_reports(
+    origins: Range<u16>,
+    nonce: u64,
+    indexes: Range<u64>,
+    build_payload: fn(u64) -> Bytes,
+) -> usize {
+    let mut network = Network::new(4, LANE_VERSION);
+    network.run_slots(indexes.start as usize);
+    origins.for_each(|origin| network.inject_batch(origin, [build_transaction(origin.into(), nonce)]));
+    for index in indexes {
+        network.faulty_payload = Some(build_payload(index));
+        network.run_slot();
+    }
+    network.exchange_frames();
+    let last_id = network.unconfirmed_blocks.back().unwrap().get_id();
+    assert!(network.omission_reports.iter().all(|block_id| *block_id == last_id));
+    network.omission_reports.len()
+}
+
+#[test]
+fn the_second_window_that_omits_most_lanes_is_reported() {
+    assert_eq!(count_reports(0..4, 0, 0..8, |_| Bytes::new()), 4);
+    assert_eq!(count_reports(0..4, 0, 2..8, |_| Bytes::new()), 0);
+}
+
+#[test]
+fn copies_nonce_gaps_and_a_few_own_transactions_do_not_prevent_a_report() {
+    let build_payload = |index| {
+        let copies = (0..1_000).map(|_| build_transaction(10, index));
+        frame_transactions(copies.chain((1..1_000).map(|nonce| build_transaction(11, nonce))))
+    };
+    assert_eq!(count_reports(0..4, 0, 0..8, build_payload), 4);
+}
+
+#[test]
+fn a_block_that_is_half_full_of_executed_entries_is_not_reported() {
+    let build_payload =
+        |index| frame_transactions((10..1_000).map(|wallet| build_transaction(wallet, index)));
+    assert_eq!(count_reports(0..4, 0, 0..8, build_payload), 0);
+}
+
+#[test]
+fn unpackable_entries_and_lanes_of_under_one_third_of_stake_cause_no_report() {
+    assert_eq!(count_reports(0..4, 1, 0..8, |_| Bytes::new()), 0);
+    assert_eq!(count_reports(0..1, 0, 0..8, |_| Bytes::new()), 0);
+}
+
+#[test]
+fn a_leader_under_backpressure_is_not_reported() {
+    for (copy_count, expected_count) in [(1, 4), (4_000, 0)] {
+        let mut network = Network::new(4, LANE_VERSION);
+        network.run_slots(4);
+        network.unconfirmed_block_count = 12;
+        (0..4).for_each(|origin| network.inject_batch(origin, [build_transaction(origin.into(), 0)]));
+        for entry_count in [[copy_count; 4], [0; 4]].concat() {
+            network.faulty_payload =
+                Some(frame_transactions((0..entry_count).map(|_| build_transaction(10, 0))));
+            network.run_slot();
+        }
+        network.exchange_frames();
+        assert_eq!(network.omission_reports.len(), expected_count);
+    }
+}
+
+#[test]
+fn a_validator_that_catches_up_reports_no_block_that_precedes_the_batches() {
+    let mut network = Network::new(4, LANE_VERSION);
+    network.next_slot.0 += 8;
+    (0..4).for_each(|origin| network.inject_batch(origin, [build_transaction(origin.into(), 0)]));
+    network.next_slot.0 -= 8;
+    for _ in 0..9 {
+        network.faulty_payload = Some(Bytes::new());
+        network.run_slot();
+    }
+    assert_eq!(network.omission_reports, []);
+}

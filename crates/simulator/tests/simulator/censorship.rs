@@ -1,0 +1,130 @@
+//! W7 skips the leaders that omit transactions, and no honest leader. The tests use 10 ms slots.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use mesa_mempool::LaneFault;
+use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, from_millis};
+
+const VALIDATOR_COUNT: usize = 13;
+const HONEST_COUNT: usize = VALIDATOR_COUNT * 2 / 3 + 1;
+/// Six rotations.
+const RUN_DURATION: Duration = from_millis(6 * 40 * VALIDATOR_COUNT as u64);
+
+/// Builds a network in which most lanes have a transaction in every slot, and the last third of the leaders censors.
+fn build_scenario(validator_count: usize) -> Scenario {
+    let censors = validator_count * 2 / 3 + 1..validator_count;
+    Scenario {
+        byzantine: censors.map(|index| (index, BehaviorKind::Censoring)).collect(),
+        slot_duration: from_millis(10),
+        epoch_length_windows: 320,
+        client_wallet_count: 64,
+        transaction_interval: from_millis(16) / validator_count as u32,
+        ..Scenario::new(1, validator_count)
+    }
+}
+
+fn delay_batches(scenario: &mut Scenario, senders: Range<usize>, receivers: Range<usize>, delay: Duration) {
+    for sender in senders {
+        scenario.batch_delays.extend(receivers.clone().map(|receiver| ((sender, receiver), delay)));
+    }
+}
+
+/// Runs `scenario`, and returns the leaders that missed two windows, which a demotion requires.
+fn list_skipped_leaders(scenario: &Scenario) -> BTreeSet<usize> {
+    let mut simulation = Simulation::new(scenario.clone());
+    simulation.run_for(RUN_DURATION).unwrap();
+    let windows = simulation.list_missed_windows().into_iter();
+    let leaders = windows.filter_map(|window| scenario.list_leaders(window..).next());
+    let mut previous_leaders = BTreeSet::new();
+    leaders.filter(|leader| !previous_leaders.insert(*leader)).collect()
+}
+
+fn assert_only_censors_are_skipped(scenario: &Scenario) {
+    let leaders = list_skipped_leaders(scenario);
+    assert!(
+        leaders.first() >= Some(&HONEST_COUNT),
+        "{leaders:?} were skipped, expected some of {:?}",
+        scenario.byzantine
+    );
+}
+
+#[test]
+fn thirteen_censoring_leaders_keep_p99_under_150_ms_after_the_first_rotation() {
+    let mut simulation = Simulation::new(build_scenario(40));
+    simulation.run_for(from_millis(1_750)).unwrap();
+    let latency = simulation.measure_latency(from_millis(6_400)).unwrap();
+    println!("{latency:.0?}");
+    assert!(latency.p99 < from_millis(150), "{latency:.0?}, expected a p99 under 150 ms");
+    assert_ne!(simulation.list_missed_windows(), [0; 0]);
+}
+
+#[test]
+fn no_censor_is_skipped_without_early_timeouts_or_broadcast_lanes() {
+    let scenario = build_scenario(VALIDATOR_COUNT);
+    assert_only_censors_are_skipped(&scenario);
+    for scenario in [
+        Scenario { uses_early_timeouts: false, ..scenario.clone() },
+        Scenario { min_broadcast_bytes: usize::MAX, ..scenario },
+    ] {
+        assert_eq!(list_skipped_leaders(&scenario), BTreeSet::new());
+    }
+}
+
+/// Over 1/3 of slow receivers also make every leader suspect every lane.
+#[test]
+fn leaders_that_receive_batches_60_ms_late_are_not_skipped() {
+    for slow_count in [VALIDATOR_COUNT / 3, VALIDATOR_COUNT / 2] {
+        let mut scenario = build_scenario(VALIDATOR_COUNT);
+        delay_batches(&mut scenario, 0..VALIDATOR_COUNT, 0..slow_count, from_millis(60));
+        let honest_scenario = Scenario { byzantine: Vec::new(), ..scenario.clone() };
+        assert_eq!(list_skipped_leaders(&honest_scenario), BTreeSet::new(), "slow_count is {slow_count}");
+        let leaders = list_skipped_leaders(&scenario);
+        assert_eq!(leaders.range(..HONEST_COUNT).count(), 0, "{leaders:?} with slow_count {slow_count}");
+    }
+}
+
+#[test]
+fn a_leader_that_receives_no_batch_of_the_faulty_origins_is_not_skipped() {
+    for client_wallet_count in [1, 64] {
+        let mut scenario = Scenario { client_wallet_count, ..build_scenario(VALIDATOR_COUNT) };
+        // A lane fault gives each of these origins transactions of its own.
+        let kind = BehaviorKind::Lane(LaneFault::Flood(0));
+        scenario.byzantine.extend((HONEST_COUNT..VALIDATOR_COUNT).map(|index| (index, kind)));
+        delay_batches(&mut scenario, HONEST_COUNT..VALIDATOR_COUNT, 0..1, RUN_DURATION);
+        assert_eq!(list_skipped_leaders(&scenario).range(..HONEST_COUNT).next(), None);
+    }
+}
+
+#[test]
+fn leaders_that_omit_flooded_suspect_or_banned_lanes_are_not_skipped() {
+    for fault in [LaneFault::Flood(1 << 10), LaneFault::Withhold, LaneFault::Forge] {
+        let mut scenario = build_scenario(VALIDATOR_COUNT);
+        scenario
+            .byzantine
+            .extend((HONEST_COUNT..VALIDATOR_COUNT).map(|index| (index, BehaviorKind::Lane(fault))));
+        assert_only_censors_are_skipped(&scenario);
+    }
+}
+
+/// The leader restarts with an empty pool at every second slot of the three windows before its own, which follows a censor's.
+#[test]
+fn a_restarted_leader_is_not_skipped_afterwards() {
+    let scenario = build_scenario(10);
+    let leaders = Vec::from_iter(scenario.list_leaders(0..).take(40));
+    let window = (4..40).find(|window| leaders[window - 1] >= 7 && leaders[*window] < 7).unwrap();
+    let leader = leaders[window];
+    for slot in (4 * window as u64 - 16..4 * window as u64 - 4).step_by(2) {
+        let mut simulation = Simulation::new(scenario.clone());
+        simulation.run_for(from_millis(10 * slot)).unwrap();
+        simulation.inject_fault(Fault::Kill(vec![leader])).unwrap();
+        simulation.inject_fault(Fault::Start(vec![leader])).unwrap();
+        simulation.run_for(from_millis(1_000)).unwrap();
+        let mut missed = simulation.list_missed_windows();
+        missed.retain(|missed| {
+            *missed > window as u64 && scenario.list_leaders(*missed..).next() == Some(leader)
+        });
+        assert_eq!(missed, [0; 0], "leader {leader} restarted in slot {slot}");
+    }
+}

@@ -1,0 +1,72 @@
+# Censoring leaders
+
+A leader that proposes on time and omits transactions was never skipped. Two targets depend on it:
+
+| Target | Result |
+| --- | --- |
+| 13 censoring leaders: p99 under 150 ms | Met after the first rotation, in the simulator, by rule W7. Not run on real machines |
+| One late, censoring leader with full blocks: p99 under 100 ms | **Missed.** The only rule that reported it also demoted honest leaders |
+
+Figures are virtual time with 40 validators, a 3 ms round trip, and 2,500 transactions a second from 64 wallets. Slots are 10 ms unless stated.
+A "slow" validator receives batches and queries late (`Scenario::batch_delays`), and everything else on time.
+
+    cargo test -p mesa-simulator --test simulator censorship -- --nocapture
+
+## When an entry is overdue
+
+At each block a validator samples the oldest packable entry of each lane. That reads a few wallets per lane, and none per transaction.
+It ignores batches whose origins had seen later blocks, or a validator that catches up would report honest leaders. The figures below precede that condition.
+
+| Overdue after | p99 with 13 censors, rotations 2 to 9: 10 and 16 ms slots | Four honest leaders that are 60 ms slow |
+| --- | --- | --- |
+| No rule | 131 and 220 ms | Not skipped |
+| 3 blocks and 25 ms: one window | 40 and 43 ms | **All demoted** (none at 40 ms) |
+| 7 blocks and 65 ms: two windows, of which the second is blamed (chosen) | 112 and 178 ms | Not skipped, also among 13 censors. At 80 ms among censors, three are |
+
+The first guess was that one window suffices. But a window lasts 40 ms, so a leader that is 60 ms slow holds only what its predecessor has packed, and its blocks equal a censor's.
+The chosen rule finds only a censor that follows another one. Such runs are what exceeds 150 ms. A penalty lasts 1,024 windows, so that the reports accumulate.
+
+| Censors | p99 in the first rotation, 10 ms slots | In the next 57 s: without and with W7 | The same with 16 ms slots |
+| --- | --- | --- | --- |
+| Every third | 110 ms | 155 and 94 ms | 258 and 126 ms |
+| The first 13 | 180 ms | 146 and 93 ms | 239 and 111 ms |
+| The last 13 | 175 ms | 177 and 93 ms | 277 and 123 ms |
+
+## Honest leaders that suspected every lane
+
+With 14 or more slow validators and no faulty one, the first version skipped 15 or more honest leaders, in runs of up to five timeouts.
+The slow validators request every batch that a fast leader names, so it suspects every lane. They then answer its queries after its window has ended, so it really packs nothing.
+
+| Option, with 14 validators that are 60 ms slow | Reports of honest leaders in 9.6 s | p99 | Batches that over 1/3 requested |
+| --- | --- | --- | --- |
+| Reports are ignored | 2,191 | 448 ms | 1,648 |
+| The first version | Over 600 | 268 ms | 1,607 |
+| A validator that has requested or suspected a batch reports nothing | 14 | 448 ms | 1,603 |
+| A leader that suspects over 1/3 of stake ignores its suspicions | 0 | 115 ms | 9,337 |
+| It ignores them for batches that are a window old (chosen) | 0 | 110 ms | 5,570 |
+
+The third option also lets withholding origins switch the rule off. With the chosen one, 18 runs with 13 to 27 slow validators, 20 to 60 ms, constant or intermittent, had no report.
+Of 11 runs that add 13 censors, one had reports of an honest leader: two, with 14 slow validators and withholding origins. It missed no window.
+
+## The late leader with full blocks
+
+| Overdue after | p99 in rotations 2 to 5: 10 and 16 ms slots | The same with the variant's eight wallets |
+| --- | --- | --- |
+| No rule | 178 and 178 ms | 151 and 150 ms; 127 and 122 ms in the first rotation |
+| 7 blocks and 65 ms | 178 and 178 ms | Not run |
+| 4 blocks and 65 ms | 178 and 173 ms | Not run |
+| 3 blocks and 25 ms | 143 and 99 ms | 151 ms with 10 ms slots |
+
+Eight wallets use at most eight lanes. No threshold can report that, because eight faulty origins could have withheld them from the leader. Its test keeps the limit of 200 ms.
+Not built: skipping a leader for entries that consume no nonce. Honest leaders pack those after a forgery, and the attacker could fill its blocks with paid transactions instead.
+
+## Left open
+
+These were reasoned, not run:
+
+- A censor evades W7 by packing the oldest entry of half of the lanes, or by sending two blocks out of order, which clears the samples.
+- Faulty origins with 1/3 of stake and one slow validator can get an honest leader reported after a censor: they withhold their lanes from it, and request 8 to 13 honest lanes' batches.
+
+Measured: if the 13 censors also withhold their batches, p99 over the first 9.6 s is 180 to 217 ms (211 without W7).
+If they flood, equivocate or forward forgeries it is 1 to 2 s. The flood gives 1 s without W7 too. The cause was not investigated; each such origin also submits 2,500 transactions a second to blocks of 16 KiB.
+With 10 validators, three censors that also flood were not skipped twice in six rotations, so the smaller tests use 13.
