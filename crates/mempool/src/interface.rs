@@ -10,8 +10,10 @@ use mesa_types::{Block, BlockId, ValidatorId};
 
 use crate::Layout;
 
-/// The time between two broadcasts, per validator. It fixes the number of frames that a validator sends per second.
-const BROADCAST_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(200);
+/// The time between two broadcasts of an idle network, per validator. It bounds the number of frames that a validator sends per second.
+const BROADCAST_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(100);
+/// The interval grows to this multiple at blocks of a third of the full length.
+const MAX_INTERVAL_FACTOR: f64 = 4.0;
 /// If all lanes together carry less per block, sending it inside the proposal takes fewer frames and less time.
 const INLINE_BLOCK_BYTES: usize = 16 << 10;
 
@@ -44,9 +46,11 @@ impl MempoolConfig {
         self.max_block_bytes.min(self.block_cost_target as usize / 2)
     }
 
-    pub(crate) fn get_broadcast_interval(&self) -> Duration {
-        let validator_count = self.committee.get_validator_count() as u32;
-        self.forward_interval.max(BROADCAST_INTERVAL_PER_VALIDATOR * validator_count)
+    /// Returns the time between two broadcasts. A light load has CPU time for more frames, and a heavy one has not.
+    pub(crate) fn get_broadcast_interval(&self, mean_block_bytes: usize) -> Duration {
+        let load = (3.0 * mean_block_bytes as f64 / self.estimate_full_block_bytes().max(1) as f64).min(1.0);
+        let interval = BROADCAST_INTERVAL_PER_VALIDATOR * self.committee.get_validator_count() as u32;
+        self.forward_interval.max(interval.mul_f64(1.0 + (MAX_INTERVAL_FACTOR - 1.0) * load))
     }
 
     /// Whether every validator is connected to every other. An overlay never broadcasts a batch.

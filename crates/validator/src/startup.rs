@@ -9,7 +9,7 @@ use mesa_consensus::{CommitteeAuthenticator, Core, Protocol};
 use mesa_overlay::CachingAuthenticator;
 use mesa_replica::{ConsensusTuning, Replica, Topology, build_core_config};
 use mesa_rpc::RpcServer;
-use mesa_storage::DataDirectory;
+use mesa_storage::{DataDirectory, ReadLevel};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
@@ -34,8 +34,11 @@ use crate::routing::{Receivers, Router};
 use crate::rules_approval::{RulesApproval, read_approved_version};
 use crate::served_check::ServedCheck;
 use crate::state_sync::{StateSync, SyncHandle};
-use crate::threads::{Supervisor, install_panic_hook, start_worker_pool};
+use crate::threads::{Supervisor, install_panic_hook, move_workers_to_idle_class, start_worker_pool};
 use crate::{Config, block_server, committer, evidence, log_writer};
+
+/// A ledger with fewer wallets is taken for a demo or a test, whose validators share their host.
+const MIN_DEDICATED_WALLET_COUNT: usize = 100_000;
 
 /// Runs a validator in this process. It returns only with a fatal error or [`crate::RestartRequired`].
 pub fn run_validator(config: &Config) -> anyhow::Result<()> {
@@ -64,6 +67,11 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
 
     let RestoredState { log, store, execution, restore, records } =
         restore_state(config, &identity, &protocol, &directory, &inbox, &supervisor)?;
+    // After the guard has started, because its own threads inherit the workers' class.
+    let wallet_count = store.read_state(ReadLevel::Confirmed).get_wallet_count();
+    if config.tuning.core_count.is_none() && wallet_count >= MIN_DEDICATED_WALLET_COUNT {
+        move_workers_to_idle_class();
+    }
     let (mempool, mempool_events) = MempoolHandle::new(config.tuning.mempool_capacity);
     let (sync, sync_queues) = SyncHandle::new(identity.committee.get_validator_count());
     let (receipts, receipt_events) = ReceiptHandle::new();
