@@ -1,5 +1,7 @@
 # Getting a transaction to the right leader, in nonce order
 
+[Lanes](lanes.md) replaced the quotas, priority classes and bans of this entry. Its "lanes" are those classes.
+
 ## Problem
 
 The leader changes every 80 ms. A transaction that reaches a leader just after its last block must not wait for a

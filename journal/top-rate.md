@@ -1,6 +1,6 @@
 # Toward 500,000 tx/s and a p99 of 40 ms
 
-Neither target is met. This entry records what was tried on the 40 machines of [speed.md](speed.md), and what the runs suggest. Every row is a single run of 8 to 14 s, given as the range over
+The last part of this entry covers [lanes](lanes.md). The first records what was tried before them on the 40 machines of [speed.md](speed.md), and what the runs suggest. Every row is a single run of 8 to 14 s, given as the range over
 the four client hosts. The three sets of machines differed, so compare only within a table. The last two tables are of one set.
 
 ## Shorter slots with fewer frames
@@ -65,3 +65,38 @@ the tunnel's upload was not measured by itself. If it holds, streaming the data 
 so that a block carries only references. Neither is built.
 
 The next leader also still waits for the whole parent block, so a window's first block is two to four times as large as the others.
+
+## With lanes
+
+Single runs of 5 to 10 s, as p50 / p99 in ms, on six sets of 40 machines. Compare only within a row.
+
+With dissemination out of the way, the limit is CPU time on the slowest third of the machines. A machine saturates at about 6.8 of its 8 vCPUs, and the slowest needs 1.5 to 1.7 times the CPU time of the fastest for the same hashing.
+At 400,000 tx/s the fastest executed a block 11 ms after it arrived, the 27th, which a quorum needs, after 45, and the last few after over 400.
+
+| Work at 500,000 tx/s, median machine | Cores |
+| --- | --- |
+| Both signature checks, divided | 1.6 |
+| The tunnel, the kernel's network work and time lost to the host | 1.3 |
+| The auditor's execution, invariants and hashing | 0.7 |
+| The primary's execution and hashing | 0.5 |
+| Transport, lanes, and RPC with admission | 0.3 each |
+| Consensus, the log, the committer, storage and the sampled check | 0.8 |
+
+| Change | Result |
+| --- | --- |
+| [Fetching only the awaited receipts](early-outcomes.md) | At 400,000 tx/s, the two slowest validators' clients went from a p99 of about 800 to about 240, with 205 on the fastest. The largest single gain |
+| Cheaper signature checks ([primary](verification-on-arrival.md), [auditor](auditor-signatures.md)) | 1.86 to 1.38 cores at 400,000, on different machines |
+| The sampled check's budget includes the server's time | 0.26 to 0.05 cores |
+| Signature workers in `SCHED_IDLE` | Kept. 400,000: 90 / 150 against 97 / 225. The block interval fell in all five comparisons. p99 was worse in two of them, both before the receipts changed, because slow machines then lag more |
+| Executors at nice 5; time slices of 0.1 ms for the network threads | Within the noise |
+| Pinning threads, or partitioning the cores | 121 and 159 at the median, against 106 and 121 without |
+| Real-time priorities | Execution fell from 36 ms to 20, and on the slowest machine from 817 to 56. But the tunnel and the disk's kernel threads starved, and p50 rose to 157 |
+| A `sched_yield` that does nothing | Halved the thread pools' time in run queues, and changed no stage |
+| 20 ms slots and 16 ms batches | 0.7 cores less, and 86 / 209 against 93 / 336 at 400,000. 16 ms slots gave no clear gain at 500,000. A slot that follows the load was not built |
+
+**Wrong guess:** that the scheduler was the limit, because threads waited about as long as they ran while two vCPUs were idle. Eleven scheduling variants moved the waiting from one thread to another.
+
+Not tried:
+
+- Overlapping the auditor's hashing with the next block's execution. On the slowest machines its thread is occupied for 90% of the time.
+- Assigning each signature to about 17 validators per verifier instead of 27, with signed statements that they accepted it. It would save about 0.6 cores, and needs a new coverage proof.
