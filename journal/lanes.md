@@ -55,6 +55,7 @@ These were decided by reasoning. The following were built and measured.
 - **Slow validators fetched half of all blocks a second time**, because a certificate arrived a slot before their batches. The wait now follows the block's size.
 - **Relays stalled the busiest wallet.** With silent relays, each leader lacked some batch, and so all later nonces. The next leaders now get their own copy. Replacing relays after only two slots then made one origin upload 182 MB/s instead of about 75.
 - **The send limit throttled the busiest wallet.** At 250,000 tx/s it had a p50 of 306 against 63 overall, because its origin saw blocks late, and after a pause it never drained. A lane now also gets its share of spare block capacity.
+- **One forged entry collapsed 350,000 tx/s** (382 / 6,087), because leaders then verified whole blocks, and packing took 22 ms instead of 1.5. They now verify only small blocks, and every validator bans the lane that holds the entry.
 - **Evicting a lane's oldest batch** broke nonce order at a leader that had missed earlier batches and so underestimated the lane's rate. Memory is now bounded by the chain's rate, and the packer's time separately.
 
 [faulty-origins.md](faulty-origins.md) has what a second reading found.

@@ -216,6 +216,15 @@ impl Pool {
         is_within_limit
     }
 
+    /// Lists the peers whose lanes hold `entry`.
+    pub fn list_origins(&self, entry: &[u8]) -> Vec<ValidatorId> {
+        let has_entry = |batch: &PooledBatch| Entries::new(&batch.frames).any(|other| other == entry);
+        let lanes = self
+            .iter_lanes()
+            .filter(|(origin, lane)| *origin != self.validator && lane.batches.iter().any(has_entry));
+        lanes.map(|(origin, _)| origin).collect()
+    }
+
     pub fn remove_lane(&mut self, origin: ValidatorId) {
         self.lanes.remove(&origin);
     }

@@ -187,3 +187,37 @@ fn block_is_sent_whole_if_its_layout_is_longer() {
     }
     assert_eq!((network.run_slot().get_entry_count(), network.compact_proposal.len()), (100, 0));
 }
+
+#[test]
+fn forger_is_banned_without_verifying_large_blocks() {
+    let mut network = Network::new(4, LANE_VERSION);
+    (200..400).for_each(|wallet| _ = network.submit_nonces(0, wallet, 0..256));
+    network.run_slots(4);
+    for _ in 0..16 {
+        network.inject_batch(1, [sign_body(&build_body(8, 0), Signature([1; 64]))]);
+        assert!(network.run_slot().get_entry_count() > 1_500);
+    }
+    assert_eq!(
+        (network.ledger.count_entries(Code::InvalidSignature), network.packing_verification_count),
+        (1, 0)
+    );
+    assert_eq!(
+        Vec::from_iter(network.mempools.iter().map(|mempool| mempool.get_counters().ban_count)),
+        [1, 0, 1, 1]
+    );
+}
+
+#[test]
+fn steady_wallet_keeps_sending_while_twelve_blocks_are_late() {
+    let mut network = Network::new(40, LANE_VERSION);
+    for nonce in (0..12_000).step_by(300) {
+        network.submit_nonces(0, 1, nonce..nonce + 300);
+        network.run_slot();
+    }
+    let previous_bytes = network.verified_ahead_bytes;
+    network.submit_nonces(0, 1, 12_000..20_000);
+    network.exchange_frames();
+    let sent_count =
+        (network.verified_ahead_bytes - previous_bytes) / (build_transaction(1, 0).bytes.len() + 2);
+    assert!((12 * 300..16 * 300).contains(&sent_count), "{sent_count} transactions were sent");
+}
