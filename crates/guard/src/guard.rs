@@ -1,14 +1,14 @@
 //! The public handle, its command queues and its threads.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::Instant;
 
 use crossbeam_channel::{Sender, TrySendError, bounded};
 use mesa_auditor::{Auditor, BlockChecker};
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, Block, BlockId, ChainId};
+use mesa_types::{AccountId, Block, BlockId, ChainId, Slot};
 use parking_lot::Mutex;
 
 use crate::arrival::ArrivalVerifier;
@@ -30,6 +30,7 @@ pub struct Guard {
     commands: Option<Sender<Command>>,
     status: Arc<Mutex<GuardStatus>>,
     arrival: ArrivalVerifier,
+    divided_slot: Arc<AtomicU64>,
     auditor: Arc<Mutex<Auditor>>,
     checker: BlockChecker,
     is_stopping: Arc<AtomicBool>,
@@ -63,6 +64,7 @@ impl Guard {
             commands: Some(commands),
             status,
             arrival: verifier.arrival.clone(),
+            divided_slot: verifier.divided_slot.clone(),
             auditor,
             checker,
             is_stopping: is_stopping.clone(),
@@ -88,6 +90,11 @@ impl Guard {
     /// Executes `block`, whose parent was submitted earlier, on any fork. Repeating it repeats the event.
     pub fn execute_block(&self, block: Block) -> Result<(), CommandError> {
         self.send_command(Command::Execute((block, Instant::now())))
+    }
+
+    /// Returns the highest slot whose signature checks were divided. It takes no lock that a low-priority worker may hold.
+    pub fn get_divided_slot(&self) -> Slot {
+        Slot(self.divided_slot.load(Ordering::Relaxed))
     }
 
     /// Returns the handle that verifies transactions before their block exists.

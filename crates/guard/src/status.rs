@@ -22,8 +22,6 @@ pub struct GuardStatus {
     pub transaction_count: u64,
     /// Blocks of which each verifier verified only its assigned signatures.
     pub divided_block_count: u64,
-    /// The highest slot of those blocks.
-    pub divided_slot: Slot,
     /// Signatures of blocks that the primary had verified on arrival.
     pub cached_signature_count: u64,
     /// Signatures that the primary verified with their block.

@@ -4,7 +4,7 @@
 //! runs them in FIFO order, so an older block finishes first, and the next block's batches fill the idle workers.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, bounded};
@@ -68,6 +68,7 @@ pub(crate) struct Verifier {
     status: Arc<Mutex<GuardStatus>>,
     /// The requests that are queued or running.
     request_count: Arc<AtomicUsize>,
+    pub(crate) divided_slot: Arc<AtomicU64>,
     /// The first slot in which the primary's verifier rejects nothing.
     #[cfg(feature = "fault-injection")]
     pub(crate) first_forged_slot: Arc<Mutex<Option<mesa_types::Slot>>>,
@@ -80,6 +81,7 @@ impl Verifier {
             chain_id,
             checker,
             status,
+            divided_slot: Arc::default(),
             request_count: Arc::default(),
             #[cfg(feature = "fault-injection")]
             first_forged_slot: Arc::default(),
@@ -154,7 +156,8 @@ impl Verifier {
         let input = StageInput { block, strategy, caches, max_thread_count, start_time };
         match division.and_then(|division| self.verify_assigned(input, division)) {
             Some((prepared, checked)) => {
-                self.count_divided_block(block);
+                self.status.lock().divided_block_count += 1;
+                self.divided_slot.fetch_max(block.get_header().slot.0, Ordering::Relaxed);
                 send_checked(checked);
                 send_prepared(prepared);
             }
@@ -180,12 +183,6 @@ impl Verifier {
         let has_primary_rejection = has_primary_rejection
             && self.first_forged_slot.lock().is_none_or(|slot| input.block.get_header().slot < slot);
         (!has_primary_rejection && !has_invalid_signature(&checked.0)).then_some((prepared, checked))
-    }
-
-    fn count_divided_block(&self, block: &Block) {
-        let mut status = self.status.lock();
-        status.divided_block_count += 1;
-        status.divided_slot = status.divided_slot.max(block.get_header().slot);
     }
 
     fn count_signatures(&self, prepared: &PreparedBlock) {

@@ -98,7 +98,7 @@ impl Driver {
             Event::Guard(GuardEvent::Executed(executed)) => {
                 let executed_slot = executed.block.get_header().slot;
                 self.timer.record_stage(executed_slot, Stage::UntilExecuted);
-                let slot = self.execution.guard.get_status().divided_slot;
+                let slot = self.execution.guard.get_divided_slot();
                 if slot >= executed_slot {
                     self.replica
                         .handle_event(self.start.elapsed(), Event::Input(Input::ChecksDivided { slot }));

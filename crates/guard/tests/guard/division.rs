@@ -141,7 +141,7 @@ fn only_blocks_from_the_threshold_are_divided() {
         test.assert_executes(&expected);
         let status = test.guard.get_status();
         assert_eq!(status.divided_block_count, expected_count);
-        assert_eq!(status.divided_slot == expected.block.get_header().slot, expected_count == 1);
+        assert_eq!(test.guard.get_divided_slot() == expected.block.get_header().slot, expected_count == 1);
     }
 }
 
