@@ -27,7 +27,7 @@ define_error_codes! {
     MethodNotFound = -32601,
     /// A parameter is missing, unknown or of the wrong type.
     InvalidParams = -32602,
-    /// The validator could not read its own storage, or found a contradiction in it.
+    /// The validator could not read its own storage, or withholds an answer that failed a check.
     InternalError = -32603,
     /// The bytes are not exactly one transaction.
     Malformed = 1000,
@@ -51,7 +51,7 @@ define_error_codes! {
     NonceConflict = 1010,
     /// A queue is full. Retry after `retryAfterMs`.
     Overloaded = 2000,
-    /// The validator stopped voting or answering because two results differ.
+    /// The validator stopped voting because two results differ.
     Halted = 2001,
     /// The validator is behind the network, or cannot tell whether it is.
     CatchingUp = 2002,

@@ -264,7 +264,7 @@ pub struct Counters {
     pub over_budget_count: u64,
 }
 
-/// Buffer sizes. `docs/consensus.md` lists their bounds.
+/// The sizes of the core's bounded buffers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MemoryUsage {
     /// Unfinalized blocks, including those whose parent is missing.
