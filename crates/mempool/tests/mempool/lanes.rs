@@ -221,3 +221,19 @@ fn steady_wallet_keeps_sending_while_twelve_blocks_are_late() {
         (network.verified_ahead_bytes - previous_bytes) / (build_transaction(1, 0).bytes.len() + 2);
     assert!((12 * 300..16 * 300).contains(&sent_count), "{sent_count} transactions were sent");
 }
+
+#[test]
+fn forger_is_banned_although_its_batch_expires_before_the_confirmation() {
+    let mut network = Network::new(4, LANE_VERSION);
+    (200..600).for_each(|wallet| _ = network.submit_nonces(0, wallet, 0..16));
+    for index in 0..80 {
+        let first_nonce = 16 + 4 * u64::from(index);
+        (200..600).for_each(|wallet| _ = network.submit_nonces(0, wallet, first_nonce..first_nonce + 4));
+        // Each forgery follows a nonce gap, which is closed in the last slot of its batch's lifetime.
+        network.inject_batch(1, [sign_body(&build_body(index, 1), Signature([1; 64]))]);
+        index.checked_sub(32).inspect(|wallet| network.inject_batch(1, [build_transaction(*wallet, 0)]));
+        network.run_slot();
+    }
+    let ended_count = network.ledger.count_entries(Code::InvalidSignature);
+    assert!((1..=9).contains(&ended_count), "{ended_count} blocks were ended, expected at most 3 per leader");
+}
