@@ -106,6 +106,7 @@ async def test_proven_receipts_equal_the_reported_ones_for_every_event(
     cluster: Cluster, client: Client, alice: Wallet, bob: Wallet
 ) -> None:
     operator = await Wallet.open(client, cluster.read_key("operator"))
+    alice.hold_fee = 25
     outcomes = await alice.execute_instructions(
         [
             instructions.place_hold(ALICE_EUR, BOB_EUR, 50, 2**28),
@@ -116,6 +117,8 @@ async def test_proven_receipts_equal_the_reported_ones_for_every_event(
             instructions.open_wallet(SigningKey.generate().public_key),
         ]
     )
+    events = [event for outcome in outcomes[:2] for event in require_applied(outcome).receipt.events]
+    assert [event.amount for event in events if isinstance(event, models.Fee)] == [25, 1]
     assert [hold.amount async for hold in client.iter_holds(BOB_EUR)] == [50]
     take = instructions.place_order(0, Quote(1, "buy", 100, 2), "ioc", funding=(BOB_ACME, BOB_USD))
     outcomes += await bob.execute_instructions([instructions.capture_hold(ALICE_EUR, BOB_EUR, 0, 20), take])

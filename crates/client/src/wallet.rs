@@ -56,6 +56,7 @@ pub struct Wallet {
     id: WalletId,
     key: SigningKey,
     fee_account: AccountId,
+    hold_fee: u64,
     nonces: Mutex<NonceTracker>,
 }
 
@@ -93,7 +94,12 @@ impl Wallet {
         let fee_account = info.find_account(AssetId::FEE).map(|account| account.id).ok_or_else(|| {
             ClientError::InvalidInput(format!("wallet {id} has no account in asset 0, which pays fees"))
         })?;
-        Ok(Self { client, id, key, fee_account, nonces: NonceTracker::new(info.nonce).into() })
+        Ok(Self { client, id, key, fee_account, hold_fee: 0, nonces: NonceTracker::new(info.nonce).into() })
+    }
+
+    /// Makes each later `place_hold` pay at least `fee`. A wallet with many long holds needs more than the required fee.
+    pub fn set_hold_fee(&mut self, fee: u64) {
+        self.hold_fee = fee;
     }
 
     /// Returns the wallet id.
@@ -376,6 +382,7 @@ impl Wallet {
         };
         // Equal noops must have one id, or a repeated gap repair would conflict with the previous one.
         let needs_salt = instruction != Instruction::Noop;
+        let hold_fee = if matches!(instruction, Instruction::PlaceHold { .. }) { self.hold_fee } else { 0 };
         let mut body = TransactionBody::new(envelope, ShortList::default(), instruction);
         if needs_salt {
             add_salt(&mut body);
@@ -383,7 +390,7 @@ impl Wallet {
         if let Some(marker) = marker {
             add_read(&mut body, marker);
         }
-        body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, genesis.min_fee);
+        body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, genesis.min_fee).max(hold_fee);
         let envelope = body.envelope;
         let (id, bytes) = body.encode_signed(&genesis.chain_id, |_, id| self.key.authorize_transaction(id));
         SignedTransaction { id, envelope, bytes: bytes.into() }

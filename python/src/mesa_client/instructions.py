@@ -21,6 +21,7 @@ class ResourceKind(IntEnum):
 
 
 Resource = tuple[ResourceKind, int]
+PLACE_HOLD_TAG = 15
 _HOLDS = (ResourceKind.HOLDS, 0)
 _REGISTRY = (ResourceKind.REGISTRY, 0)
 
@@ -213,7 +214,7 @@ def place_hold(
     fields = Leg(from_account, to_account, amount).encode() + _encode_values(expiry_slot=expiry_slot)
     writes = [_HOLDS, *_list_accounts(from_account)]
     return Instruction(
-        bytes([15]) + fields + _encode_reference(reference), writes, _list_accounts(to_account)
+        bytes([PLACE_HOLD_TAG]) + fields + _encode_reference(reference), writes, _list_accounts(to_account)
     )
 
 

@@ -11,7 +11,7 @@ from typing import Self
 from .client import Client
 from .errors import MesaError, OutcomeUnknownError, RpcError
 from .failover import RETRY_DELAY_SECONDS
-from .instructions import Instruction, noop
+from .instructions import PLACE_HOLD_TAG, Instruction, noop
 from .keys import SigningKey
 from .models import Commitment, Executed, Receipt, Refused, Response, Superseded, WalletInfo
 from .submission import MAX_BATCH_TRANSACTIONS, Outcome, Submission
@@ -46,6 +46,8 @@ class Wallet:
         self.client = client
         self.id = info.id
         self.address = client.get_wallet_address(info.id)
+        self.hold_fee = 0
+        """Each `place_hold` pays at least this. Many long holds need more than the required fee."""
         self._key = key
         self._fee_account = info.get_account(_FEE_ASSET).id
         self._first_unconsumed_nonce = self._next_nonce = info.nonce
@@ -217,6 +219,7 @@ class Wallet:
         body = TransactionBody(
             self.id, nonce, expiry_slot, genesis.min_fee, self._fee_account, instruction, salt=salt
         )
-        if (fee := body.compute_required_fee(genesis.min_fee)) != body.fee:
+        hold_fee = self.hold_fee if instruction.encoding[0] == PLACE_HOLD_TAG else 0
+        if (fee := max(body.compute_required_fee(genesis.min_fee), hold_fee)) != body.fee:
             body = replace(body, fee=fee)
         return body.attach_authorizations(genesis.chain_id, [self._key])

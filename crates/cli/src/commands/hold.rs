@@ -7,7 +7,7 @@ use mesa_api::methods::{GetHolds, GetWallet};
 use mesa_api::{AssetInfo, HoldInfo, ReadOptions};
 use mesa_client::Client;
 use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
-use mesa_types::{AccountId, Instruction, Slot, WalletId};
+use mesa_types::{AccountId, AssetId, Instruction, Slot, WalletId};
 use serde_json::json;
 
 use super::transfer::PaymentArguments;
@@ -37,6 +37,9 @@ enum Command {
         /// The approximate time until the funds are released, such as 15m or 48h.
         #[arg(long, value_parser = parse_duration)]
         expires_in: Duration,
+        /// The fee in asset 0, if the wallet's live holds need more than the minimum.
+        #[arg(long)]
+        fee: Option<String>,
         #[command(flatten)]
         signer: SignerArguments,
     },
@@ -127,8 +130,13 @@ impl HoldArguments {
 pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
         match command {
-            Command::Place { payment, expires_in, signer } => {
-                let sender = signer.open_sender(&network).await?;
+            Command::Place { payment, expires_in, fee, signer } => {
+                let mut sender = signer.open_sender(&network).await?;
+                if let Some(fee) = fee {
+                    sender
+                        .wallet
+                        .set_hold_fee(parse_positive_amount(&fee, sender.catalog.get_asset(AssetId::FEE)?)?);
+                }
                 let leg = payment.resolve_leg(&sender).await?;
                 let slot_duration_ms = sender.get_client().get_genesis().genesis.slot_duration_ms;
                 let max_lifetime = Duration::from_millis(MAX_HOLD_LIFETIME_SLOTS * slot_duration_ms);

@@ -36,6 +36,13 @@ fn manual_runs_from_top_to_bottom() {
 }
 
 #[test]
+fn hold_pays_the_given_fee() {
+    let shell = Shell::start(1);
+    shell.run_text("hold place --key alice --to bob --amount 1 --asset EUR --expires-in 1h --fee 0.25");
+    assert_eq!(shell.read_balance("alice", "USD"), "999999.75");
+}
+
+#[test]
 fn failures_name_their_cause_and_move_no_funds() {
     let shell = Shell::start(1);
     shell.run_text("keygen trading.json");
