@@ -60,7 +60,7 @@ Six runs of builds without and with the checks, side by side, with `--rate 5000 
 | 5 | 232, 233 | 13.2, 13.0 | 34.4, 115 | 7.0, 6.5 |
 | 6 | 227, 229 | 12.7, 12.8 | 21.9, 23.9 | 5.7, 5.8 |
 
-The machine was too busy to resolve 1 ms of p99. Against `772eec4`, the confirmation p99 was worse in 10 of 14 such pairs and better in 4, by up to 346 ms. A quiet machine must settle it.
+The machine was too busy to resolve 1 ms of p99. Against `772eec4`, the confirmation p99 was worse in 10 of 14 such pairs and better in 4, by up to 346 ms. [Later runs on an idle machine](served-answers.md#cost-of-the-checks-before-sending) found no difference beyond their noise.
 
 ## The sampler's budget
 

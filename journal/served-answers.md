@@ -88,6 +88,36 @@ The machine was overloaded and neither reached 50,000 tx/s, so both figures are 
 
 A budget of 1% of 2 cores allowed about 100 answers a second, too few to reach every kind of a varied workload within 10 s. Hence the minimum of 6 cores, and the credit for the first check of a kind.
 
+## Cost of the checks before sending
+
+The [checks before sending](check-before-sending.md) may cost 3% of CPU, 1 ms of confirmation p99 and 5 ms of read p99. Two release builds of `52f5ee5` ran alternately, after one warm-up each,
+on an otherwise idle 32-core virtual machine (AMD EPYC, AVX2 only): `mesa bench --local 4 --rate 50000 --read-rate 5000 --seconds 15`. An uncommitted edit removed the checks from one build:
+
+- Every public `check_*` method of `Reference`, `audit_execution`, `verify_receipt_proof`, `needs_verified_receipts` and `load_earlier_ids` return at once.
+- `classify_submissions` takes an admitted transaction's key from its `Admission` instead of calling `decode_submission`.
+- `finalize_height` updates no id hashes, account hashes, account counts or seats.
+
+Both builds keep the sampler, the feed, the retained blocks, and the nonce column with `audit_nonce`, from which the server derives statuses. Their cost is not measured.
+
+Each cell has the value without the checks, then with them. The last column is the total time that the virtual CPUs waited for the shared host.
+
+| Pair | CPU us per transaction | Confirmation p50, ms | Confirmation p99, ms | Read p99, ms | vCPU wait, s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 55.6, 52.3 | 19.2, 17.5 | 32.0, 28.0 | 11.6, 9.7 | 57, 2.5 |
+| 2 | 49.6, 49.0 | 16.8, 16.6 | 26.2, 25.6 | 9.2, 9.1 | 0.1, 0.1 |
+| 3 | 51.0, 54.3 | 17.2, 18.2 | 26.8, 28.4 | 9.4, 10.2 | 1.7, 11 |
+| 4 | 59.0, 59.6 | 25.4, 22.2 | 43.9, 40.5 | 17.1, 15.4 | 144, 109 |
+| 5 | 54.8, 55.4 | 18.2, 18.5 | 28.5, 28.8 | 9.9, 10.3 | 0.8, 1.3 |
+| 6 | 55.7, 55.1 | 19.1, 17.6 | 31.3, 28.0 | 11.4, 9.8 | 36, 11 |
+| 7 | 53.8, 53.3 | 17.7, 17.7 | 27.4, 27.9 | 9.4, 9.6 | 0.4, 0.2 |
+| **Median** | **54.8, 54.3** | **18.2, 17.7** | **28.5, 28.0** | **9.9, 9.8** | |
+
+Every run confirmed all 750,576 transactions, answered all 300,000 reads and passed the history check.
+
+The medians show no cost. Pairs 2, 5 and 7, selected afterwards for their low vCPU wait, are within all three limits: CPU -1.3% to +1.1%, confirmation p99 -0.6 to +0.5 ms, read p99 -0.2 to +0.4 ms.
+Pair 3 exceeds two limits (+6.5% and +1.7 ms), and pair 1 differs as much in the other direction. Over all seven pairs the CPU difference is -0.1%, with a 95% confidence interval of -3.6% to +3.4%,
+so these runs alone do not exclude a cost just above 3%.
+
 ## False vetoes and proofs
 
 A recheck used to settle only the disputed block and its descendants, so 30 vetoes sent newest first cost 465 executions. It now starts at the oldest unsettled ancestor: 30 executions in any order.
