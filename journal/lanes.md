@@ -59,3 +59,13 @@ These were decided by reasoning. The following were built and measured.
 - **Evicting a lane's oldest batch** broke nonce order at a leader that had missed earlier batches and so underestimated the lane's rate. Memory is now bounded by the chain's rate, and the packer's time separately.
 
 [faulty-origins.md](faulty-origins.md) has what a second reading found.
+
+## Faults on real machines
+
+One faulty origin at 350,000 tx/s, shortly before commit `52f5ee5`, gave the other validators' clients a p99 of 116 (`withhold-lane`), 125 (`equivocate-lane`), 122 (`flood-lane`) and 150 (killed), against 108 without a fault.
+
+## Not solved
+
+- **A flood from one wallet raises everyone's p99**, mostly in single seconds of 130 to 210 ms. Without `SCHED_IDLE`, `payment-flood` gave 67 instead of 133, and `hold-flood` 171 instead of 92, so one run each does not blame it.
+  Such a lane travels through relays, and a slow relay is the next suspect.
+- **At 500,000 tx/s a busy wallet's backlog may never drain.** The origin's admission and its lane's send limit were not examined.

@@ -82,7 +82,7 @@ includes the faults themselves, fell from 34 s to 13 and 14 s (two runs) with th
 
 ## Real machines
 
-One-core VMs with three validators each, at 1,000 tx/s. `docs/performance.md` has the method and the current figures.
+One-core VMs with three validators each, at 1,000 tx/s. The next section has the method.
 
 | Validators | Hosts | Confirmation p50 / p99 ms | Notes |
 | --- | --- | --- | --- |
@@ -94,3 +94,22 @@ At 3,000, a scheduler race on every validator was vetoed, and the network surviv
 - **The model was optimistic about the tail.** With half a slot of waiting it predicts a p50 near 310 ms and a p99 under 500 ms. It gives all hosts one speed and the network no loss or setup delay; which of these explains the difference was not measured.
 - **Memory missed the 150 MiB target after faults.** A validator held 44 MiB idle and 92 to 105 MiB under load, but 208 MiB after the faults. The cause was not traced; the allocator never returns memory, so any peak stays.
 - **The promise checker's recovery check failed** in the first run, with the other 18 clean. A finalized `getAccountProof` had a fixed timeout of 5 s, which is shorter than finality at this size.
+
+## Costs by network size
+
+1,000 tx/s over 5,000 wallets, one run of 20 to 40 s each. From 300 validators on, each one-core machine runs three of them, with
+`mesa genesis --validators-per-host 3 --tuning core_count=1 --tuning forward_interval_ms=20` and `mesa bench --failover-ms 3000 --send-interval-us 10000`. One of the 1,000
+machines had 4 cores and also ran the clients. Costs are per validator and block, averaged over the 20 validators that served clients. These runs used commits shortly before `f1b45f9`, and have not been repeated.
+
+| Validators | Machines | Slot | Confirm p50 / p99 | Final p99 | Messages | kB sent | CPU | MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 | 1, loopback | 16 | 13 / 23 | 536 | 10 | 4 | 5 | 198 |
+| 300 | 100 | 172 | 196 / 346 | 5,784 | 23 | 28 | 15 | 90 |
+| 999 | 333 | 228 | 258 / 421 | 7,729 | 26 | 37 | 17 | 92 |
+| 3,000 | 1,000 | 320 | 451 / 1,595 | 11,756 | 30 | 69 | 20 | 92 |
+| 3,000, with the promise checker | 1,000 | 320 | 395 / 905 | 11,010 | 35 | 68 | 21 | 96 |
+
+Every transaction was confirmed and finalized, and the promise checker passed. An idle validator of the 3,000 holds 45 MiB and 108 connections.
+
+In a further run of 130 s at 3,000 validators, a scheduler race on all of them was vetoed, 30% of the machines were partitioned off for 15 s, and 10% were then killed. The longest
+gap in confirmations was 7.9 s and the history check was clean. The promise checker's 18 safety checks passed there, and its final audit did not finish. 1.1% of the transactions took over 41 s, and memory rose to 208 MiB.

@@ -135,3 +135,31 @@ The old commands differ where rules version 2 does:
 | `order replace` with a quote that crosses or lacks funds | It prints a cancelled order of 0 lots, and exits with 0 |
 | `hold place` for 100 days | `invalid_parameter` |
 | `audit` | It reports the first block of version 2 as wrong |
+
+## Ten minutes of random faults on 40 machines
+
+On commit `a800e2f` with `fault-injection`, before rules version 2. 640 s at the reference load, with 55 faults drawn at random over 606 s. The block logs were on a device that loses unsynced writes at a power loss.
+
+```sh
+mesa bench ... --seconds 640 --timeout-ms 60000 --check after      # on each client host
+mesa check-promises --rpc ALL_ADDRESSES --seconds 640 --history FILE --recovery-seconds 200
+mesa admin --config FILE inject-fault --slot SLOT scheduler-race   # the shared bug; enable-parallel 6 s later
+```
+
+| Faults | Count |
+| --- | --- |
+| Kills | 11, of which 4 hit 13 validators |
+| Pauses of 1 to 3 s | 8, of which 3 hit 14 validators |
+| Partitions of 3 to 5 s | 9, of which 2 were one-way and left no quorum |
+| Power losses | 12, of which 5 hit all 40 |
+| Disk losses | 8 |
+| Scheduler races, injected on every running validator | 7 |
+
+| Measure | Result |
+| --- | --- |
+| Violations | None, in the history check and the promise checker's 22 checks |
+| Transactions | 32.0M, all confirmed and finalized. 4.9% were refused first, by validators that were catching up or halted |
+| Confirmation p50 / longest | 36 / 8,536 |
+| Longest gap in confirmations | 6.5 s |
+| Ready after a restart (244) | Median 5.2 s; one took over 15 s (26.5) |
+| Ready after a disk loss (8) | Median 13 s, longest 28 s |

@@ -141,3 +141,25 @@ HTTP, WebSocket and JSON come from hyper, axum and serde. What is written here i
 - Limits count bytes until they are written, across a connection's calls and notifications. A limit on the number of queued messages admits 128 bytes or 6 MB each.
 - A session stops reading at 8 MiB of requests, and hands streamed batches to admission in order without a task per call.
 - Finalized reads that arrive together share one barrier on the connection's task ([finalized-reads.md](finalized-reads.md)).
+
+## Each heavy client on 40 machines, before lanes
+
+One [heavy client](../docs/benchmarking.md#heavy-clients) on the first validator, beside 50,000 tx/s. One run of 12 s each on commit `a60711c`, without the history check. No other client was refused.
+
+| Heavy client | Its transactions per second | Others' p99 | Others' p99 on its validator |
+| --- | --- | --- | --- |
+| None, before and after the others | | 58, 68 | 51, 55 |
+| `retries`, `invalid-signatures` | 0 | 55, 54 | 45, 44 |
+| `nonce-gap`, `expiring-gap` | 0 | 53, 64 | 45, 47 |
+| `unpaid-fees` | 155 | 54 | 48 |
+| `crossing-requotes`, `mass-cancels` | 64,000, 56,000 | 53, 65 | 50, 57 |
+| `mass-opening`, `book-flood` | 64,000, 68,000 | 62, 58 | 59, 56 |
+| `hold-flood` | 67,000 | 63 | **111** |
+| `payment-flood`, `large-settlements` | 68,000, 2,600 | 77, 64 | 64, 53 |
+| `many-wallets` | 82,000 | 87 | **169** |
+| `large-reads`, `proofs-and-history` | | 52, 59 | 46, 49 |
+| `slow-reader`, `idle-connections` | | 58, 64 | 48, 74 |
+| `large-batches` | | 74 | **148** |
+
+The three bold figures exceed 1.5 times the control, and their causes have not been isolated. A second run of `hold-flood`, for 30 s on `6c373e5` and other machines, gave 107 for all others and 128 on its validator,
+against 62 and 70 without it. `large-batches` draws about 80 MB/s from its validator, which may fill that machine's link.

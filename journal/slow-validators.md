@@ -117,3 +117,27 @@ So that machine is a fourteenth faulty validator, and no schedule helps.
 ## Deadlines under a high load
 
 The deadlines above were tuned at the reference load. On 40 machines at 300,000 tx/s they abandoned honest leaders, so they now grow with the size of other leaders' blocks: see [top-rate.md](top-rate.md#collapse-under-a-backlog).
+
+## Each fault on 40 machines, before lanes
+
+One run of 60 s each at 50,000 tx/s, from the fault's start. The clients use the 27 validators that are never faulty. The history check found no violation.
+
+| Network fault, commit `116b8ab` | p50 | p99 | p99.9 |
+| --- | --- | --- | --- |
+| None | 35 | 61 | 93 |
+| One validator sends 40, 80, 150 or 500 ms late | 34 | 56, 57, 52, 54 | 68, 71, 60, 64 |
+| 13 send 150 ms late | 44 | 76 | 115 |
+| 13 are killed | 40 | 64 | 76 |
+
+| `mesa admin inject-fault`, commit `1cf24ee` with `fault-injection` | p50 | p99 | p99.9 |
+| --- | --- | --- | --- |
+| None | 33 | 50 | 59 |
+| One `slow-leader:175` or `withhold-blocks` | 35 | 55 | 87, 95 |
+| One `equivocate` or `split-last-block` | 34 | 52, 51 | 77, 65 |
+| One `invalid-proofs` | 33 | 55 | 64 |
+| One `wrong-hash` or `deep-veto` | 34 | 54, 65 | 238, 220 |
+| One `censor` | 34 | 93 | 118 |
+| 13 with all of these and `false-veto` | 35 | 113 | 239 |
+
+With 13 validators out, every quorum needs all the others, so the slowest of them sets the latency. On another set of machines, one of the 27 lost 40% of its time to its host, and 16 s runs gave p99 of 218 (13 late)
+and 267 (13 killed). A leader that proposes empty blocks on time is never demoted; 13 of them give 212 in the simulator.

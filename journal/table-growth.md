@@ -34,3 +34,14 @@ a virtual machine with 32 shared cores at a load average of 40 to 120. The first
 The reference workload (2M accounts, blocks of 2,000, one thread, three alternating runs) took 424 to 502 ns per transaction to run before and 409 to 472 ns after, and 634 to 678 ns to hash before and 660 to 704 ns after.
 Those builds also differ in rules version 2 and in dropping unchanged orders from the delta. On market operations alone, the hash stage rose from about 460 to 620 ns, probably because of the latter;
 a hash set in place of a sort of all writes gained little.
+
+## On real machines
+
+`--workload growth --rate 80000 --seconds 630 --check live` on 4 validators and 2 client hosts of 8 vCPUs each, with `history_retention_blocks=15000`, on commit `ec342d2`. The state grew from 20M to 45M accounts.
+
+| Measure | Result |
+| --- | --- |
+| Transactions | 50.4M, with no violation |
+| Confirmation p50 / p99 / p99.9 / longest | 29 / 68 / 140 / 290 |
+| Longest gap in confirmations | 87 on one client host and 111 on the other, each of which used two validators |
+| Memory at the end | 10.8 GiB |
