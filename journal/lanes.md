@@ -69,4 +69,4 @@ One faulty origin at 350,000 tx/s, shortly before commit `52f5ee5`, gave the oth
 - **A flood from one wallet raises everyone's p99**, mostly in single seconds of 130 to 210 ms. Without `SCHED_IDLE`, `payment-flood` gave 67 instead of 133, and `hold-flood` 171 instead of 92, so one run each does not blame it.
   Such a lane travels through relays, and a slow relay is the next suspect.
 - **At 500,000 tx/s a busy wallet's backlog may never drain.** The origin's admission and its lane's send limit were not examined.
-- **300 validators had a p99 of 466, against 234 on `772eec4`**, in one pair of runs with medians of 157 and 143. The cause has not been examined.
+- **300 validators had a p99 of 466, against 234 on `772eec4`**, in one pair of runs with medians of 157 and 143. The load began 17 s after the genesis, and the two were equal from its tenth second on. The cause has not been examined.
