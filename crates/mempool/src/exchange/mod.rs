@@ -52,6 +52,10 @@ pub(crate) struct Exchange {
     counters: LaneCounters,
 }
 
+fn build_direct_send(destination: Destination, batch_bytes: &[u8]) -> Action {
+    Action::Send(destination, FrameHeader::Direct.encode_frame(batch_bytes))
+}
+
 impl Exchange {
     pub fn new(config: MempoolConfig) -> Self {
         Self {
@@ -103,10 +107,7 @@ impl Exchange {
         let MempoolConfig { committee, validator, authenticator, is_connected, .. } = &self.config;
         let batch = Batch::new(&committee.get_chain_id(), *validator, self.next_slot, frames);
         if group_size <= 1 || frames.len() < MIN_RELAYED_BYTES {
-            self.actions.push_back(Action::Send(
-                Destination::AllPeers,
-                FrameHeader::Direct.encode_frame(&batch.bytes),
-            ));
+            self.actions.push_back(build_direct_send(Destination::AllPeers, &batch.bytes));
         } else {
             let validators = (0..committee.get_validator_count() as u16).map(ValidatorId);
             let mut peers: Vec<_> =
@@ -133,10 +134,7 @@ impl Exchange {
     pub fn send_relayed_batch(&mut self, id: BatchId, targets: &[(Window, ValidatorId)]) {
         let Some(batch) = self.store.get(&id).filter(|_| self.relayed_ids.contains(&id)) else { return };
         for (_, leader) in targets.iter().filter(|(_, leader)| self.config.is_peer(*leader)) {
-            self.actions.push_back(Action::Send(
-                Destination::Peer(*leader),
-                FrameHeader::Direct.encode_frame(&batch.bytes),
-            ));
+            self.actions.push_back(build_direct_send(Destination::Peer(*leader), &batch.bytes));
         }
     }
 
@@ -153,10 +151,7 @@ impl Exchange {
             && self.is_target(leader)
             && self.relayed_ids.remove(id)
         {
-            self.actions.push_back(Action::Send(
-                Destination::AllPeers,
-                FrameHeader::Direct.encode_frame(&batch.bytes),
-            ));
+            self.actions.push_back(build_direct_send(Destination::AllPeers, &batch.bytes));
         }
     }
 

@@ -103,13 +103,7 @@ fn expired_transaction_is_removed_without_a_block_entry() {
 #[test]
 fn revoked_key_is_never_packed_and_its_client_is_told() {
     for mut network in build_both_networks() {
-        let key = PublicKey([1; 32]);
-        network
-            .submit_transaction(
-                0,
-                build_edited(9, 0, |body| body.instruction = Instruction::RotateKey { key }),
-            )
-            .unwrap();
+        network.submit_key_rotation(0, 9);
         network.submit_nonces(0, 9, 1..2);
         let cosigners = ShortList::try_from_iter([WalletId(9)]).unwrap();
         network.submit_transaction(0, build_edited(1, 0, |body| body.cosigners = cosigners)).unwrap();

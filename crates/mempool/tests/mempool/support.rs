@@ -138,6 +138,13 @@ impl Network {
         self.mempools[origin].get_outbox().lock().insert(transaction, sender)
     }
 
+    /// Submits a first transaction of `wallet` that revokes the key of its later ones.
+    pub fn submit_key_rotation(&self, origin: usize, wallet: u32) {
+        let instruction = Instruction::RotateKey { key: PublicKey([1; 32]) };
+        self.submit_transaction(origin, build_edited(wallet, 0, |body| body.instruction = instruction))
+            .unwrap();
+    }
+
     /// Returns the number of `nonces` that the outbox of `origin` accepted.
     pub fn submit_nonces(&self, origin: usize, wallet: u32, nonces: impl Iterator<Item = u64>) -> usize {
         nonces
