@@ -208,17 +208,23 @@ impl<'a> Transaction<'a> {
         })
     }
 
-    /// Returns the wallet whose keys `entry` may change. It reads only the instruction's tag, and validates nothing.
+    /// Returns the bytes of `entry` from its instruction's tag on. It validates nothing.
     #[inline]
-    pub fn peek_key_change(entry: &[u8]) -> Option<WalletId> {
+    pub fn peek_instruction(entry: &[u8]) -> Option<&[u8]> {
         const ENVELOPE_END: usize = 33;
         /// The length of an element of `cosigners`, `writes` and `reads`.
         const ELEMENT_LENGTHS: [usize; 3] = [4, 5, 5];
-        /// The tags of `rotate_key` and `set_trade_key`.
-        const KEY_CHANGE_TAGS: [u8; 2] = [18, 19];
         let skip_list =
             |offset: usize, length: usize| Some(offset + 1 + usize::from(*entry.get(offset)?) * length);
-        let tag = entry.get(ELEMENT_LENGTHS.into_iter().try_fold(ENVELOPE_END, skip_list)?)?;
+        entry.get(ELEMENT_LENGTHS.into_iter().try_fold(ENVELOPE_END, skip_list)?..)
+    }
+
+    /// Returns the wallet whose keys `entry` may change. It reads only the instruction's tag, and validates nothing.
+    #[inline]
+    pub fn peek_key_change(entry: &[u8]) -> Option<WalletId> {
+        /// The tags of `rotate_key` and `set_trade_key`.
+        const KEY_CHANGE_TAGS: [u8; 2] = [18, 19];
+        let tag = Self::peek_instruction(entry)?.first()?;
         KEY_CHANGE_TAGS.contains(tag).then(|| Some(Envelope::peek(entry)?.wallet))?
     }
 
