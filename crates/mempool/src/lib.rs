@@ -5,6 +5,7 @@
 //! - `exchange` broadcasts the batches, and rebuilds the blocks whose proposals name them. A batch that is not
 //!   broadcast goes to the next leaders only, and travels inside the proposal.
 //! - `pool` holds the lanes' entries until the chain contains their nonces, and `packer` builds blocks from them.
+//!   `maker_priority` orders the cancels and quotes of a block before its takers.
 //! - `prediction` keeps each wallet's nonce at the chain tip in the [`WalletTable`], without executing blocks. Nonces
 //!   alone decide what is left of a lane, so duplicates, forks and repaired blocks need no further state.
 //! - `omission` detects the leaders that leave most lanes out of their blocks.
@@ -12,6 +13,7 @@
 
 mod exchange;
 mod interface;
+mod maker_priority;
 mod mempool;
 mod omission;
 mod outbox;

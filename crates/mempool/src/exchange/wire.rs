@@ -17,6 +17,7 @@ use foldhash::HashMap;
 use mesa_consensus::Proposal;
 use mesa_types::{BlockId, ChainId, Signature, Slot, ValidatorId};
 
+use crate::maker_priority::build_payload;
 use crate::packer::Segment;
 
 const MARKER: [u8; 8] = *b"\xFFLANES\x01\x00";
@@ -117,7 +118,7 @@ struct Extent {
     end: u32,
 }
 
-/// A payload as ranges of batches.
+/// A payload as ranges of batches, whose entries `maker_priority` orders.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Layout {
     pub(crate) batch_ids: Vec<BatchId>,
@@ -175,12 +176,12 @@ impl Layout {
         batch_frames: &[&[u8]],
         max_payload_bytes: usize,
     ) -> Option<Bytes> {
-        let mut parts = vec![prefix];
+        let mut parts = Vec::with_capacity(self.extents.len());
         for &Extent { source, start, end } in &self.extents {
             let frames = batch_frames.get(usize::from(source)).copied().unwrap_or(&self.inline_entries);
             parts.push(frames.get(start as usize..end as usize)?);
         }
-        let payload_bytes: usize = parts[1..].iter().map(|part| part.len()).sum();
-        (payload_bytes <= max_payload_bytes).then(|| parts.concat().into())
+        let payload_bytes: usize = parts.iter().map(|part| part.len()).sum();
+        (payload_bytes <= max_payload_bytes).then(|| build_payload(prefix, &parts))
     }
 }

@@ -153,3 +153,45 @@ fn entries_that_a_faulty_leader_invents_delay_a_wallet_only_until_their_block_is
         }
     }
 }
+
+#[test]
+fn cancels_and_quotes_precede_takers_wherever_nonce_order_allows() {
+    let market = MarketId(0);
+    let build_order = |time_in_force| Instruction::PlaceOrder {
+        market,
+        quote: Quote { client_order_id: 1, side: Side::Buy, price: 1, quantity: 1 },
+        time_in_force,
+        self_trade: SelfTrade::default(),
+        funding: Funding::Seat,
+    };
+    let cancel = Instruction::CancelOrder { market, client_order_id: 1 };
+    let arrivals = [
+        (1, 0, Instruction::Noop),
+        (2, 0, build_order(TimeInForce::Ioc)),
+        (3, 0, build_order(TimeInForce::Gtc)),
+        (4, 0, Instruction::Noop),
+        (5, 0, build_order(TimeInForce::Ioc)),
+        (6, 0, build_order(TimeInForce::PostOnly)),
+        (3, 1, cancel.clone()),
+        (4, 1, cancel),
+        (4, 2, Instruction::Noop),
+        (7, 0, Instruction::ReplaceQuotes { market, quotes: ShortList::default() }),
+    ];
+    // The cancel of wallet 3 passes the later taker, but does not advance its own wallet's order.
+    let expected = [(1, 0), (4, 0), (6, 0), (4, 1), (7, 0), (2, 0), (3, 0), (3, 1), (5, 0), (4, 2)];
+    // Forwarding in a mesh, broadcast lanes, and an overlay.
+    for (validator_count, rules_version, delivery_count) in
+        [(4, FORWARDING_VERSION, 0), (4, LANE_VERSION, 3), (65, LANE_VERSION, 0)]
+    {
+        let mut network = Network::new(validator_count, rules_version);
+        for (wallet, nonce, instruction) in arrivals.clone() {
+            let transaction = build_edited(wallet, nonce, |body| body.instruction = instruction);
+            network.submit_transaction(0, transaction).unwrap();
+            network.exchange_frames();
+        }
+        assert_eq!(list_keys(&network.run_slot()), expected);
+        assert_eq!(network.delivery_count, delivery_count);
+        network.run_slots(2);
+        assert_eq!(network.ledger.codes, [Code::Applied; 10]);
+    }
+}
