@@ -6,6 +6,6 @@ pub mod transport;
 
 pub use dissemination::{DisseminationOptions, Disseminator};
 pub use transport::{
-    Channel, NetworkHandle, NetworkStatistics, RunningTransport, Transport, TransportConfig, TransportError,
-    TransportOptions,
+    Channel, NetworkHandle, NetworkStatistics, PeerEntry, PeerRole, PeerTable, RunningTransport, Transport,
+    TransportConfig, TransportError, TransportOptions, query_peer,
 };

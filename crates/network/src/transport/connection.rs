@@ -4,6 +4,7 @@ use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::time::Instant;
 
 use bytes::Bytes;
+use mesa_types::PublicKey;
 use mio::net::TcpStream;
 
 use super::Channel;
@@ -22,6 +23,7 @@ pub struct Connection {
     pub queue: SendQueue,
     /// The random id of the process at the other end.
     pub process_id: u64,
+    pub key: PublicKey,
     /// Another connection to the same process is preferred. This one finishes its queue, gets no
     /// heartbeats and is read until its idle timeout, so that replacing it loses no frame.
     pub is_superseded: bool,
@@ -38,6 +40,7 @@ impl Connection {
     pub fn new(
         socket: std::net::TcpStream,
         mut session: rustls::Connection,
+        key: PublicKey,
         process_id: u64,
     ) -> io::Result<Self> {
         #[cfg(target_os = "linux")]
@@ -59,6 +62,7 @@ impl Connection {
             reassembler: Reassembler::default(),
             queue: SendQueue::default(),
             process_id,
+            key,
             is_superseded: false,
             is_readable: true,
             is_read_closed: false,

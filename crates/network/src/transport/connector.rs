@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mesa_types::{ChainId, ValidatorId};
+use mesa_types::{ChainId, PublicKey, ValidatorId};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -25,7 +25,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use super::connection::Connection;
 use super::handle::SharedState;
 use super::mailbox::Command;
-use super::tls::TlsIdentity;
+use super::query::{QUERY_PROTOCOL, answer_query};
+use super::tls::{TlsIdentity, get_peer_key};
 use super::{TransportConfig, TransportError, WIRE_VERSION};
 
 const HELLO_BYTES: usize = 46;
@@ -55,6 +56,8 @@ enum HandshakeError {
     WrongValidator { expected: ValidatorId, actual: ValidatorId },
     #[error("peer has this validator's own key")]
     OwnKey,
+    #[error("peer has key {0}, which is not in the validator set")]
+    UnknownKey(PublicKey),
     #[error("a second process has the key of validator {0}, whose first process is still connected")]
     SecondProcess(ValidatorId),
     #[error(
@@ -93,7 +96,6 @@ impl Hello {
 struct Handshaker {
     identity: TlsIdentity,
     hello: Hello,
-    addresses: Vec<String>,
     connect_timeout: Duration,
     handshake_timeout: Duration,
     shared: Arc<SharedState>,
@@ -102,14 +104,14 @@ struct Handshaker {
 
 impl Handshaker {
     async fn dial_peer(self: Arc<Self>, peer: ValidatorId) {
-        let address = &self.addresses[peer.to_index()];
-        let is_established = match self.open_socket(address).await {
-            Ok(socket) => self.establish_connection(socket, address, Some(peer)).await,
-            Err(error) => {
-                tracing::debug!(%peer, address, %error, "dial failed");
-                false
+        let address = self.shared.peers.read().get_active(peer).map(|entry| entry.address.clone());
+        let mut is_established = false;
+        if let Some(address) = &address {
+            match self.open_socket(address).await {
+                Ok(socket) => is_established = self.establish_connection(socket, address, Some(peer)).await,
+                Err(error) => tracing::debug!(%peer, address, %error, "dial failed"),
             }
-        };
+        }
         if !is_established {
             self.shared.get_mailbox(peer).post_command(Command::EndDial(peer));
         }
@@ -129,7 +131,8 @@ impl Handshaker {
     ) -> bool {
         let result = timeout(self.handshake_timeout, self.run_handshake(socket, dialed_peer)).await;
         match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-            Ok((peer, connection)) => {
+            Ok(None) => false,
+            Ok(Some((peer, connection))) => {
                 self.shared.counters.connections_established.add(1);
                 self.shared
                     .get_mailbox(peer)
@@ -147,11 +150,12 @@ impl Handshaker {
         }
     }
 
+    /// Returns `None` if the connection carried a query.
     async fn run_handshake(
         &self,
         socket: TcpStream,
         dialed_peer: Option<ValidatorId>,
-    ) -> Result<(ValidatorId, Connection), HandshakeError> {
+    ) -> Result<Option<(ValidatorId, Connection)>, HandshakeError> {
         socket.set_nodelay(true)?;
         let mut stream: TlsStream<TcpStream> = if dialed_peer.is_some() {
             let server_name = ServerName::from(socket.peer_addr()?.ip());
@@ -159,7 +163,14 @@ impl Handshaker {
         } else {
             TlsAcceptor::from(self.identity.server_config.clone()).accept(socket).await?.into()
         };
-        let peer = self.identity.identify_peer(stream.get_ref().1)?;
+        if stream.get_ref().1.alpn_protocol() == Some(QUERY_PROTOCOL)
+            && let Some(handler) = self.shared.query_handler.get()
+        {
+            answer_query(stream, handler).await?;
+            return Ok(None);
+        }
+        let key = get_peer_key(stream.get_ref().1)?;
+        let peer = self.shared.peers.read().find_active(key).ok_or(HandshakeError::UnknownKey(key))?;
         if peer == self.shared.own_id {
             return Err(HandshakeError::OwnKey);
         }
@@ -175,7 +186,7 @@ impl Handshaker {
         if dialed_peer.is_none() {
             let SharedState { connected_flags, process_ids, .. } = &*self.shared;
             if connected_flags[peer.to_index()].load(Relaxed)
-                && process_ids[peer.to_index()].load(Relaxed) != peer_hello.process_id
+                && process_ids.lock().get(&peer) != Some(&peer_hello.process_id)
             {
                 Hello { magic: KEY_IN_USE_MAGIC, ..self.hello }.write_hello(&mut stream).await?;
                 return Err(HandshakeError::SecondProcess(peer));
@@ -194,7 +205,7 @@ impl Handshaker {
                 (socket, session.into())
             }
         };
-        Ok((peer, Connection::new(socket.into_std()?, session, peer_hello.process_id)?))
+        Ok(Some((peer, Connection::new(socket.into_std()?, session, key, peer_hello.process_id)?)))
     }
 }
 
@@ -219,9 +230,8 @@ impl Connector {
             process_id: rand::random(),
         };
         let handshaker = Handshaker {
-            identity: TlsIdentity::new(config)?,
+            identity: TlsIdentity::new(config.key_seed)?,
             hello,
-            addresses: config.addresses.clone(),
             connect_timeout: Duration::from_millis(config.options.connect_timeout_ms),
             handshake_timeout: Duration::from_millis(config.options.idle_timeout_ms),
             shared,

@@ -1,15 +1,18 @@
 //! The sending side of the transport, and its counters.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use mesa_types::ValidatorId;
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use super::Channel;
 use super::mailbox::{Command, Mailbox};
+use super::query::QueryHandler;
+use super::{Channel, PeerTable};
 
 /// Totals since the transport started. Arrays are indexed by [`Channel`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -68,17 +71,26 @@ pub struct Counters {
 pub struct SharedState {
     pub own_id: ValidatorId,
     pub mailboxes: Vec<Mailbox>,
+    pub peers: Arc<RwLock<PeerTable>>,
+    /// One flag for every possible id, so that reading one takes no lock while the table grows.
     pub connected_flags: Vec<AtomicBool>,
     /// The process id of each peer whose flag is set.
-    pub process_ids: Vec<AtomicU64>,
+    pub process_ids: Mutex<FxHashMap<ValidatorId, u64>>,
+    pub query_handler: OnceLock<QueryHandler>,
     pub counters: Counters,
 }
 
 impl SharedState {
-    pub fn new(own_id: ValidatorId, validator_count: usize, mailboxes: Vec<Mailbox>) -> Self {
-        let connected_flags = (0..validator_count).map(|_| AtomicBool::new(false)).collect();
-        let process_ids = (0..validator_count).map(|_| AtomicU64::new(0)).collect();
-        Self { own_id, mailboxes, connected_flags, process_ids, counters: Counters::default() }
+    pub fn new(own_id: ValidatorId, peers: PeerTable, mailboxes: Vec<Mailbox>) -> Self {
+        Self {
+            own_id,
+            mailboxes,
+            peers: Arc::new(RwLock::new(peers)),
+            connected_flags: (0..=u16::MAX).map(|_| AtomicBool::new(false)).collect(),
+            process_ids: Mutex::default(),
+            query_handler: OnceLock::new(),
+            counters: Counters::default(),
+        }
     }
 
     /// Returns the index of the I/O thread that owns `peer`.
@@ -99,9 +111,9 @@ impl SharedState {
 pub struct NetworkHandle(pub(super) Arc<SharedState>);
 
 impl NetworkHandle {
-    /// Queues `frame` for `peer`. A frame for this validator or for an unknown one is ignored.
+    /// Queues `frame` for `peer`. A frame for this validator or for an unknown or retired one is not sent.
     pub fn send_frame(&self, peer: ValidatorId, channel: Channel, frame: Bytes) {
-        if peer != self.0.own_id && peer.to_index() < self.0.connected_flags.len() {
+        if peer != self.0.own_id {
             self.post_frame(self.0.get_mailbox(peer), Some(peer), channel, frame);
         }
     }
@@ -125,12 +137,20 @@ impl NetworkHandle {
 
     /// Whether an authenticated connection to `peer` is open.
     pub fn is_connected(&self, peer: ValidatorId) -> bool {
-        self.0.connected_flags.get(peer.to_index()).is_some_and(|flag| flag.load(Relaxed))
+        self.0.connected_flags[peer.to_index()].load(Relaxed)
+    }
+
+    /// Replaces the peer table. New neighbors are dialed, and the connections of retired or replaced keys are closed.
+    pub fn update_peers(&self, peers: PeerTable) {
+        *self.0.peers.write() = peers;
+        for mailbox in &self.0.mailboxes {
+            mailbox.post_command(Command::ApplyPeerTable);
+        }
     }
 
     /// Reads the counters.
     pub fn get_statistics(&self) -> NetworkStatistics {
-        let counters = &self.0.counters;
+        let (counters, flags) = (&self.0.counters, &self.0.connected_flags[..self.0.peers.read().0.len()]);
         NetworkStatistics {
             frames_sent: counters.frames_sent.each_ref().map(Counter::load),
             bytes_sent: counters.bytes_sent.each_ref().map(Counter::load),
@@ -141,7 +161,7 @@ impl NetworkHandle {
             socket_reads: counters.socket_reads.load(),
             connections_established: counters.connections_established.load(),
             handshakes_failed: counters.handshakes_failed.load(),
-            connected_peer_count: self.0.connected_flags.iter().filter(|flag| flag.load(Relaxed)).count(),
+            connected_peer_count: flags.iter().filter(|flag| flag.load(Relaxed)).count(),
         }
     }
 }

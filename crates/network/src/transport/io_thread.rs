@@ -18,7 +18,7 @@ use super::connection::Connection;
 use super::handle::SharedState;
 use super::mailbox::{Command, WAKE_TOKEN};
 use super::peer::{MAX_CONNECTIONS, Peer};
-use super::{Channel, FrameHandler, TransportConfig};
+use super::{Channel, FrameHandler, PeerRole, TransportConfig};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -74,16 +74,6 @@ impl IoThread {
         handler: FrameHandler,
         dial_sender: UnboundedSender<ValidatorId>,
     ) -> Self {
-        let all_validators = || (0..=u16::MAX).take(config.validator_keys.len()).map(ValidatorId).collect();
-        let mut neighbors: Vec<_> = config.neighbors.clone().unwrap_or_else(all_validators);
-        neighbors.retain(|id| *id != config.own_id && shared.get_thread_index(*id) == index);
-        // Each validator starts a broadcast at its successor, so that no peer is always served last.
-        neighbors.sort_by_key(|id| id.0.wrapping_sub(config.own_id.0));
-        neighbors.dedup();
-        let mut peers = FxHashMap::<_, Peer>::default();
-        for id in &neighbors {
-            peers.entry(*id).or_default().is_neighbor = true;
-        }
         Self {
             index,
             poll,
@@ -92,13 +82,34 @@ impl IoThread {
             dial_sender,
             heartbeat_interval: Duration::from_millis(config.options.heartbeat_interval_ms),
             idle_timeout: Duration::from_millis(config.options.idle_timeout_ms),
-            neighbors: neighbors.into(),
-            peers,
+            neighbors: Arc::default(),
+            peers: FxHashMap::default(),
             scheduled_peers: Vec::new(),
         }
     }
 
+    fn apply_peer_table(&mut self) {
+        let (table, own_id) = (self.shared.peers.read(), self.shared.own_id);
+        let mut neighbors = table.list_ids(|entry| entry.role == PeerRole::Neighbor);
+        neighbors.retain(|id| *id != own_id && self.shared.get_thread_index(*id) == self.index);
+        // Each validator starts a broadcast at its successor, so that no peer is always served last.
+        neighbors.sort_by_key(|id| id.0.wrapping_sub(own_id.0));
+        self.peers.retain(|id, peer| {
+            let is_active = table.get_active(*id).is_some_and(|entry| {
+                peer.connections.iter().flatten().all(|connection| connection.key == entry.key)
+            });
+            self.shared.connected_flags[id.to_index()].fetch_and(is_active, Relaxed);
+            peer.is_neighbor = false;
+            is_active
+        });
+        for id in &neighbors {
+            self.peers.entry(*id).or_default().is_neighbor = true;
+        }
+        self.neighbors = neighbors.into();
+    }
+
     pub fn run(mut self) {
+        self.apply_peer_table();
         let mut events = Events::with_capacity(1_024);
         let (mut read_buffer, mut batch, mut commands) = (vec![0; READ_BUFFER_BYTES], Vec::new(), Vec::new());
         let (mut last_maintenance_time, mut maintenance_time) = (Instant::now(), Instant::now());
@@ -125,6 +136,7 @@ impl IoThread {
                         let dropped_count = std::mem::take(&mut peer.backlog).count_frames();
                         self.shared.counters.frames_dropped.add(dropped_count as u64);
                     }
+                    Command::ApplyPeerTable => self.apply_peer_table(),
                     Command::Stop => return,
                 }
             }
@@ -226,10 +238,12 @@ impl IoThread {
         let peer = self.peers.entry(id).or_default();
         peer.is_dialing &= !connection.is_outbound();
         // Two handshakes can pass the connector's check at once, and a dial is not checked there.
-        if peer.has_other_process(connection.process_id) {
+        if peer.has_other_process(connection.process_id)
+            || self.shared.peers.read().find_active(connection.key) != Some(id)
+        {
             return;
         }
-        self.shared.process_ids[id.to_index()].store(connection.process_id, Relaxed);
+        self.shared.process_ids.lock().insert(id, connection.process_id);
         let index = peer.add_connection(connection, self.shared.own_id < id, self.idle_timeout / 2);
         if let Some(connection) = &mut peer.connections[index] {
             let token = Token(id.to_index() * MAX_CONNECTIONS + index);

@@ -23,6 +23,8 @@ pub enum Command {
     Adopt { peer: ValidatorId, connection: Box<Connection> },
     /// Reports that a requested dial failed.
     EndDial(ValidatorId),
+    /// Reports that the peer table has changed.
+    ApplyPeerTable,
     /// Ends the thread.
     Stop,
 }

@@ -11,6 +11,8 @@ mod handle;
 mod io_thread;
 mod mailbox;
 mod peer;
+mod peer_table;
+mod query;
 mod tls;
 
 use std::io;
@@ -19,6 +21,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
+use mesa_crypto::SigningKey;
 use mesa_types::{ChainId, PublicKey, ValidatorId};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +31,8 @@ use handle::SharedState;
 pub use handle::{NetworkHandle, NetworkStatistics};
 use io_thread::IoThread;
 use mailbox::{Command, Mailbox};
+pub use peer_table::{PeerEntry, PeerRole, PeerTable};
+pub use query::query_peer;
 
 /// The version of everything that validators send each other. The handshake requires equal versions.
 pub const WIRE_VERSION: u16 = 1;
@@ -61,7 +66,7 @@ impl TransportOptions {
     }
 }
 
-/// Who this validator is and whom it talks to.
+/// Who this validator is, and whom it talks to until [`NetworkHandle::update_peers`] is called.
 #[derive(Clone)]
 pub struct TransportConfig {
     /// Peers on another chain are refused.
@@ -70,7 +75,7 @@ pub struct TransportConfig {
     pub own_id: ValidatorId,
     /// The seed of this validator's Ed25519 key.
     pub key_seed: [u8; 32],
-    /// The genesis keys, indexed by validator id.
+    /// The keys, indexed by validator id.
     pub validator_keys: Vec<PublicKey>,
     /// `host:port` of each validator, indexed by validator id. Names are resolved on every dial.
     pub addresses: Vec<String>,
@@ -91,7 +96,7 @@ pub enum TransportError {
     Address { validator: usize, actual: String },
     #[error("validator id is {actual}, expected less than {validator_count}")]
     UnknownValidator { actual: ValidatorId, validator_count: usize },
-    #[error("the private key does not match the genesis key {expected} of validator {validator}")]
+    #[error("the private key does not match the key {expected} of validator {validator}")]
     KeyMismatch { validator: ValidatorId, expected: PublicKey },
     #[error("heartbeat_interval_ms is {actual}, expected 10 to {maximum} (half of idle_timeout_ms)")]
     HeartbeatInterval { actual: u64, maximum: u64 },
@@ -119,11 +124,24 @@ impl TransportConfig {
         if let Some(&actual) = ids.find(|id| id.to_index() >= validator_count) {
             return Err(TransportError::UnknownValidator { actual, validator_count });
         }
+        let expected = self.validator_keys[self.own_id.to_index()];
+        if SigningKey::from_seed(self.key_seed).get_public_key() != expected {
+            return Err(TransportError::KeyMismatch { validator: self.own_id, expected });
+        }
         let (actual, maximum) = (self.options.heartbeat_interval_ms, self.options.idle_timeout_ms / 2);
         if !(10..=maximum).contains(&actual) {
             return Err(TransportError::HeartbeatInterval { actual, maximum });
         }
         Ok(())
+    }
+
+    /// Returns the table that the transport starts with.
+    pub fn build_peer_table(&self) -> PeerTable {
+        let role = if self.neighbors.is_none() { PeerRole::Neighbor } else { PeerRole::OnDemand };
+        let peers = self.validator_keys.iter().zip(self.addresses.clone());
+        let mut entries: Vec<_> = peers.map(|(&key, address)| PeerEntry { key, address, role }).collect();
+        self.neighbors.iter().flatten().for_each(|id| entries[id.to_index()].role = PeerRole::Neighbor);
+        PeerTable(entries)
     }
 }
 
@@ -144,7 +162,7 @@ impl Transport {
         let thread_count = config.options.io_thread_count.min(config.validator_keys.len() - 1).max(1);
         let polls = (0..thread_count).map(|_| mio::Poll::new()).collect::<io::Result<Vec<_>>>()?;
         let mailboxes = polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
-        let shared = Arc::new(SharedState::new(config.own_id, config.validator_keys.len(), mailboxes));
+        let shared = Arc::new(SharedState::new(config.own_id, config.build_peer_table(), mailboxes));
         let connector = Connector::new(&config, listener, shared.clone())?;
         Ok(Self { config, shared, polls, connector })
     }
@@ -152,6 +170,11 @@ impl Transport {
     /// Returns a handle for sending.
     pub fn get_handle(&self) -> NetworkHandle {
         NetworkHandle(self.shared.clone())
+    }
+
+    /// Answers [`query_peer`] with `handler`, which must not block. Only the first call has an effect.
+    pub fn serve_queries(&self, handler: impl Fn(u64) -> Vec<u8> + Send + Sync + 'static) {
+        self.shared.query_handler.get_or_init(|| Box::new(handler));
     }
 
     /// Starts the threads. `handler` receives each frame on an I/O thread and must not block.

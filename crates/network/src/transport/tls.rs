@@ -1,9 +1,9 @@
-//! TLS 1.3 with raw public keys (RFC 7250) that are pinned to the genesis validator keys.
+//! TLS 1.3 with raw public keys (RFC 7250).
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use mesa_types::{PublicKey, ValidatorId};
+use mesa_crypto::SigningKey;
+use mesa_types::PublicKey;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key};
@@ -17,26 +17,18 @@ use rustls::{
     PeerIncompatible, ServerConfig, SignatureScheme,
 };
 
-use super::{TransportConfig, TransportError};
+use super::query::QUERY_PROTOCOL;
 
 /// The DER bytes that precede an Ed25519 seed in a PKCS #8 document (RFC 8410).
 const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The DER bytes that precede an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
-/// Accepts exactly the genesis keys.
+/// Checks only that the other end holds the key that it presents. [`get_peer_key`] must be compared with the peer table
+/// before anything but a query is exchanged.
 #[derive(Debug)]
-struct PinnedKeys {
-    validators: HashMap<PublicKey, ValidatorId>,
+struct PossessionVerifier {
     algorithms: WebPkiSupportedAlgorithms,
-}
-
-impl PinnedKeys {
-    fn find_validator(&self, key_info: &[u8]) -> Result<ValidatorId, Error> {
-        let key = key_info.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok());
-        let validator = key.and_then(|key| self.validators.get(&PublicKey(key)));
-        validator.copied().ok_or(CertificateError::UnknownIssuer.into())
-    }
 }
 
 /// Defines the methods that the client's and the server's verifier traits have in common.
@@ -75,22 +67,22 @@ macro_rules! define_signature_verification {
     };
 }
 
-impl ServerCertVerifier for PinnedKeys {
+impl ServerCertVerifier for PossessionVerifier {
     define_signature_verification!();
 
     fn verify_server_cert(
         &self,
-        key_info: &CertificateDer<'_>,
+        _key_info: &CertificateDer<'_>,
         _intermediates: &[CertificateDer<'_>],
         _server_name: &ServerName<'_>,
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.find_validator(key_info).map(|_| ServerCertVerified::assertion())
+        Ok(ServerCertVerified::assertion())
     }
 }
 
-impl ClientCertVerifier for PinnedKeys {
+impl ClientCertVerifier for PossessionVerifier {
     define_signature_verification!();
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
@@ -99,11 +91,11 @@ impl ClientCertVerifier for PinnedKeys {
 
     fn verify_client_cert(
         &self,
-        key_info: &CertificateDer<'_>,
+        _key_info: &CertificateDer<'_>,
         _intermediates: &[CertificateDer<'_>],
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.find_validator(key_info).map(|_| ClientCertVerified::assertion())
+        Ok(ClientCertVerified::assertion())
     }
 }
 
@@ -111,52 +103,43 @@ impl ClientCertVerifier for PinnedKeys {
 pub struct TlsIdentity {
     pub client_config: Arc<ClientConfig>,
     pub server_config: Arc<ServerConfig>,
-    pinned_keys: Arc<PinnedKeys>,
 }
 
 impl TlsIdentity {
-    pub fn new(config: &TransportConfig) -> Result<Self, TransportError> {
+    pub fn new(key_seed: [u8; 32]) -> Result<Self, Error> {
         let mut provider = aws_lc_rs::default_provider();
         provider.kx_groups = vec![aws_lc_rs::kx_group::X25519];
         provider.cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
         let provider = Arc::new(provider);
 
-        let expected = config.validator_keys[config.own_id.to_index()];
-        let key_info = [PUBLIC_KEY_PREFIX, &expected.0].concat();
-        let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, &config.key_seed].concat());
+        let key_info = [PUBLIC_KEY_PREFIX, &SigningKey::from_seed(key_seed).get_public_key().0].concat();
+        let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, &key_seed].concat());
         let signing_key = provider.key_provider.load_private_key(private_key.into())?;
-        if signing_key.public_key().as_deref() != Some(key_info.as_slice()) {
-            return Err(TransportError::KeyMismatch { validator: config.own_id, expected });
-        }
         let own_key = Arc::new(CertifiedKey::new(vec![key_info.into()], signing_key));
-        let pinned_keys = Arc::new(PinnedKeys {
-            validators: config.validator_keys.iter().copied().zip((0..=u16::MAX).map(ValidatorId)).collect(),
-            algorithms: provider.signature_verification_algorithms,
-        });
+        let verifier =
+            Arc::new(PossessionVerifier { algorithms: provider.signature_verification_algorithms });
 
         let mut client_config = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(pinned_keys.clone())
+            .with_custom_certificate_verifier(verifier.clone())
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own_key.clone())));
         client_config.resumption = Resumption::disabled();
         client_config.enable_sni = false;
         let mut server_config = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(pinned_keys.clone())
+            .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own_key)));
         server_config.send_tls13_tickets = 0;
-        Ok(Self {
-            client_config: Arc::new(client_config),
-            server_config: Arc::new(server_config),
-            pinned_keys,
-        })
+        server_config.alpn_protocols = vec![QUERY_PROTOCOL.to_vec()];
+        Ok(Self { client_config: Arc::new(client_config), server_config: Arc::new(server_config) })
     }
+}
 
-    /// Returns the validator that authenticated itself in `session`.
-    pub fn identify_peer(&self, session: &CommonState) -> Result<ValidatorId, Error> {
-        let key_info =
-            session.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented)?;
-        self.pinned_keys.find_validator(key_info)
-    }
+/// Returns the key with which the other end of `session` authenticated itself.
+pub fn get_peer_key(session: &CommonState) -> Result<PublicKey, Error> {
+    let key_info =
+        session.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented)?;
+    let key = key_info.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok());
+    key.map(PublicKey).ok_or(CertificateError::BadEncoding.into())
 }

@@ -10,7 +10,10 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use mesa_crypto::SigningKey;
-use mesa_network::{Channel, NetworkHandle, RunningTransport, Transport, TransportConfig, TransportOptions};
+use mesa_network::{
+    Channel, NetworkHandle, PeerRole, RunningTransport, Transport, TransportConfig, TransportOptions,
+    query_peer,
+};
 use mesa_types::{ChainId, ValidatorId};
 
 /// Reached only when a test fails.
@@ -60,6 +63,7 @@ struct Node {
 impl Node {
     fn start((config, listener): (TransportConfig, TcpListener)) -> Self {
         let transport = Transport::new(config, listener).unwrap();
+        transport.serve_queries(|request| vec![0; request as usize]);
         let (handle, (sender, frames)) = (transport.get_handle(), crossbeam_channel::unbounded());
         let handler = move |peer, channel, frame| drop(sender.send((peer, channel, frame)));
         Self { handle, frames, _transport: transport.start(handler).unwrap() }
@@ -95,6 +99,37 @@ fn broadcasts_queued_before_connecting_reach_every_peer() {
         );
         assert_eq!(node.handle.get_statistics().bytes_received[Channel::Shard as usize], 500_000);
     }
+}
+
+#[test]
+fn peer_table_adds_replaces_and_retires_validators() {
+    let mut configs = build_configs(4);
+    let (mut successor_config, successor_listener) = (configs[2].0.clone(), bind_listener());
+    successor_config.key_seed = [9; 32];
+    successor_config.validator_keys[2] = SigningKey::from_seed([9; 32]).get_public_key();
+    successor_config.addresses[2] = successor_listener.local_addr().unwrap().to_string();
+    let mut table = successor_config.build_peer_table();
+    table.0[1].role = PeerRole::Retired;
+    configs[0].0.validator_keys.pop();
+    configs[0].0.addresses.pop();
+    configs.push((successor_config, successor_listener));
+    let nodes: Vec<_> = configs.into_iter().map(Node::start).collect();
+    let list_links = || nodes[1..].iter().map(|node| node.handle.is_connected(ValidatorId(0)));
+    wait_until(|| list_links().eq([true, true, false, false]));
+
+    nodes[0].handle.update_peers(table);
+    wait_until(|| list_links().eq([false, false, true, true]));
+    nodes[0].handle.broadcast_frame(Channel::Consensus, "members".into());
+    nodes[3..].iter().for_each(|node| node.expect_text(0, "members"));
+    assert_eq!([1, 2].map(|index| nodes[index].frames.len()), [0, 0]);
+}
+
+#[tokio::test]
+async fn query_is_answered_without_a_validator_key_and_opens_no_peer_connection() {
+    let (config, listener) = build_configs(1).remove(0);
+    let (address, node) = (config.addresses[0].clone(), Node::start((config, listener)));
+    assert_eq!(query_peer(&address, 3, TEST_TIMEOUT).await.unwrap(), [0; 3]);
+    assert_eq!(node.handle.get_statistics().connections_established, 0);
 }
 
 #[test]
