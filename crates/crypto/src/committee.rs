@@ -4,17 +4,20 @@ use std::collections::HashSet;
 
 use mesa_types::confirmation::SignatureData;
 use mesa_types::genesis::{BlsIdentity, GenesisError};
+use mesa_types::validator_set::SetLinkError;
 use mesa_types::{
-    ChainId, Confirmation, Genesis, PublicKey, QuorumSignature, Signature, SignatureScheme, SignerSet,
-    SigningDomain, ValidatorId, build_signed_message,
+    ChainId, Confirmation, Genesis, Hash, PublicKey, QuorumSignature, SetProof, Signature, SignatureScheme,
+    SignerSet, SigningDomain, ValidatorId, ValidatorSet, build_signed_message,
 };
 
 use crate::{Backend, SignatureCheck, SignatureShare, VerdictScope, bls, is_weak_key, verify_signature};
 
-/// The validators of one chain.
+/// One validator set of one chain.
 #[derive(Clone, Debug)]
 pub struct Committee {
     chain_id: ChainId,
+    set: ValidatorSet,
+    set_hash: Hash,
     stakes: Vec<u64>,
     keys: Vec<PublicKey>,
     /// Present if the scheme is BLS.
@@ -25,12 +28,14 @@ pub struct Committee {
     pub quorum_backend: Backend,
 }
 
-/// Why a genesis does not define a committee.
+/// Why a genesis or a set does not define a committee.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages describe the variants")]
 pub enum CommitteeError {
     #[error(transparent)]
     Genesis(#[from] GenesisError),
+    #[error("the set has {row_count} rows and total stake {total_stake}, expected the ranges of a genesis")]
+    SetSize { row_count: usize, total_stake: u64 },
     #[error("validator {index} has a weak Ed25519 key")]
     WeakKey { index: usize },
     #[error("validator {index} has the BLS key of an earlier validator")]
@@ -59,32 +64,79 @@ pub enum QuorumError {
     InsufficientStake { expected: u64, actual: u64 },
 }
 
+/// Why a set proof is invalid.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages describe the variants")]
+pub enum SetProofError {
+    #[error(transparent)]
+    Link(#[from] SetLinkError),
+    #[error("the set proof's confirmation is invalid: {0}")]
+    Confirmation(QuorumError),
+    #[error(transparent)]
+    Committee(#[from] CommitteeError),
+}
+
 impl Committee {
     /// Validates `genesis`, including the BLS proofs of possession.
     pub fn new(genesis: &Genesis) -> Result<Self, CommitteeError> {
         let committee = Self::from_verified_genesis(genesis)?;
-        let identities = get_bls_identities(genesis);
-        match committee.bls_keys.as_ref().and_then(|table| table.find_invalid_identity(&identities)) {
-            Some(index) => Err(CommitteeError::InvalidBlsIdentity { index }),
-            None => Ok(committee),
-        }
+        committee.verify_bls_identities().map(|()| committee)
+    }
+
+    /// Checks the keys of a proposed `set`. Executors do not check proofs of possession, so every approver must.
+    pub fn check_proposed_set(&self, set: ValidatorSet) -> Result<(), CommitteeError> {
+        Self::from_set(self.chain_id, self.get_scheme(), set)?.verify_bls_identities()
+    }
+
+    fn verify_bls_identities(&self) -> Result<(), CommitteeError> {
+        let identities = get_bls_identities(&self.set);
+        let index = self.bls_keys.as_ref().and_then(|table| table.find_invalid_identity(&identities));
+        index.map_or(Ok(()), |index| Err(CommitteeError::InvalidBlsIdentity { index }))
     }
 
     /// Like [`Self::new`] without the proofs of possession and subgroup checks, which dominate its cost.
     /// Use it only for a chain id that has passed [`Self::new`]: an unproven key can forge aggregates.
     pub fn from_verified_genesis(genesis: &Genesis) -> Result<Self, CommitteeError> {
         genesis.validate()?;
+        Self::from_set(genesis.compute_chain_id(), genesis.scheme, ValidatorSet::from_genesis(genesis))
+    }
+
+    /// Verifies that this set finalized the set of `proof`, and returns that set's committee.
+    pub fn verify_successor(&self, proof: &SetProof) -> Result<Self, SetProofError> {
+        proof.check_link(&self.set)?;
+        self.verify_confirmation(&proof.confirmation).map_err(SetProofError::Confirmation)?;
+        Ok(self.with_proven_set(proof.set.clone())?)
+    }
+
+    /// Returns the committee of another `set` of this chain, whose proof the caller has verified.
+    pub fn with_proven_set(&self, set: ValidatorSet) -> Result<Self, CommitteeError> {
+        Ok(Self {
+            quorum_backend: self.quorum_backend,
+            ..Self::from_set(self.chain_id, self.get_scheme(), set)?
+        })
+    }
+
+    fn from_set(
+        chain_id: ChainId,
+        scheme: SignatureScheme,
+        set: ValidatorSet,
+    ) -> Result<Self, CommitteeError> {
         let (stakes, keys): (Vec<u64>, Vec<PublicKey>) =
-            genesis.validators.iter().map(|validator| (validator.stake, validator.key)).unzip();
+            set.members.iter().map(|member| (member.info.stake, member.info.key)).unzip();
+        let total_stake = stakes.iter().copied().fold(0, u64::saturating_add);
+        if !(1..=u64::MAX / 4).contains(&total_stake) || stakes.len() > u16::MAX.into() {
+            return Err(CommitteeError::SetSize { row_count: stakes.len(), total_stake });
+        }
         if let Some(index) = keys.iter().position(is_weak_key) {
             return Err(CommitteeError::WeakKey { index });
         }
-        let bls_keys =
-            (genesis.scheme == SignatureScheme::Bls).then(|| decode_bls_keys(genesis)).transpose()?;
+        let bls_keys = (scheme == SignatureScheme::Bls).then(|| decode_bls_keys(&set)).transpose()?;
         Ok(Self {
-            chain_id: genesis.compute_chain_id(),
-            total_stake: stakes.iter().sum(),
-            quorum_stake: genesis.compute_quorum_stake(),
+            chain_id,
+            total_stake,
+            quorum_stake: set.compute_quorum_stake(),
+            set_hash: set.compute_hash(),
+            set,
             stakes,
             keys,
             bls_keys,
@@ -97,12 +149,22 @@ impl Committee {
         self.chain_id
     }
 
+    /// The set.
+    pub fn get_set(&self) -> &ValidatorSet {
+        &self.set
+    }
+
+    /// Returns what this set's shares of `digest` sign, so that they form no quorum under another set.
+    pub fn bind_digest(&self, digest: &[u8; 32]) -> [u8; 32] {
+        if self.set.number == 0 { *digest } else { Hash::digest(&[digest, &self.set_hash.0]).0 }
+    }
+
     /// The scheme of shares and quorum signatures.
     pub fn get_scheme(&self) -> SignatureScheme {
         if self.bls_keys.is_some() { SignatureScheme::Bls } else { SignatureScheme::Ed25519 }
     }
 
-    /// The number of validators.
+    /// The number of rows, including those with stake 0.
     pub fn get_validator_count(&self) -> usize {
         self.stakes.len()
     }
@@ -202,6 +264,7 @@ impl Committee {
         aggregate: &QuorumSignature,
     ) -> Result<u64, QuorumError> {
         self.check_structure(aggregate)?;
+        let digest = &self.bind_digest(digest);
         let is_valid = match &aggregate.data {
             SignatureData::Ed25519(signatures) => {
                 let shares = aggregate.signers.iter().zip(signatures.iter().copied());
@@ -292,12 +355,15 @@ impl Committee {
     }
 }
 
-fn get_bls_identities(genesis: &Genesis) -> Vec<BlsIdentity> {
-    genesis.validators.iter().filter_map(|validator| validator.bls).collect()
+fn get_bls_identities(set: &ValidatorSet) -> Vec<BlsIdentity> {
+    set.members.iter().filter_map(|member| member.info.bls).collect()
 }
 
-fn decode_bls_keys(genesis: &Genesis) -> Result<bls::KeyTable, CommitteeError> {
-    let identities = get_bls_identities(genesis);
+fn decode_bls_keys(set: &ValidatorSet) -> Result<bls::KeyTable, CommitteeError> {
+    if let Some(index) = set.members.iter().position(|member| member.info.bls.is_none()) {
+        return Err(CommitteeError::InvalidBlsIdentity { index });
+    }
+    let identities = get_bls_identities(set);
     // A proof of possession can be copied with its key, and the owner's share would then count twice.
     let mut distinct_keys = HashSet::new();
     if let Some(index) = identities.iter().position(|identity| !distinct_keys.insert(identity.key)) {

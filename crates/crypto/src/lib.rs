@@ -12,9 +12,10 @@ mod ed25519;
 mod hashing;
 mod key_file;
 mod keys;
+mod set_history;
 
 pub use assignment::SignatureAssignment;
-pub use committee::{Committee, CommitteeError, QuorumError};
+pub use committee::{Committee, CommitteeError, QuorumError, SetProofError};
 pub use ed25519::{
     Backend, SignatureCheck, VerdictScope, get_backend_name, get_false_batch_failure_count, is_weak_key,
     prefault_key_cache, verify_signature, verify_signatures, verify_signatures_in_scope,
@@ -22,3 +23,4 @@ pub use ed25519::{
 pub use hashing::{has_avx512_hashing, hash_inputs, hash_keyed_inputs};
 pub use key_file::{KeyFile, KeyFileError};
 pub use keys::{SignatureShare, SigningKey, ValidatorKeys};
+pub use set_history::SetHistory;

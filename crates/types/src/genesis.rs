@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::block::MAX_BLOCK_BYTES;
@@ -25,7 +25,18 @@ pub enum SignatureScheme {
 }
 
 /// A BLS key with the proof that its owner holds the secret, which rules out rogue-key aggregates.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, schemars::JsonSchema)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    Serialize,
+    Deserialize,
+    schemars::JsonSchema,
+    BorshDeserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct BlsIdentity {
     /// The public key.
@@ -35,7 +46,17 @@ pub struct BlsIdentity {
 }
 
 /// One row of the stake table.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, schemars::JsonSchema)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    Serialize,
+    Deserialize,
+    schemars::JsonSchema,
+    BorshDeserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorInfo {
     /// The validator's voting weight.

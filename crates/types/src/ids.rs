@@ -90,7 +90,7 @@ define_integer!(
     MarketId, u32
 );
 define_integer!(
-    /// An index into the genesis validator list.
+    /// An index into a validator set.
     ValidatorId, u16
 );
 

@@ -16,6 +16,7 @@ mod receipt_proof;
 pub mod signing;
 pub mod state;
 pub mod transaction;
+pub mod validator_set;
 
 pub use block::{Block, BlockError, BlockHeader, BlockResult, ExecutedBlock, PayloadBuilder};
 pub use confirmation::{Confirmation, QuorumSignature, SignerSet, Vote};
@@ -30,3 +31,4 @@ pub use receipt_proof::{ReceiptProof, ReceiptSubtree};
 pub use signing::{PublicKey, Signature, SigningDomain, build_signed_message};
 pub use state::StateDelta;
 pub use transaction::{Envelope, MalformedTransaction, Transaction, TransactionBody};
+pub use validator_set::{Member, ScheduledSet, SetOpening, SetProof, ValidatorChange, ValidatorSet};

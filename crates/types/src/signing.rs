@@ -38,6 +38,7 @@ pub enum SigningDomain {
     Veto = 5,
     Shard = 6,
     Reply = 7,
+    Change = 8,
 }
 
 /// Builds the bytes that a key signs. `digest` is keyed with the chain id.

@@ -1,13 +1,14 @@
 //! State records, whose memory layout is their encoding (specification, section 2), and sets of changed records.
 #![allow(missing_docs, reason = "the specification defines each field under the same name")]
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable};
 
 use crate::{AccountId, AssetId, Hash, MarketId, PublicKey, Side, Slot, WalletId};
 
 const _: () = assert!(cfg!(target_endian = "little"), "records are encoded in native byte order");
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable, BorshSerialize, BorshDeserialize)]
 #[repr(C)]
 pub struct Global {
     pub operator: WalletId,
@@ -197,7 +198,7 @@ impl StateTables {
 }
 
 /// `commit(table)`: a table's length and Merkle root.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable, BorshSerialize, BorshDeserialize)]
 #[repr(C)]
 pub struct TableCommitment {
     pub length: u32,
@@ -205,7 +206,7 @@ pub struct TableCommitment {
 }
 
 /// The preimage of `state_hash`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StateCommitment {
     pub global: Global,
     pub wallets: TableCommitment,
