@@ -57,6 +57,10 @@ async def test_concurrent_payments_apply_once_and_appear_in_the_history(
     records = sorted(map(require_applied, outcomes), key=lambda record: record.nonce or 0)
     assert history == [record.receipt.id for record in records]
     assert (await anext(client.iter_by_reference("invoice"))).receipt.id == history[-1]
+    height = records[1000].height
+    paid_total = sum(record.height <= height for record in records)
+    balances = [item.balance async for item in client.iter_balances_at_height([1, 2] * 501, height, asset=1)]
+    assert balances == [INITIAL_BALANCE - paid_total, INITIAL_BALANCE + paid_total] * 501
 
 
 async def test_gaps_are_filled_and_abandoned_transactions_never_apply(client: Client, alice: Wallet) -> None:

@@ -1,15 +1,15 @@
 //! One parameter type per method, with the method's name and output type.
 
-use mesa_types::{AccountId, MarketId, Slot, TransactionId, WalletId};
+use mesa_types::{AccountId, AssetId, MarketId, Slot, TransactionId, WalletId};
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::encoding::Base64;
 use crate::{
-    AccountInfo, AccountProofInfo, Amount, AssetInfo, BlockSummary, Book, Commitment, GenesisInfo, HoldInfo,
-    MarketInfo, Page, RawBlock, ReceiptProofInfo, SeatInfo, Status, SubmitResult, Topic, TransactionKey,
-    TransactionRecord, TransactionStatus, WalletInfo,
+    AccountBalance, AccountInfo, AccountProofInfo, Amount, AssetInfo, BlockSummary, Book, Commitment,
+    GenesisInfo, HoldInfo, MarketInfo, Page, RawBlock, ReceiptProofInfo, SeatInfo, Status, SubmitResult,
+    Topic, TransactionKey, TransactionRecord, TransactionStatus, WalletInfo,
 };
 
 /// The parameters of a method.
@@ -127,6 +127,16 @@ define_read_methods! {
         /// The accounts.
         pub accounts: Vec<AccountId>,
     } -> Vec<Option<AccountInfo>>;
+
+    /// Returns each wallet's balances after a past block, or null if it does not exist. The list may end early.
+    "getBalancesAtHeight": GetBalancesAtHeight {
+        /// The wallets.
+        pub wallets: Vec<WalletId>,
+        /// The only asset to include.
+        pub asset: Option<AssetId>,
+        /// The block's height. 0 is the genesis.
+        pub height: u64,
+    } -> Vec<Option<Vec<AccountBalance>>>;
 
     /// Returns an account's balance in the genesis state, or null if it was opened later.
     "getGenesisBalance": GetGenesisBalance {

@@ -20,6 +20,16 @@ define_objects! {
         pub held: u64,
     }
 
+    /// An account's balance at a past height, which is 0 if it was opened later.
+    #[derive(Copy)]
+    pub struct AccountBalance {
+        pub id: AccountId,
+        pub wallet: WalletId,
+        pub asset: AssetId,
+        #[serde(with = "Decimal")]
+        pub balance: u64,
+    }
+
     /// An amount in minor units.
     #[derive(Copy)]
     pub struct Amount(#[serde(with = "Decimal")] pub u64);

@@ -65,6 +65,8 @@ enum Command {
     Status(commands::status::Arguments),
     /// Show a wallet's balances.
     Balance(commands::balance::Arguments),
+    /// Export the balances of many wallets at one height as CSV.
+    Balances(commands::balances::Arguments),
     /// Pay another wallet.
     Transfer(commands::transfer::Arguments),
     /// Deposit, place and cancel orders, and show the book.
@@ -117,6 +119,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Keygen(arguments) => commands::keygen::run(arguments, output),
         Command::Status(arguments) => commands::status::run(arguments, output),
         Command::Balance(arguments) => commands::balance::run(arguments, output),
+        Command::Balances(arguments) => commands::balances::run(arguments, output),
         Command::Transfer(arguments) => commands::transfer::run(arguments, output),
         Command::Order(arguments) => commands::order::run(arguments, output),
         Command::Hold(arguments) => commands::hold::run(arguments, output),

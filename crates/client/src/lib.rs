@@ -16,6 +16,7 @@ mod error;
 mod failover;
 mod lookup;
 mod nonces;
+mod past_balances;
 mod proof;
 mod read_pipeline;
 mod socket;

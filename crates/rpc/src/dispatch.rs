@@ -178,6 +178,7 @@ impl Route<'_> {
             GetHolds::NAME => self.read_on_thread::<GetHolds>(read_state).await,
             GetTransactionStatuses::NAME => self.read_on_thread(Backend::read_statuses).await,
             LookUpTransaction::NAME => self.read_on_thread(Backend::look_up_transaction).await,
+            GetBalancesAtHeight::NAME => self.read_on_thread::<GetBalancesAtHeight>(read_history).await,
             GetGenesisBalance::NAME => self.read_on_thread::<GetGenesisBalance>(read_history).await,
             GetTransaction::NAME => self.read_on_thread::<GetTransaction>(read_history).await,
             GetTransactionByNonce::NAME => self.read_on_thread::<GetTransactionByNonce>(read_history).await,

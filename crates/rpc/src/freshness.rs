@@ -108,7 +108,7 @@ macro_rules! define_semantics {
 
 define_semantics! {
     GetSlot, GetBalance, GetWallet, GetAssets, GetMarkets, GetBook, GetHolds, GetAccountProof: immutable false;
-    GetBalances, GetNonces: immutable false, absent |items| items.iter().any(Option::is_none);
+    GetBalances, GetBalancesAtHeight, GetNonces: immutable false, absent |items| items.iter().any(Option::is_none);
     GetOrders: immutable false, absent Option::is_none;
     FindTransactions: immutable false, absent |page| page.items.is_empty();
     GetTransaction, GetTransactionByNonce, FindHeight: immutable true, absent Option::is_none;

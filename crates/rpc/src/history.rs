@@ -20,7 +20,7 @@ use crate::records::EventBudget;
 use crate::state::{format_cursor, parse_cursor, resolve_page_size};
 
 /// A page ends once the old blocks that are hashed for it have this many receipts.
-const PAGE_HASHED_RECEIPT_TARGET: usize = 1 << 20;
+pub(crate) const PAGE_HASHED_RECEIPT_TARGET: usize = 1 << 20;
 
 /// A read of the chain up to the block `context`.
 pub(crate) trait HistoryRead: ReadMethod {
@@ -154,6 +154,21 @@ impl HistoryRead for GetHistory {
     }
 }
 
+/// Yields the balances before and after each posting of `account`. The first is `None` if it is out of range.
+pub(crate) fn iter_postings(
+    account: AccountId,
+    events: impl IntoIterator<Item = Event>,
+) -> impl Iterator<Item = (Option<u64>, u64)> {
+    events.into_iter().filter_map(move |event| {
+        let (change, previous_balance) = match event {
+            Event::Fee(change) | Event::Debit(change) => (change, change.balance.checked_add(change.amount)),
+            Event::Credit(change) => (change, change.balance.checked_sub(change.amount)),
+            _ => return None,
+        };
+        (change.account == account).then_some((previous_balance, change.balance))
+    })
+}
+
 /// Checks that each posting of `account` in `events`, oldest first, starts at the balance that the preceding one left,
 /// and that the last one leaves `closing_balance`. A record that the index lacks breaks this.
 fn check_postings(
@@ -162,17 +177,9 @@ fn check_postings(
     closing_balance: Option<u64>,
 ) -> Result<(), String> {
     let mut balance = None;
-    for event in events {
-        let (change, previous_balance) = match event {
-            Event::Fee(change) | Event::Debit(change) => (change, change.balance.checked_add(change.amount)),
-            Event::Credit(change) => (change, change.balance.checked_sub(change.amount)),
-            _ => continue,
-        };
-        if change.account != account {
-            continue;
-        }
+    for (previous_balance, next_balance) in iter_postings(account, events) {
         if let Some(expected) =
-            balance.replace(change.balance).filter(|balance| Some(*balance) != previous_balance)
+            balance.replace(next_balance).filter(|balance| Some(*balance) != previous_balance)
         {
             return Err(format!(
                 "a posting of account {account} starts at {previous_balance:?}, expected {expected}"

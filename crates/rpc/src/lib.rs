@@ -19,6 +19,7 @@ mod node;
 mod origin;
 mod outbox;
 mod outcomes;
+mod past_balances;
 mod peer;
 mod peer_table;
 mod proofs;

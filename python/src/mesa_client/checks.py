@@ -99,6 +99,13 @@ def check_response(
             for account, expected_id in zip(value, params["accounts"], strict=True):
                 if isinstance(account, models.Account):
                     _check_account(account, expected_id)
+        case "getBalancesAtHeight", list() if wallets := params["wallets"]:
+            require(0 < len(value) <= len(wallets), f"the answer has {len(value)} of {len(wallets)} wallets")
+            for accounts, wallet in zip(value, wallets, strict=False):
+                for item in accounts or []:
+                    if isinstance(item, models.AccountBalance):
+                        is_requested = item.wallet == wallet and params.get("asset") in (None, item.asset)
+                        require(is_requested, f"account {item.id} does not match the request")
         case "getWallet", models.WalletInfo():
             require_equal(
                 "the wallet ids", {value.id, *(item.wallet for item in value.accounts)}, {params["wallet"]}

@@ -138,6 +138,32 @@ class Client:
             "getBalances", Response[list[models.Account | None]], options, accounts=list(accounts)
         )
 
+    async def iter_balances_at_height(
+        self,
+        wallets: Sequence[int | str],
+        height: int,
+        asset: int | None = None,
+        **options: Unpack[ReadOptions],
+    ) -> AsyncIterator[models.AccountBalance]:
+        """Yields the balances of `wallets` after the block at `height`. All must exist."""
+        ids, index = [self.parse_wallet(wallet) for wallet in wallets], 0
+        while chunk := ids[index : index + _PAGE_ITEMS]:
+            response = await self._read(
+                "getBalancesAtHeight",
+                Response[list[list[models.AccountBalance] | None]],
+                options,
+                wallets=chunk,
+                asset=asset,
+                height=height,
+            )
+            for accounts in response.value:
+                if accounts is None:
+                    raise LookupError(f"wallet {ids[index]} does not exist")
+                for account in accounts:
+                    yield account
+                index += 1
+            options = {**options, "min_context_slot": response.context.slot}
+
     async def get_wallet(
         self, wallet: int | str, **options: Unpack[ReadOptions]
     ) -> Response[models.WalletInfo]:

@@ -126,6 +126,15 @@ class Account(_Model):
     held: int
 
 
+class AccountBalance(_Model):
+    """An account's balance at a past height, which is 0 if it was opened later."""
+
+    id: int
+    wallet: int
+    asset: int
+    balance: int
+
+
 class WalletInfo(_Model):
     id: int
     key: str

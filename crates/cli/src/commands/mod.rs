@@ -5,6 +5,7 @@ pub mod archive;
 pub mod asset;
 pub mod audit;
 pub mod balance;
+pub mod balances;
 pub mod bench;
 pub mod bench_check;
 pub mod bench_merge;

@@ -22,8 +22,8 @@ use crate::user::execution::{Sender, SignerArguments, parse_reference};
 use crate::user::journal::{Action, Contents, DuplicateOptions, Ending, Entry, Journal, Record, RowKey};
 use crate::user::network::NetworkArguments;
 use crate::user::run_future;
+use crate::user::text_file::EncodingArguments;
 
-const MAX_FILE_BYTES: u64 = 256 << 20;
 /// The rows that are signed, journaled and confirmed together.
 const BATCH_ROWS: usize = mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 const CONCURRENT_LOOKUPS: usize = 256;
@@ -53,18 +53,12 @@ pub struct Arguments {
     /// Settles how amounts such as 1,500 are read.
     #[arg(long, value_enum)]
     decimal_separator: Option<DecimalSeparator>,
-    /// The file's encoding if it has no byte order mark, such as windows-1252.
-    #[arg(long, default_value = "utf-8", value_parser = parse_encoding)]
-    encoding: &'static encoding_rs::Encoding,
+    #[command(flatten)]
+    encoding: EncodingArguments,
     #[command(flatten)]
     signer: SignerArguments,
     #[command(flatten)]
     network: NetworkArguments,
-}
-
-fn parse_encoding(label: &str) -> Result<&'static encoding_rs::Encoding, &'static str> {
-    encoding_rs::Encoding::for_label(label.as_bytes())
-        .ok_or("expected an encoding such as utf-8 or windows-1252")
 }
 
 /// What a run sends.
@@ -85,8 +79,10 @@ struct Payout<'a> {
 
 pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
-        let text =
-            read_text(&arguments).with_context(|| format!("cannot read {}", arguments.file.display()))?;
+        let text = arguments
+            .encoding
+            .read_text(&arguments.file)
+            .with_context(|| format!("cannot read {}", arguments.file.display()))?;
         let payout = Payout::new(arguments.signer.open_sender(&arguments.network).await?, &text, &arguments)?;
         // A link shares the identity and the result file of its target.
         let path =
@@ -127,27 +123,6 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
         );
         Ok(())
     })
-}
-
-fn read_text(arguments: &Arguments) -> anyhow::Result<String> {
-    let metadata = arguments.file.metadata()?;
-    ensure!(
-        metadata.is_file(),
-        "it is not a regular file; save it first, because its path identifies the payout"
-    );
-    ensure!(
-        metadata.len() <= MAX_FILE_BYTES,
-        "it has {} bytes, expected at most {MAX_FILE_BYTES}",
-        metadata.len()
-    );
-    let bytes = std::fs::read(&arguments.file)?;
-    let (text, encoding, has_errors) = arguments.encoding.decode(&bytes);
-    ensure!(
-        !has_errors,
-        "it is not {} text; save it as CSV UTF-8, or set --encoding windows-1252 or another",
-        encoding.name()
-    );
-    Ok(text.into_owned())
 }
 
 fn start_progress_bar(action: &'static str, count: usize) -> ProgressBar {

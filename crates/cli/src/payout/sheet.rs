@@ -3,7 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use csv::StringRecord;
 use mesa_api::{AddressError, AssetInfo, WalletName};
-use mesa_types::{AssetId, WalletId};
+use mesa_types::{AssetId, ChainId, WalletId};
 use serde::{Deserialize, Serialize};
 
 use super::cell::{DecimalSeparator, parse_cell_amount};
@@ -271,6 +271,44 @@ pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec
     Ok(rows)
 }
 
+/// Parses the wallet column of `text`. Without a header, each line is one wallet.
+pub fn parse_wallet_list(text: &str, chain_id: &ChainId) -> anyhow::Result<Vec<WalletId>> {
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    let mut headers = DELIMITERS.into_iter().flat_map(|delimiter| {
+        iter_records(&text, delimiter).take(MAX_TITLE_ROWS).filter_map(move |(line, header)| {
+            let column = find_column(&header, WALLET_TITLES).transpose()?;
+            Some(column.map(|column| (delimiter, line, column, header.len())))
+        })
+    });
+    let (delimiter, header_line, column, column_count) =
+        headers.next().transpose()?.unwrap_or((b',', 0, 0, 1));
+    let mut wallets = Vec::new();
+    for (line, record) in iter_records(&text, delimiter).filter(|(_, record)| !record.as_slice().is_empty()) {
+        let wallet = parse_wallet_cell(record.get(column).unwrap_or_default());
+        if line <= header_line {
+            ensure!(wallet.is_err(), "line {line}: a wallet is above the header on line {header_line}");
+            continue;
+        }
+        ensure!(
+            record.iter().skip(column_count).all(str::is_empty),
+            "line {line}: the row has {} cells, expected {column_count}; name each column, and one of them wallet",
+            record.len()
+        );
+        let is_row = |text: &str| {
+            text.split(char::from(delimiter)).nth(column).is_some_and(|cell| parse_wallet_cell(cell).is_ok())
+        };
+        ensure!(
+            !record.iter().flat_map(|cell| cell.lines().skip(1)).any(is_row),
+            "line {line}: a quoted cell is not closed, so it would hide the following rows"
+        );
+        wallets.push(
+            wallet.and_then(|name| name.resolve_wallet(chain_id)).with_context(|| format!("line {line}"))?,
+        );
+    }
+    ensure!(!wallets.is_empty(), "the file lists no wallet");
+    Ok(wallets)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -387,6 +425,22 @@ mod tests {
         ] {
             let error = parse_row(title, row).unwrap_err();
             assert!(error.contains(expected), "{error}");
+        }
+    }
+
+    #[test]
+    fn wallet_lists_are_read_whole_or_refused() {
+        let parse = |text| parse_wallet_list(text, &ChainId::ZERO).map_err(|error| format!("{error:#}"));
+        for text in ["2\r\n\r\n3.0\r\n", "Customers\nName;Wallet ID\n;\nBob; 2\n\"C;\nD\";3"] {
+            assert_eq!(parse(text), Ok(vec![WalletId(2), WalletId(3)]));
+        }
+        for (text, expected) in [
+            ("wallet\n1,250", "line 2: the row has 2 cells"),
+            ("2\nwallet\n3", "above the header"),
+            ("wallet,name\n2,\"Bob\n3,Carol", "not closed"),
+            ("wallet\n2\nTotal", "line 3: wallet is \"Total\""),
+        ] {
+            assert!(parse(text).unwrap_err().contains(expected), "{text}");
         }
     }
 

@@ -97,6 +97,15 @@ fn adjacent_statements_join_without_gap_or_overlap() {
     };
     assert_eq!(read_balances(&format!("--to {boundary}")), ["1000000.00", "1000001.00"]);
     assert_eq!(read_balances(&format!("--from {boundary}")), ["1000001.00", "1000321.00"]);
+    shell.write_file("customers.csv", "name,wallet\nBob,2\nAlice,1\nBob again,2\n");
+    let export = shell.run_json(&format!("balances customers.csv --asset EUR --at {boundary}"));
+    assert_eq!(
+        [&export["rows"][0]["balance"], &export["totals"][0]["balance"]],
+        ["1000001.00", "2000000.00"]
+    );
+    shell.assert_failure("balances --at 2999-01-01", "no finalized block has reached");
+    shell.write_file("customers.csv", "2\n99\n");
+    shell.assert_failure("balances customers.csv", "wallet 99 does not exist");
     assert_eq!(read_balances("--to 2001-01-01"), ["1000000.00"; 2]);
     assert_eq!(read_balances("--from 2999-01-01"), ["1000321.00"; 2]);
     assert!(shell.run_text("statement bob --asset EUR").contains(",transfer,1,'@SUM(A1),20.00,1000021.00,"));

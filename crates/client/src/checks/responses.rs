@@ -101,6 +101,19 @@ pub(crate) fn check_response<M: Method>(
             let mut pairs = accounts.iter().zip(&request.accounts);
             pairs.try_for_each(|(account, id)| account.as_ref().map_or(Ok(()), |account| check_account(account, *id)))
         },
+        GetBalancesAtHeight => |request, items| {
+            let (count, expected) = (items.len(), request.wallets.len());
+            require!((expected.min(1)..=expected).contains(&count), "the wallet count is {count}, expected 1 to {expected}");
+            for (accounts, wallet) in items.iter().zip(&request.wallets) {
+                let accounts = accounts.as_deref().unwrap_or_default();
+                require!(
+                    accounts.is_sorted_by(|first, second| first.asset < second.asset)
+                        && accounts.iter().all(|account| account.wallet == *wallet && request.asset.is_none_or(|asset| asset == account.asset)),
+                    "the balances {accounts:?} do not match the request for wallet {wallet}"
+                );
+            }
+            Ok(())
+        },
         GetWallet => |request, info| {
             require_equal("the wallet id", info.id, request.wallet)?;
             require!(

@@ -110,6 +110,8 @@ async fn wrong_balance_in_the_store_is_refused_at_every_age() {
             assert_refused(&fixture, "getBalance", json!({ "account": 7, "commitment": commitment })).await;
             assert_refused(&fixture, "getBalances", json!({ "accounts": [3, 7], "commitment": commitment }))
                 .await;
+            let params = json!({ "wallets": [3], "height": 0, "commitment": commitment });
+            assert_refused(&fixture, "getBalancesAtHeight", params).await;
             assert_refused(&fixture, "getWallet", json!({ "wallet": 3, "commitment": commitment })).await;
             let response =
                 fixture.call_json("getBalance", json!({ "account": 3, "commitment": commitment })).await;
@@ -178,6 +180,16 @@ fn replace_second_code(block: &mut ExecutedBlock, code: Code) {
     receipts.push(block.receipts.get(1).unwrap().get_id(), code, 0, &[]);
     receipts.push_encoded(block.receipts.get(2).unwrap());
     block.receipts = receipts;
+}
+
+#[tokio::test]
+async fn past_balance_is_refused_if_the_history_lacks_a_later_posting() {
+    let fixture = Fixture::start().await;
+    fixture.chain.controls.lock().store_fault = Some(fail_second_receipt);
+    fixture.chain.confirm_block(&[fixture.sign_transfer(1, 0, 5), fixture.sign_transfer(2, 0, 5)]);
+    let params = json!({ "wallets": [2], "height": 0, "commitment": "confirmed" });
+    let response = fixture.call_json("getBalancesAtHeight", params).await;
+    assert!(response["error"]["message"].to_string().contains("from its earlier history"), "{response}");
 }
 
 #[tokio::test]

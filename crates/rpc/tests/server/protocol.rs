@@ -82,6 +82,7 @@ async fn every_method_and_notification_conforms_to_the_openrpc_document() {
         ("getSlot", json!({ "commitment": "confirmed", "minContextSlot": 3 })),
         ("getBalance", json!({ "account": 7 })),
         ("getBalances", json!({ "accounts": [7, 99] })),
+        ("getBalancesAtHeight", json!({ "wallets": [1, 99], "height": 1 })),
         ("getGenesisBalance", json!({ "account": 7 })),
         ("lookUpTransaction", json!({ "key": key })),
         ("getWallet", json!({ "wallet": 1 })),

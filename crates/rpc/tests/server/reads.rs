@@ -10,7 +10,7 @@ use mesa_client::{ClientError, verify_account_proof, verify_receipt_proof};
 use mesa_rpc::RpcConfig;
 use mesa_types::{AccountId, Block, Code, Instruction, Leg, ReceiptList, Reference, SignerSet, Slot};
 
-use crate::chain::{INITIAL_BALANCE, ROOT_DEPTH};
+use crate::chain::{INITIAL_BALANCE, ROOT_DEPTH, TestChain};
 use crate::support::*;
 
 const PAYEE: GetBalance = GetBalance { account: AccountId(7) };
@@ -143,6 +143,36 @@ async fn pages_cover_the_finalized_history_once() {
         fixture.connection.read(&unfinalized, ReadOptions::CONFIRMED).await.unwrap().value.unwrap().height,
         10
     );
+}
+
+#[tokio::test]
+async fn past_balances_of_many_wallets_equal_those_read_at_each_height() {
+    const WALLET_COUNT: u32 = 1100;
+    let fixture = Fixture::start_on(TestChain::new("test", WALLET_COUNT), build_config()).await;
+    let (client, mut states) = (fixture.connect_client().await, Vec::new());
+    let senders = [1, 500, WALLET_COUNT - 1];
+    let accounts = [0, 3].iter().chain(&senders).flat_map(|wallet| [2 * wallet, 2 * wallet + 1]);
+    let request = GetBalances { accounts: accounts.map(AccountId).collect() };
+    for nonce in 0..4 {
+        states.push(client.read(&request, ReadOptions::CONFIRMED).await.unwrap());
+        fixture.chain.confirm_block(&senders.map(|wallet| fixture.sign_transfer(wallet, nonce, 5)));
+        fixture.confirm_empty_blocks(3 * nonce);
+    }
+    states.push(client.read(&request, ReadOptions::FINALIZED).await.unwrap());
+    let wallets = Vec::from_iter((0..=WALLET_COUNT).map(mesa_types::WalletId));
+    let read_balances =
+        |height| client.read_balances_at_height(&wallets, None, height, ReadOptions::FINALIZED);
+    for state in &states {
+        let mut items = read_balances(state.context.height).await.unwrap();
+        assert_eq!(items.pop(), Some(None));
+        let balances = Vec::from_iter(items.into_iter().flatten().flatten());
+        assert!(balances.iter().map(|account| account.id.0).eq(0..2 * WALLET_COUNT));
+        for expected in state.value.iter().flatten() {
+            assert_eq!(balances[expected.id.to_index()].balance, expected.balance);
+        }
+    }
+    let error = read_balances(states[4].context.height + 1).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::NotFound));
 }
 
 #[tokio::test]

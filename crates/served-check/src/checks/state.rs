@@ -2,7 +2,8 @@
 
 use mesa_api::Method;
 use mesa_api::methods::{
-    GetAssets, GetBalance, GetBalances, GetBook, GetHolds, GetMarkets, GetNonces, GetOrders, GetWallet,
+    GetAssets, GetBalance, GetBalances, GetBalancesAtHeight, GetBook, GetHolds, GetMarkets, GetNonces,
+    GetOrders, GetWallet,
 };
 use mesa_auditor::Table;
 use mesa_auditor::records::{Hold, Market, Order, Seat};
@@ -21,6 +22,8 @@ use crate::window::Window;
 
 const DEFAULT_DEPTH: usize = 100;
 const MAX_HOLD_PAGES: usize = 3;
+/// A past balance is read fewer than this many blocks below the latest.
+const MAX_PAST_DISTANCE: u64 = 64;
 /// Of a list of accounts or wallets, this many are also read alone.
 const SINGLE_READ_COUNT: usize = 2;
 
@@ -50,6 +53,7 @@ pub(crate) fn check_targets(session: &mut Session, view: View, targets: &Targets
     }
     for &account in targets.accounts.iter().rev().take(SINGLE_READ_COUNT) {
         allow_inconclusive(check_balance(session, view, account))?;
+        allow_inconclusive(check_past_balance(session, view, account))?;
     }
     if !targets.wallets.is_empty() {
         allow_inconclusive(check_nonces(session, view, &targets.wallets))?;
@@ -92,6 +96,17 @@ pub(crate) fn check_balance(session: &mut Session, view: View, id: u32) -> Check
     let answer = read_existing::<GetBalance>(session, view, json!({"account": id}), id, HAS_ACCOUNT)?;
     let account = require_known(session.window.find_account(id, answer.height).flatten())?;
     compare_json("value", &answer.value, &encode_account(id, &account))
+}
+
+fn check_past_balance(session: &mut Session, view: View, id: u32) -> CheckResult {
+    let height = session.get_min_height(view).saturating_sub(rand::random_range(0..MAX_PAST_DISTANCE));
+    let account = require_known(session.window.find_account(id, height).flatten())?;
+    let (wallet, asset) = (account.wallet, account.asset);
+    let params = json!({"wallets": [wallet], "asset": asset, "height": height});
+    let answer = session.read_state::<GetBalancesAtHeight>(view, params)?;
+    let expected =
+        json!([[{"id": id, "wallet": wallet, "asset": asset, "balance": account.balance.to_string()}]]);
+    compare_json("value", &answer.value, &expected)
 }
 
 /// Compares a list that has one item for each of `ids`. `encode_item` returns `None` for an unknown one.
