@@ -4,7 +4,7 @@
 //! when a signature is verified: a block verifies whatever its executor's cache lacks.
 
 use std::collections::{HashSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -31,6 +31,7 @@ type Fingerprint = [u8; 8];
 #[derive(Clone)]
 pub struct ArrivalVerifier(Arc<Shared>);
 
+#[derive(Default)]
 pub(crate) struct VerdictCaches {
     pub(crate) primary: mesa_executor::VerdictCache,
     pub(crate) auditor: mesa_auditor::VerdictCache,
@@ -39,7 +40,7 @@ pub(crate) struct VerdictCaches {
 struct Shared {
     chain_id: ChainId,
     checker: BlockChecker,
-    caches: VerdictCaches,
+    caches: LazyLock<VerdictCaches>,
     status: Arc<Mutex<GuardStatus>>,
     queue: Mutex<Queue>,
     group_finished: Condvar,
@@ -83,7 +84,7 @@ struct Group {
 
 impl ArrivalVerifier {
     pub(crate) fn new(chain_id: ChainId, checker: BlockChecker, status: Arc<Mutex<GuardStatus>>) -> Self {
-        let caches = VerdictCaches { primary: Default::default(), auditor: Default::default() };
+        let caches = LazyLock::<_>::new(VerdictCaches::default);
         let (queue, group_finished) = Default::default();
         Self(Arc::new(Shared { chain_id, checker, caches, status, queue, group_finished }))
     }
@@ -138,8 +139,9 @@ impl ArrivalVerifier {
         self.0.queue.lock().rate
     }
 
-    pub(crate) fn as_caches(&self) -> &VerdictCaches {
-        &self.0.caches
+    /// Returns `None` until a batch is verified. In an overlay none is, and lookups would only cause page faults.
+    pub(crate) fn get_caches(&self) -> Option<&VerdictCaches> {
+        LazyLock::get(&self.0.caches)
     }
 
     /// Removes the queued batches of `block` and waits for its running ones, so that none is verified twice.
