@@ -8,7 +8,7 @@ pub struct NetworkParameters {
     /// It covers a relay's sends to one row, and two BLS verifications per validator
     /// when several validators share a core.
     pub slot_duration_ms: u64,
-    /// Each relay sends the whole block to its column.
+    /// The leader sends the whole block to each member of its row.
     pub max_block_bytes: u32,
 }
 
@@ -16,7 +16,7 @@ pub struct NetworkParameters {
 pub fn derive_parameters(validator_count: usize) -> Option<NetworkParameters> {
     (validator_count > MAX_FULL_MESH_VALIDATORS).then(|| {
         let slot_duration_ms = 100 + 4 * ((validator_count - 1).isqrt() as u64 + 1);
-        NetworkParameters { slot_duration_ms, max_block_bytes: 256 << 10 }
+        NetworkParameters { slot_duration_ms, max_block_bytes: 512 << 10 }
     })
 }
 

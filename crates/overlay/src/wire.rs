@@ -110,6 +110,8 @@ pub enum Relay {
     Column,
     /// To its row peer in `column`, which the sender could not reach.
     Bridge { column: u16, hops_left: u8 },
+    /// To its successors in its column, whose number follows from the block's length. Used from rules version 3 on.
+    Group,
 }
 
 /// One message between two connected validators. `is_retry` asks for the certificates that end `topic`.

@@ -1,4 +1,5 @@
-//! Gets proposals and requests to everyone in two hops: along the origin's row, then down each column.
+//! Gets proposals and requests to everyone in two hops: along the origin's row, then down each column. A long block
+//! takes a third hop within the column, because a relay's copies for a whole column would take longer than a slot.
 //!
 //! A column whose relay is disconnected is reached through another row. A validator that a faulty relay has
 //! left out learns of the block from an ACK or a certificate, and requests it from that message's sender.
@@ -9,6 +10,7 @@ use std::time::Duration;
 use mesa_consensus::{Message, Proposal};
 use mesa_network::Channel;
 use mesa_types::{BlockId, Slot, ValidatorId};
+use rand::Rng;
 use rustc_hash::FxHashMap;
 
 use super::{Action, Overlay};
@@ -23,11 +25,16 @@ const MAX_VERSIONS_PER_SLOT: usize = 2;
 pub(super) const MAX_WINDOW_DISTANCE: u64 = 4;
 const MAX_KNOWN_BLOCKS: usize = 64;
 const MAX_PENDING_PULLS: usize = 256;
+/// A relay divides its column into groups if a copy for each member would exceed this total.
+const MAX_COLUMN_BYTES: usize = 1 << 20;
+/// Every build that supports this rules version reads [`Relay::Group`].
+const FIRST_GROUP_RULES_VERSION: u8 = 3;
 
 /// What we have done for one broadcast, so that repeating it amplifies nothing.
 #[derive(Default)]
 struct RelayRecord {
     has_covered_column: bool,
+    has_covered_group: bool,
     bridge_count: u8,
 }
 
@@ -36,6 +43,7 @@ impl RelayRecord {
     fn admit_relay(&mut self, relay: Relay) -> Relay {
         match relay {
             Relay::Column if !std::mem::replace(&mut self.has_covered_column, true) => relay,
+            Relay::Group if !std::mem::replace(&mut self.has_covered_group, true) => relay,
             Relay::Bridge { .. } if self.bridge_count < MAX_BRIDGES => {
                 self.bridge_count += 1;
                 relay
@@ -68,10 +76,19 @@ impl Broadcasts {
 impl Overlay {
     pub(super) fn broadcast_proposal(&mut self, proposal: &Proposal) {
         self.broadcasts.record_block(proposal.block.get_id());
-        self.start_broadcast(&Broadcast::Proposal(proposal.encode()));
+        self.start_broadcast(&Broadcast::Proposal(proposal.encode()), self.compute_group_size(proposal));
     }
 
-    pub(super) fn start_broadcast(&mut self, broadcast: &Broadcast) {
+    /// Returns the number of our column's members that one copy of `proposal` serves.
+    fn compute_group_size(&self, Proposal { block, .. }: &Proposal) -> usize {
+        if block.get_header().rules_version < FIRST_GROUP_RULES_VERSION {
+            return 1;
+        }
+        let member_count = self.links.column_peers.len() + 1;
+        (member_count * block.get_payload().len()).div_ceil(MAX_COLUMN_BYTES).clamp(1, member_count.isqrt())
+    }
+
+    pub(super) fn start_broadcast(&mut self, broadcast: &Broadcast, group_size: usize) {
         let own_column = self.grid.get_column(self.config.own_id);
         let mut relays = Vec::new();
         for column in (0..self.grid.get_width()).filter(|column| *column != own_column) {
@@ -81,7 +98,7 @@ impl Overlay {
             }
         }
         self.send_broadcast(&relays, Relay::Column, broadcast);
-        self.relay_broadcast(Relay::Column, broadcast);
+        self.relay_broadcast(Relay::Column, broadcast, group_size);
     }
 
     fn find_connected_row_peer(&self, column: usize) -> Option<ValidatorId> {
@@ -104,10 +121,31 @@ impl Overlay {
         }
     }
 
-    fn relay_broadcast(&mut self, relay: Relay, broadcast: &Broadcast) {
+    /// Returns peers whose groups cover our connected column peers. The start is random, so that the validators of
+    /// one host do not choose their relays on the same hosts.
+    fn choose_group_relays(&mut self, group_size: usize) -> Vec<ValidatorId> {
+        let own_id = self.config.own_id;
+        let mut column = [&[own_id], &*self.links.column_peers].concat();
+        let start_index = self.links.random.random_range(0..column.len());
+        column.rotate_left(start_index);
+        let (mut members, mut relays) = (column.into_iter(), Vec::new());
+        while let Some(relay) = members.find(|member| (self.links.is_connected)(*member)) {
+            relays.push(relay);
+            members.by_ref().take(group_size - 1).for_each(drop);
+        }
+        relays
+    }
+
+    fn relay_broadcast(&mut self, relay: Relay, broadcast: &Broadcast, group_size: usize) {
+        let column_peers = self.links.column_peers.clone();
         match relay {
             Relay::None => {}
-            Relay::Column => self.send_broadcast(&self.links.column_peers.clone(), Relay::None, broadcast),
+            Relay::Column if group_size == 1 => self.send_broadcast(&column_peers, Relay::None, broadcast),
+            Relay::Column => {
+                let relays = self.choose_group_relays(group_size);
+                self.send_broadcast(&relays, Relay::Group, broadcast);
+            }
+            Relay::Group => self.send_broadcast(&column_peers[..group_size - 1], Relay::None, broadcast),
             Relay::Bridge { column, hops_left } => match self.find_connected_row_peer(column.into()) {
                 Some(peer) => self.send_broadcast(&[peer], Relay::Column, broadcast),
                 None => self.bridge_column(column.into(), hops_left.min(MAX_BRIDGE_HOPS), broadcast),
@@ -120,16 +158,18 @@ impl Overlay {
     }
 
     pub(super) fn handle_broadcast(&mut self, from: ValidatorId, relay: Relay, broadcast: Broadcast) {
+        let mut group_size = 1;
         let admitted_relay = match &broadcast {
             Broadcast::Proposal(bytes) => {
                 Proposal::decode(&self.config.committee.get_chain_id(), bytes.clone())
                     .ok()
+                    .inspect(|proposal| group_size = self.compute_group_size(proposal))
                     .and_then(|proposal| self.handle_proposal(from, relay, proposal))
             }
             Broadcast::Request(envelope) => self.handle_request(from, relay, envelope),
         };
         match admitted_relay {
-            Some(relay) => self.relay_broadcast(relay, &broadcast),
+            Some(relay) => self.relay_broadcast(relay, &broadcast, group_size),
             None => self.record_fault(from),
         }
     }

@@ -148,7 +148,7 @@ impl Overlay {
     pub(super) fn broadcast_request(&mut self, message: Message) {
         let nonce = if let Message::RootRequest { nonce } = message { Some(nonce) } else { None };
         let request = self.seal_envelope(None, Body::Message(message));
-        self.start_broadcast(&Broadcast::Request(request.clone()));
+        self.start_broadcast(&Broadcast::Request(request.clone()), 1);
         if let (Some(nonce), None) = (nonce, &self.routes.read_round) {
             let mut replied = SignerSet::new(self.grid.get_validator_count());
             replied.insert(self.config.own_id);

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use mesa_consensus::{RecoveryPhase, Status};
 use mesa_overlay::{Grid, Overlay};
-use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation};
+use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, get_percentile};
 use mesa_types::{Hash, ValidatorId};
 use rayon::prelude::*;
 
@@ -94,6 +94,34 @@ fn fault_free_network_finalizes_with_a_constant_number_of_frames() {
         let frames_per_slot = (report.packet_count - first_count) / 35 / validator_count as u64;
         assert!(frames_per_slot <= 25, "{frames_per_slot} frames per validator and slot");
     });
+}
+
+#[test]
+fn long_blocks_pass_through_groups_despite_faulty_relays() {
+    let faults = [Fault::Kill(choose_faulty(100, 10)), Fault::Silence(choose_faulty(100, 33))];
+    faults.into_par_iter().for_each(|fault| {
+        let is_silent = matches!(fault, Fault::Silence(_));
+        let faults = vec![(Default::default(), fault)];
+        let mut network =
+            Network::start(Scenario { padded_block_bytes: 220_000, faults, ..Scenario::new_large(1, 100) });
+        network.run_until(1_500, |network| network.get_confirmed_height() >= 4);
+        let has_pulled = network.iter_overlays().any(|overlay| overlay.get_counters().pull_count > 0);
+        assert_eq!(has_pulled, is_silent);
+    });
+}
+
+#[test]
+fn groups_confirm_long_blocks_sooner_than_whole_columns() {
+    let [whole_delay, grouped_delay] = [2, 3].map(|rules_version| {
+        let mut network = Network::start(Scenario {
+            padded_block_bytes: 200_000,
+            rules_versions: (0..300).map(|index| (index, rules_version)).collect(),
+            ..Scenario::new_large(1, 300)
+        });
+        network.run_until(40, |network| network.get_confirmed_height() >= 3);
+        get_percentile(&network.simulation.take_confirmation_delays(), 50)
+    });
+    assert!(grouped_delay < whole_delay * 9 / 10, "{grouped_delay:?} with groups, {whole_delay:?} without");
 }
 
 #[test]
