@@ -81,6 +81,17 @@ define_unions! {
             amount: u64,
             reason: HoldCloseReason,
         },
+        SetScheduled { number: u32, start_slot: Slot },
+        AccountFrozen { account: AccountId, is_frozen: bool },
+        SeatFrozen { market: MarketId, wallet: WalletId, asset: AssetId, is_frozen: bool },
+        WalletRecovered { wallet: WalletId },
+        OrderReduced {
+            /// The resting order, with the removed quantity.
+            order: OrderEvent,
+            #[serde(with = "Decimal")]
+            remaining: u64,
+        },
+        OrderExpired(OrderEvent),
     }
 }
 
@@ -122,6 +133,14 @@ impl From<Event> for EventInfo {
             Event::HoldClosed { from, to, hold_id, amount, reason } => {
                 Self::HoldClosed { from, to, hold_id, amount, reason }
             }
+            Event::SetScheduled { number, start_slot } => Self::SetScheduled { number, start_slot },
+            Event::AccountFrozen { account, is_frozen } => Self::AccountFrozen { account, is_frozen },
+            Event::SeatFrozen { market, wallet, asset, is_frozen } => {
+                Self::SeatFrozen { market, wallet, asset, is_frozen }
+            }
+            Event::WalletRecovered { wallet } => Self::WalletRecovered { wallet },
+            Event::OrderReduced { order, remaining } => Self::OrderReduced { order: order.into(), remaining },
+            Event::OrderExpired(change) => Self::OrderExpired(change.into()),
         }
     }
 }
@@ -130,7 +149,7 @@ impl From<Event> for EventInfo {
 pub fn list_event_accounts(event: &Event) -> impl Iterator<Item = AccountId> + use<> {
     let accounts = match *event {
         Event::Fee(change) | Event::Debit(change) | Event::Credit(change) => [Some(change.account), None],
-        Event::AccountOpened { account, .. } => [Some(account), None],
+        Event::AccountOpened { account, .. } | Event::AccountFrozen { account, .. } => [Some(account), None],
         Event::HoldPlaced { from, to, .. } | Event::HoldClosed { from, to, .. } => [Some(from), Some(to)],
         _ => [None, None],
     };

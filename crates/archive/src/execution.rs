@@ -6,8 +6,8 @@ use anyhow::bail;
 use crossbeam_channel::{Receiver, bounded};
 use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent};
 use mesa_storage::{DataDirectory, Snapshot, StoredSnapshot};
-use mesa_types::ExecutedBlock;
 use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
+use mesa_types::{ExecutedBlock, GenesisValidators};
 use mesa_validator::node_parts::{NodeSettings, load_newest_snapshot};
 
 use crate::block_log::ConfirmedBlock;
@@ -36,6 +36,7 @@ impl Execution {
                     incident_directory: settings.get_incident_directory(),
                 };
                 let base = BaseState {
+                    genesis: &GenesisValidators::new(settings.genesis),
                     tables: &snapshot.tables,
                     result: snapshot.header.get_result(),
                     snapshot_path,

@@ -52,6 +52,8 @@ pub fn write_successor_genesis(
     let SnapshotHeader { chain_id: previous_chain_id, height, slot, .. } = header;
     let result_hash = header.get_result().compute_hash();
     rebase_slots(&mut tables, slot);
+    // The new chain starts with set 0.
+    tables.governance = None;
     let genesis = Genesis {
         name: format!("{name}, after height {height} of chain {previous_chain_id} with result {result_hash}"),
         state_hash: mesa_ledger::compute_state_hash(&tables),
@@ -110,8 +112,12 @@ fn rebase_slots(tables: &mut StateTables, last_slot: Slot) {
     let holds = tables.holds.iter_mut().filter(|hold| hold.amount > 0).map(|hold| &mut hold.expiry_slot);
     let seats =
         tables.markets.iter_mut().flat_map(|market| &mut market.seats).map(|seat| &mut seat.cancel_at_slot);
+    let rebase_slot = |slot: Slot| Slot(slot.0.saturating_sub(last_slot.0 - Slot::GENESIS.0).max(1));
     for slot in holds.chain(seats).filter(|slot| slot.0 > 0) {
-        slot.0 = slot.0.saturating_sub(last_slot.0 - Slot::GENESIS.0).max(1);
+        *slot = rebase_slot(*slot);
+    }
+    for order in tables.markets.iter_mut().flat_map(|market| &mut market.orders) {
+        order.set_expiry_slot(order.get_expiry_slot().map(rebase_slot));
     }
 }
 

@@ -8,8 +8,9 @@ use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
 use mesa_types::state::{Account, Asset, Global, Market, MarketTables, StateTables, Wallet};
 use mesa_types::transaction::Authorization;
 use mesa_types::{
-    AccountId, AssetId, Block, BlockHeader, BlockId, BlockResult, ChainId, Envelope, ExecutedBlock, Hash,
-    Instruction, PayloadBuilder, PublicKey, ShortList, Signature, Slot, TransactionBody, WalletId,
+    AccountId, AssetId, Block, BlockHeader, BlockId, BlockResult, ChainId, Envelope, ExecutedBlock,
+    GenesisValidators, Hash, Instruction, Member, PayloadBuilder, PublicKey, ShortList, Signature, Slot,
+    TransactionBody, ValidatorInfo, WalletId,
 };
 
 /// The id of every test chain.
@@ -25,6 +26,14 @@ static KEYS: LazyLock<Vec<SigningKey>> =
 /// Returns one of a few keys. At genesis, wallet `i` has key `i`.
 pub fn get_key(index: usize) -> PublicKey {
     KEYS[index % KEY_COUNT].get_public_key()
+}
+
+/// Builds a validator that has key `key_index`, and neither a BLS key nor an address.
+pub fn build_member(key_index: usize, stake: u64) -> Member {
+    Member {
+        info: ValidatorInfo { stake, key: get_key(key_index), bls: None },
+        address: ShortList::default(),
+    }
 }
 
 /// Returns the genesis account of `wallet` in `asset`.
@@ -69,6 +78,8 @@ impl Signing {
 /// The state after one block. Clone it to fork.
 #[derive(Clone)]
 pub struct Chain {
+    /// Four validators with stakes 1 to 4 and the first four keys.
+    pub genesis: GenesisValidators,
     /// The state, kept current from the primary's deltas.
     pub tables: StateTables,
     /// The tip's result.
@@ -119,8 +130,8 @@ impl Chain {
             wallets: wallets.collect(),
             accounts: accounts.collect(),
             assets: assets.collect(),
-            holds: Vec::new(),
             markets: markets.into(),
+            ..StateTables::default()
         };
         configure(&mut tables);
         let result = BlockResult {
@@ -129,7 +140,22 @@ impl Chain {
             state_hash: mesa_ledger::compute_state_hash(&tables),
             receipts_hash: Hash::ZERO,
         };
-        Self { tables, result, slot: Slot::GENESIS, height: 0, rules_version: MAX_SUPPORTED_RULES_VERSION }
+        let mut genesis =
+            GenesisValidators { epoch_length_windows: 8, ..GenesisValidators::without_validators(CHAIN_ID) };
+        genesis.set.members.extend((0..4).map(|index| build_member(index, index as u64 + 1)));
+        Self {
+            genesis,
+            tables,
+            result,
+            slot: Slot::GENESIS,
+            height: 0,
+            rules_version: MAX_SUPPORTED_RULES_VERSION,
+        }
+    }
+
+    /// Loads the state into the primary's tables.
+    pub fn load_state(&self) -> mesa_ledger::State {
+        mesa_ledger::State::new(&self.tables, self.genesis.clone()).expect("the primary accepts the state")
     }
 
     /// Encodes the state as a snapshot (specification, section 7).
@@ -139,9 +165,10 @@ impl Chain {
             bytes.extend_from_slice(bytemuck::cast_slice(records));
         }
         let (tables, result) = (&self.tables, &self.result);
+        let is_extended = !tables.policies.is_empty() || tables.governance.is_some();
         let mut bytes = [
             &b"MESASNAP"[..],
-            &1u32.to_le_bytes(),
+            &(1 + u32::from(is_extended)).to_le_bytes(),
             &CHAIN_ID.0,
             &self.slot.0.to_le_bytes(),
             &self.height.to_le_bytes(),
@@ -160,6 +187,14 @@ impl Chain {
         for market in &tables.markets {
             append_table(&mut bytes, &market.seats);
             append_table(&mut bytes, &market.orders);
+        }
+        if is_extended {
+            append_table(&mut bytes, &tables.policies);
+            let governance = tables
+                .governance
+                .as_deref()
+                .map(|record| borsh::to_vec(record).expect("writing to a Vec cannot fail"));
+            append_table(&mut bytes, &governance.unwrap_or_default());
         }
         bytes
     }

@@ -2,7 +2,6 @@
 
 use mesa_auditor::Auditor;
 use mesa_executor::{ExecutionReport, Executor, PreparedBlock, Strategy};
-use mesa_ledger::State;
 use mesa_types::{Block, ExecutedBlock, Instruction, ReceiptView, Transaction};
 
 use crate::chain::{CHAIN_ID, Chain, Signing};
@@ -22,7 +21,7 @@ pub struct ExecutorPair {
 impl ExecutorPair {
     /// Loads both executors from `chain`.
     pub fn new(chain: Chain, signing: Signing) -> Self {
-        let state = State::new(&chain.tables).expect("the primary accepts the state");
+        let state = chain.load_state();
         assert_eq!(state.compute_hash(), chain.result.state_hash, "the primary's hash after loading");
         let auditor =
             Auditor::load_snapshot(&chain.encode_snapshot()[..]).expect("the auditor accepts the state");

@@ -50,5 +50,8 @@ fn replay_vectors(json: &str) -> Vec<Code> {
         codes.extend(executed.receipts.iter().map(|receipt| receipt.get_code()));
     }
     assert_eq!(pair.chain.encode_snapshot(), decode_hex(&vectors["final_snapshot"]));
-    (0..256).filter_map(Code::from_number).filter(|code| !codes.contains(code)).collect()
+    (0..=Code::SeatSuspended as u16)
+        .filter_map(Code::from_number)
+        .filter(|code| !codes.contains(code))
+        .collect()
 }

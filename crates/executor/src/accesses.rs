@@ -114,7 +114,12 @@ fn estimate_duration_ns(entry: &Entry) -> u32 {
     let Some(transaction) = entry.as_transaction() else { return 20 };
     match &transaction.body.instruction {
         Instruction::Settle { legs, .. } => 100 + 60 * legs.len() as u32,
-        Instruction::PlaceOrder { .. } | Instruction::CancelOrder { .. } => 600,
+        Instruction::PlaceOrder { .. }
+        | Instruction::PlaceExpiringOrder { .. }
+        | Instruction::ReduceOrder { .. }
+        | Instruction::FreezeSeat { .. }
+        | Instruction::CancelOrder { .. } => 600,
+        Instruction::ApproveChange(_) => 60_000,
         Instruction::ReplaceQuotes { quotes, .. } => 300 + 450 * quotes.len() as u32,
         Instruction::Noop
         | Instruction::Transfer { .. }
@@ -131,6 +136,11 @@ fn estimate_duration_ns(entry: &Entry) -> u32 {
         | Instruction::CaptureHold { .. }
         | Instruction::VoidHold { .. }
         | Instruction::RotateKey { .. }
-        | Instruction::SetTradeKey { .. } => 150,
+        | Instruction::SetTradeKey { .. }
+        | Instruction::CaptureHoldWithReference { .. }
+        | Instruction::CreateFreezableAsset { .. }
+        | Instruction::FreezeAccount { .. }
+        | Instruction::SetGuardians { .. }
+        | Instruction::RecoverWallet { .. } => 150,
     }
 }

@@ -226,12 +226,12 @@ impl Batch {
                 size_of::<Entry>(),
             );
             entries.push(match Transaction::decode(encoded) {
-                Ok(transaction) => {
+                Ok(transaction) if transaction.body.get_min_rules_version() <= rules_version => {
                     bodies.push(transaction.body_bytes);
                     signed_entries.push((entries.len(), transaction.authorizations));
                     Entry::new(TransactionId::ZERO, transaction, rules_version)
                 }
-                Err(_) => Entry::new_malformed(encoded.len()),
+                _ => Entry::new_malformed(encoded.len()),
             });
         }
         let signature_count = signed_entries.iter().map(|(_, authorizations)| authorizations.len()).sum();

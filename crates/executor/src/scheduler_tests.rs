@@ -25,7 +25,7 @@ fn prepare_block(block: &Block, strategy: Strategy) -> PreparedBlock {
 }
 
 fn execute_block(chain: &Chain, block: &Block, strategy: Strategy) -> (ExecutedBlock, bool) {
-    let mut executor = Executor::new(State::new(&chain.tables).unwrap(), chain.result);
+    let mut executor = Executor::new(chain.load_state(), chain.result);
     let (executed, report) = executor.execute_block(&prepare_block(block, strategy), false);
     (executed, report.is_parallel)
 }
@@ -83,8 +83,7 @@ fn sampled_interleavings_of_random_blocks_equal_the_serial_result() {
                 Generator::new(&mut random, PROFILE, &chain).generate_entries(PROFILE.max_entry_count);
             let block = chain.build_block(&entries);
             let (expected, _) = execute_block(&chain, &block, Strategy::Serial);
-            let (prepared, mut state) =
-                (prepare_block(&block, Strategy::Parallel), State::new(&chain.tables).unwrap());
+            let (prepared, mut state) = (prepare_block(&block, Strategy::Parallel), chain.load_state());
             let phases = prepared.schedule.as_ref().unwrap().split_phases(&state);
             for _ in 0..8 {
                 assert!(matches_interleaving(&mut state, &prepared, &phases, &expected, &mut random));
@@ -105,7 +104,7 @@ fn the_interleavings_expose_a_dropped_dependency() {
     let (chain, mut random) = (Chain::new(4, |_| {}), StdRng::seed_from_u64(0));
     let block = build_block(&chain, [1, 2].map(|from| build_transfer(from, get_account(3, 0))));
     let (expected, _) = execute_block(&chain, &block, Strategy::Serial);
-    let (prepared, mut state) = (prepare_block(&block, Strategy::Serial), State::new(&chain.tables).unwrap());
+    let (prepared, mut state) = (prepare_block(&block, Strategy::Serial), chain.load_state());
     let phases = Phases { shared_tasks: vec![&[0], &[1]], exclusive_task: Vec::new() };
     let match_count = (0..32)
         .filter(|_| matches_interleaving(&mut state, &prepared, &phases, &expected, &mut random))
@@ -117,7 +116,7 @@ fn the_interleavings_expose_a_dropped_dependency() {
 fn each_entry_is_in_one_ordered_task_and_tasks_share_no_resource() {
     let profile = Profile { wallet_count: 20_000, ..PROFILE };
     let (chain, mut random) = (Chain::new(profile.wallet_count, |_| {}), StdRng::seed_from_u64(5));
-    let state = State::new(&chain.tables).unwrap();
+    let state = chain.load_state();
     // The larger blocks have several batches.
     for entry_count in [2, 100, 1_000, 5_000] {
         let block =
@@ -158,7 +157,7 @@ fn entries_that_use_an_appended_record_keep_their_order_around_the_registry_writ
         ],
     );
     let prepared = prepare_block(&block, Strategy::Parallel);
-    let phases = prepared.schedule.as_ref().unwrap().split_phases(&State::new(&chain.tables).unwrap());
+    let phases = prepared.schedule.as_ref().unwrap().split_phases(&chain.load_state());
     assert_eq!((phases.shared_tasks, phases.exclusive_task), (vec![&[2][..]], vec![0, 1, 3]));
     let (executed, is_parallel) = execute_block(&chain, &block, Strategy::Parallel);
     let codes = Vec::from_iter(executed.receipts.iter().take(4).map(|receipt| receipt.get_code()));

@@ -137,11 +137,12 @@ impl Executors {
     /// Loads both copies of the state, and checks each against `base.result`.
     pub(crate) fn load(chain_id: ChainId, base: &BaseState<'_>) -> Result<Self, StartError> {
         let load_auditor = || Auditor::load_snapshot_file(base.snapshot_path);
-        let (auditor, state) = rayon::join(load_auditor, || State::new(base.tables));
+        let (auditor, state) = rayon::join(load_auditor, || State::new(base.tables, base.genesis.clone()));
         let (auditor, state) = (auditor?, state?);
         let head = auditor.get_head();
         for (field, expected, actual) in [
             ("chain_id", chain_id.0, head.chain_id),
+            ("the genesis chain_id", chain_id.0, base.genesis.chain_id.0),
             ("state_hash", base.result.state_hash.0, state.compute_hash().0),
             ("result_hash", base.result.compute_hash().0, head.compute_result_hash()),
         ] {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use mesa_auditor::{Auditor, BlockResult as AuditResult};
 use mesa_executor::Strategy;
 use mesa_types::state::StateTables;
-use mesa_types::{Block, BlockId, BlockResult, ExecutedBlock, Hash};
+use mesa_types::{Block, BlockId, BlockResult, ExecutedBlock, GenesisValidators, Hash};
 
 /// Runs on the auditor's thread after each block that it executes, on any fork and before the comparison. The auditor
 /// is at that block. It delays the vote, so it must be quick.
@@ -27,6 +27,8 @@ pub struct GuardConfig {
 /// The finalized state from which both executors start.
 #[derive(Clone, Copy)]
 pub struct BaseState<'a> {
+    /// The validators that approve the first change.
+    pub genesis: &'a GenesisValidators,
     /// The state, which the primary executor copies.
     pub tables: &'a StateTables,
     /// The result that commits to the state.

@@ -36,6 +36,8 @@ pub(crate) struct Book {
     queues: OrderQueues,
     /// The seats that have a `cancel_at_slot`: those without resting orders, then those with.
     scheduled_cancels: [BTreeSet<(Slot, u32)>; 2],
+    /// The indexes of the orders that have an `expiry_slot`.
+    orders_by_expiry: BTreeSet<(Slot, u32)>,
     vacancies: VacancySet,
     seat_tree: HashedTree,
     order_tree: HashedTree,
@@ -127,6 +129,11 @@ impl Book {
         first.filter(|(due_slot, _)| *due_slot <= slot).map(|(_, index)| *index)
     }
 
+    /// Returns the first order whose `expiry_slot` is from 1 to `slot`.
+    pub(crate) fn find_expired_order(&self, slot: Slot) -> Option<u32> {
+        self.orders_by_expiry.first().filter(|(expiry_slot, _)| *expiry_slot <= slot).map(|(_, index)| *index)
+    }
+
     pub(crate) fn append_seat(&mut self, wallet: WalletId) -> u32 {
         let index = self.seats.len() as u32;
         self.seats.push(Seat { wallet, ..Seat::default() });
@@ -187,12 +194,18 @@ impl Book {
         self.orders[index as usize] = order;
         self.queues.insert_order(index, &order, predecessor);
         self.orders_by_seat[order.seat as usize].insert(order.client_order_id, index);
+        if let Some(slot) = order.get_expiry_slot() {
+            self.orders_by_expiry.insert((slot, index));
+        }
         self.vacancies.set_vacant(index, false);
     }
 
     fn remove_order(&mut self, index: u32) -> Predecessor {
         let order = std::mem::take(&mut self.orders[index as usize]);
         self.orders_by_seat[order.seat as usize].remove(&order.client_order_id);
+        if let Some(slot) = order.get_expiry_slot() {
+            self.orders_by_expiry.remove(&(slot, index));
+        }
         self.vacancies.set_vacant(index, true);
         self.queues.remove_order(index, &order)
     }

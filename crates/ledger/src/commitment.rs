@@ -1,11 +1,13 @@
 //! Hashes that are computed in one pass, without keeping a tree.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytemuck::Pod;
 use mesa_types::merkle::{ARITY, DEPTH};
 use mesa_types::state::{Market, StateCommitment, StateTables, TableCommitment};
-use mesa_types::{Hash, ReceiptList};
+use mesa_types::validator_set::wrap_assets_root;
+use mesa_types::{Governance, Hash, ReceiptList};
 use rayon::prelude::*;
 
 use crate::hashing::{BATCH_SIZE, NODE_BYTES, hash_batch, hash_records};
@@ -29,7 +31,39 @@ pub fn compute_state_hash(tables: &StateTables) -> Hash {
         holds: commit_leaves(bytemuck::cast_slice(&tables.holds)),
         markets: commit_leaves(&market_leaves),
     };
-    commitment.compute_hash()
+    let policies = commit_leaves(bytemuck::cast_slice(&tables.policies));
+    let governance = tables.governance.clone().map(HashedGovernance::new);
+    extend_commitment(commitment, policies, governance.as_ref()).compute_hash()
+}
+
+/// The governance record with its hashes, which are computed once per change.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct HashedGovernance {
+    pub(crate) record: Arc<Governance>,
+    pub(crate) approvals_hash: Hash,
+    set_hash: Hash,
+}
+
+impl HashedGovernance {
+    pub(crate) fn new(record: Arc<Governance>) -> Self {
+        Self { approvals_hash: record.compute_approvals_hash(), set_hash: record.set.compute_hash(), record }
+    }
+}
+
+/// Hashes the policies and the governance record into the roots of `commitment`, if the state has them.
+pub(crate) fn extend_commitment(
+    mut commitment: StateCommitment,
+    policies: TableCommitment,
+    governance: Option<&HashedGovernance>,
+) -> StateCommitment {
+    let StateCommitment { assets, markets, .. } = &mut commitment;
+    if policies.length > 0 {
+        markets.root = Hash::digest(&[b"mesa-policies", &markets.root.0, bytemuck::bytes_of(&policies)]);
+    }
+    if let Some(governance) = governance {
+        assets.root = wrap_assets_root(&assets.root, &governance.approvals_hash, &governance.set_hash);
+    }
+    commitment
 }
 
 /// Computes `receipts_hash`.

@@ -47,7 +47,8 @@ impl Entry {
         Self { id: TransactionId::ZERO, static_cost, transaction: Err(Code::Malformed) }
     }
 
-    /// Builds the entry for `transaction`. The caller verifies its signatures, and calls
+    /// Builds the entry for `transaction`, which is well-formed in `rules_version`.
+    /// The caller verifies its signatures, and calls
     /// [`Self::reject_signature`] if one is invalid.
     pub fn new(id: TransactionId, transaction: Transaction<'_>, rules_version: u8) -> Self {
         let static_cost = transaction.compute_static_cost();

@@ -30,7 +30,10 @@ impl State {
         accounts.extend(holds.iter_expired(Slot(u64::MAX)).map(|(_, hold)| hold.from.0));
         accounts.extend([self.global.treasury.0, self.accounts.len() - 1]);
         wallets.extend(self.wallets.len().checked_sub(1));
-        for indexes in [&mut wallets, &mut accounts] {
+        let mut policies =
+            Vec::from_iter(wallets.iter().filter_map(|id| self.wallets.get(*id)?.get_policy_index()));
+        policies.extend(self.policies.as_table().len().checked_sub(1));
+        for indexes in [&mut wallets, &mut accounts, &mut policies] {
             indexes.sort_unstable();
             indexes.dedup();
         }
@@ -38,7 +41,10 @@ impl State {
             let book = book.lock();
             let (seats, orders) = book.as_tables();
             let mut delta = MarketDelta { id: book.id, market: *book.get_market(), ..MarketDelta::default() };
-            if is_used || book.find_due_cancel(slot, true).is_some() {
+            if is_used
+                || book.find_due_cancel(slot, true).is_some()
+                || book.find_expired_order(slot).is_some()
+            {
                 delta.seats = TableDelta((0..).zip(seats.iter().copied()).collect());
                 delta.orders = TableDelta((0..).zip(orders.iter().copied()).collect());
             }
@@ -50,6 +56,9 @@ impl State {
             assets: self.assets.copy_records(0..self.assets.len()),
             holds: holds.as_table().copy_records(0..holds.as_table().len()),
             markets: markets.collect(),
+            policies: self.policies.as_table().copy_records(policies),
+            governance: self.get_governance().cloned(),
+            ..StateDelta::default()
         }
     }
 }

@@ -14,6 +14,7 @@ mod holds;
 mod memory;
 mod merkle;
 mod order_queues;
+mod policies;
 mod programs;
 mod receipt_proof;
 mod state;

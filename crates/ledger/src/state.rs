@@ -1,19 +1,26 @@
 //! The tables and their trees, and the life cycle of a block: begin, commit, roll back.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use mesa_types::state::{
-    Account, AccountProof, Asset, Global, Hold, MarketDelta, StateCommitment, StateTables, TableDelta, Wallet,
+    Account, AccountProof, Asset, Global, Hold, MarketDelta, Policy, StateCommitment, StateTables,
+    TableDelta, Wallet,
 };
-use mesa_types::{AccountId, BlockResult, Hash, MarketId, StateDelta};
+use mesa_types::{
+    AccountId, BlockResult, GenesisValidators, Governance, Hash, MarketId, ScheduledSet, SetOpening,
+    StateDelta,
+};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use crate::book::{Book, BookUndo};
+use crate::commitment::{HashedGovernance, extend_commitment};
 use crate::entry::WriteSet;
 use crate::fault::{FaultTrigger, LedgerFault};
 use crate::holds::Holds;
 use crate::merkle::{HashedTree, MerkleTree};
+use crate::policies::Policies;
 use crate::table::Table;
 use crate::undo::{Checkpoint, Journal, list_indexes};
 
@@ -45,11 +52,14 @@ pub(crate) struct BlockCheckpoint {
     pub(crate) accounts: Checkpoint<Account>,
     assets: Checkpoint<Asset>,
     market_count: usize,
+    min_fee: u64,
+    governance: Option<HashedGovernance>,
 }
 
 struct BlockUndo {
     checkpoint: BlockCheckpoint,
     holds: Journal<Hold>,
+    policies: Journal<Policy>,
     books: Vec<(MarketId, BookUndo)>,
 }
 
@@ -59,6 +69,9 @@ pub struct State {
     pub(crate) wallets: Table<Wallet>,
     pub(crate) accounts: Table<Account>,
     pub(crate) assets: Table<Asset>,
+    pub(crate) policies: Policies,
+    pub(crate) governance: Option<HashedGovernance>,
+    pub(crate) genesis: GenesisValidators,
     // The scheduler keeps these mutexes uncontended.
     pub(crate) holds: Mutex<Holds>,
     pub(crate) books: Vec<Mutex<Book>>,
@@ -74,7 +87,7 @@ pub struct State {
 
 impl State {
     /// Copies, indexes and hashes `tables` on the global rayon pool.
-    pub fn new(tables: &StateTables) -> Result<Self, InvalidState> {
+    pub fn new(tables: &StateTables, genesis: GenesisValidators) -> Result<Self, InvalidState> {
         validate_references(tables)?;
         let (wallets, mut accounts) =
             rayon::join(|| Table::from_records(&tables.wallets), || Table::from_records(&tables.accounts));
@@ -96,6 +109,9 @@ impl State {
             wallets,
             accounts,
             assets,
+            policies: Policies::new(&tables.policies),
+            governance: tables.governance.clone().map(HashedGovernance::new),
+            genesis,
             holds: Mutex::new(Holds::new(&tables.holds, &tables.accounts)),
             books: books.collect(),
             wallet_tree,
@@ -114,6 +130,16 @@ impl State {
         &self.global
     }
 
+    /// Returns the genesis validators.
+    pub fn get_genesis(&self) -> &GenesisValidators {
+        &self.genesis
+    }
+
+    /// Returns the governance record, which is absent until the first approval.
+    pub fn get_governance(&self) -> Option<&Arc<Governance>> {
+        self.governance.as_ref().map(|governance| &governance.record)
+    }
+
     /// Returns the current lengths of the tables.
     pub fn get_table_lengths(&self) -> TableLengths {
         TableLengths {
@@ -130,14 +156,15 @@ impl State {
     }
 
     fn get_commitment(&self) -> StateCommitment {
-        StateCommitment {
+        let commitment = StateCommitment {
             global: self.global,
             wallets: self.wallet_tree.get_commitment(),
             accounts: self.account_tree.get_commitment(),
             assets: self.asset_tree.get_commitment(),
             holds: self.holds.lock().get_commitment(),
             markets: self.market_tree.get_commitment(),
-        }
+        };
+        extend_commitment(commitment, self.policies.get_commitment(), self.governance.as_ref())
     }
 
     /// Proves an account against `result`, the latest block's. Returns `None` if it does not exist.
@@ -171,7 +198,14 @@ impl State {
             (save_wallets(), save_accounts())
         };
         let assets = Checkpoint::new(&self.assets, write_set.assets.clone(), false);
-        self.checkpoint = Some(BlockCheckpoint { wallets, accounts, assets, market_count: self.books.len() });
+        self.checkpoint = Some(BlockCheckpoint {
+            wallets,
+            accounts,
+            assets,
+            market_count: self.books.len(),
+            min_fee: self.global.min_fee,
+            governance: self.governance.clone(),
+        });
     }
 
     /// Hashes the block's changes, keeps their undo, and returns exactly the appended and the changed records.
@@ -238,8 +272,25 @@ impl State {
         let (holds, hold_undo) = self.holds.get_mut().commit_changes();
         self.rehash_markets(&Vec::from_iter(markets.iter().map(|market| market.id.0)));
         let books = markets.iter().map(|market| market.id).zip(book_undos).collect();
-        self.undo_log.push_back(BlockUndo { checkpoint, holds: hold_undo, books });
-        StateDelta { wallets, accounts, assets, holds, markets }
+        let (policies, policy_undo) = self.policies.commit_changes();
+        let min_fee = Some(self.global.min_fee).filter(|min_fee| *min_fee != checkpoint.min_fee);
+        let governance = self.get_governance().filter(|_| self.governance != checkpoint.governance).cloned();
+        let scheduled_set = self
+            .open_scheduled_set(checkpoint.governance.as_ref().map_or(0, |prior| prior.record.set.number));
+        self.undo_log.push_back(BlockUndo { checkpoint, holds: hold_undo, policies: policy_undo, books });
+        StateDelta { wallets, accounts, assets, holds, markets, policies, governance, min_fee, scheduled_set }
+    }
+
+    /// Returns the validator set with the rest of the state's preimage, unless its number is `prior_number`.
+    fn open_scheduled_set(&self, prior_number: u32) -> Option<Arc<ScheduledSet>> {
+        let governance =
+            self.governance.as_ref().filter(|governance| governance.record.set.number != prior_number)?;
+        let opening = SetOpening {
+            commitment: self.get_commitment(),
+            assets_root: self.asset_tree.get_commitment().root,
+            approvals_hash: governance.approvals_hash,
+        };
+        Some(Arc::new(ScheduledSet { set: governance.record.set.clone(), opening }))
     }
 
     /// Reverts the latest committed block.
@@ -248,7 +299,10 @@ impl State {
     /// If its undo was discarded.
     pub fn roll_back_block(&mut self) {
         let undo = self.undo_log.pop_back().expect("a finalized block is never rolled back");
-        let BlockCheckpoint { wallets, accounts, assets, market_count } = undo.checkpoint;
+        let BlockCheckpoint { wallets, accounts, assets, market_count, min_fee, governance } =
+            undo.checkpoint;
+        (self.global.min_fee, self.governance) = (min_fee, governance);
+        self.policies.roll_back(&undo.policies);
         self.holds.get_mut().roll_back(&undo.holds, &self.accounts);
         let changed = wallets.restore_records(&mut self.wallets);
         self.wallet_tree.update_tree(self.wallets.len(), &changed, |index| self.wallets.read(index));

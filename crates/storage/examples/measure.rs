@@ -199,7 +199,7 @@ fn run_writer(
             );
             let [start, end] = [height - 1, height]
                 .map(|height| ACCOUNT_COUNT + (opened_account_count * height / (seconds * 50)) as u32);
-            let opened = (start..end).map(|index| (index, Account { marker: 1, ..Account::default() }));
+            let opened = (start..end).map(|index| (index, Account { status: 1, ..Account::default() }));
             Arc::make_mut(&mut executed.delta).accounts.0.extend(opened);
             Arc::make_mut(&mut executed.delta).markets.extend((0..market_count).map(|id| MarketDelta {
                 id: MarketId(id),

@@ -1,21 +1,28 @@
 //! What a transaction counts towards `block_cost_limit` (specification, "Cost").
 
-use crate::{Instruction, Transaction};
+use crate::{Instruction, TimeInForce, Transaction};
 
 /// The cost of one signature.
 pub const SIGNATURE_COST: u64 = 100;
 /// The cost of one receipt event.
 pub const EVENT_COST: u64 = 25;
 const OPEN_ACCOUNT_COST: u64 = 2_000;
+/// A fill-or-kill order reads up to 256 orders even if it fails.
+const FILL_OR_KILL_COST: u64 = 1_000;
+/// An approval's signature is verified on the executing thread.
+const APPROVE_CHANGE_COST: u64 = 20_000;
 
 impl Transaction<'_> {
     /// Computes the part of the cost that does not depend on execution.
     pub fn compute_static_cost(&self) -> u64 {
         let length = self.body_bytes.len() + size_of_val(self.authorizations);
-        let is_open_account = matches!(self.body.instruction, Instruction::OpenAccount { .. });
-        length as u64
-            + SIGNATURE_COST * self.authorizations.len() as u64
-            + if is_open_account { OPEN_ACCOUNT_COST } else { 0 }
+        let surcharge = match self.body.instruction {
+            Instruction::OpenAccount { .. } => OPEN_ACCOUNT_COST,
+            Instruction::PlaceOrder { time_in_force: TimeInForce::Fok, .. } => FILL_OR_KILL_COST,
+            Instruction::ApproveChange(_) => APPROVE_CHANGE_COST,
+            _ => 0,
+        };
+        length as u64 + SIGNATURE_COST * self.authorizations.len() as u64 + surcharge
     }
 
     /// Computes the cost bound by which a leader packs blocks. From rules version 2, a block costs at most the sum
@@ -33,7 +40,8 @@ fn count_max_events(instruction: &Instruction) -> u64 {
         | Instruction::CancelOrder { .. }
         | Instruction::ScheduleCancel { .. }
         | Instruction::RotateKey { .. }
-        | Instruction::SetTradeKey { .. } => 0,
+        | Instruction::SetTradeKey { .. }
+        | Instruction::SetGuardians { .. } => 0,
         Instruction::Mint { .. }
         | Instruction::Burn { .. }
         | Instruction::OpenAccount { .. }
@@ -42,10 +50,19 @@ fn count_max_events(instruction: &Instruction) -> u64 {
         | Instruction::Deposit { .. }
         | Instruction::Withdraw { .. }
         | Instruction::PlaceHold { .. }
-        | Instruction::VoidHold { .. } => 1,
+        | Instruction::VoidHold { .. }
+        | Instruction::ApproveChange(_)
+        | Instruction::CreateFreezableAsset { .. }
+        | Instruction::FreezeAccount { .. }
+        | Instruction::FreezeSeat { .. }
+        | Instruction::RecoverWallet { .. }
+        | Instruction::ReduceOrder { .. } => 1,
         Instruction::Transfer { .. } | Instruction::OpenWallet { .. } => 2,
         // At most a partial fill, a debit and a credit; an order that rests has had no partial fill.
-        Instruction::PlaceOrder { .. } | Instruction::CaptureHold { .. } => 3,
+        Instruction::PlaceOrder { .. }
+        | Instruction::PlaceExpiringOrder { .. }
+        | Instruction::CaptureHold { .. }
+        | Instruction::CaptureHoldWithReference { .. } => 3,
         Instruction::Settle { legs, .. } => 2 * legs.len() as u64,
         Instruction::ReplaceQuotes { quotes, .. } => 2 * quotes.len() as u64,
     }

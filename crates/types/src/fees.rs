@@ -7,6 +7,7 @@ use crate::{AccountId, AssetId, Instruction, MarketId, TransactionBody};
 
 const BYTES_PER_FEE_UNIT: usize = 1024;
 const COSIGNERS_PER_FEE_UNIT: usize = 4;
+const APPROVE_CHANGE_FEE_UNITS: u8 = 50;
 
 impl TransactionBody {
     /// Computes the lowest fee that a block of `rules_version` accepts. It does not depend on `envelope.fee`, and
@@ -16,14 +17,16 @@ impl TransactionBody {
         min_fee.saturating_mul(self.count_fee_units(rules_version).into())
     }
 
-    /// Returns the multiple of `min_fee` that a block of `rules_version` requires. It is below 20.
+    /// Returns the multiple of `min_fee` that a block of `rules_version` requires. It is below 70.
     pub fn count_fee_units(&self, rules_version: u8) -> u8 {
         if rules_version == FIRST_RULES_VERSION {
             return 1;
         }
         let body_length = 1 + borsh::object_length(self).expect("a body's length fits in usize");
         let length = body_length + (1 + self.cosigners.len()) * size_of::<Authorization>();
+        let is_approval = matches!(self.instruction, Instruction::ApproveChange(_));
         (1 + length / BYTES_PER_FEE_UNIT + self.cosigners.len() / COSIGNERS_PER_FEE_UNIT) as u8
+            + if is_approval { APPROVE_CHANGE_FEE_UNITS } else { 0 }
     }
 
     /// Returns the market that the transaction leaves if it is an exit, which runs even if its fee cannot be paid.
@@ -40,7 +43,7 @@ impl TransactionBody {
     /// that an earlier fee paid for, provided that a wallet has only one pending at a time.
     ///
     /// `seat` is the sender's in `market`. `has_order` tells whether it has a resting order with a
-    /// `client_order_id`, and `get_own_asset` returns the asset of an account that belongs to the sender.
+    /// `client_order_id`, and `get_own_asset` returns the asset of an account that is the sender's and not frozen.
     pub fn is_admissible_unpaid_exit(
         &self,
         market: &Market,
@@ -54,6 +57,7 @@ impl TransactionBody {
                 Instruction::ReplaceQuotes { ref quotes, .. } => quotes.is_empty() && seat.order_count > 0,
                 Instruction::Withdraw { account, amount, .. } => {
                     let free = match get_own_asset(account) {
+                        Some(asset) if seat.is_asset_frozen(market, asset) => 0,
                         Some(asset) if asset == market.base_asset => seat.base_free,
                         Some(asset) if asset == market.quote_asset => seat.quote_free,
                         _ => 0,
@@ -149,5 +153,6 @@ mod tests {
         }
         assert!(!is_admissible(&build_body(0, build_replace(0)), &Seat::default()));
         assert!(!is_admissible(&build_body(0, withdraw(1, 0)), &Seat::default()));
+        assert!(!is_admissible(&build_body(0, withdraw(1, 100)), &Seat { is_base_frozen: 1, ..seat }));
     }
 }

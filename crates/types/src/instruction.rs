@@ -4,14 +4,19 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, AssetId, MarketId, PublicKey, ShortList, Slot, WalletId};
+use crate::{AccountId, AssetId, ChangeApproval, MarketId, PublicKey, ShortList, Slot, WalletId};
 
-pub const MAX_REFERENCE_BYTES: usize = 35;
+pub const MAX_REFERENCE_BYTES: usize = 64;
+/// The limit before rules version 3.
+const MAX_SHORT_REFERENCE_BYTES: usize = 35;
+/// A UUID in text form fits without an allocation.
+const INLINE_REFERENCE_BYTES: usize = 36;
+pub const MAX_GUARDIANS: usize = 7;
 pub const MAX_LEGS: usize = 64;
 pub const MAX_QUOTES: usize = 32;
 
 /// A payment reference, such as an invoice number.
-pub type Reference = ShortList<u8, MAX_REFERENCE_BYTES, MAX_REFERENCE_BYTES>;
+pub type Reference = ShortList<u8, MAX_REFERENCE_BYTES, INLINE_REFERENCE_BYTES>;
 
 /// The id of a resource that exists once. Only 0 decodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -73,6 +78,14 @@ pub enum TimeInForce {
     Gtc,
     Ioc,
     PostOnly,
+    Fok,
+}
+
+impl TimeInForce {
+    /// Whether an unfilled remainder rests.
+    pub fn can_rest(self) -> bool {
+        matches!(self, Self::Gtc | Self::PostOnly)
+    }
 }
 
 #[derive(
@@ -200,6 +213,51 @@ pub enum Instruction {
     SetTradeKey {
         key: PublicKey,
     },
+    ApproveChange(Box<ChangeApproval>),
+    CaptureHoldWithReference {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+        amount: u64,
+        reference: Reference,
+    },
+    CreateFreezableAsset {
+        issuer: WalletId,
+        decimals: u8,
+        symbol: [u8; 16],
+    },
+    FreezeAccount {
+        asset: AssetId,
+        account: AccountId,
+        is_frozen: bool,
+    },
+    FreezeSeat {
+        asset: AssetId,
+        market: MarketId,
+        wallet: WalletId,
+        is_frozen: bool,
+    },
+    SetGuardians {
+        guardians: ShortList<WalletId, MAX_GUARDIANS>,
+        threshold: u8,
+        requires_approval: bool,
+    },
+    RecoverWallet {
+        wallet: WalletId,
+        key: PublicKey,
+    },
+    ReduceOrder {
+        market: MarketId,
+        client_order_id: u64,
+        quantity: u64,
+    },
+    PlaceExpiringOrder {
+        market: MarketId,
+        quote: Quote,
+        time_in_force: TimeInForce,
+        self_trade: SelfTrade,
+        expiry_slot: Slot,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -225,7 +283,12 @@ impl Instruction {
             Self::Mint { asset, account, .. } | Self::Burn { asset, account, .. } => {
                 declare(&[Asset(asset), Account(account)], &[]);
             }
-            Self::OpenWallet { .. } | Self::CreateAsset { .. } | Self::CreateMarket { .. } => {
+            Self::OpenWallet { .. }
+            | Self::CreateAsset { .. }
+            | Self::CreateMarket { .. }
+            | Self::ApproveChange(_)
+            | Self::CreateFreezableAsset { .. }
+            | Self::SetGuardians { .. } => {
                 declare(&[Resource::REGISTRY], &[]);
             }
             Self::OpenAccount { wallet, asset } => {
@@ -240,15 +303,39 @@ impl Instruction {
                 declare(&[Market(market), Account(base_account), Account(quote_account)], &[]);
             }
             Self::PlaceOrder { market, funding: Funding::Seat, .. }
+            | Self::PlaceExpiringOrder { market, .. }
+            | Self::ReduceOrder { market, .. }
             | Self::CancelOrder { market, .. }
             | Self::ReplaceQuotes { market, .. }
             | Self::ScheduleCancel { market, .. } => declare(&[Market(market)], &[]),
             Self::PlaceHold { leg: Leg { from, to, .. }, .. } | Self::VoidHold { from, to, .. } => {
                 declare(&[Resource::HOLDS, Account(from)], &[Account(to)]);
             }
-            Self::CaptureHold { from, to, .. } => {
+            Self::CaptureHold { from, to, .. } | Self::CaptureHoldWithReference { from, to, .. } => {
                 declare(&[Resource::HOLDS, Account(from), Account(to)], &[])
             }
+            Self::FreezeAccount { asset, account, .. } => declare(&[Account(account)], &[Asset(asset)]),
+            Self::FreezeSeat { asset, market, .. } => declare(&[Market(market)], &[Asset(asset)]),
+            Self::RecoverWallet { wallet, .. } => declare(&[Wallet(wallet)], &[]),
+        }
+    }
+
+    /// Returns the lowest rules version in which the instruction is well-formed.
+    #[inline]
+    pub fn get_min_rules_version(&self) -> u8 {
+        match self {
+            Self::PlaceOrder { time_in_force: TimeInForce::Fok, .. }
+            | Self::ApproveChange(_)
+            | Self::CaptureHoldWithReference { .. }
+            | Self::CreateFreezableAsset { .. }
+            | Self::FreezeAccount { .. }
+            | Self::FreezeSeat { .. }
+            | Self::SetGuardians { .. }
+            | Self::RecoverWallet { .. }
+            | Self::ReduceOrder { .. }
+            | Self::PlaceExpiringOrder { .. } => 3,
+            _ if self.get_reference().len() > MAX_SHORT_REFERENCE_BYTES => 3,
+            _ => 1,
         }
     }
 
@@ -258,6 +345,8 @@ impl Instruction {
             self,
             Self::Noop
                 | Self::PlaceOrder { funding: Funding::Seat, .. }
+                | Self::PlaceExpiringOrder { .. }
+                | Self::ReduceOrder { .. }
                 | Self::CancelOrder { .. }
                 | Self::ReplaceQuotes { .. }
                 | Self::ScheduleCancel { .. }
@@ -269,7 +358,8 @@ impl Instruction {
         match self {
             Self::Transfer { reference, .. }
             | Self::Settle { reference, .. }
-            | Self::PlaceHold { reference, .. } => reference,
+            | Self::PlaceHold { reference, .. }
+            | Self::CaptureHoldWithReference { reference, .. } => reference,
             Self::Noop
             | Self::Mint { .. }
             | Self::Burn { .. }
@@ -286,7 +376,15 @@ impl Instruction {
             | Self::CaptureHold { .. }
             | Self::VoidHold { .. }
             | Self::RotateKey { .. }
-            | Self::SetTradeKey { .. } => &[],
+            | Self::SetTradeKey { .. }
+            | Self::ApproveChange(_)
+            | Self::CreateFreezableAsset { .. }
+            | Self::FreezeAccount { .. }
+            | Self::FreezeSeat { .. }
+            | Self::SetGuardians { .. }
+            | Self::RecoverWallet { .. }
+            | Self::ReduceOrder { .. }
+            | Self::PlaceExpiringOrder { .. } => &[],
         }
     }
 }

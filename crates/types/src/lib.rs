@@ -7,10 +7,12 @@ pub mod cost;
 mod encoding;
 mod fees;
 pub mod genesis;
+pub mod governance;
 pub mod ids;
 pub mod instruction;
 pub mod limits;
 pub mod merkle;
+mod policy;
 pub mod receipt;
 mod receipt_proof;
 pub mod signing;
@@ -22,6 +24,7 @@ pub use block::{Block, BlockError, BlockHeader, BlockResult, ExecutedBlock, Payl
 pub use confirmation::{Confirmation, QuorumSignature, SignerSet, Vote};
 pub use encoding::{ListTooLong, ShortList};
 pub use genesis::{Genesis, SignatureScheme, ValidatorInfo};
+pub use governance::{ChangeApproval, GenesisValidators, Governance};
 pub use ids::{
     AccountId, AssetId, BlockId, ChainId, Hash, MarketId, Slot, TransactionId, ValidatorId, WalletId,
 };

@@ -7,7 +7,7 @@ pub const MAX_HOLD_LIFETIME_SLOTS: u64 = 1 << 28;
 /// The number of resting orders at which a market is full.
 pub const MAX_MARKET_ORDERS: usize = 250_000;
 /// The maximum number of resting orders of one seat.
-pub const MAX_SEAT_ORDERS: u32 = 20_000;
+pub const MAX_SEAT_ORDERS: u16 = 20_000;
 
 /// Returns the maximum number of live holds on one account while the ledger has `live_hold_count`. The second half
 /// of the table is reserved for accounts with few holds.

@@ -60,6 +60,11 @@ pub enum Code {
     UnknownHold = 121,
     HoldExpired = 122,
     SeatSuspended = 123,
+    Frozen = 124,
+    ApprovalRequired = 125,
+    NotFilled = 126,
+    OrderExpired = 127,
+    ChangePending = 128,
 }
 
 impl Code {
@@ -159,6 +164,29 @@ pub enum Event {
         amount: u64,
         reason: HoldCloseReason,
     },
+    SetScheduled {
+        number: u32,
+        start_slot: Slot,
+    },
+    AccountFrozen {
+        account: AccountId,
+        is_frozen: bool,
+    },
+    SeatFrozen {
+        market: MarketId,
+        wallet: WalletId,
+        asset: AssetId,
+        is_frozen: bool,
+    },
+    WalletRecovered {
+        wallet: WalletId,
+    },
+    /// `order` has the removed quantity.
+    OrderReduced {
+        order: OrderChange,
+        remaining: u64,
+    },
+    OrderExpired(OrderChange),
 }
 
 /// A byte string is not a receipt.

@@ -1,10 +1,13 @@
 //! State records, whose memory layout is their encoding (specification, section 2), and sets of changed records.
 #![allow(missing_docs, reason = "the specification defines each field under the same name")]
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable};
 
-use crate::{AccountId, AssetId, Hash, MarketId, PublicKey, Side, Slot, WalletId};
+pub use crate::policy::Policy;
+use crate::{AccountId, AssetId, Governance, Hash, MarketId, PublicKey, ScheduledSet, Side, Slot, WalletId};
 
 const _: () = assert!(cfg!(target_endian = "little"), "records are encoded in native byte order");
 
@@ -24,7 +27,16 @@ pub struct Wallet {
     pub trade_key: PublicKey,
     pub nonce: u64,
     pub last_account: AccountId,
-    pub padding: u32,
+    /// The index of the wallet's policy plus 1, or 0.
+    pub policy: u32,
+}
+
+impl Wallet {
+    /// Returns the index of the wallet's policy, if it has one.
+    #[inline]
+    pub fn get_policy_index(&self) -> Option<u32> {
+        self.policy.checked_sub(1)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
@@ -35,13 +47,21 @@ pub struct Account {
     pub balance: u64,
     pub held: u64,
     pub previous_account: AccountId,
-    pub marker: u32,
+    pub status: u32,
 }
 
 impl Account {
+    pub const ACTIVE_STATUS: u32 = 1;
+    pub const FROZEN_STATUS: u32 = 2;
+
     /// Builds an account that precedes `previous_account` in its wallet's list.
     pub fn new(wallet: WalletId, asset: AssetId, balance: u64, previous_account: AccountId) -> Self {
-        Self { wallet, asset, balance, held: 0, previous_account, marker: 1 }
+        Self { wallet, asset, balance, held: 0, previous_account, status: Self::ACTIVE_STATUS }
+    }
+
+    #[inline]
+    pub fn is_frozen(&self) -> bool {
+        self.status == Self::FROZEN_STATUS
     }
 
     /// Returns the amount that no hold reserves.
@@ -55,7 +75,8 @@ impl Account {
 pub struct Asset {
     pub issuer: WalletId,
     pub decimals: u8,
-    pub padding: [u8; 3],
+    pub is_freezable: u8,
+    pub padding: [u8; 2],
     pub supply: u64,
     pub symbol: [u8; 16],
 }
@@ -85,7 +106,9 @@ pub struct Market {
 #[repr(C)]
 pub struct Seat {
     pub wallet: WalletId,
-    pub order_count: u32,
+    pub order_count: u16,
+    pub is_base_frozen: u8,
+    pub is_quote_frozen: u8,
     pub base_free: u64,
     pub base_locked: u64,
     pub quote_free: u64,
@@ -94,6 +117,17 @@ pub struct Seat {
 }
 
 impl Seat {
+    /// Whether either asset is frozen, so that the seat cannot trade.
+    #[inline]
+    pub fn is_frozen(&self) -> bool {
+        self.is_base_frozen | self.is_quote_frozen != 0
+    }
+
+    /// Whether `asset`, the base or the quote asset of `market`, is frozen in this seat.
+    pub fn is_asset_frozen(&self, market: &Market, asset: AssetId) -> bool {
+        0 != if asset == market.base_asset { self.is_base_frozen } else { self.is_quote_frozen }
+    }
+
     /// Whether the scheduled cancel is due in `slot`. From rules version 2, the seat is then suspended.
     pub fn is_cancel_due(&self, slot: Slot) -> bool {
         (1..=slot.0).contains(&self.cancel_at_slot.0)
@@ -111,10 +145,25 @@ pub struct Order {
     pub seat: u32,
     pub wallet: WalletId,
     pub side: u8,
-    pub padding: [u8; 7],
+    pub expiry_slot: [u8; 7],
 }
 
 impl Order {
+    pub const MAX_EXPIRY_SLOT: Slot = Slot((1 << 56) - 1);
+
+    /// Returns the last slot in which the order can be filled, if it has one.
+    #[inline]
+    pub fn get_expiry_slot(&self) -> Option<Slot> {
+        let mut bytes = [0; 8];
+        bytes[..7].copy_from_slice(&self.expiry_slot);
+        Some(Slot(u64::from_le_bytes(bytes))).filter(|slot| slot.0 != 0)
+    }
+
+    /// `slot` is at most [`Self::MAX_EXPIRY_SLOT`].
+    pub fn set_expiry_slot(&mut self, slot: Option<Slot>) {
+        self.expiry_slot.copy_from_slice(&slot.unwrap_or_default().0.to_le_bytes()[..7]);
+    }
+
     pub fn get_side(&self) -> Side {
         if self.side == Side::Buy as u8 { Side::Buy } else { Side::Sell }
     }
@@ -137,6 +186,8 @@ pub struct StateTables {
     pub assets: Vec<Asset>,
     pub holds: Vec<Hold>,
     pub markets: Vec<MarketTables>,
+    pub policies: Vec<Policy>,
+    pub governance: Option<Arc<Governance>>,
 }
 
 /// Records of one table, sorted by index and without repeats. Every appended index is listed.
@@ -177,6 +228,13 @@ pub struct StateDelta {
     pub assets: TableDelta<Asset>,
     pub holds: TableDelta<Hold>,
     pub markets: Vec<MarketDelta>,
+    pub policies: TableDelta<Policy>,
+    /// The governance record, if it changed.
+    pub governance: Option<Arc<Governance>>,
+    /// The global `min_fee`, if it changed.
+    pub min_fee: Option<u64>,
+    /// The validator set that the block scheduled, if any.
+    pub scheduled_set: Option<Arc<ScheduledSet>>,
 }
 
 impl StateTables {
@@ -186,6 +244,9 @@ impl StateTables {
         delta.accounts.apply_to(&mut self.accounts);
         delta.assets.apply_to(&mut self.assets);
         delta.holds.apply_to(&mut self.holds);
+        delta.policies.apply_to(&mut self.policies);
+        self.governance = delta.governance.clone().or(self.governance.take());
+        self.global.min_fee = delta.min_fee.unwrap_or(self.global.min_fee);
         for changes in &delta.markets {
             self.markets
                 .resize_with(self.markets.len().max(changes.id.to_index() + 1), MarketTables::default);
@@ -205,7 +266,7 @@ pub struct TableCommitment {
     pub root: Hash,
 }
 
-/// The preimage of `state_hash`.
+/// The preimage of `state_hash`. The roots of `assets` and `markets` also cover the governance record and the policies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StateCommitment {
     pub global: Global,

@@ -7,14 +7,17 @@ use crate::encoding::append_encoded;
 use crate::instruction::Access;
 use crate::state::Wallet;
 use crate::{
-    AccountId, ChainId, Instruction, PublicKey, Resource, ShortList, Signature, Slot, TransactionId, WalletId,
+    AccountId, ChainId, Instruction, ListTooLong, PublicKey, Resource, ShortList, Signature, Slot,
+    TransactionId, WalletId,
 };
 
 /// The transaction format version.
 pub const TRANSACTION_VERSION: u8 = 1;
+/// The format version of a transaction whose first cosigner pays the fee.
+pub const SPONSORED_TRANSACTION_VERSION: u8 = 2;
 /// The maximum number of signers, the sender included.
 pub const MAX_SIGNERS: usize = 32;
-/// An upper bound on the length of a well-formed transaction.
+/// The maximum length of a well-formed transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 8192;
 
 /// The fixed-offset start of a transaction, which is all that ordering needs.
@@ -28,7 +31,7 @@ pub struct Envelope {
     pub expiry_slot: Slot,
     /// The fee in minor units of asset 0.
     pub fee: u64,
-    /// The sender's account in asset 0.
+    /// The account in asset 0 of the sponsor, or of the sender if there is none.
     pub fee_account: AccountId,
 }
 
@@ -36,7 +39,8 @@ impl Envelope {
     /// Reads the envelope of `entry` without validating the rest.
     #[inline]
     pub fn peek(mut entry: &[u8]) -> Option<Self> {
-        (entry.try_get_u8().ok()? == TRANSACTION_VERSION).then_some(())?;
+        matches!(entry.try_get_u8().ok()?, TRANSACTION_VERSION | SPONSORED_TRANSACTION_VERSION)
+            .then_some(())?;
         Some(Self {
             wallet: WalletId(entry.try_get_u32_le().ok()?),
             nonce: entry.try_get_u64_le().ok()?,
@@ -50,6 +54,9 @@ impl Envelope {
 /// The signed part of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TransactionBody {
+    /// Whether the first cosigner is the sponsor. The version byte encodes it.
+    #[borsh(skip)]
+    pub is_sponsored: bool,
     /// The sender, nonce, expiry and fee.
     pub envelope: Envelope,
     /// The wallets that sign besides the sender.
@@ -70,6 +77,7 @@ impl TransactionBody {
         instruction: Instruction,
     ) -> Self {
         let mut body = Self {
+            is_sponsored: false,
             envelope,
             cosigners,
             writes: ShortList::default(),
@@ -86,6 +94,32 @@ impl TransactionBody {
         body.writes = ShortList::try_from_iter(writes).expect("an instruction requires at most 128 writes");
         body.reads = ShortList::try_from_iter(reads).expect("an instruction requires at most one read");
         body
+    }
+
+    /// Inserts `sponsor` as the first cosigner, which pays the fee and authorizes nothing else. `envelope.fee_account`
+    /// must already be the sponsor's.
+    pub fn add_sponsor(&mut self, sponsor: WalletId) -> Result<(), ListTooLong> {
+        self.cosigners = ShortList::try_from_iter([sponsor].iter().chain(&*self.cosigners).copied())?;
+        self.is_sponsored = true;
+        Ok(())
+    }
+
+    /// Returns the wallet that must own `fee_account`: the sponsor, or the sender if there is none.
+    #[inline]
+    pub fn get_fee_payer(&self) -> WalletId {
+        if self.is_sponsored { self.cosigners[0] } else { self.envelope.wallet }
+    }
+
+    /// Whether `wallet` signs as the sender or as a cosigner other than the sponsor.
+    #[inline]
+    pub fn is_authorized_by(&self, wallet: WalletId) -> bool {
+        wallet == self.envelope.wallet || self.cosigners[usize::from(self.is_sponsored)..].contains(&wallet)
+    }
+
+    /// Returns the lowest rules version in which the transaction is well-formed.
+    #[inline]
+    pub fn get_min_rules_version(&self) -> u8 {
+        if self.is_sponsored { 3 } else { self.instruction.get_min_rules_version() }
     }
 
     /// Whether the body declares `access` to `resource`, explicitly or implicitly.
@@ -129,7 +163,7 @@ impl TransactionBody {
     /// Encodes the body. Appending one [`Authorization`] per signer makes it a transaction.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(192);
-        bytes.push(TRANSACTION_VERSION);
+        bytes.push(if self.is_sponsored { SPONSORED_TRANSACTION_VERSION } else { TRANSACTION_VERSION });
         append_encoded(&mut bytes, self);
         bytes
     }
@@ -137,11 +171,17 @@ impl TransactionBody {
     /// Decodes a body from the start of `bytes` and advances `bytes` past it.
     #[inline(always)]
     pub fn decode_prefix(bytes: &mut &[u8]) -> Result<Self, MalformedTransaction> {
-        let version = u8::deserialize(bytes)?;
-        if version != TRANSACTION_VERSION {
-            return Err(MalformedTransaction::Version { actual: version });
+        let is_sponsored = match u8::deserialize(bytes)? {
+            TRANSACTION_VERSION => false,
+            SPONSORED_TRANSACTION_VERSION => true,
+            actual => return Err(MalformedTransaction::Version { actual }),
+        };
+        let mut body = Self::deserialize(bytes)?;
+        if is_sponsored && body.cosigners.is_empty() {
+            return Err(MalformedTransaction::MissingSponsor);
         }
-        Ok(Self::deserialize(bytes)?)
+        body.is_sponsored = is_sponsored;
+        Ok(body)
     }
 
     /// Encodes the transaction, calling `authorize` with each signer and the transaction id.
@@ -173,8 +213,14 @@ pub struct Authorization {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages describe the variants")]
 pub enum MalformedTransaction {
-    #[error("transaction version is {actual}, expected {TRANSACTION_VERSION}")]
+    #[error(
+        "transaction version is {actual}, expected {TRANSACTION_VERSION} or {SPONSORED_TRANSACTION_VERSION}"
+    )]
     Version { actual: u8 },
+    #[error("sponsored transaction has no cosigner, expected the sponsor as the first")]
+    MissingSponsor,
+    #[error("transaction has {actual} bytes, expected at most {MAX_TRANSACTION_BYTES}")]
+    TooLong { actual: usize },
     #[error("transaction body is invalid: {0}")]
     Body(#[from] std::io::Error),
     #[error("transaction has {actual} bytes of keys and signatures, expected {expected}")]
@@ -200,6 +246,9 @@ impl<'a> Transaction<'a> {
         let expected = (1 + body.cosigners.len()) * size_of::<Authorization>();
         if remainder.len() != expected {
             return Err(MalformedTransaction::AuthorizationLength { expected, actual: remainder.len() });
+        }
+        if entry.len() > MAX_TRANSACTION_BYTES {
+            return Err(MalformedTransaction::TooLong { actual: entry.len() });
         }
         Ok(Self {
             body,

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use mesa_guard::{BaseState, Guard, GuardConfig};
 use mesa_replica::Event;
 use mesa_storage::Snapshot;
+use mesa_types::GenesisValidators;
 
 use crate::Config;
+use crate::identity::read_genesis;
 use crate::inbox::Inbox;
 
 #[derive(Clone)]
@@ -23,6 +25,7 @@ impl Execution {
         snapshot_path: &Path,
         inbox: Inbox,
     ) -> anyhow::Result<Self> {
+        let genesis = &GenesisValidators::new(&read_genesis(&config.genesis_file)?);
         let guard = Guard::start(
             GuardConfig {
                 uses_library_verifier: false,
@@ -30,7 +33,12 @@ impl Execution {
                 incident_directory: config.data_directory.join("incidents"),
             },
             snapshot.header.chain_id,
-            BaseState { tables: &snapshot.tables, result: snapshot.header.get_result(), snapshot_path },
+            BaseState {
+                genesis,
+                tables: &snapshot.tables,
+                result: snapshot.header.get_result(),
+                snapshot_path,
+            },
             move |event| inbox.post_event(Event::Guard(event)),
         )?;
         Ok(Self { guard: Arc::new(guard) })

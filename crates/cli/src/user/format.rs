@@ -98,6 +98,15 @@ pub fn get_instruction_name(record: &TransactionRecord) -> &'static str {
         Instruction::VoidHold { .. } => "void_hold",
         Instruction::RotateKey { .. } => "rotate_key",
         Instruction::SetTradeKey { .. } => "set_trade_key",
+        Instruction::ApproveChange { .. } => "approve_change",
+        Instruction::CaptureHoldWithReference { .. } => "capture_hold_with_reference",
+        Instruction::CreateFreezableAsset { .. } => "create_freezable_asset",
+        Instruction::FreezeAccount { .. } => "freeze_account",
+        Instruction::FreezeSeat { .. } => "freeze_seat",
+        Instruction::SetGuardians { .. } => "set_guardians",
+        Instruction::RecoverWallet { .. } => "recover_wallet",
+        Instruction::ReduceOrder { .. } => "reduce_order",
+        Instruction::PlaceExpiringOrder { .. } => "place_expiring_order",
     }
 }
 
@@ -155,6 +164,23 @@ pub async fn format_events(
         EventInfo::HoldClosed { from, hold_id, amount, reason, .. } => {
             format!("{} hold {hold_id} of {}", format_name(&reason), format_funds(from, amount))
         }
+        EventInfo::SetScheduled { number, start_slot } => {
+            format!("scheduled validator set {number} for slot {start_slot}")
+        }
+        EventInfo::AccountFrozen { account, is_frozen } => {
+            format!("{} account {account}", if is_frozen { "froze" } else { "unfroze" })
+        }
+        EventInfo::SeatFrozen { market, wallet, asset, is_frozen } => {
+            let (verb, wallet) = (if is_frozen { "froze" } else { "unfroze" }, catalog.format_wallet(wallet));
+            format!("{verb} asset {asset} of wallet {wallet} in market {market}")
+        }
+        EventInfo::WalletRecovered { wallet } => {
+            format!("replaced the key of wallet {}", catalog.format_wallet(wallet))
+        }
+        EventInfo::OrderReduced { order, remaining } => {
+            format!("removed from {}, {remaining} remaining", format_order(order))
+        }
+        EventInfo::OrderExpired(order) => format!("expired {}", format_order(order)),
     };
     Ok(events.iter().map(|event| format!("\n  {}", format_event(event))).collect())
 }

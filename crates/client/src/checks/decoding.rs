@@ -79,6 +79,17 @@ pub(crate) fn check_receipt_decoding(source: &[u8], receipt: &Receipt) -> Result
                 };
                 append!(11u8, from.0, to.0, hold_id, amount, reason)
             }
+            EventInfo::SetScheduled { number, start_slot } => append!(12u8, number, start_slot.0),
+            EventInfo::AccountFrozen { account, is_frozen } => append!(13u8, account.0, u8::from(is_frozen)),
+            EventInfo::SeatFrozen { market, wallet, asset, is_frozen } => {
+                append!(14u8, market.0, wallet.0, asset.0, u8::from(is_frozen))
+            }
+            EventInfo::WalletRecovered { wallet } => append!(15u8, wallet.0),
+            EventInfo::OrderReduced { order, remaining } => {
+                append_order!(16u8, order);
+                append!(remaining)
+            }
+            EventInfo::OrderExpired(order) => append_order!(17u8, order),
         }
     }
     require!(

@@ -45,7 +45,7 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
         effects => (0, effects),
     };
     let is_fee_valid = match code {
-        Code::InvalidFeeAccount => fee == 0,
+        Code::InvalidFeeAccount | Code::ApprovalRequired => fee == 0,
         Code::InsufficientFeeFunds => fee < envelope.fee,
         // An exit runs even if its fee cannot be paid.
         _ if transaction.body.get_exit_market(LATEST_RULES_VERSION, envelope.fee).is_some() => {
@@ -120,6 +120,7 @@ fn matches_instruction(envelope: &Envelope, instruction: &Instruction, events: &
         Instruction::Noop
         | Instruction::RotateKey { .. }
         | Instruction::SetTradeKey { .. }
+        | Instruction::SetGuardians { .. }
         | Instruction::ScheduleCancel { .. } => events.is_empty(),
         Instruction::Transfer { leg, .. } => matches_legs(&[leg], events),
         Instruction::Settle { ref legs, .. } => matches_legs(legs, events),
@@ -135,7 +136,9 @@ fn matches_instruction(envelope: &Envelope, instruction: &Instruction, events: &
         Instruction::OpenAccount { wallet: owner, asset: expected_asset } => {
             matches!(*events, [AccountOpened { wallet, asset, .. }] if (wallet, asset) == (owner, expected_asset))
         }
-        Instruction::CreateAsset { .. } => matches!(events, [AssetCreated { .. }]),
+        Instruction::CreateAsset { .. } | Instruction::CreateFreezableAsset { .. } => {
+            matches!(events, [AssetCreated { .. }])
+        }
         Instruction::CreateMarket { .. } => matches!(events, [MarketCreated { .. }]),
         Instruction::PlaceOrder { market, quote, time_in_force, funding, .. } => {
             matches_order(market, sender, quote, time_in_force, funding, events)
@@ -158,7 +161,8 @@ fn matches_instruction(envelope: &Envelope, instruction: &Instruction, events: &
         Instruction::PlaceHold { leg: Leg { from, to, amount }, expiry_slot, .. } => {
             events == [HoldPlaced { from, to, hold_id: envelope.nonce, amount, expiry_slot }]
         }
-        Instruction::CaptureHold { from, to, hold_id, amount } => {
+        Instruction::CaptureHold { from, to, hold_id, amount }
+        | Instruction::CaptureHoldWithReference { from, to, hold_id, amount, .. } => {
             matches!(*events, [closing @ HoldClosed { amount: held, .. }, ref payment @ ..]
                 if closing == HoldClosed { from, to, hold_id, amount: held, reason: HoldCloseReason::Captured }
                     && amount <= held
@@ -167,6 +171,29 @@ fn matches_instruction(envelope: &Envelope, instruction: &Instruction, events: &
         Instruction::VoidHold { from, to, hold_id } => {
             matches!(*events, [closing @ HoldClosed { amount, .. }]
                 if closing == HoldClosed { from, to, hold_id, amount, reason: HoldCloseReason::Voided })
+        }
+        Instruction::ApproveChange(ref approval) => {
+            events.is_empty()
+                || matches!(*events, [SetScheduled { number, .. }] if number == approval.change.number)
+        }
+        Instruction::FreezeAccount { account, is_frozen, .. } => {
+            events == [AccountFrozen { account, is_frozen }]
+        }
+        Instruction::FreezeSeat { asset, market, wallet, is_frozen } => {
+            events.strip_prefix(&[SeatFrozen { market, wallet, asset, is_frozen }]).is_some_and(|rest| {
+                rest.iter().all(|event| is_frozen && is_own_cancellation(event, market, wallet))
+            })
+        }
+        Instruction::RecoverWallet { wallet, .. } => events == [WalletRecovered { wallet }],
+        Instruction::ReduceOrder { market, client_order_id, quantity } => match *events {
+            [OrderReduced { order, remaining }] => {
+                (order.market, order.wallet, order.client_order_id, remaining)
+                    == (market, sender, client_order_id, quantity)
+            }
+            _ => events.is_empty(),
+        },
+        Instruction::PlaceExpiringOrder { market, quote, time_in_force, .. } => {
+            matches_order(market, sender, quote, time_in_force, Funding::Seat, events)
         }
     }
 }
@@ -198,12 +225,14 @@ fn matches_order(
                 quote_amount += u128::from(maker.price) * u128::from(maker.quantity);
                 previous_price = Some(maker.price);
             }
+            EventInfo::OrderExpired(order) if order.market == market && order.side != quote.side => {}
             _ if is_own_cancellation(event, market, sender) => {}
             _ => break,
         }
         events = rest;
     }
     match (funding, events) {
+        _ if time_in_force == TimeInForce::Fok && open_quantity > 0 => false,
         (
             Funding::Accounts { base_account, quote_account },
             [EventInfo::Debit(debit), EventInfo::Credit(credit)],
@@ -218,7 +247,7 @@ fn matches_order(
         (Funding::Seat, []) => time_in_force != TimeInForce::PostOnly,
         (Funding::Seat, [evictions @ .., placement]) => {
             matches!(evictions, [] | [EventInfo::OrderCancelled(_)])
-                && time_in_force != TimeInForce::Ioc
+                && time_in_force.can_rest()
                 && *placement == build_placement(market, sender, Quote { quantity: open_quantity, ..quote })
         }
         _ => false,

@@ -17,7 +17,13 @@ pub fn measure_forged_blocks(genesis: &Chain, block: &Block, repeat_count: usize
             entry[index] ^= 1;
         }
         for rules_version in FIRST_RULES_VERSION..=LATEST_RULES_VERSION {
-            let block = Chain { tables: Default::default(), rules_version, ..*genesis }.build_block(&entries);
+            let block = Chain {
+                tables: Default::default(),
+                rules_version,
+                genesis: genesis.genesis.clone(),
+                ..*genesis
+            }
+            .build_block(&entries);
             let durations = Vec::from_iter((0..repeat_count).map(|_| {
                 let start_time = get_cpu_time();
                 PreparedBlock::new(&CHAIN_ID, block.clone(), Strategy::Serial);

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use mesa_differential::{CHAIN_ID, Chain, Signing, get_key};
 use mesa_executor::{Executor, PreparedBlock, Strategy};
-use mesa_ledger::State;
 use mesa_types::{AccountId, AssetId, Code, Instruction, WalletId};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -23,7 +22,7 @@ fn get_thread_cpu_time() -> Duration {
 /// Run it with `RAYON_NUM_THREADS=1`, so that one thread does all the work.
 pub fn measure_growth(mut chain: Chain, account_count: usize) {
     chain.tables.global.min_fee = 0;
-    let mut executor = Executor::new(State::new(&chain.tables).unwrap(), chain.result);
+    let mut executor = Executor::new(chain.load_state(), chain.result);
     let (tables, operator) = (&chain.tables, chain.tables.wallets[0]);
     let asset_count = tables.assets.len().min(ACCOUNTS_PER_WALLET) as u32;
     let open_wallet = |wallet| {
@@ -38,7 +37,7 @@ pub fn measure_growth(mut chain: Chain, account_count: usize) {
             body.envelope.fee_account = AccountId(0);
             Signing::Simulated.sign_transaction(&body, |_| operator.key)
         });
-    let mut tip = Chain { tables: Default::default(), ..chain };
+    let mut tip = Chain { tables: Default::default(), genesis: chain.genesis.clone(), ..chain };
     let (mut durations, mut block_ids) = (Vec::new(), Vec::new());
     loop {
         let block = tip.build_block(&Vec::from_iter(entries.by_ref().take(ENTRIES_PER_BLOCK)));

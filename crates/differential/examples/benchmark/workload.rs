@@ -77,7 +77,7 @@ impl WorkloadArguments {
                 .1
             })
             .collect();
-        let mut tip = Chain { tables: Default::default(), ..*genesis };
+        let mut tip = Chain { tables: Default::default(), genesis: genesis.genesis.clone(), ..*genesis };
         let blocks = entries.chunks(block_size).map(|entries| {
             let block = tip.build_block(entries);
             (tip.result.block_id, tip.slot, tip.height) =

@@ -21,7 +21,7 @@ pub fn start_pair_under(rules_version: u8, configure: impl FnOnce(&mut StateTabl
 }
 
 /// Gives wallet `i` a seat with `order_counts[i]` sell orders of one lot.
-pub fn add_seats(tables: &mut StateTables, order_counts: &[u32]) {
+pub fn add_seats(tables: &mut StateTables, order_counts: &[u16]) {
     let book = &mut tables.markets[MARKET.to_index()];
     for (index, &order_count) in (0..).zip(order_counts) {
         let (wallet, base_locked) = (WalletId(index), u64::from(order_count));

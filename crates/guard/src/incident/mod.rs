@@ -13,13 +13,13 @@ use mesa_executor::Executor;
 use mesa_ledger::Entry;
 use mesa_types::{BlockHeader, BlockResult, ChainId, Hash, ReceiptList, Resource};
 
-use self::records::{EncodedState, list_record_differences};
+use self::records::{EncodedExtension, EncodedState, list_record_differences};
 pub use self::records::{RecordDifference, RecordKey};
 pub use self::replay::{ReceiptDifference, ReplayReport};
 use crate::executors::Outcome;
 
 const MAGIC: &[u8; 8] = b"MESAINCD";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// Why a bundle cannot be read or replayed.
 #[derive(Debug, thiserror::Error)]
@@ -27,7 +27,7 @@ const VERSION: u32 = 1;
 pub enum IncidentError {
     #[error("the file is not an incident bundle: it does not start with MESAINCD")]
     Magic,
-    #[error("incident bundle version is {actual}, expected {VERSION}")]
+    #[error("incident bundle version is {actual}, expected 1 to {VERSION}")]
     Version { actual: u32 },
     #[error("incident bundle checksum is {actual}, expected {expected}: the file is truncated or corrupt")]
     Checksum { expected: Hash, actual: Hash },
@@ -64,6 +64,9 @@ pub struct Incident {
     record_differences: Vec<RecordDifference>,
     /// The first entry whose receipts differ or, if none does, that writes a differing record.
     first_differing_index: Option<u32>,
+    /// Present from rules version 3. It follows the other fields, and the bundle then has version 2.
+    #[borsh(skip)]
+    extension: Option<EncodedExtension>,
 }
 
 impl Incident {
@@ -79,15 +82,13 @@ impl Incident {
             first_differing_index = find_differing_receipt(&executed.receipts, audit.iter_receipts())
                 .or_else(|| find_first_writer(&entries, &record_differences));
         }
+        let inputs = state.extract_inputs(block.get_header().slot, &entries);
         Self {
             chain_id,
             header: *block.get_header(),
             payload: block.get_payload().clone(),
             parent: *primary.get_tip(),
-            inputs: EncodedState::new(
-                state.get_global(),
-                &state.extract_inputs(block.get_header().slot, &entries),
-            ),
+            inputs: EncodedState::new(state.get_global(), &inputs),
             primary: RecordedResult {
                 result_hash: executed.result.compute_hash(),
                 state_hash: executed.result.state_hash,
@@ -100,16 +101,21 @@ impl Incident {
             }),
             record_differences,
             first_differing_index,
+            extension: (block.get_header().rules_version >= 3)
+                .then(|| EncodedExtension::new(state.get_genesis(), &inputs)),
         }
     }
 
     /// Writes the bundle into `directory` and returns its path.
     pub(crate) fn write(&self, directory: &Path) -> std::io::Result<PathBuf> {
-        let body = borsh::to_vec(self)?;
+        let (version, body) = match &self.extension {
+            Some(extension) => (VERSION, borsh::to_vec(&(self, extension))?),
+            None => (1, borsh::to_vec(self)?),
+        };
         let path = directory.join(format!("slot-{}.incident", self.header.slot));
         std::fs::create_dir_all(directory)?;
         let mut file = std::fs::File::create(&path)?;
-        for part in [&MAGIC[..], &VERSION.to_le_bytes(), &Hash::digest(&[&body]).0, &body] {
+        for part in [&MAGIC[..], &version.to_le_bytes(), &Hash::digest(&[&body]).0, &body] {
             file.write_all(part)?;
         }
         file.sync_all()?;
@@ -120,14 +126,18 @@ impl Incident {
     pub fn decode(bytes: &[u8]) -> Result<Self, IncidentError> {
         let mut body = bytes.strip_prefix(MAGIC).ok_or(IncidentError::Magic)?;
         let (version, expected) = <(u32, Hash)>::deserialize(&mut body).map_err(to_malformed)?;
-        if version != VERSION {
+        if !(1..=VERSION).contains(&version) {
             return Err(IncidentError::Version { actual: version });
         }
         let actual = Hash::digest(&[body]);
         if actual != expected {
             return Err(IncidentError::Checksum { expected, actual });
         }
-        borsh::from_slice(body).map_err(to_malformed)
+        if version == 1 {
+            return borsh::from_slice(body).map_err(to_malformed);
+        }
+        let (incident, extension) = borsh::from_slice(body).map_err(to_malformed)?;
+        Ok(Self { extension: Some(extension), ..incident })
     }
 }
 

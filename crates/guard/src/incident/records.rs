@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::Pod;
 use mesa_auditor::{Auditor, Table};
 use mesa_types::state::{Global, MarketTables, StateTables, TableDelta};
-use mesa_types::{AccountId, AssetId, MarketId, Resource, StateDelta, WalletId};
+use mesa_types::{
+    AccountId, AssetId, GenesisValidators, Governance, MarketId, Resource, StateDelta, WalletId,
+};
 use serde::Serialize;
 
 use super::{IncidentError, to_malformed};
@@ -220,6 +222,30 @@ impl EncodedState {
             assets: self.assets.expand_records()?,
             holds: self.holds.expand_records()?,
             markets: markets.collect::<Result<_, IncidentError>>()?,
+            ..StateTables::default()
         })
+    }
+}
+
+/// The inputs of a block that rules version 3 added.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct EncodedExtension {
+    genesis: GenesisValidators,
+    governance: Option<Governance>,
+    policies: EncodedTable,
+}
+
+impl EncodedExtension {
+    pub(super) fn new(genesis: &GenesisValidators, inputs: &StateDelta) -> Self {
+        let (governance, policies) =
+            (inputs.governance.as_deref().cloned(), EncodedTable::new(&inputs.policies));
+        Self { genesis: genesis.clone(), governance, policies }
+    }
+
+    /// Adds the records to `tables`, and returns the genesis validators.
+    pub(super) fn extend_tables(&self, tables: &mut StateTables) -> Result<GenesisValidators, IncidentError> {
+        tables.policies = self.policies.expand_records()?;
+        tables.governance = self.governance.clone().map(Into::into);
+        Ok(self.genesis.clone())
     }
 }

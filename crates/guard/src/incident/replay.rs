@@ -2,7 +2,7 @@
 
 use mesa_executor::{Executor, PreparedBlock, Strategy};
 use mesa_ledger::State;
-use mesa_types::{Block, BlockId, Hash, ReceiptList, Slot, TransactionId};
+use mesa_types::{Block, BlockId, GenesisValidators, Hash, ReceiptList, Slot, TransactionId};
 use serde::Serialize;
 
 use super::{Incident, IncidentError, RecordDifference, find_differing_receipt, to_malformed};
@@ -56,7 +56,11 @@ impl Incident {
             return Err(to_malformed(format!("parent_id is {actual}, expected {expected}")));
         }
         let mut tables = self.inputs.expand_records()?;
-        let mut executor = Executor::new(State::new(&tables).map_err(to_malformed)?, self.parent);
+        let genesis = match &self.extension {
+            Some(extension) => extension.extend_tables(&mut tables)?,
+            None => GenesisValidators::without_validators(self.chain_id),
+        };
+        let mut executor = Executor::new(State::new(&tables, genesis).map_err(to_malformed)?, self.parent);
         let prepared = PreparedBlock::new(&self.chain_id, block, Strategy::Serial);
         let (replayed, _) = executor.execute_block(&prepared, true);
         tables.apply_delta(&replayed.delta);

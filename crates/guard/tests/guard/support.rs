@@ -65,7 +65,12 @@ impl TestGuard {
             strategy: Strategy::Parallel,
             incident_directory: directory.path().join("incidents"),
         };
-        let base = BaseState { tables: &chain.tables, result: chain.result, snapshot_path: &snapshot_path };
+        let base = BaseState {
+            genesis: &chain.genesis,
+            tables: &chain.tables,
+            result: chain.result,
+            snapshot_path: &snapshot_path,
+        };
         let (sender, events) = crossbeam_channel::unbounded();
         let guard = Guard::start(config, CHAIN_ID, base, move |event| sender.send(event).unwrap())?;
         Ok(Self { guard, events, directory })

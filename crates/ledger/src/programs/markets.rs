@@ -1,8 +1,8 @@
 //! The checks and funding of market instructions.
 
 use mesa_types::limits::MAX_SEAT_ORDERS;
-use mesa_types::state::{Account, Market};
-use mesa_types::{AccountId, Code, Funding, MarketId, Quote, SelfTrade, Side, Slot, TimeInForce};
+use mesa_types::state::{Account, Market, Order};
+use mesa_types::{AccountId, Code, Event, Funding, MarketId, Quote, SelfTrade, Side, Slot, TimeInForce};
 use parking_lot::MutexGuard;
 
 use super::matching::{self, compute_payment, crosses_book, find_evicted_order, get_funds, get_opposite};
@@ -56,6 +56,10 @@ impl<'a> Context<'a> {
         require_condition(account.wallet == self.get_sender(), Code::NotAuthorized)?;
         let Market { base_asset, quote_asset, .. } = *book.get_market();
         require_condition(account.asset == base_asset || account.asset == quote_asset, Code::AssetMismatch)?;
+        let is_seat_frozen = self.find_seat(book).is_ok_and(|seat_index| {
+            book.get_seat(seat_index).is_asset_frozen(book.get_market(), account.asset)
+        });
+        require_condition(!account.is_frozen() && !is_seat_frozen, Code::Frozen)?;
         Ok((account, if account.asset == base_asset { Side::Sell } else { Side::Buy }))
     }
 
@@ -94,9 +98,10 @@ impl<'a> Context<'a> {
     ) -> Result<(Source, u64), Code> {
         let Funding::Accounts { base_account, quote_account } = funding else {
             let seat_index = self.find_seat(book)?;
+            require_condition(!book.get_seat(seat_index).is_frozen(), Code::Frozen)?;
             return Ok((Source::Seat(seat_index), get_free(book, seat_index, side)));
         };
-        require_condition(time_in_force == TimeInForce::Ioc, Code::InvalidParameter)?;
+        require_condition(!time_in_force.can_rest(), Code::InvalidParameter)?;
         let (base, quote) = (self.state.get_account(base_account)?, self.state.get_account(quote_account)?);
         require_condition(
             base.wallet == self.get_sender() && quote.wallet == self.get_sender(),
@@ -107,6 +112,7 @@ impl<'a> Context<'a> {
             base.asset == market.base_asset && quote.asset == market.quote_asset,
             Code::AssetMismatch,
         )?;
+        require_condition(!base.is_frozen() && !quote.is_frozen(), Code::Frozen)?;
         Ok(match side {
             Side::Buy => {
                 (Source::Accounts { paying: quote_account, receiving: base_account }, quote.get_available())
@@ -124,11 +130,19 @@ impl<'a> Context<'a> {
         time_in_force: TimeInForce,
         self_trade: SelfTrade,
         funding: Funding,
+        expiry_slot: Option<Slot>,
     ) -> Result<(), Code> {
         let book = &mut *self.lock_book(market)?;
+        let can_rest = time_in_force.can_rest();
+        if let Some(slot) = expiry_slot {
+            require_condition(
+                can_rest && (Slot(1)..=Order::MAX_EXPIRY_SLOT).contains(&slot),
+                Code::InvalidParameter,
+            )?;
+            require_condition(slot >= self.slot, Code::OrderExpired)?;
+        }
         let requirement = check_quote(book.get_market(), &quote)?;
         let (source, funds) = self.check_funding(book, quote.side, time_in_force, funding)?;
-        let can_rest = time_in_force != TimeInForce::Ioc;
         if can_rest && let Source::Seat(seat_index) = source {
             require_condition(!self.is_suspended(book, seat_index), Code::SeatSuspended)?;
             require_condition(
@@ -142,10 +156,19 @@ impl<'a> Context<'a> {
         require_condition(funds >= requirement, Code::InsufficientFunds)?;
         if time_in_force == TimeInForce::PostOnly {
             require_condition(!crosses_book(book, &quote), Code::WouldCross)?;
+        } else if time_in_force == TimeInForce::Fok {
+            let can_fill = matching::can_fill_quote(book, self.slot, self.get_sender(), &quote, self_trade);
+            require_condition(can_fill, Code::NotFilled)?;
         }
 
-        let result =
-            matching::match_quote(book, self.get_sender(), &quote, self_trade, &mut self.output.events);
+        let result = matching::match_quote(
+            book,
+            self.slot,
+            self.get_sender(),
+            &quote,
+            self_trade,
+            &mut self.output.events,
+        );
         match source {
             _ if result.paid == 0 => {}
             Source::Seat(seat_index) => book.update_seat(seat_index, |seat| {
@@ -161,27 +184,52 @@ impl<'a> Context<'a> {
             && result.remainder > 0
             && let Source::Seat(seat_index) = source
         {
-            self.rest_quote(book, seat_index, Quote { quantity: result.remainder, ..quote });
+            self.rest_quote(book, seat_index, Quote { quantity: result.remainder, ..quote }, expiry_slot);
         }
         Ok(())
     }
 
     /// Rests a quote that fits the market.
-    pub(super) fn rest_quote(&mut self, book: &mut Book, seat_index: u32, mut quote: Quote) {
+    pub(super) fn rest_quote(
+        &mut self,
+        book: &mut Book,
+        seat_index: u32,
+        mut quote: Quote,
+        expiry_slot: Option<Slot>,
+    ) {
         if let Some((order_index, _)) = find_evicted_order(book, quote.side) {
             self.emit_event(matching::cancel_order(book, order_index));
         }
         if quote.quantity > 1 && self.state.fault.try_fire(LedgerFault::WrongRemainder) {
             quote.quantity -= 1;
         }
-        self.emit_event(matching::rest_quote(book, seat_index, &quote));
+        self.emit_event(matching::rest_quote(book, seat_index, &quote, expiry_slot));
+    }
+
+    fn find_own_order(&self, book: &Book, client_order_id: u64) -> Result<u32, Code> {
+        let seat_index = book.find_seat(self.get_sender());
+        seat_index.and_then(|index| book.find_order(index, client_order_id)).ok_or(Code::UnknownOrder)
+    }
+
+    pub(super) fn reduce_order(
+        &mut self,
+        market: MarketId,
+        client_order_id: u64,
+        remaining: u64,
+    ) -> Result<(), Code> {
+        let mut book = self.lock_book(market)?;
+        require_condition(remaining != 0, Code::InvalidAmount)?;
+        let order_index = self.find_own_order(&book, client_order_id)?;
+        if remaining < book.get_order(order_index).quantity {
+            let order = matching::release_order(&mut book, order_index, remaining);
+            self.emit_event(Event::OrderReduced { order, remaining });
+        }
+        Ok(())
     }
 
     pub(super) fn cancel_order(&mut self, market: MarketId, client_order_id: u64) -> Result<(), Code> {
         let mut book = self.lock_book(market)?;
-        let order_index = (book.find_seat(self.get_sender()))
-            .and_then(|seat_index| book.find_order(seat_index, client_order_id))
-            .ok_or(Code::UnknownOrder)?;
+        let order_index = self.find_own_order(&book, client_order_id)?;
         self.emit_event(matching::cancel_order(&mut book, order_index));
         Ok(())
     }

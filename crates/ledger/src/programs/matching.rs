@@ -3,12 +3,14 @@
 use mesa_types::limits::MAX_MARKET_ORDERS;
 use mesa_types::receipt::OrderChange;
 use mesa_types::state::{Market, Order, Seat};
-use mesa_types::{Event, Quote, SelfTrade, Side, WalletId};
+use mesa_types::{Event, Quote, SelfTrade, Side, Slot, WalletId};
 
 use crate::book::Book;
 
-/// The maximum number of resting orders that one order fills or cancels.
+/// The maximum number of resting orders that one order fills, cancels or expires.
 const MAX_MATCH_STEPS: usize = 4096;
+/// The same for a fill-or-kill order.
+const MAX_FILL_OR_KILL_STEPS: usize = 256;
 
 pub(super) fn get_opposite(side: Side) -> Side {
     if side == Side::Buy { Side::Sell } else { Side::Buy }
@@ -47,7 +49,12 @@ fn describe_order(book: &Book, order: &Order, quantity: u64) -> OrderChange {
     OrderChange { market: book.id, wallet, client_order_id, side: order.get_side(), price, quantity }
 }
 
-pub(super) fn rest_quote(book: &mut Book, seat_index: u32, quote: &Quote) -> Event {
+pub(super) fn rest_quote(
+    book: &mut Book,
+    seat_index: u32,
+    quote: &Quote,
+    expiry_slot: Option<Slot>,
+) -> Event {
     let Quote { client_order_id, side, price, quantity } = *quote;
     let requirement = compute_payment(book.get_market(), side, price, quantity);
     book.update_seat(seat_index, |seat| {
@@ -57,7 +64,7 @@ pub(super) fn rest_quote(book: &mut Book, seat_index: u32, quote: &Quote) -> Eve
         seat.order_count += 1;
     });
     let wallet = book.get_seat(seat_index).wallet;
-    let order = Order {
+    let mut order = Order {
         price,
         quantity,
         client_order_id,
@@ -66,25 +73,57 @@ pub(super) fn rest_quote(book: &mut Book, seat_index: u32, quote: &Quote) -> Eve
         side: side as u8,
         ..Order::default()
     };
+    order.set_expiry_slot(expiry_slot);
     book.insert_order(order);
     Event::OrderPlaced(describe_order(book, &order, quantity))
 }
 
 pub(super) fn cancel_order(book: &mut Book, order_index: u32) -> Event {
+    Event::OrderCancelled(release_order(book, order_index, 0))
+}
+
+/// Lowers an order's quantity to `remaining`, frees the funds of the removed lots, and describes those.
+#[inline]
+pub(super) fn release_order(book: &mut Book, order_index: u32, remaining: u64) -> OrderChange {
     let order = book.get_order(order_index);
-    let amount = compute_payment(book.get_market(), order.get_side(), order.price, order.quantity);
+    let quantity = order.quantity - remaining;
+    let amount = compute_payment(book.get_market(), order.get_side(), order.price, quantity);
     book.update_seat(order.seat, |seat| {
         let (free, locked) = get_funds(seat, order.get_side());
         *free += amount;
         *locked -= amount;
-        seat.order_count -= 1;
+        seat.order_count -= u16::from(remaining == 0);
     });
-    book.set_order_quantity(order_index, 0);
-    Event::OrderCancelled(describe_order(book, &order, order.quantity))
+    book.set_order_quantity(order_index, remaining);
+    describe_order(book, &order, quantity)
 }
 
 pub(super) fn cancel_all(book: &mut Book, seat_index: u32, events: &mut Vec<Event>) {
     events.extend(book.list_seat_orders(seat_index).into_iter().map(|index| cancel_order(book, index)));
+}
+
+fn is_expired(order: &Order, slot: Slot) -> bool {
+    order.get_expiry_slot().is_some_and(|expiry_slot| expiry_slot < slot)
+}
+
+/// Whether [`match_quote`] would fill all of `quote` within the step limit of a fill-or-kill order.
+pub(super) fn can_fill_quote(
+    book: &Book,
+    slot: Slot,
+    taker: WalletId,
+    quote: &Quote,
+    self_trade: SelfTrade,
+) -> bool {
+    let mut remainder = quote.quantity;
+    (book.iter_orders(get_opposite(quote.side)).map(|(_, order)| order).take(MAX_FILL_OR_KILL_STEPS))
+        .take_while(|order| crosses_price(quote, order.price))
+        .filter(|order| !is_expired(order, slot))
+        .take_while(|order| order.wallet != taker || self_trade == SelfTrade::CancelResting)
+        .filter(|order| order.wallet != taker)
+        .any(|order| {
+            remainder = remainder.saturating_sub(order.quantity);
+            remainder == 0
+        })
 }
 
 /// The taker's side of a match.
@@ -99,6 +138,7 @@ pub(super) struct MatchResult {
 /// Fills `quote` against the book and settles with the makers. The caller settles with the taker.
 pub(super) fn match_quote(
     book: &mut Book,
+    slot: Slot,
     taker: WalletId,
     quote: &Quote,
     self_trade: SelfTrade,
@@ -113,7 +153,11 @@ pub(super) fn match_quote(
         else {
             break;
         };
-        if step_count == MAX_MATCH_STEPS || order.wallet == taker && self_trade == SelfTrade::CancelTaking {
+        if step_count < MAX_MATCH_STEPS && is_expired(&order, slot) {
+            events.push(Event::OrderExpired(release_order(book, index, 0)));
+        } else if step_count == MAX_MATCH_STEPS
+            || order.wallet == taker && self_trade == SelfTrade::CancelTaking
+        {
             result.remainder = 0;
         } else if order.wallet == taker {
             events.push(cancel_order(book, index));
@@ -125,7 +169,7 @@ pub(super) fn match_quote(
             book.update_seat(order.seat, |seat| {
                 *get_funds(seat, maker_side).1 -= maker_payment;
                 *get_funds(seat, quote.side).0 += taker_payment;
-                seat.order_count -= u32::from(remaining == 0);
+                seat.order_count -= u16::from(remaining == 0);
             });
             book.set_order_quantity(index, remaining);
             events.push(Event::Fill { maker: describe_order(book, &order, quantity), remaining });

@@ -2,6 +2,9 @@
 //!
 //! Every program finishes its checks before its first write, except `settle`, which reverts its own legs.
 
+mod freezing;
+mod governance;
+mod guardians;
 mod markets;
 mod matching;
 mod payments;
@@ -14,7 +17,7 @@ use mesa_types::cost::EVENT_COST;
 use mesa_types::receipt::BalanceChange;
 use mesa_types::state::{Account, Wallet};
 use mesa_types::{
-    AccountId, AssetId, BlockHeader, BlockId, Code, Event, Instruction, ReceiptList, Resource, Slot,
+    AccountId, AssetId, BlockHeader, BlockId, Code, Event, Funding, Instruction, ReceiptList, Resource, Slot,
     TransactionId, WalletId,
 };
 
@@ -101,7 +104,7 @@ impl State {
     /// Executes any entry.
     pub fn execute_exclusive(&mut self, header: &BlockHeader, entry: &Entry, output: &mut ExecutionOutput) {
         let outcome = self.run_entry(header, entry, output).and_then(|registry_write| match registry_write {
-            Some(transaction) => Ok(registry::run(self, &transaction.body, &mut output.events)?),
+            Some(transaction) => Ok(registry::run(self, header.slot, &transaction.body, &mut output.events)?),
             None => Ok(()),
         });
         output.push_receipt(entry, outcome);
@@ -131,6 +134,7 @@ impl State {
             std::mem::offset_of!(Wallet, nonce),
             sender.nonce + 1,
         );
+        context.check_approvals(&sender)?;
         context.take_fee()?;
         require_condition(transaction.is_declared, Code::UndeclaredResource)?;
         match transaction.body.instruction {
@@ -142,6 +146,9 @@ impl State {
             Instruction::OpenWallet { .. }
             | Instruction::OpenAccount { .. }
             | Instruction::CreateAsset { .. }
+            | Instruction::CreateFreezableAsset { .. }
+            | Instruction::SetGuardians { .. }
+            | Instruction::ApproveChange(_)
             | Instruction::CreateMarket { .. } => return Ok(Some(transaction)),
             Instruction::Deposit { market, account, amount } => {
                 context.deposit_funds(market, account, amount)?
@@ -150,7 +157,20 @@ impl State {
                 context.withdraw_funds(market, account, amount)?
             }
             Instruction::PlaceOrder { market, quote, time_in_force, self_trade, funding } => {
-                context.place_order(market, quote, time_in_force, self_trade, funding)?;
+                context.place_order(market, quote, time_in_force, self_trade, funding, None)?;
+            }
+            Instruction::PlaceExpiringOrder { market, quote, time_in_force, self_trade, expiry_slot } => {
+                context.place_order(
+                    market,
+                    quote,
+                    time_in_force,
+                    self_trade,
+                    Funding::Seat,
+                    Some(expiry_slot),
+                )?;
+            }
+            Instruction::ReduceOrder { market, client_order_id, quantity } => {
+                context.reduce_order(market, client_order_id, quantity)?
             }
             Instruction::CancelOrder { market, client_order_id } => {
                 context.cancel_order(market, client_order_id)?
@@ -160,12 +180,20 @@ impl State {
                 context.schedule_cancel(market, cancel_at_slot)?
             }
             Instruction::PlaceHold { leg, expiry_slot, .. } => context.place_hold(leg, expiry_slot)?,
-            Instruction::CaptureHold { from, to, hold_id, amount } => {
+            Instruction::CaptureHold { from, to, hold_id, amount }
+            | Instruction::CaptureHoldWithReference { from, to, hold_id, amount, .. } => {
                 context.release_hold((from, to, hold_id), Some(amount))?;
             }
             Instruction::VoidHold { from, to, hold_id } => context.release_hold((from, to, hold_id), None)?,
-            Instruction::RotateKey { key } => context.rotate_key(key)?,
+            Instruction::RotateKey { key } => context.rotate_key(context.get_sender(), key)?,
             Instruction::SetTradeKey { key } => context.set_trade_key(key)?,
+            Instruction::FreezeAccount { asset, account, is_frozen } => {
+                context.freeze_account(asset, account, is_frozen)?
+            }
+            Instruction::FreezeSeat { asset, market, wallet, is_frozen } => {
+                context.freeze_seat(asset, market, wallet, is_frozen)?
+            }
+            Instruction::RecoverWallet { wallet, key } => context.recover_wallet(wallet, key)?,
         }
         Ok(None)
     }
@@ -197,6 +225,14 @@ impl State {
                 matching::cancel_all(book, seat_index, &mut output.events);
             }
         }
+        for book in self.books.iter_mut().map(|book| book.get_mut()) {
+            while output.events.len() < MAX_BLOCK_RECEIPT_EVENTS
+                && let Some(order_index) = book.find_expired_order(slot)
+            {
+                output.events.push(Event::OrderExpired(matching::release_order(book, order_index, 0)));
+            }
+        }
+        self.activate_min_fee(slot);
         output.receipts.push(TransactionId(block_id.0), Code::Applied, 0, &output.events);
         output.events.clear();
     }
@@ -267,10 +303,7 @@ impl Context<'_> {
     }
 
     fn require_signer(&self, wallet: WalletId) -> Result<(), Code> {
-        require_condition(
-            wallet == self.get_sender() || self.transaction.body.cosigners.contains(&wallet),
-            Code::NotAuthorized,
-        )
+        require_condition(self.transaction.body.is_authorized_by(wallet), Code::NotAuthorized)
     }
 
     #[inline]
@@ -297,7 +330,9 @@ impl Context<'_> {
     fn take_fee(&mut self) -> Result<(), Code> {
         let envelope = &self.transaction.body.envelope;
         let account = (self.state.accounts.get(envelope.fee_account.0))
-            .filter(|account| account.wallet == envelope.wallet && account.asset == AssetId::FEE)
+            .filter(|account| {
+                account.wallet == self.transaction.body.get_fee_payer() && account.asset == AssetId::FEE
+            })
             .ok_or(Code::InvalidFeeAccount)?;
         let amount = envelope.fee.min(account.get_available());
         if amount != 0 {

@@ -20,6 +20,7 @@ impl Context<'_> {
         let (from, to) = (self.state.get_account(leg.from)?, self.state.get_account(leg.to)?);
         require_condition(from.asset == to.asset, Code::AssetMismatch)?;
         self.require_signer(from.wallet)?;
+        require_condition(!from.is_frozen() && !to.is_frozen(), Code::Frozen)?;
         require_condition(from.get_available() >= leg.amount, Code::InsufficientFunds)?;
         Ok(from)
     }
@@ -64,6 +65,7 @@ impl Context<'_> {
         let account = self.state.get_account(account_id)?;
         require_condition(account.asset == asset_id, Code::AssetMismatch)?;
         self.require_signer(asset.issuer)?;
+        require_condition(!account.is_frozen(), Code::Frozen)?;
         Ok((asset, account))
     }
 
@@ -133,10 +135,12 @@ impl Context<'_> {
     ) -> Result<(), Code> {
         let mut holds = self.state.holds.lock();
         let (index, hold) = holds.find_hold(key).ok_or(Code::UnknownHold)?;
-        self.require_signer(self.state.get_account(hold.to)?.wallet)?;
+        let (from, to) = (self.state.get_account(hold.from)?, self.state.get_account(hold.to)?);
+        self.require_signer(to.wallet)?;
         if let Some(amount) = captured_amount {
             require_condition(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
             require_condition((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
+            require_condition(!from.is_frozen() && !to.is_frozen(), Code::Frozen)?;
         }
         holds.remove(index, &self.state.accounts);
         let reason = captured_amount.map_or(HoldCloseReason::Voided, |_| HoldCloseReason::Captured);

@@ -24,6 +24,7 @@ fn find_equal_order(book: &Book, seat_index: u32, quote: &Quote) -> Option<u32> 
     book.find_order(seat_index, quote.client_order_id).filter(|order_index| {
         let order = book.get_order(*order_index);
         (order.get_side(), order.price, order.quantity) == (quote.side, quote.price, quote.quantity)
+            && order.get_expiry_slot().is_none()
     })
 }
 
@@ -31,6 +32,7 @@ impl Context<'_> {
     pub(super) fn replace_quotes(&mut self, market: MarketId, quotes: &[Quote]) -> Outcome {
         let book = &mut *self.lock_book(market)?;
         let seat_index = self.find_seat(book)?;
+        require_condition(quotes.is_empty() || !book.get_seat(seat_index).is_frozen(), Code::Frozen)?;
         if self.is_version_1() {
             return self.replace_quotes_atomically(book, seat_index, quotes);
         }
@@ -48,7 +50,7 @@ impl Context<'_> {
         }
         for (quote, _) in quotes.iter().zip(kept_orders).filter(|(_, kept_order)| kept_order.is_none()) {
             match self.check_resting(book, seat_index, quote) {
-                Ok(()) => self.rest_quote(book, seat_index, *quote),
+                Ok(()) => self.rest_quote(book, seat_index, *quote, None),
                 Err(code) => self.skip_quote(market, quote, code),
             }
         }

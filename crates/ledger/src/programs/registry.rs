@@ -1,9 +1,9 @@
 //! Instructions that append to the tables or change keys.
 
 use mesa_crypto::is_weak_key;
-use mesa_types::state::{Account, Asset, Market, MarketTables, Wallet};
+use mesa_types::state::{Account, Asset, Market, MarketTables, Policy, Wallet};
 use mesa_types::{
-    AccountId, AssetId, Code, Event, Instruction, MarketId, PublicKey, TransactionBody, WalletId,
+    AccountId, AssetId, Code, Event, Instruction, MarketId, PublicKey, Slot, TransactionBody, WalletId,
 };
 use parking_lot::Mutex;
 
@@ -16,9 +16,14 @@ const MAX_ASSETS: u32 = 1024;
 const MAX_MARKETS: usize = 1024;
 const MAX_DECIMALS: u8 = 18;
 
-/// Runs one of the four instructions that write the registry.
-pub(super) fn run(state: &mut State, body: &TransactionBody, events: &mut Vec<Event>) -> Result<(), Code> {
-    let is_operator_signer = body.iter_signers().any(|wallet| wallet == state.global.operator);
+/// Runs an instruction that writes the registry.
+pub(super) fn run(
+    state: &mut State,
+    slot: Slot,
+    body: &TransactionBody,
+    events: &mut Vec<Event>,
+) -> Result<(), Code> {
+    let is_operator_signer = body.is_authorized_by(state.global.operator);
     match body.instruction {
         Instruction::OpenWallet { key } => {
             require_condition(!is_weak_key(&key), Code::InvalidKey)?;
@@ -39,12 +44,20 @@ pub(super) fn run(state: &mut State, body: &TransactionBody, events: &mut Vec<Ev
             require_condition(state.accounts.len() < MAX_TABLE_RECORDS, Code::LimitExceeded)?;
             events.push(append_account(state, wallet, asset));
         }
-        Instruction::CreateAsset { issuer, decimals, symbol } => {
+        Instruction::CreateAsset { issuer, decimals, symbol }
+        | Instruction::CreateFreezableAsset { issuer, decimals, symbol } => {
             require_condition(is_operator_signer, Code::NotAuthorized)?;
             require_condition(issuer.0 < state.wallets.len(), Code::UnknownWallet)?;
             require_condition(decimals <= MAX_DECIMALS && is_valid_symbol(&symbol), Code::InvalidParameter)?;
             require_condition(state.assets.len() < MAX_ASSETS, Code::LimitExceeded)?;
-            let asset = AssetId(state.assets.push(&Asset { issuer, decimals, symbol, ..Asset::default() }));
+            let is_freezable = matches!(body.instruction, Instruction::CreateFreezableAsset { .. }).into();
+            let asset = AssetId(state.assets.push(&Asset {
+                issuer,
+                decimals,
+                is_freezable,
+                symbol,
+                ..Asset::default()
+            }));
             events.push(Event::AssetCreated { asset });
         }
         Instruction::CreateMarket { base_asset, quote_asset, tick_size, lot_size } => {
@@ -60,6 +73,10 @@ pub(super) fn run(state: &mut State, body: &TransactionBody, events: &mut Vec<Ev
             state.books.push(Mutex::new(Book::new(id, &MarketTables { market, ..MarketTables::default() })));
             events.push(Event::MarketCreated { market: id });
         }
+        Instruction::SetGuardians { ref guardians, threshold, requires_approval } => {
+            state.set_guardians(body, &Policy::new(guardians, threshold, requires_approval))?
+        }
+        Instruction::ApproveChange(ref approval) => events.extend(state.approve_change(slot, approval)?),
         _ => unreachable!("run_entry returns only registry instructions"),
     }
     Ok(())
@@ -90,10 +107,10 @@ fn is_valid_symbol(symbol: &[u8; 16]) -> bool {
 }
 
 impl Context<'_> {
-    pub(super) fn rotate_key(&mut self, key: PublicKey) -> Result<(), Code> {
+    pub(super) fn rotate_key(&mut self, wallet: WalletId, key: PublicKey) -> Result<(), Code> {
         require_condition(!is_weak_key(&key), Code::InvalidKey)?;
-        let (wallets, sender) = (&self.state.wallets, self.get_sender().0);
-        wallets.write(sender, &Wallet { key, trade_key: PublicKey::ZERO, ..wallets.read(sender) });
+        let wallets = &self.state.wallets;
+        wallets.write(wallet.0, &Wallet { key, trade_key: PublicKey::ZERO, ..wallets.read(wallet.0) });
         Ok(())
     }
 

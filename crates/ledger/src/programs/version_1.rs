@@ -35,7 +35,7 @@ impl Context<'_> {
             return Err(Failure { code: Code::WouldCross, index: index as u16 });
         }
         matching::cancel_all(book, seat_index, &mut self.output.events);
-        quotes.iter().for_each(|quote| self.rest_quote(book, seat_index, *quote));
+        quotes.iter().for_each(|quote| self.rest_quote(book, seat_index, *quote, None));
         Ok(())
     }
 }

@@ -149,7 +149,8 @@ impl TestChain {
             validators: vec![derive_validator_keys().to_validator_info(1, SignatureScheme::Ed25519)],
         };
         let (chain_id, temporary_directory) = (genesis.compute_chain_id(), tempfile::tempdir().unwrap());
-        let executor = Executor::new(mesa_ledger::State::new(&tables).unwrap(), genesis.compute_result());
+        let state = mesa_ledger::State::new(&tables, mesa_types::GenesisValidators::new(&genesis));
+        let executor = Executor::new(state.unwrap(), genesis.compute_result());
         let directory = DataDirectory::open(temporary_directory.path(), chain_id).unwrap();
         let (log, _) = BlockLog::open(&directory, 0).unwrap();
         let mut snapshot = Snapshot { header: SnapshotHeader::from_genesis(&genesis), tables };

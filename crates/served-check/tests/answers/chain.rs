@@ -107,7 +107,11 @@ impl TestChain {
         let store =
             ChainStore::open(&directory, log.get_reader(), snapshot, None, StoreConfig::default(), hooks)
                 .unwrap();
-        let executor = Executor::new(mesa_ledger::State::new(&chain.tables).unwrap(), chain.result).into();
+        let executor = Executor::new(
+            mesa_ledger::State::new(&chain.tables, chain.genesis.clone()).unwrap(),
+            chain.result,
+        )
+        .into();
         let barrier_count = Arc::<AtomicU64>::default();
         let node = Arc::new(TestNode {
             chain_id,

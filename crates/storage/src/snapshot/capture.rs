@@ -1,11 +1,13 @@
 //! Writes the base state as it was after one block, while later blocks are applied to it.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytemuck::Pod;
+use mesa_types::Governance;
 use mesa_types::state::{Global, Market};
 
-use super::file::write_table;
+use super::file::{EXTENDED_VERSION, encode_governance, select_version, write_table};
 use crate::background::PacedWriter;
 use crate::error::Result;
 use crate::state::BaseState;
@@ -18,6 +20,8 @@ pub(crate) struct SnapshotCapture {
     pub sidecar: SnapshotSidecar,
     pub start_time: Instant,
     global: Global,
+    governance: Option<Arc<Governance>>,
+    policy_count: u32,
     markets: Vec<Market>,
     /// The record count of each captured table, in file order.
     table_lengths: Vec<u32>,
@@ -35,12 +39,22 @@ impl SnapshotCapture {
         for book in state.list_books(markets.len()) {
             table_lengths.extend([book.seats.start_capture(), book.orders.start_capture()]);
         }
-        Self { header, sidecar, start_time: Instant::now(), global: state.global, markets, table_lengths }
+        Self {
+            header,
+            sidecar,
+            start_time: Instant::now(),
+            global: *state.global.read(),
+            governance: state.governance.read().clone(),
+            policy_count: state.policies.start_capture(),
+            markets,
+            table_lengths,
+        }
     }
 
     /// Writes the snapshot file.
     pub fn write(&self, state: &BaseState, writer: &mut PacedWriter<'_>) -> Result<()> {
-        writer.append_bytes(&self.header.encode())?;
+        let version = select_version(self.policy_count as usize, self.governance.as_deref());
+        writer.append_bytes(&self.header.encode(version))?;
         writer.append_bytes(bytemuck::bytes_of(&self.global))?;
         let (lengths, market_lengths) = self.table_lengths.split_at(4);
         copy_table(&state.wallets, lengths[0], writer)?;
@@ -51,6 +65,12 @@ impl SnapshotCapture {
         for (book, lengths) in state.list_books(self.markets.len()).iter().zip(market_lengths.chunks(2)) {
             copy_table(&book.seats, lengths[0], writer)?;
             copy_table(&book.orders, lengths[1], writer)?;
+        }
+        if version == EXTENDED_VERSION {
+            copy_table(&state.policies, self.policy_count, writer)?;
+            write_table(&encode_governance(self.governance.as_deref()), &mut |bytes| {
+                writer.append_bytes(bytes)
+            })?;
         }
         Ok(())
     }

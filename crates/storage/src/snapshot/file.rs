@@ -5,15 +5,17 @@ use std::path::Path;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::Pod;
 use mesa_types::state::{
-    Account, Asset, Global, Hold, Market, MarketTables, Order, Seat, StateTables, Wallet,
+    Account, Asset, Global, Hold, Market, MarketTables, Order, Policy, Seat, StateTables, Wallet,
 };
-use mesa_types::{BlockId, BlockResult, ChainId, Genesis, Hash, Slot};
+use mesa_types::{BlockId, BlockResult, ChainId, Genesis, Governance, Hash, Slot};
 
 use crate::error::{Result, StorageError};
 use crate::files::{NamedFile, check_version, encode};
 
 const MAGIC: [u8; 8] = *b"MESASNAP";
-const VERSION: u32 = 1;
+const BASE_VERSION: u32 = 1;
+/// The version that ends with the policies and the governance record.
+pub(super) const EXTENDED_VERSION: u32 = 2;
 const HEADER_BYTES: usize = 188;
 pub(super) const FIRST_TABLE_OFFSET: u64 = (HEADER_BYTES + size_of::<Global>()) as u64;
 /// Page faults dominate the time to read a large table, so it is read in parts of at least this size in parallel.
@@ -62,9 +64,18 @@ impl SnapshotHeader {
         SnapshotReader::open(path)?.read_header()
     }
 
-    pub(crate) fn encode(&self) -> Vec<u8> {
-        encode(&(MAGIC, VERSION, self))
+    pub(super) fn encode(&self, version: u32) -> Vec<u8> {
+        encode(&(MAGIC, version, self))
     }
+}
+
+/// Returns the lowest format version that can hold a state.
+pub(super) fn select_version(policy_count: usize, governance: Option<&Governance>) -> u32 {
+    if policy_count == 0 && governance.is_none() { BASE_VERSION } else { EXTENDED_VERSION }
+}
+
+pub(super) fn encode_governance(governance: Option<&Governance>) -> Vec<u8> {
+    governance.map(encode).unwrap_or_default()
 }
 
 /// The state after one block.
@@ -87,7 +98,7 @@ impl Snapshot {
             accounts: reader.read_table()?,
             assets: reader.read_table()?,
             holds: reader.read_table()?,
-            markets: Vec::new(),
+            ..StateTables::default()
         };
         for market in reader.read_table::<Market>()? {
             tables.markets.push(MarketTables {
@@ -96,6 +107,16 @@ impl Snapshot {
                 orders: reader.read_table()?,
             });
         }
+        if reader.version == EXTENDED_VERSION {
+            tables.policies = reader.read_table()?;
+            let bytes = reader.read_table()?;
+            if !bytes.is_empty() {
+                let governance = borsh::from_slice::<Governance>(&bytes).map_err(|error| {
+                    StorageError::from_corruption(path, format!("the governance record is invalid: {error}"))
+                })?;
+                tables.governance = Some(governance.into());
+            }
+        }
         reader.check_end()?;
         Ok(Self { header, tables })
     }
@@ -103,6 +124,7 @@ impl Snapshot {
     /// Checks that the file at `path` has the length that its table lengths imply, and returns that.
     pub(crate) fn check_length(path: &Path) -> Result<u64> {
         let mut reader = SnapshotReader::open(path)?;
+        reader.read_header()?;
         reader.offset = FIRST_TABLE_OFFSET;
         reader.skip_table::<Wallet>()?;
         reader.skip_table::<Account>()?;
@@ -111,6 +133,10 @@ impl Snapshot {
         for _ in 0..reader.skip_table::<Market>()? {
             reader.skip_table::<Seat>()?;
             reader.skip_table::<Order>()?;
+        }
+        if reader.version == EXTENDED_VERSION {
+            reader.skip_table::<Policy>()?;
+            reader.skip_table::<u8>()?;
         }
         reader.check_end().map(|()| reader.length)
     }
@@ -125,7 +151,8 @@ impl Snapshot {
         };
         let tables = &self.tables;
         let markets: Vec<Market> = tables.markets.iter().map(|tables| tables.market).collect();
-        append(&self.header.encode())?;
+        let version = select_version(tables.policies.len(), tables.governance.as_deref());
+        append(&self.header.encode(version))?;
         append(bytemuck::bytes_of(&tables.global))?;
         write_table(&tables.wallets, &mut append)?;
         write_table(&tables.accounts, &mut append)?;
@@ -135,6 +162,10 @@ impl Snapshot {
         for market in &tables.markets {
             write_table(&market.seats, &mut append)?;
             write_table(&market.orders, &mut append)?;
+        }
+        if version == EXTENDED_VERSION {
+            write_table(&tables.policies, &mut append)?;
+            write_table(&encode_governance(tables.governance.as_deref()), &mut append)?;
         }
         file.publish_file(path).map(drop)
     }
@@ -149,12 +180,14 @@ struct SnapshotReader {
     file: NamedFile,
     offset: u64,
     length: u64,
+    /// The format version, once the header is read.
+    version: u32,
 }
 
 impl SnapshotReader {
     fn open(path: &Path) -> Result<Self> {
         let file = NamedFile::open(path)?;
-        Ok(Self { length: file.get_length()?, offset: 0, file })
+        Ok(Self { length: file.get_length()?, offset: 0, file, version: 0 })
     }
 
     fn read_header(&mut self) -> Result<SnapshotHeader> {
@@ -167,7 +200,8 @@ impl SnapshotReader {
                 "the file does not start with MESASNAP",
             ));
         }
-        check_version(&self.file.path, VERSION, version)?;
+        check_version(&self.file.path, version.clamp(BASE_VERSION, EXTENDED_VERSION), version)?;
+        self.version = version;
         Ok(header)
     }
 

@@ -12,8 +12,8 @@ pub(crate) mod view;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use mesa_types::state::{Account, Asset, Global, Hold, Market, Order, Seat, StateTables, Wallet};
-use mesa_types::{MarketId, StateDelta};
+use mesa_types::state::{Account, Asset, Global, Hold, Market, Order, Policy, Seat, StateTables, Wallet};
+use mesa_types::{Governance, MarketId, StateDelta};
 use parking_lot::RwLock;
 
 use self::indexes::{ClientOrderIndex, HoldIndex, OrderIndex, SeatIndex};
@@ -46,7 +46,9 @@ impl Book {
 /// it never passes an open view, and a view takes each record that changed since it was opened from a block's delta.
 pub(crate) struct BaseState {
     height: AtomicU64,
-    pub global: Global,
+    pub global: RwLock<Global>,
+    pub governance: RwLock<Option<Arc<Governance>>>,
+    pub policies: Table<Policy>,
     pub wallets: Table<Wallet>,
     pub accounts: Table<Account>,
     pub assets: Table<Asset>,
@@ -63,7 +65,9 @@ impl BaseState {
         let books = tables.markets.into_iter().map(|tables| Book::new(height, tables.seats, tables.orders));
         Self {
             height: height.into(),
-            global: tables.global,
+            global: tables.global.into(),
+            governance: tables.governance.into(),
+            policies: Table::new(tables.policies),
             wallets: Table::new(tables.wallets),
             accounts: Table::new(tables.accounts),
             assets: Table::new(tables.assets),
@@ -99,6 +103,13 @@ impl BaseState {
     /// Advances the state by one block.
     pub fn apply_delta(&self, delta: &StateDelta) {
         let height = self.get_height() + 1;
+        if let Some(min_fee) = delta.min_fee {
+            self.global.write().min_fee = min_fee;
+        }
+        if delta.governance.is_some() {
+            self.governance.write().clone_from(&delta.governance);
+        }
+        self.policies.apply_delta(&delta.policies);
         self.wallets.apply_delta(&delta.wallets);
         self.accounts.apply_delta(&delta.accounts);
         self.assets.apply_delta(&delta.assets);

@@ -1,10 +1,12 @@
 //! Consistent reads of the state after one block: the base state under the deltas of the blocks above it.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytemuck::Pod;
-use mesa_types::state::{Account, Asset, Global, Hold, Market, MarketDelta, Order, TableDelta, Wallet};
-use mesa_types::{AccountId, AssetId, MarketId, StateDelta, WalletId};
+use mesa_types::state::{
+    Account, Asset, Global, Hold, Market, MarketDelta, Order, Policy, TableDelta, Wallet,
+};
+use mesa_types::{AccountId, AssetId, Governance, MarketId, StateDelta, WalletId};
 
 use super::pins::HeightPin;
 use super::shared_vector::SharedVector;
@@ -21,6 +23,8 @@ pub struct StateView<'a> {
     pub(super) base_height: u64,
     chain: Arc<Chain>,
     position: ChainPosition,
+    /// Admission reads it once per transaction.
+    global: OnceLock<Global>,
     _pin: HeightPin<'a>,
 }
 
@@ -31,7 +35,15 @@ impl<'a> StateView<'a> {
             let position = chain.get_position(level);
             (position.height, (chain, position))
         });
-        Self { shared, level, base_height: shared.base.get_height(), chain, position, _pin: pin }
+        Self {
+            shared,
+            level,
+            base_height: shared.base.get_height(),
+            chain,
+            position,
+            global: OnceLock::new(),
+            _pin: pin,
+        }
     }
 
     /// Returns the block that the view reflects.
@@ -41,7 +53,25 @@ impl<'a> StateView<'a> {
 
     /// Returns the global record.
     pub fn get_global(&self) -> Global {
-        self.shared.base.global
+        *self.global.get_or_init(|| {
+            let global = *self.shared.base.global.read();
+            Global {
+                min_fee: self.iter_deltas().find_map(|delta| delta.min_fee).unwrap_or(global.min_fee),
+                ..global
+            }
+        })
+    }
+
+    /// Returns the governance record, which is absent until the first approval of a validator change.
+    pub fn get_governance(&self) -> Option<Arc<Governance>> {
+        let changed = self.iter_deltas().find_map(|delta| delta.governance.clone());
+        changed.or_else(|| self.shared.base.governance.read().clone())
+    }
+
+    /// Returns the policy of `wallet`, if it has one.
+    pub fn get_policy(&self, wallet: &Wallet) -> Option<Policy> {
+        let index = wallet.get_policy_index()?;
+        get_record(&self.shared.base.policies.records, self.iter_deltas().map(|delta| &delta.policies), index)
     }
 
     /// Returns the length of the wallet table.

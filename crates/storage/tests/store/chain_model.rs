@@ -183,12 +183,22 @@ fn draw_state_delta(random: &mut Random, state: &StateTables, height: u64) -> St
         ..Order::default()
     });
     let market = Market { next_sequence: height, ..Market::default() };
+    // The fixture's heights have no record of snapshot version 2.
+    let is_due = |period| height > 20 && height.is_multiple_of(period);
+    let policy = mesa_types::state::Policy::new(&[WalletId(height as u32)], 1, false);
+    let set = ValidatorSet { number: height as u32, start_slot: Slot(0), min_fee: 0, members: Vec::new() };
     StateDelta {
         wallets,
         accounts,
         assets,
         holds,
         markets: vec![MarketDelta { id: MarketId(id), market, seats, orders }],
+        policies: TableDelta(Vec::from_iter(
+            is_due(3).then_some(((state.policies.len() as u32).min(height as u32 % 5), policy)),
+        )),
+        governance: is_due(11).then(|| Governance::new(set).into()),
+        min_fee: is_due(13).then_some(height),
+        scheduled_set: None,
     }
 }
 

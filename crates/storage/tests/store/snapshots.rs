@@ -8,7 +8,7 @@ use crate::chain_model::*;
 
 #[test]
 fn a_file_round_trips_and_every_other_length_is_an_error() {
-    let (directory, snapshot) = (tempfile::tempdir().unwrap(), ChainModel::new(12, 0).build_snapshot(12));
+    let (directory, snapshot) = (tempfile::tempdir().unwrap(), ChainModel::new(24, 0).build_snapshot(24));
     let path = directory.path().join("state.snapshot");
     snapshot.write(&path).unwrap();
     assert_eq!(Snapshot::read(&path), Ok(snapshot));
@@ -19,9 +19,9 @@ fn a_file_round_trips_and_every_other_length_is_an_error() {
         std::fs::write(&path, &bytes[..length]).unwrap();
         assert!(matches!(Snapshot::read(&path), Err(StorageError::Corrupt { .. })), "length {length}");
     }
-    bytes[8] = 2;
+    bytes[8] = 3;
     std::fs::write(&path, &bytes).unwrap();
-    assert!(matches!(Snapshot::read(&path), Err(StorageError::Version { expected: 1, actual: 2, .. })));
+    assert!(matches!(Snapshot::read(&path), Err(StorageError::Version { expected: 2, actual: 3, .. })));
 }
 
 #[test]

@@ -42,6 +42,11 @@ pub fn assert_view_matches(view: &StateView<'_>, model: &ChainModel) {
         assert_eq!(view.list_accounts(WalletId(id)), expected);
     }
     assert_eq!(view.list_assets(), state.assets);
+    assert_eq!((view.get_global(), &view.get_governance()), (state.global, &state.governance));
+    for index in 0..=state.policies.len() {
+        let wallet = mesa_types::state::Wallet { policy: index as u32 + 1, ..Default::default() };
+        assert_eq!(view.get_policy(&wallet), state.policies.get(index).copied());
+    }
     assert_eq!(view.list_markets(), state.markets.iter().map(|tables| tables.market).collect::<Vec<_>>());
     for account in (0..4).map(AccountId) {
         let mut expected = state.holds.clone();

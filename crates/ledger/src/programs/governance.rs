@@ -1,0 +1,61 @@
+//! Changes of the validator set and of `min_fee`.
+
+use mesa_crypto::{SignatureCheck, is_weak_key, verify_signature};
+use mesa_types::{ChangeApproval, Code, Event, Governance, Hash, SigningDomain, Slot, ValidatorSet};
+
+use super::require_condition;
+use crate::commitment::HashedGovernance;
+use crate::state::State;
+
+impl State {
+    /// Returns the latest scheduled validator set, which may not have started yet.
+    pub fn get_validator_set(&self) -> &ValidatorSet {
+        self.get_governance().map_or(&self.genesis.set, |governance| &governance.set)
+    }
+
+    /// Records `approval`, and returns an event if that schedules a set.
+    pub(super) fn approve_change(
+        &mut self,
+        slot: Slot,
+        approval: &ChangeApproval,
+    ) -> Result<Option<Event>, Code> {
+        let (set, change, index) =
+            (self.get_validator_set(), &approval.change, approval.validator.to_index());
+        require_condition(slot >= set.start_slot, Code::ChangePending)?;
+        change.check_schedule(set).map_err(|_| Code::InvalidParameter)?;
+        let approver =
+            set.members.get(index).filter(|member| member.info.stake > 0).ok_or(Code::NotAuthorized)?;
+        let digest = change.compute_digest(&self.genesis.chain_id);
+        let check = SignatureCheck {
+            public_key: approver.info.key,
+            signature: approval.signature,
+            domain: SigningDomain::Change,
+            digest,
+        };
+        require_condition(verify_signature(&check), Code::NotAuthorized)?;
+        require_condition(
+            !change.members.iter().any(|member| is_weak_key(&member.info.key)),
+            Code::InvalidKey,
+        )?;
+        let next_set = self.genesis.apply_change(set, change, slot).map_err(|_| Code::InvalidParameter)?;
+
+        let mut governance =
+            self.get_governance().map_or_else(|| Governance::new(set.clone()), |record| (**record).clone());
+        governance.approvals[index] = Hash(digest);
+        let mut event = None;
+        if governance.sum_approving_stake(Hash(digest)) >= set.compute_quorum_stake() {
+            event = Some(Event::SetScheduled { number: next_set.number, start_slot: next_set.start_slot });
+            governance = Governance::new(next_set);
+        }
+        self.governance = Some(HashedGovernance::new(governance.into()));
+        Ok(event)
+    }
+
+    /// Adopts the `min_fee` of a scheduled set that has started by `slot`.
+    pub(super) fn activate_min_fee(&mut self, slot: Slot) {
+        let set = self.get_validator_set();
+        if set.number > 0 && slot >= set.start_slot {
+            self.global.min_fee = set.min_fee;
+        }
+    }
+}

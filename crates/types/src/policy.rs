@@ -1,0 +1,59 @@
+//! The guardians of a wallet (specification, "Guardians").
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::instruction::MAX_GUARDIANS;
+use crate::{TransactionBody, WalletId};
+
+/// The wallets that can replace a wallet's key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C, align(8))]
+pub struct Policy {
+    /// The number of guardians that an approval needs, or 0 if there are none.
+    pub threshold: u8,
+    guardian_count: u8,
+    requires_approval: u8,
+    padding: u8,
+    guardians: [WalletId; MAX_GUARDIANS],
+}
+
+impl Policy {
+    /// Builds the record. Panics if there are more than [`MAX_GUARDIANS`].
+    pub fn new(guardians: &[WalletId], threshold: u8, requires_approval: bool) -> Self {
+        let (guardian_count, requires_approval) = (guardians.len() as u8, requires_approval.into());
+        let mut policy = Self { threshold, guardian_count, requires_approval, ..Self::default() };
+        policy.guardians[..guardians.len()].copy_from_slice(guardians);
+        policy
+    }
+
+    /// Returns the guardians in the order in which they were set.
+    pub fn get_guardians(&self) -> &[WalletId] {
+        &self.guardians[..MAX_GUARDIANS.min(self.guardian_count.into())]
+    }
+
+    /// Whether the guardians must approve every transaction that the wallet signs.
+    pub fn requires_approval(&self) -> bool {
+        self.requires_approval != 0
+    }
+
+    /// Whether `threshold` guardians authorize `body`.
+    pub fn is_approved_in(&self, body: &TransactionBody) -> bool {
+        let signers = self.get_guardians().iter().filter(|guardian| body.is_authorized_by(**guardian));
+        (1..=signers.count()).contains(&self.threshold.into())
+    }
+}
+
+impl TransactionBody {
+    /// Returns the first signer for which the transaction fails with `approval_required`. `uses_trade_key` tells
+    /// whether the sender signed with another key than its `key`.
+    pub fn find_unapproved_signer(
+        &self,
+        uses_trade_key: bool,
+        get_policy: impl Fn(WalletId) -> Option<Policy>,
+    ) -> Option<WalletId> {
+        self.iter_signers().skip(uses_trade_key.into()).find(|wallet| {
+            get_policy(*wallet)
+                .is_some_and(|policy| policy.requires_approval() && !policy.is_approved_in(self))
+        })
+    }
+}
