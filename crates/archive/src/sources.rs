@@ -168,5 +168,11 @@ fn verify_blocks(
     let blocks: Vec<_> = blocks.into_iter().map(convert_block).collect();
     let confirmation =
         blocks.last().and_then(|block| block.confirmation.clone()).expect("the last block is confirmed");
-    verify_batch(committee, &(first_height..first_height + blocks.len() as u64), blocks, &[], &confirmation)
+    verify_batch(
+        &mesa_crypto::SetHistory::new(committee.clone().into()),
+        &(first_height..first_height + blocks.len() as u64),
+        blocks,
+        &[],
+        &confirmation,
+    )
 }

@@ -35,6 +35,11 @@ pub trait Node: Send + Sync + 'static {
     /// The server calls this for every read, so it must be cheap.
     fn check_readable(&self) -> Result<(), Unavailable>;
 
+    /// Lists the proofs of the validator sets from `first_number` on.
+    fn list_set_proofs(&self, _first_number: u32) -> Vec<std::sync::Arc<mesa_types::SetProof>> {
+        Vec::new()
+    }
+
     /// Returns the validator's state and counters.
     fn get_status(&self) -> NodeStatus;
 }
@@ -59,9 +64,15 @@ pub struct PendingTransaction {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "`ErrorCode` describes each variant under the same name")]
 pub enum Unavailable {
-    Overloaded { retry_after_ms: u64 },
-    Halted { reason: String },
+    Overloaded {
+        retry_after_ms: u64,
+    },
+    Halted {
+        reason: String,
+    },
     CatchingUp,
+    /// The validator is about to leave the set. The code is `catching_up`, on which clients fail over.
+    Leaving,
     QuorumUnavailable,
 }
 
@@ -121,6 +132,10 @@ impl From<Unavailable> for RpcError {
                 Self::new(ErrorCode::Halted, format!("the validator is halted: {reason}"))
             }
             Unavailable::CatchingUp => Self::new(ErrorCode::CatchingUp, "the validator is catching up"),
+            Unavailable::Leaving => Self::new(
+                ErrorCode::CatchingUp,
+                "the validator is leaving the validator set; use another one",
+            ),
             Unavailable::QuorumUnavailable => Self::new(
                 ErrorCode::QuorumUnavailable,
                 "no quorum reported its finalized slot; set minContextSlot to read this validator's state",

@@ -18,7 +18,7 @@ use crate::ports::PortReservation;
 use crate::process::spawn_child;
 use crate::temporary::TemporaryDirectory;
 use crate::test_network::PORTS_PER_VALIDATOR;
-use crate::{NetworkDirectory, TestNetwork};
+use crate::{JoiningValidator, NetworkDirectory, TestNetwork};
 
 const DEFAULT_WAIT_TIMEOUT: Duration = Duration::from_secs(180);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,10 +26,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const LOG_TAIL_LINE_COUNT: usize = 15;
 
 struct Validator {
-    genesis_index: usize,
+    directory_index: usize,
     config: Config,
     child: Option<Child>,
     is_paused: bool,
+    /// It exited because it has left the validator set.
+    is_retired: bool,
+    _ports: Option<PortReservation>,
 }
 
 /// Validator processes on this machine. Dropping the cluster kills them. Methods block, and may be called
@@ -67,9 +70,16 @@ impl LocalCluster {
 
     /// Reads the configurations in an existing `directory`, and starts no process.
     pub fn open(program: impl AsRef<Path>, directory: NetworkDirectory) -> anyhow::Result<Self> {
-        let load_validator = |genesis_index| {
-            let config = Config::load(&directory.get_config_path(genesis_index))?;
-            anyhow::Ok(Validator { genesis_index, config, child: None, is_paused: false })
+        let load_validator = |directory_index| {
+            let config = Config::load(&directory.get_config_path(directory_index))?;
+            anyhow::Ok(Validator {
+                directory_index,
+                config,
+                child: None,
+                is_paused: false,
+                is_retired: false,
+                _ports: None,
+            })
         };
         let validators: Vec<_> =
             directory.list_validators()?.into_iter().map(load_validator).collect::<Result<_, _>>()?;
@@ -82,6 +92,33 @@ impl LocalCluster {
             wait_timeout: DEFAULT_WAIT_TIMEOUT,
             _temporary_resources: None,
         })
+    }
+
+    /// Writes the files of a validator that may join, on free ports, and returns its index. It starts no process.
+    pub fn add_validator(&mut self) -> anyhow::Result<usize> {
+        let ports = PortReservation::reserve_ports(PORTS_PER_VALIDATOR)?;
+        let get_address = |offset| SocketAddr::from((Ipv4Addr::LOCALHOST, ports.base_port + offset));
+        let joining = JoiningValidator {
+            address: get_address(2).to_string(),
+            bootstrap_peers: self.validators.iter().map(|peer| peer.config.peer_listen.to_string()).collect(),
+            rpc_address: get_address(0),
+            tuning: self.get_config(0).tuning.clone(),
+        };
+        let (directory_index, config) = joining.write(&self.directory)?;
+        self.validators.push(Validator {
+            directory_index,
+            config,
+            child: None,
+            is_paused: false,
+            is_retired: false,
+            _ports: Some(ports),
+        });
+        Ok(self.validators.len() - 1)
+    }
+
+    /// Whether [`Self::take_exit_status`] has seen a validator exit because it left the validator set.
+    pub fn is_retired(&self, index: usize) -> bool {
+        self.validators[index].is_retired
     }
 
     /// Returns the network's files.
@@ -101,7 +138,7 @@ impl LocalCluster {
 
     /// Returns the file that receives a validator's output.
     pub fn get_log_path(&self, index: usize) -> PathBuf {
-        self.directory.get_log_path(self.validators[index].genesis_index)
+        self.directory.get_log_path(self.validators[index].directory_index)
     }
 
     /// Returns a validator's RPC address as `host:port`.
@@ -126,10 +163,10 @@ impl LocalCluster {
         self.wait_timeout = timeout;
     }
 
-    /// Starts every validator that is not running, on its existing data.
+    /// Starts every validator that is neither running nor retired, on its existing data.
     pub fn start_stopped(&mut self) -> anyhow::Result<()> {
         for index in 0..self.validators.len() {
-            if self.validators[index].child.is_none() {
+            if self.validators[index].child.is_none() && !self.is_retired(index) {
                 self.restart_validator(index)?;
             }
         }
@@ -145,10 +182,11 @@ impl LocalCluster {
         let mut command = Command::new(&self.program);
         command
             .args(["validator", "--config"])
-            .arg(self.directory.get_config_path(self.validators[index].genesis_index));
+            .arg(self.directory.get_config_path(self.validators[index].directory_index));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = spawn_child(command).with_context(|| format!("cannot run {}", self.program.display()))?;
         self.validators[index].child = Some(child);
+        self.validators[index].is_retired = false;
         Ok(())
     }
 
@@ -211,14 +249,15 @@ impl LocalCluster {
         let child = &mut self.validators[index].child;
         let status = child.as_mut().map_or(Ok(None), Child::try_wait)?;
         child.take_if(|_| status.is_some());
+        self.validators[index].is_retired |= status.is_some_and(|status| status.success());
         Ok(status)
     }
 
-    /// Fails with the end of its log if a validator has exited by itself.
+    /// Fails with the end of its log if a validator has exited with an error.
     pub fn check_processes(&mut self) -> anyhow::Result<()> {
         anyhow::ensure!(!crate::is_interrupted(), "interrupted by a signal");
         for index in 0..self.validators.len() {
-            if let Some(status) = self.take_exit_status(index)? {
+            if let Some(status) = self.take_exit_status(index)?.filter(|status| !status.success()) {
                 bail!(
                     "validator {index} exited with {status}; its log ends with:\n{}",
                     self.read_log_tail(index)
@@ -252,9 +291,12 @@ impl LocalCluster {
     pub fn wait_until_ready(&mut self) -> anyhow::Result<()> {
         for index in 0..self.validators.len() {
             if self.validators[index].child.is_some() && !self.validators[index].is_paused {
-                self.wait_until_status(index, |status| {
+                let result = self.wait_until_status(index, |status| {
                     status.node.readiness == Readiness::Ready && status.finalized_height > 0
-                })?;
+                });
+                if !self.is_retired(index) {
+                    result?;
+                }
             }
         }
         Ok(())
@@ -269,6 +311,7 @@ impl LocalCluster {
         let start_time = Instant::now();
         loop {
             self.check_processes()?;
+            ensure!(!self.is_retired(index), "validator {index} has left the validator set");
             match self.fetch_status(index) {
                 Ok(status) if condition(&status) => return Ok(status),
                 last_result if start_time.elapsed() > self.wait_timeout => bail!(

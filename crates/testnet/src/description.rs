@@ -123,7 +123,7 @@ impl NetworkDescription {
         let genesis = directory.write_genesis(&self.chain, tables, validators)?;
         for (index, peer) in peer_listeners.into_iter().enumerate() {
             let monitoring = SocketAddr::new(rpc_address.ip(), monitoring_port);
-            directory.write_config(index, Listeners { peer, rpc: rpc_address, monitoring }, tuning)?;
+            directory.write_config(index, Listeners { peer, rpc: rpc_address, monitoring }, &[], tuning)?;
         }
         let record =
             CreationRecord { version: 1, chain_id, directory: std::path::absolute(directory.get_path())? };
@@ -152,7 +152,7 @@ impl NetworkDescription {
     }
 }
 
-fn parse_address(address: &str) -> anyhow::Result<(IpAddr, u16)> {
+pub(crate) fn parse_address(address: &str) -> anyhow::Result<(IpAddr, u16)> {
     let parts =
         address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse::<NonZeroU16>().ok()?)));
     let (host, port) = parts.with_context(|| format!("address is {address:?}, expected host:port"))?;

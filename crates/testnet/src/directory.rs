@@ -50,7 +50,7 @@ impl NetworkDirectory {
         self.0.join(SNAPSHOT_FILE)
     }
 
-    /// Returns the directory of the validator with genesis index `index`.
+    /// Returns the directory of a validator. `index` is its genesis index, or a higher number if it joined later.
     pub fn get_validator_path(&self, index: usize) -> PathBuf {
         self.0.join(format!("{VALIDATOR_PREFIX}{index}"))
     }
@@ -82,7 +82,7 @@ impl NetworkDirectory {
         serde_json::from_slice(&fs::read(&path).with_context(context)?).with_context(context)
     }
 
-    /// Lists the genesis indexes of the validators that have a configuration here, in ascending order.
+    /// Lists the indexes of the validators that have a configuration here, in ascending order.
     pub fn list_validators(&self) -> anyhow::Result<Vec<usize>> {
         let entries = fs::read_dir(&self.0).with_context(|| format!("cannot list {}", self.0.display()))?;
         let mut indexes: Vec<usize> = entries
@@ -119,6 +119,7 @@ impl NetworkDirectory {
         &self,
         index: usize,
         listeners: Listeners,
+        bootstrap_peers: &[String],
         tuning: &Tuning,
     ) -> anyhow::Result<Config> {
         let path = self.get_config_path(index);
@@ -129,6 +130,7 @@ impl NetworkDirectory {
             genesis_file: shared_directory.join(GENESIS_FILE),
             genesis_snapshot_file: shared_directory.join(SNAPSHOT_FILE),
             peers_file: shared_directory.join(PEERS_FILE),
+            bootstrap_peers: bootstrap_peers.to_vec(),
             key_file: "key.json".into(),
             data_directory: DATA_DIRECTORY.into(),
             peer_listen: listeners.peer,

@@ -10,7 +10,7 @@ use mesa_validator::Tuning;
 use rayon::prelude::*;
 
 use crate::directory::{Listeners, create_directory, select_peer_bind_address};
-use crate::state::{derive_demo_key, derive_key};
+use crate::state::{derive_demo_key, derive_key, derive_wallet_key};
 use crate::{ChainParameters, DEMO_WALLET_NAMES, InitialState, NetworkDirectory};
 
 const STAKE: u64 = 1_000;
@@ -102,7 +102,7 @@ impl TestNetwork {
                 actual == expected,
                 "the seed gives validator {index} the key {actual}, expected {expected}"
             );
-            let config = directory.write_config(index, self.get_listeners(index), &tuning)?;
+            let config = directory.write_config(index, self.get_listeners(index), &[], &tuning)?;
             KeyFile { key, wallet: None }.write(&config.key_file)?;
             let data_directory = DataDirectory::open(&config.data_directory, chain_id)?;
             BlockLog::initialize(&data_directory)?;
@@ -110,14 +110,24 @@ impl TestNetwork {
         })
     }
 
-    /// Writes the demo wallets' key files, if the state has any.
+    /// Writes the demo wallets' key files, or as `spare` that of the wallet that no benchmark workload uses.
     pub fn write_wallets(&self, directory: &NetworkDirectory) -> anyhow::Result<()> {
-        let names = DEMO_WALLET_NAMES.iter().filter(|_| self.state == InitialState::Demo);
-        for (wallet, name) in (0..).map(WalletId).zip(names) {
+        let wallets = match self.state {
+            InitialState::Demo => (0..)
+                .map(WalletId)
+                .zip(DEMO_WALLET_NAMES)
+                .map(|(wallet, name)| (wallet, name, derive_demo_key(&self.seed, wallet)))
+                .collect(),
+            InitialState::Workload(layout) | InitialState::Trace(layout) => {
+                let wallet = WalletId(layout.wallet_count - 1);
+                vec![(wallet, "spare", derive_wallet_key(wallet))]
+            }
+        };
+        for (wallet, name, key) in wallets {
             let path = directory.get_wallet_path(name);
             create_directory(path.parent().context("the wallet path has no parent")?)?;
             if !path.exists() {
-                KeyFile { key: derive_demo_key(&self.seed, wallet), wallet: Some(wallet) }.write(&path)?;
+                KeyFile { key, wallet: Some(wallet) }.write(&path)?;
             }
         }
         Ok(())

@@ -4,18 +4,20 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use mesa_crypto::{Committee, KeyFile, ValidatorKeys};
+use mesa_crypto::{Committee, KeyFile, SetHistory, ValidatorKeys};
+use mesa_network::TransportError;
 use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner};
-use mesa_types::{ChainId, Genesis, ValidatorId};
+use mesa_types::{ChainId, Genesis, Slot, ValidatorId};
 
 use crate::Config;
+use crate::membership::{Discovery, Retired};
 use crate::node_parts::NodeSettings;
 
 /// The network and our place in its stake table.
 pub(crate) struct Identity {
     pub genesis: Genesis,
     pub chain_id: ChainId,
-    pub committee: Arc<Committee>,
+    pub sets: SetHistory,
     pub validator: ValidatorId,
     pub keys: ValidatorKeys,
     pub peer_addresses: Vec<String>,
@@ -34,19 +36,84 @@ pub fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
 }
 
 impl Identity {
+    /// Reads the files. It fails unless the latest stored set has the key.
     pub fn load(config: &Config) -> anyhow::Result<Self> {
-        let genesis = read_genesis(&config.genesis_file)?;
-        let committee = Arc::new(Committee::new(&genesis)?);
-        let keys = ValidatorKeys::new(KeyFile::read(&config.key_file)?.key);
-        let validator = committee.find_validator(&keys.get_public_key()).with_context(|| {
-            format!(
-                "key {} of {} is not a genesis validator",
-                keys.get_public_key(),
-                config.key_file.display()
-            )
+        let identity = Self::read_files(config)?;
+        let (key, latest) = (identity.keys.get_public_key(), identity.sets.get_latest());
+        let validator = latest.find_validator(&key).with_context(|| {
+            let expected = match latest.get_set().number {
+                0 => "a genesis validator".to_owned(),
+                number => format!("in validator set {number}"),
+            };
+            format!("key {key} of {} is not {expected}", config.key_file.display())
         })?;
-        let peer_addresses = read_json(&config.peers_file)?;
-        Ok(Self { chain_id: committee.get_chain_id(), genesis, committee, validator, keys, peer_addresses })
+        Ok(Self { validator, ..identity })
+    }
+
+    /// Reads the files, locks the data directory, and asks peers for set proofs until one has the key.
+    pub fn wait_for_membership(config: &Config) -> anyhow::Result<(Self, DataDirectory, Discovery)> {
+        let identity = Self::read_files(config)?;
+        let (key, sets) = (identity.keys.get_public_key(), &identity.sets);
+        let directory = DataDirectory::open(&config.data_directory, identity.chain_id)?;
+        let discovery = Discovery::new(config.bootstrap_peers.clone(), identity.peer_addresses.clone())?;
+        if !sets
+            .get_latest()
+            .get_set()
+            .members
+            .iter()
+            .any(|member| member.info.key == key && member.info.stake > 0)
+        {
+            let goal = format!("a validator set with key {key} of {}", config.key_file.display());
+            discovery.wait_for_sets(sets, &directory, &goal, || {
+                sets.get_committee(Slot(0)).find_validator(&key).is_some()
+                    || sets.list_proofs(1).iter().any(|proof| proof.set.find_validator(&key).is_some())
+            })?;
+        }
+        let latest = sets.get_latest();
+        let retired = Retired { set_number: latest.get_set().number, pending_count: 0 };
+        Ok((
+            Self { validator: latest.find_validator(&key).ok_or(retired)?, ..identity },
+            directory,
+            discovery,
+        ))
+    }
+
+    /// The caller sets `validator`.
+    fn read_files(config: &Config) -> anyhow::Result<Self> {
+        let genesis = read_genesis(&config.genesis_file)?;
+        let sets = SetHistory::new(Arc::new(Committee::new(&genesis)?));
+        for proof in mesa_storage::read_set_proofs(&config.data_directory)? {
+            sets.append_proof(proof).with_context(|| {
+                format!(
+                    "{} does not belong to {}",
+                    config.data_directory.display(),
+                    config.genesis_file.display()
+                )
+            })?;
+        }
+        let keys = ValidatorKeys::new(KeyFile::read(&config.key_file)?.key);
+        let peer_addresses: Vec<String> = read_json(&config.peers_file)?;
+        let (actual, expected) = (peer_addresses.len(), genesis.validators.len());
+        ensure!(actual == expected, TransportError::AddressCount { expected, actual });
+        Ok(Self {
+            chain_id: genesis.compute_chain_id(),
+            genesis,
+            sets,
+            validator: ValidatorId(0),
+            keys,
+            peer_addresses,
+        })
+    }
+
+    /// Returns our stake in `committee`, which may give our id to another key.
+    pub fn get_stake(&self, committee: &Committee) -> u64 {
+        let has_key = committee.get_key(self.validator) == Some(self.keys.get_public_key());
+        if has_key { committee.get_stake(self.validator) } else { 0 }
+    }
+
+    /// Returns the set before the latest, or the genesis set if it is the only one.
+    pub fn get_previous_committee(&self) -> Arc<Committee> {
+        self.sets.get_committee(Slot(self.sets.get_latest().get_set().start_slot.0.saturating_sub(1)))
     }
 
     pub fn get_settings<'a>(&'a self, config: &'a Config) -> NodeSettings<'a> {
@@ -67,6 +134,11 @@ impl Identity {
 /// that it recovers under rule R3 instead of signing twice.
 pub fn initialize_data_directory(config: &Config) -> anyhow::Result<()> {
     let identity = Identity::load(config)?;
+    let set_number = identity.sets.get_latest().get_set().number;
+    ensure!(
+        set_number == 0,
+        "the network has reached validator set {set_number}; start without --initialize"
+    );
     let directory = DataDirectory::open(&config.data_directory, identity.chain_id)?;
     ensure!(
         directory.list_snapshots()?.is_empty(),

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use mesa_consensus::{BlockTemplate, CommitteeAuthenticator, Input, LeaderView};
+use mesa_crypto::Committee;
 use mesa_guard::ArrivalVerifier;
 use mesa_mempool::{Action, LaneCounters, Mempool, MempoolConfig, Outbox, WalletTable};
 use mesa_network::NetworkHandle;
@@ -40,6 +41,7 @@ pub(crate) enum Event {
     BlockStored(Block),
     ViewChanged(LeaderView),
     BuildPayload(BlockTemplate),
+    CommitteeChanged(Arc<Committee>),
     Confirmed(Arc<ExecutedBlock>),
     #[cfg(feature = "fault-injection")]
     InjectFault(mesa_mempool::LaneFault, mesa_types::Slot),
@@ -101,6 +103,10 @@ impl MempoolHandle {
         self.post_event(Event::ViewChanged(view));
     }
 
+    pub fn set_committee(&self, committee: Arc<Committee>) {
+        self.post_event(Event::CommitteeChanged(committee));
+    }
+
     pub fn request_payload(&self, template: BlockTemplate) {
         self.post_event(Event::BuildPayload(template));
     }
@@ -138,10 +144,10 @@ pub(crate) fn create_mempool(
         wallets.set_wallet(id, &record);
     }
     let config = MempoolConfig {
-        committee: identity.committee.clone(),
+        committee: identity.sets.get_latest(),
         validator: identity.validator,
         authenticator: Arc::new(CommitteeAuthenticator::new(
-            identity.committee.clone(),
+            identity.sets.get_latest(),
             identity.keys.clone(),
         )),
         is_connected: Box::new(move |peer| network.is_connected(peer)),
@@ -246,6 +252,7 @@ impl MempoolService {
             Event::InvalidBatch(origin) => self.mempool.ban_origin(origin),
             Event::BlockStored(block) => self.mempool.insert_block(block),
             Event::ViewChanged(view) => self.mempool.change_view(view),
+            Event::CommitteeChanged(committee) => drop(committee),
             Event::BuildPayload(template) => {
                 self.mempool.handle_deadline(start.elapsed());
                 self.run_actions();

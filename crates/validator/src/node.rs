@@ -10,7 +10,7 @@ use mesa_guard::Guard;
 use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, RpcConfig, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, ChainId, Slot, TransactionId, ValidatorId, WalletId};
+use mesa_types::{AccountId, ChainId, SetProof, Slot, TransactionId, ValidatorId, WalletId};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::admission::{OVERLOADED, admit_transactions};
@@ -62,12 +62,18 @@ pub(crate) struct ValidatorNode {
     #[cfg(feature = "fault-injection")]
     pub inbox: crate::inbox::Inbox,
     pub router: Router,
+    pub membership: Arc<crate::membership::Membership>,
     pub read_barriers: Arc<ReadBarriers>,
     pub archive_watch: Arc<crate::archive_watch::ArchiveWatch>,
     pub proof_permits: Arc<Semaphore>,
 }
 
 impl ValidatorNode {
+    /// Returns the validator set of the confirmed slot.
+    pub fn get_committee(&self) -> Arc<mesa_crypto::Committee> {
+        self.membership.identity.sets.get_committee(self.get_confirmed_slot())
+    }
+
     pub fn get_confirmed_slot(&self) -> Slot {
         self.store.get_position(ReadLevel::Confirmed).slot
     }
@@ -75,7 +81,9 @@ impl ValidatorNode {
 
 impl Node for ValidatorNode {
     fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
-        if let Err(cause) = self.health.check_writable(self.get_confirmed_slot()) {
+        let slot = self.get_confirmed_slot();
+        let leaving = self.membership.is_leaving(slot).then_some(Unavailable::Leaving);
+        if let Some(cause) = leaving.or_else(|| self.health.check_writable(slot).err()) {
             return vec![Err(Refusal::Unavailable(cause)); transactions.len()];
         }
         let results = admit_transactions(&self.chain_id, &self.store, &self.mempool.outbox, transactions);
@@ -112,6 +120,10 @@ impl Node for ValidatorNode {
 
     fn check_readable(&self) -> Result<(), Unavailable> {
         self.health.check_writable(self.get_confirmed_slot())
+    }
+
+    fn list_set_proofs(&self, first_number: u32) -> Vec<Arc<SetProof>> {
+        self.membership.identity.sets.list_proofs(first_number)
     }
 
     fn get_status(&self) -> NodeStatus {

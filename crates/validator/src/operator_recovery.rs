@@ -114,11 +114,13 @@ fn merge_exports(
     lost_validators: &[ValidatorId],
     approved_version: Option<u8>,
 ) -> anyhow::Result<RestartPlan> {
-    let committee = &identity.committee;
-    let mut unlisted: BTreeSet<_> =
-        (0..committee.get_validator_count()).map(|index| ValidatorId(index as u16)).collect();
+    let committee = &identity.sets.get_latest();
+    let mut unlisted: BTreeSet<_> = crate::membership::list_members(committee).into_iter().collect();
     for validator in exports.iter().map(|export| &export.validator).chain(lost_validators) {
-        ensure!(unlisted.remove(validator), "validator {validator} is listed twice or is not in the genesis");
+        ensure!(
+            unlisted.remove(validator),
+            "validator {validator} is listed twice or is not in the validator set"
+        );
     }
     if let Some(validator) = unlisted.first() {
         bail!(

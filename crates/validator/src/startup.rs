@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use mesa_consensus::{CommitteeAuthenticator, Core, Protocol};
+use mesa_consensus::{CommitteeAuthenticator, Core};
 use mesa_overlay::CachingAuthenticator;
 use mesa_replica::{ConsensusTuning, Replica, Topology, build_core_config};
 use mesa_rpc::RpcServer;
-use mesa_storage::{DataDirectory, ReadLevel};
+use mesa_storage::ReadLevel;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
@@ -23,6 +23,7 @@ use crate::health::Health;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::incident_log::run_pending_rebuild;
+use crate::membership::{Membership, SetServer};
 use crate::mempool_service::{MempoolHandle, MempoolService, create_mempool};
 use crate::metrics::Metrics;
 use crate::monitoring::Monitor;
@@ -40,7 +41,8 @@ use crate::{Config, block_server, committer, evidence, log_writer};
 /// A ledger with fewer wallets is taken for a demo or a test, whose validators share their host.
 const MIN_DEDICATED_WALLET_COUNT: usize = 100_000;
 
-/// Runs a validator in this process. It returns only with a fatal error or [`crate::RestartRequired`].
+/// Runs a validator in this process. It returns only with a fatal error, [`crate::RestartRequired`] or
+/// [`crate::Retired`].
 pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     for key in &config.tuning.ignored_keys {
         tracing::warn!("the configuration key tuning.{key} has no effect in this release; delete it");
@@ -55,31 +57,32 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         tracing::debug!(%error, "huge pages stay enabled");
     }
     start_worker_pool(core_count)?;
-    let identity = Identity::load(config)?;
+    let (identity, directory, discovery) = Identity::wait_for_membership(config)?;
+    let identity = Arc::new(identity);
     let (chain_id, validator) = (identity.chain_id, identity.validator);
     tracing::info!(%chain_id, %validator, core_count, signature_backend = mesa_crypto::get_backend_name(), "starting");
-    let directory = DataDirectory::open(&config.data_directory, chain_id)?;
     let settings = identity.get_settings(config);
     run_pending_rebuild(&settings, &directory)?;
-    let protocol = Arc::new(Protocol::new(&identity.genesis));
     let (supervisor, fatal_errors) = Supervisor::new();
     let (inbox, metrics) = (Inbox::default(), Arc::new(Metrics::new()));
 
-    let RestoredState { log, store, execution, restore, records } =
-        restore_state(config, &identity, &protocol, &directory, &inbox, &supervisor)?;
+    let RestoredState { protocol, log, store, execution, restore, records } =
+        restore_state(config, &identity, &directory, &inbox, &supervisor)?;
     // After the guard has started, because its own threads inherit the workers' class.
     let wallet_count = store.read_state(ReadLevel::Confirmed).get_wallet_count();
     if config.tuning.core_count.is_none() && wallet_count >= MIN_DEDICATED_WALLET_COUNT {
         move_workers_to_idle_class();
     }
     let (mempool, mempool_events) = MempoolHandle::new(config.tuning.mempool_capacity);
-    let (sync, sync_queues) = SyncHandle::new(identity.committee.get_validator_count());
+    let (sync, sync_queues) = SyncHandle::new();
     let (receipts, receipt_events) = ReceiptHandle::new();
-    let authenticator = CommitteeAuthenticator::new(identity.committee.clone(), identity.keys.clone());
+    let authenticator = CommitteeAuthenticator::new(identity.sets.get_latest(), identity.keys.clone());
     let authenticator = Arc::new(CachingAuthenticator::new(authenticator));
     let slot_duration = Duration::from_millis(identity.genesis.slot_duration_ms);
-    let topology = Topology::from_validator_count(identity.committee.get_validator_count());
+    let topology = Topology::from_validator_count(identity.sets.get_latest().get_validator_count());
+    let set_server = SetServer::new(identity.sets.clone());
     let receivers = Receivers {
+        set_server: set_server.clone(),
         inbox: inbox.clone(),
         mempool: mempool.clone(),
         sync: sync.clone(),
@@ -87,6 +90,12 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     };
     let (router, transport) =
         Router::start(config, &identity, protocol.clone(), topology, authenticator.clone(), receivers)?;
+    let membership = Arc::new(Membership::new(
+        identity.clone(),
+        config.data_directory.clone(),
+        router.clone(),
+        mempool.clone(),
+    ));
     let tuning = ConsensusTuning::default();
     let mut core_config =
         build_core_config(protocol.clone(), slot_duration, validator, rand::random(), topology, &tuning);
@@ -105,6 +114,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         #[cfg(feature = "fault-injection")]
         inbox: inbox.clone(),
         router: router.clone(),
+        membership: membership.clone(),
         read_barriers: Arc::new(ReadBarriers::new(inbox.clone(), metrics.clone())),
         genesis_snapshot: crate::restore::open_genesis_snapshot(&settings)?,
         archive_watch: ArchiveWatch::new(&config.tuning),
@@ -196,22 +206,26 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let state_sync = StateSync {
         directory: directory.clone(),
         store: store.clone(),
-        committee: identity.committee.clone(),
+        sets: identity.sets.clone(),
         protocol,
         network: router.network.clone(),
         health: node.health.clone(),
         inbox: inbox.clone(),
     };
     state_sync.start(sync_queues, &supervisor)?;
+    let (membership_store, membership_inbox) = (store.clone(), inbox.clone());
+    supervisor.spawn_thread("membership", move || {
+        membership.follow_sets(discovery, &set_server, &membership_store, &membership_inbox)
+    })?;
     supervisor.spawn_thread("log-writer", || log_writer::run_log_writer(log, log_queue, inbox, metrics))?;
     supervisor
         .spawn_thread("block-server", || block_server::run_block_server(store, router, request_queue))?;
     supervisor.spawn_thread("committer", || committer.run(commit_queue))?;
     supervisor
         .spawn_thread("receipts", move || receipt_service.run_exchange(slot_duration, receipt_events))?;
-    let (evidence_store, committee) = (EvidenceStore::new(directory.get_path()), identity.committee.clone());
+    let (evidence_store, sets) = (EvidenceStore::new(directory.get_path()), identity.sets.clone());
     supervisor.spawn_thread("evidence", move || {
-        evidence_store.record_conflicts(&committee, conflict_queue);
+        evidence_store.record_conflicts(&sets, conflict_queue);
         Ok(())
     })?;
     supervisor.spawn_thread("mempool", || mempool_service.run())?;

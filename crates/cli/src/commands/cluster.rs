@@ -72,7 +72,7 @@ fn print_cluster(cluster: &LocalCluster, output: OutputFormat) -> anyhow::Result
     let chain_id = cluster.get_directory().read_genesis()?.compute_chain_id();
     let mut lines = vec![format!("chain {chain_id}")];
     let mut validators = Vec::new();
-    for index in 0..cluster.get_validator_count() {
+    for index in (0..cluster.get_validator_count()).filter(|index| !cluster.is_retired(*index)) {
         let (rpc, log) = (format!("http://{}", cluster.get_rpc_address(index)), cluster.get_log_path(index));
         let monitoring =
             cluster.get_config(index).monitoring_listen.map(|address| format!("http://{address}"));
@@ -105,7 +105,12 @@ fn report_exits(cluster: &mut LocalCluster) -> anyhow::Result<()> {
     while !mesa_testnet::is_interrupted() {
         for index in 0..cluster.get_validator_count() {
             if let Some(status) = cluster.take_exit_status(index)? {
-                eprintln!("A validator exited with {status}; see {}", cluster.get_log_path(index).display());
+                let cause = if status.success() {
+                    "left the validator set".into()
+                } else {
+                    format!("exited with {status}")
+                };
+                eprintln!("A validator {cause}; see {}", cluster.get_log_path(index).display());
             }
         }
         ensure!(

@@ -1,4 +1,4 @@
-//! `mesa validator`: runs one validator until it is killed or fails.
+//! `mesa validator`: runs one validator until it is killed, fails or leaves the validator set.
 
 use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::Context;
-use mesa_validator::{Config, RestartRequired};
+use mesa_validator::{Config, RestartRequired, Retired};
 use tracing_subscriber::EnvFilter;
 
 use crate::output::OutputFormat;
@@ -54,6 +54,10 @@ pub fn run_node(output: OutputFormat, run: impl FnOnce() -> anyhow::Result<()>) 
                 .args(arguments)
                 .exec();
             Err(error).context("cannot restart after a state sync; start the validator again")
+        }
+        Err(error) if error.is::<Retired>() => {
+            tracing::info!("{}", error.root_cause());
+            Ok(())
         }
         result => result,
     }

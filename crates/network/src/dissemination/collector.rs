@@ -88,7 +88,7 @@ pub struct ShardCollector {
     own_id: ValidatorId,
     is_plausible: Box<dyn Fn(ValidatorId, Slot) -> bool + Send>,
     leaders: BTreeMap<ValidatorId, VersionMap>,
-    proposal_limit: usize,
+    max_block_bytes: usize,
     shard_limit: usize,
     muted_until: BTreeMap<ValidatorId, Duration>,
     verification_count: u64,
@@ -104,8 +104,8 @@ impl ShardCollector {
         is_plausible: impl Fn(ValidatorId, Slot) -> bool + Send + 'static,
     ) -> Self {
         Self {
-            proposal_limit: get_proposal_limit(max_block_bytes),
-            shard_limit: get_shard_limit(committee.get_validator_count(), max_block_bytes),
+            max_block_bytes,
+            shard_limit: get_shard_limit(&committee, max_block_bytes),
             committee,
             own_id,
             is_plausible: Box::new(is_plausible),
@@ -113,6 +113,13 @@ impl ShardCollector {
             muted_until: BTreeMap::new(),
             verification_count: 0,
         }
+    }
+
+    /// Adopts the next validator set. Its keys include those of the previous set, whose shards stay acceptable.
+    pub(super) fn set_committee(&mut self, committee: Arc<Committee>) {
+        let get_limit = |committee| get_shard_limit(committee, self.max_block_bytes);
+        self.shard_limit = get_limit(&self.committee).max(get_limit(&committee));
+        self.committee = committee;
     }
 
     /// Returns the number of header signatures that were verified.
@@ -238,7 +245,7 @@ impl ShardCollector {
     }
 
     fn check_proposal_length(&self, actual: usize) -> Result<(), ShardError> {
-        let limit = self.proposal_limit;
+        let limit = get_proposal_limit(self.max_block_bytes);
         (actual <= limit).then_some(()).ok_or(ShardError::ProposalTooLong { actual, limit })
     }
 

@@ -1,12 +1,14 @@
 //! Decides what each outgoing proposal and each frame of the shard channel causes, without I/O.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use mesa_crypto::Committee;
 use mesa_types::{Slot, ValidatorId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
-use super::encoder::{ShardPlanner, encode_direct, list_peers};
+use super::encoder::{SetPlanners, encode_direct};
 use super::{DecodeJob, DisseminationConfig, OutgoingProposal, ReceivedProposal, ShardCollector, ShardError};
 
 /// A command of the [`ShardDispatcher`].
@@ -25,8 +27,7 @@ pub enum ShardAction {
 
 /// The part of dissemination that runs on the caller's thread. Erasure coding is left to the caller.
 pub struct ShardDispatcher {
-    peers: Vec<ValidatorId>,
-    planner: ShardPlanner,
+    planners: RwLock<SetPlanners>,
     collector: Mutex<ShardCollector>,
 }
 
@@ -38,8 +39,7 @@ impl ShardDispatcher {
     ) -> Self {
         let DisseminationConfig { committee, own_id, max_block_bytes, .. } = config;
         Self {
-            peers: list_peers(*own_id, committee.get_validator_count()),
-            planner: ShardPlanner::new(config),
+            planners: RwLock::new(SetPlanners::new(config.clone())),
             collector: Mutex::new(ShardCollector::new(
                 committee.clone(),
                 *own_id,
@@ -49,10 +49,17 @@ impl ShardDispatcher {
         }
     }
 
+    /// Adopts the next validator set, which need not have started.
+    pub fn set_committee(&self, committee: Arc<Committee>) {
+        self.planners.write().set_committee(committee.clone());
+        self.collector.lock().set_committee(committee);
+    }
+
     /// Sends this validator's `proposal` to all others.
     pub fn send_proposal(&self, proposal: OutgoingProposal, mut run_action: impl FnMut(ShardAction)) {
-        if self.planner.is_direct(proposal.bytes.len()) {
-            encode_direct(&proposal, self.peers.clone(), |to, frame| {
+        let planners = self.planners.read();
+        if planners.get_planner(proposal.slot).is_direct(proposal.bytes.len()) {
+            encode_direct(&proposal, planners.list_recipients(), |to, frame| {
                 run_action(ShardAction::Send { to, frame })
             });
         } else {
@@ -70,8 +77,8 @@ impl ShardDispatcher {
     ) -> Result<(), ShardError> {
         let reception = self.collector.lock().receive_frame(now, sender, frame)?;
         if let Some(leader) = reception.relay_except {
-            let peers = self.peers.iter().filter(|peer| **peer != leader);
-            peers.for_each(|peer| run_action(ShardAction::Send { to: *peer, frame: frame.clone() }));
+            let peers = self.planners.read().list_recipients().into_iter().filter(|peer| *peer != leader);
+            peers.for_each(|peer| run_action(ShardAction::Send { to: peer, frame: frame.clone() }));
         }
         let delivery = reception.proposal.map(ShardAction::Deliver);
         delivery.into_iter().chain(reception.decode_job.map(ShardAction::Decode)).for_each(run_action);

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvError, Sender};
 use mesa_crypto::{Committee, SigningKey};
 use mesa_types::{Slot, ValidatorId};
+use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::{
@@ -34,12 +35,13 @@ pub struct ReceivedProposal {
 }
 
 /// Who this validator is.
+#[derive(Clone)]
 pub struct DisseminationConfig {
     /// The validator set.
     pub committee: Arc<Committee>,
     /// This validator.
     pub own_id: ValidatorId,
-    /// Its genesis key.
+    /// Its key.
     pub key: SigningKey,
     /// The genesis limit of a block's payload. It bounds the length of a shard.
     pub max_block_bytes: usize,
@@ -63,6 +65,7 @@ pub struct DisseminationStatistics {
 struct SharedState {
     network: NetworkHandle,
     dispatcher: ShardDispatcher,
+    encoder: Mutex<ProposalEncoder>,
     /// The origin of the dispatcher's clock.
     start: Instant,
     deliver: Box<dyn Fn(ReceivedProposal) + Send + Sync>,
@@ -78,18 +81,13 @@ impl SharedState {
     }
 
     /// Our own proposals have their own queue and go first, so peers can neither displace nor starve them.
-    fn run_worker(
-        &self,
-        mut encoder: ProposalEncoder,
-        proposals: Receiver<OutgoingProposal>,
-        decode_jobs: Receiver<DecodeJob>,
-    ) {
+    fn run_worker(&self, proposals: Receiver<OutgoingProposal>, decode_jobs: Receiver<DecodeJob>) {
         let mut decoder = ProposalDecoder::default();
         loop {
             let result = crossbeam_channel::select_biased! {
                 recv(proposals) -> proposal => proposal.map(|proposal| {
                     let is_connected = |peer| self.network.is_connected(peer);
-                    encoder.encode_proposal(&proposal, is_connected, |peer, frame| self.send_frame(peer, frame))
+                    self.encoder.lock().encode_proposal(&proposal, is_connected, |peer, frame| self.send_frame(peer, frame))
                 }),
                 recv(decode_jobs) -> job => job.map(|job| {
                     self.sharded_proposals.fetch_add(1, Relaxed);
@@ -135,6 +133,7 @@ impl Disseminator {
         let shared = Arc::new(SharedState {
             network,
             dispatcher: ShardDispatcher::new(&config, is_plausible),
+            encoder: Mutex::new(ProposalEncoder::new(config)),
             start: Instant::now(),
             deliver: Box::new(deliver),
             whole_proposals: AtomicU64::new(0),
@@ -145,10 +144,16 @@ impl Disseminator {
         let (proposals, proposal_queue) = crossbeam_channel::bounded(MAX_QUEUED_JOBS);
         let (decode_jobs, decode_queue) = crossbeam_channel::bounded(MAX_QUEUED_JOBS);
         let worker_state = shared.clone();
-        thread::Builder::new().name("net-coding".into()).spawn(move || {
-            worker_state.run_worker(ProposalEncoder::new(config), proposal_queue, decode_queue)
-        })?;
+        thread::Builder::new()
+            .name("net-coding".into())
+            .spawn(move || worker_state.run_worker(proposal_queue, decode_queue))?;
         Ok(Self { shared, proposals, decode_jobs })
+    }
+
+    /// Adopts the next validator set, which need not have started.
+    pub fn set_committee(&self, committee: Arc<Committee>) {
+        self.shared.dispatcher.set_committee(committee.clone());
+        self.shared.encoder.lock().set_committee(committee);
     }
 
     /// Sends this validator's proposal to all others without blocking.

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use crossbeam_channel::Receiver;
-use mesa_crypto::Committee;
+use mesa_crypto::SetHistory;
 use mesa_replica::{Evidence, Offense};
 use mesa_types::ValidatorId;
 
@@ -54,15 +54,15 @@ impl EvidenceStore {
     }
 
     /// Verifies and stores conflicts until the consensus thread ends. A failed write does not stop the validator.
-    pub fn record_conflicts(&self, committee: &Committee, conflicts: Receiver<Evidence>) {
+    pub fn record_conflicts(&self, sets: &SetHistory, conflicts: Receiver<Evidence>) {
         for evidence in conflicts {
-            if let Err(error) = self.record_conflict(committee, &evidence) {
+            if let Err(error) = self.record_conflict(sets, &evidence) {
                 tracing::error!(%error, path = %self.path.display(), "cannot store a proof of misbehavior");
             }
         }
     }
 
-    fn record_conflict(&self, committee: &Committee, evidence: &Evidence) -> io::Result<()> {
+    fn record_conflict(&self, sets: &SetHistory, evidence: &Evidence) -> io::Result<()> {
         let Some(accusation) = evidence.derive_accusation() else { return Ok(()) };
         let get_path = |validator| self.path.join(format_file_name(validator, accusation.offense));
         let validators = accusation.validators.iter().copied();
@@ -70,7 +70,8 @@ impl EvidenceStore {
         if new_offenders.is_empty() {
             return Ok(());
         }
-        if let Err(error) = evidence.verify(committee) {
+        let committee = sets.get_committee(accusation.slot);
+        if let Err(error) = evidence.verify(&*committee) {
             tracing::debug!(%error, "discarded a forged conflict");
             return Ok(());
         }

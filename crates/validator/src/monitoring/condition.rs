@@ -29,10 +29,11 @@ pub enum State {
     Halted,
     Overloaded,
     Repairing,
+    Leaving,
 }
 
 impl State {
-    pub(super) const ALL: [Self; 8] = [
+    pub(super) const ALL: [Self; 9] = [
         Self::Starting,
         Self::Recovering,
         Self::CatchingUp,
@@ -41,6 +42,7 @@ impl State {
         Self::Halted,
         Self::Overloaded,
         Self::Repairing,
+        Self::Leaving,
     ];
 
     pub(super) fn get_name(self) -> &'static str {
@@ -53,6 +55,7 @@ impl State {
             Self::Halted => "halted",
             Self::Overloaded => "overloaded",
             Self::Repairing => "repairing",
+            Self::Leaving => "leaving",
         }
     }
 }
@@ -101,10 +104,14 @@ impl ConditionTracker {
 
     pub fn get_condition(&self) -> Condition {
         let (slot, idle_time) = self.observe_progress();
-        let status = self.node.health.get_status();
+        let (status, identity) = (self.node.health.get_status(), &self.node.membership.identity);
         let (is_overloaded, storage) = (self.observe_admissions(), self.node.store.get_health());
         let (state, reason) = match (status.halt, status.recovery) {
             (Some(reason), _) => (State::Halted, reason.to_string()),
+            _ if self.node.membership.is_leaving(slot) => (
+                State::Leaving,
+                "removed from the validator set; refusing transactions until it exits".into(),
+            ),
             (None, RecoveryPhase::Starting) => {
                 (State::Starting, "replaying the local log, or waiting for replies from a quorum".into())
             }
@@ -142,6 +149,10 @@ impl ConditionTracker {
                     storage.missing_block_count, storage.damaged_block_count, storage.damaged_index_count
                 ),
             ),
+            _ if identity.get_stake(&self.node.get_committee()) == 0 => {
+                let start_slot = identity.sets.get_latest().get_set().start_slot;
+                (State::Ready, format!("accepting transactions, and voting from slot {start_slot}"))
+            }
             _ => (State::Ready, "voting and accepting transactions".into()),
         };
         Condition { state, reason }

@@ -285,7 +285,17 @@ fn collect_guard(monitor: &Monitor, scrape: &mut Scrape) {
 
 fn collect_network(monitor: &Monitor, scrape: &mut Scrape) {
     let statistics = monitor.node.router.network.get_statistics();
-    scrape.add_gauge("validators", "Validators in the genesis", monitor.validator_count as u64);
+    let committee = monitor.node.get_committee();
+    scrape.add_gauge(
+        "validators",
+        "Validators in the current set",
+        crate::membership::list_members(&committee).len() as u64,
+    );
+    scrape.add_gauge(
+        "validator_set",
+        "The number of the current validator set",
+        committee.get_set().number.into(),
+    );
     let peer_count = statistics.connected_peer_count as u64;
     scrape.add_gauge("connected_peers", "Validators with an authenticated connection", peer_count);
     for (name, help, totals) in [

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use mesa_api::{ValidatorCondition, ValidatorFinding};
-use mesa_replica::Topology;
-use mesa_types::ValidatorId;
 
 use super::Monitor;
+use crate::membership::list_neighbors;
 
 /// A lost connection or a delay is reported after this many consecutive observations, so a start names nobody.
 const MIN_TRANSIENT_OBSERVATION_COUNT: u32 = 3;
@@ -14,11 +13,8 @@ const MIN_TRANSIENT_OBSERVATION_COUNT: u32 = 3;
 /// Lists the conditions that hold now.
 pub(super) fn observe_findings(monitor: &Monitor) -> Vec<ValidatorFinding> {
     let (node, own_id) = (&monitor.node, monitor.node.validator);
-    let mut down = match Topology::from_validator_count(monitor.validator_count) {
-        Topology::Mesh => (0..monitor.validator_count as u16).map(ValidatorId).collect(),
-        Topology::Overlay(grid) => grid.list_neighbors(own_id),
-    };
-    down.retain(|peer| *peer != own_id && !node.router.network.is_connected(*peer));
+    let mut down = list_neighbors(&node.get_committee(), own_id);
+    down.retain(|peer| !node.router.network.is_connected(*peer));
     let (mut late, demoted) = node.health.list_slow_leaders();
     late.retain(|peer| !down.contains(peer));
     let proven = monitor.evidence.list_proofs().into_iter().map(|(validator, offense, _)| {
@@ -80,6 +76,8 @@ fn list_missing(findings: &[ValidatorFinding], others: &[ValidatorFinding]) -> V
 
 #[cfg(test)]
 mod tests {
+    use mesa_types::ValidatorId;
+
     use super::*;
 
     #[test]

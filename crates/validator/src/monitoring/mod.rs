@@ -41,7 +41,6 @@ pub(crate) struct Monitor {
     sources: MetricSources,
     evidence: EvidenceStore,
     chain_name: String,
-    validator_count: usize,
     mempool_capacity: usize,
     window_timeout: Duration,
     finding_tracker: Mutex<FindingTracker>,
@@ -61,7 +60,6 @@ impl Monitor {
             tracker: ConditionTracker::new(node.clone(), server.clone(), genesis, mempool_capacity),
             evidence: EvidenceStore::new(directory.get_path()),
             chain_name: genesis.name.clone(),
-            validator_count: genesis.validators.len(),
             window_timeout: Duration::from_millis(genesis.window_timeout_ms),
             finding_tracker: Mutex::default(),
             sources: MetricSources {

@@ -66,7 +66,9 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
         })
         .collect();
     let condition = monitor.tracker.get_condition();
-    let is_connected = |index| node.router.network.is_connected(ValidatorId(index as u16));
+    let committee = node.get_committee();
+    // An id without stake has no entry on the page.
+    let is_connected = |id| (committee.get_stake(id) > 0).then(|| node.router.network.is_connected(id));
     Json(json!({
         "chainName": monitor.chain_name,
         "chainId": node.chain_id,
@@ -78,7 +80,7 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
         "confirmedSlot": node.get_confirmed_slot(),
         "finalizedSlot": node.store.get_position(ReadLevel::Finalized).slot,
         "leaders": node.health.list_leaders(),
-        "connections": (0..monitor.validator_count).map(is_connected).collect::<Vec<_>>(),
+        "connections": (0..committee.get_validator_count() as u16).map(ValidatorId).map(is_connected).collect::<Vec<_>>(),
         "stages": stages,
         "guard": guard,
         "node": node.get_status(),

@@ -22,7 +22,7 @@ pub(super) fn build_config(
 ) -> OverlayConfig {
     OverlayConfig {
         protocol,
-        committee: identity.committee.clone(),
+        committee: identity.sets.get_latest(),
         authenticator,
         own_id: identity.validator,
         key: identity.keys.get_signing_key().clone(),

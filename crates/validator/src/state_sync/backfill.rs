@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use mesa_crypto::Committee;
+use mesa_crypto::SetHistory;
 use mesa_storage::{ChainStore, StoredBlock};
 use mesa_types::ValidatorId;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -97,7 +97,7 @@ impl Backfill {
         &mut self,
         target: &impl BackfillTarget,
         fetcher: &mut Fetcher,
-        committee: &Committee,
+        sets: &SetHistory,
         peers: &[ValidatorId],
     ) -> anyhow::Result<Duration> {
         let mut tasks = self.plan_tasks(target.list_heights());
@@ -130,7 +130,7 @@ impl Backfill {
             self.start_transfers(&tasks, &mut transfers, peers, overdue_delay);
             if let Some(completion) = transfers.wait_for_completion(Some(Instant::now() + overdue_delay / 2))
             {
-                self.record_completion(&mut tasks, committee, completion, timeout);
+                self.record_completion(&mut tasks, sets, completion, timeout);
             }
             while let Some(first) = tasks.first_entry().filter(|first| !first.get().blocks.is_empty()) {
                 let blocks = first.remove().blocks;
@@ -209,7 +209,7 @@ impl Backfill {
     fn record_completion(
         &mut self,
         tasks: &mut Tasks,
-        committee: &Committee,
+        sets: &SetHistory,
         completion: Completion,
         timeout: Duration,
     ) {
@@ -222,7 +222,7 @@ impl Backfill {
         };
         let blocks = bytes.and_then(|bytes| match borsh::from_slice(&bytes)? {
             BlockBatch::Blocks { blocks, results, confirmation } => {
-                verify_batch(committee, &heights, blocks, &results, &confirmation)
+                verify_batch(sets, &heights, blocks, &results, &confirmation)
             }
             BlockBatch::Gap { next_height } => {
                 task.resume_heights.push(next_height.max(heights.start + 1));

@@ -1,7 +1,7 @@
 //! The bounded queues between the transport's threads and the threads of state sync.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use mesa_types::ValidatorId;
 use super::protocol::{CHUNK_BYTES, Reply, Request, SyncMessage};
 
 /// Further requests or replies of a peer are dropped, so that it cannot displace the others.
-const MAX_QUEUED_MESSAGES_PER_PEER: usize = 16;
+const MAX_QUEUED_MESSAGES_PER_PEER: u8 = 16;
 const MAX_FRAME_BYTES: usize = CHUNK_BYTES as usize + 64;
 
 /// Sends a frame to a peer on the Sync channel, without blocking.
@@ -20,18 +20,18 @@ pub(crate) type SendFrame = Arc<dyn Fn(ValidatorId, Bytes) + Send + Sync>;
 #[derive(Clone)]
 struct PeerSender<T> {
     messages: Sender<(ValidatorId, T)>,
-    queued_counts: Arc<[AtomicUsize]>,
+    queued_counts: Arc<[AtomicU8]>,
 }
 
 /// The output of a queue that has a bound per peer.
 pub(super) struct PeerReceiver<T> {
     messages: Receiver<(ValidatorId, T)>,
-    queued_counts: Arc<[AtomicUsize]>,
+    queued_counts: Arc<[AtomicU8]>,
 }
 
-fn build_peer_queue<T>(validator_count: usize) -> (PeerSender<T>, PeerReceiver<T>) {
+fn build_peer_queue<T>() -> (PeerSender<T>, PeerReceiver<T>) {
     let (sender, receiver) = crossbeam_channel::unbounded();
-    let queued_counts: Arc<[_]> = (0..validator_count).map(|_| AtomicUsize::new(0)).collect();
+    let queued_counts: Arc<[_]> = (0..=u16::MAX).map(|_| AtomicU8::new(0)).collect();
     (
         PeerSender { messages: sender, queued_counts: queued_counts.clone() },
         PeerReceiver { messages: receiver, queued_counts },
@@ -81,9 +81,9 @@ pub(crate) struct SyncQueues {
 }
 
 impl SyncHandle {
-    pub fn new(validator_count: usize) -> (Self, SyncQueues) {
-        let (request_sender, requests) = build_peer_queue(validator_count);
-        let (reply_sender, replies) = build_peer_queue(validator_count);
+    pub fn new() -> (Self, SyncQueues) {
+        let (request_sender, requests) = build_peer_queue();
+        let (reply_sender, replies) = build_peer_queue();
         let (lag_sender, lag_reports) = crossbeam_channel::bounded(1);
         let handle = Self { requests: request_sender, replies: reply_sender, lag_reports: lag_sender };
         (handle, SyncQueues { requests, replies, lag_reports })

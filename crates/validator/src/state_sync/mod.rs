@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError};
 use mesa_consensus::{Input, Protocol};
-use mesa_crypto::Committee;
+use mesa_crypto::SetHistory;
 use mesa_network::{Channel, NetworkHandle};
 use mesa_replica::{REPLAY_SAMPLE_DURATION, ReplaySample};
 use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
@@ -62,7 +62,7 @@ impl std::error::Error for RestartRequired {}
 pub(crate) struct StateSync {
     pub directory: DataDirectory,
     pub store: Arc<ChainStore>,
-    pub committee: Arc<Committee>,
+    pub sets: SetHistory,
     pub protocol: Arc<Protocol>,
     pub network: NetworkHandle,
     pub health: Arc<Health>,
@@ -101,9 +101,7 @@ impl StateSync {
             if Instant::now() >= next_backfill {
                 let delay = match self.health.get_status().is_catching_up {
                     true => POLL_INTERVAL,
-                    false => {
-                        backfill.run_step(&self.store, &mut fetcher, &self.committee, &self.list_peers())?
-                    }
+                    false => backfill.run_step(&self.store, &mut fetcher, &self.sets, &self.list_peers())?,
                 };
                 next_backfill = Instant::now() + delay;
             }
@@ -111,7 +109,8 @@ impl StateSync {
     }
 
     fn list_peers(&self) -> Vec<ValidatorId> {
-        let validators = (0..self.committee.get_validator_count()).map(|index| ValidatorId(index as u16));
+        let validators =
+            (0..self.sets.get_latest().get_validator_count()).map(|index| ValidatorId(index as u16));
         validators.filter(|peer| self.network.is_connected(*peer)).collect()
     }
 
@@ -128,9 +127,9 @@ impl StateSync {
         if offers.is_empty() {
             return Ok(());
         }
-        let (directory, committee, protocol) = (&self.directory, &*self.committee, &*self.protocol);
+        let (directory, sets, protocol) = (&self.directory, &self.sets, &*self.protocol);
         let mut download =
-            SnapshotDownload { fetcher, directory, committee, protocol, verify_file: &verify_snapshot_file };
+            SnapshotDownload { fetcher, directory, sets, protocol, verify_file: &verify_snapshot_file };
         match download.install_snapshot(offers)? {
             Some(height) if sample_replay().is_restart_faster(height) => {
                 return Err(RestartRequired::Snapshot { height }.into());

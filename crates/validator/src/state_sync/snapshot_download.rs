@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use mesa_consensus::Protocol;
-use mesa_crypto::Committee;
+use mesa_crypto::SetHistory;
 use mesa_storage::{DataDirectory, SnapshotHeader, SnapshotSidecar, StorageError};
 use mesa_types::ValidatorId;
 use rand::seq::SliceRandom;
@@ -70,7 +70,7 @@ pub(super) fn plan_attempts(offers: &Offers) -> Vec<(SnapshotOffer, Vec<Validato
 pub(super) struct SnapshotDownload<'a> {
     pub fetcher: &'a mut Fetcher,
     pub directory: &'a DataDirectory,
-    pub committee: &'a Committee,
+    pub sets: &'a SetHistory,
     pub protocol: &'a Protocol,
     pub verify_file: &'a dyn Fn(&Path) -> Result<(), String>,
 }
@@ -135,9 +135,8 @@ impl SnapshotDownload<'_> {
         while result.is_err()
             && let Some(completion) = transfers.wait_for_completion(None)
         {
-            result = completion
-                .bytes
-                .and_then(|bytes| verify_sidecar(self.committee, self.protocol, &bytes, height));
+            result =
+                completion.bytes.and_then(|bytes| verify_sidecar(self.sets, self.protocol, &bytes, height));
         }
         result
     }
@@ -145,15 +144,16 @@ impl SnapshotDownload<'_> {
 
 /// Decodes a sidecar and checks that it proves the finality of the block at `height`.
 fn verify_sidecar(
-    committee: &Committee,
+    sets: &SetHistory,
     protocol: &Protocol,
     bytes: &[u8],
     height: u64,
 ) -> anyhow::Result<SnapshotSidecar> {
     let sidecar: SnapshotSidecar = borsh::from_slice(bytes)?;
-    committee.verify_confirmation(&sidecar.finality)?;
+    sets.verify_confirmation(&sidecar.finality)?;
     let last = sidecar.ancestors.last().context("the sidecar has no ancestors")?;
-    let header = SnapshotHeader::new(committee.get_chain_id(), last.header.slot, height, &last.result);
+    let header =
+        SnapshotHeader::new(sets.get_latest().get_chain_id(), last.header.slot, height, &last.result);
     sidecar.validate(&header).map_err(anyhow::Error::msg)?;
     let headers: Vec<_> = sidecar.ancestors.iter().rev().map(|ancestor| ancestor.header).collect();
     ensure!(!protocol.needs_older_header(&headers), "the sidecar lacks ancestors that consensus needs");

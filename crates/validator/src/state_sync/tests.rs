@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_consensus::Protocol;
-use mesa_crypto::{Committee, SigningKey, ValidatorKeys};
+use mesa_crypto::{Committee, SetHistory, SigningKey, ValidatorKeys};
 use mesa_storage::{BlockSummary, DataDirectory, Snapshot, SnapshotHeader, SnapshotSidecar, StoredBlock};
 use mesa_types::state::{Account, StateTables};
 use mesa_types::*;
@@ -73,6 +73,10 @@ impl Chain {
         Self { committee: Committee::new(&genesis).unwrap(), genesis, keys, blocks }
     }
 
+    fn build_sets(&self) -> SetHistory {
+        SetHistory::new(self.committee.clone().into())
+    }
+
     /// Confirms and finalizes the last block.
     fn build_confirmation(&self) -> Confirmation {
         let BlockSummary { header, result } = self.blocks.last().unwrap().summary;
@@ -120,7 +124,7 @@ fn download_from(behaviors: &[Behavior]) -> (bool, Vec<Behavior>) {
     let ancestors = chain.blocks.iter().map(|block| block.summary).collect();
     let sidecar = SnapshotSidecar { finality: chain.build_confirmation(), ancestors };
 
-    let (handle, queues) = SyncHandle::new(behaviors.len());
+    let (handle, queues) = SyncHandle::new();
     let sources = Arc::new(Mutex::new(Vec::new()));
     let (peer_behaviors, peer_file, peer_sources) = (behaviors.to_vec(), file.clone(), sources.clone());
     let answer_request = move |peer: ValidatorId, frame: bytes::Bytes| {
@@ -173,11 +177,11 @@ fn download_from(behaviors: &[Behavior]) -> (bool, Vec<Behavior>) {
         true => Ok(()),
         false => Err("the tables differ".to_owned()),
     };
-    let (committee, protocol) = (&chain.committee, &Protocol::new(&chain.genesis));
+    let (sets, protocol) = (&chain.build_sets(), &Protocol::new(&chain.genesis));
     let mut download = SnapshotDownload {
         fetcher: &mut fetcher,
         directory: &directory,
-        committee,
+        sets,
         protocol,
         verify_file: &verify_file,
     };
@@ -246,7 +250,7 @@ fn offers_of_the_most_peers_come_first_and_alternate_with_single_peers() {
 
 #[test]
 fn a_transfer_below_the_minimum_rate_ends_early() {
-    let (handle, queues) = SyncHandle::new(1);
+    let (handle, queues) = SyncHandle::new();
     let length = 10_000 * CHUNK_BYTES;
     // The peer never times out, but sends at most 21 MB/s.
     let answer_request = move |peer, frame: bytes::Bytes| {
@@ -293,7 +297,7 @@ fn a_backfill_uses_several_peers_and_completes_despite_13_faulty_ones_of_40() {
     const LAST_HEIGHT: u64 = 6000;
     const UNAVAILABLE_HEIGHTS: std::ops::Range<u64> = 10..20;
     let chain = Arc::new(Chain::with_height(LAST_HEIGHT));
-    let (handle, queues) = SyncHandle::new(40);
+    let (handle, queues) = SyncHandle::new();
     let asked_peers = Arc::new(Mutex::new(Vec::new()));
     let (peer_chain, peer_log, confirmation) =
         (chain.clone(), asked_peers.clone(), chain.build_confirmation());
@@ -329,7 +333,7 @@ fn a_backfill_uses_several_peers_and_completes_despite_13_faulty_ones_of_40() {
             break;
         }
         assert!(step_count < 20, "{:?} remain", target.list_heights());
-        backfill.run_step(&target, &mut fetcher, &chain.committee, &peers).unwrap();
+        backfill.run_step(&target, &mut fetcher, &chain.build_sets(), &peers).unwrap();
     }
     let asked_peers = asked_peers.lock();
     assert!(asked_peers.iter().collect::<std::collections::BTreeSet<_>>().len() == 40);
@@ -347,7 +351,7 @@ fn a_batch_is_accepted_only_if_every_part_is_confirmed() {
         let (mut blocks, mut confirmation) = (chain.blocks[..2].to_vec(), chain.build_confirmation());
         let mut results = chain.blocks[1..].iter().map(|block| block.summary.result).collect();
         tamper(&mut blocks, &mut results, &mut confirmation);
-        verify_batch(&chain.committee, &(1..3), blocks, &results, &confirmation).map(|blocks| blocks.len())
+        verify_batch(&chain.build_sets(), &(1..3), blocks, &results, &confirmation).map(|blocks| blocks.len())
     };
     assert_eq!(verify(|_, _, _| {}).unwrap(), 2);
     assert!(verify(|blocks, _, _| blocks.clear()).is_err());
@@ -363,7 +367,7 @@ fn a_batch_is_accepted_only_if_every_part_is_confirmed() {
 
 #[test]
 fn a_flooding_peer_does_not_crowd_out_another() {
-    let (handle, queues) = SyncHandle::new(2);
+    let (handle, queues) = SyncHandle::new();
     let frame = SyncMessage::Request(Request { id: 1, object: Object::Offers, offset: 0 }).encode();
     (0..100).for_each(|_| handle.handle_frame(ValidatorId(0), &frame));
     handle.handle_frame(ValidatorId(1), &frame);

@@ -110,7 +110,8 @@ function showValidators({ leaders, connections, haltedPeers, node }) {
     return createElement("li", { className: leader === node.validator ? "own" : "" }, `validator ${leader}`, firstSlot);
   });
   getElement("leaders").replaceChildren(...windows);
-  const peers = connections.map((isConnected, index) => {
+  const peers = connections.flatMap((isConnected, index) => {
+    if (isConnected === null) return [];
     if (index === node.validator) return createElement("li", { className: "own", title: "own" }, `${index}`);
     // In a larger network, most validators are not neighbors.
     const isExpected = connections.length <= MAX_MESH_VALIDATORS;
@@ -121,7 +122,7 @@ function showValidators({ leaders, connections, haltedPeers, node }) {
     return createElement("li", { className: state, title: state }, `${index}`, ...label);
   });
   getElement("peers").replaceChildren(...peers);
-  setText("peer-count", `Connected to ${node.network.connectedPeerCount} of ${connections.length - 1} peers`);
+  setText("peer-count", `Connected to ${node.network.connectedPeerCount} of ${peers.length - 1} peers`);
   setText("findings", node.findings.map(({ validator, condition }) => `Validator ${validator} is ${condition}.`).join(" "));
   const vetoes = node.vetoes.slice(-MAX_LISTED_VETOES).map((veto) => `validator ${veto.validator} at slot ${veto.slot}`);
   setText("vetoes", vetoes.length ? `Latest vetoes: ${vetoes.join(", ")}` : "No vetoes");

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
-use mesa_crypto::Committee;
+use mesa_crypto::SetHistory;
 use mesa_storage::{BlockSummary, StoredBlock};
 use mesa_types::{Block, BlockResult, Confirmation, ReceiptList};
 
@@ -11,7 +11,7 @@ use crate::state_sync::protocol::BatchBlock;
 
 /// Checks that `blocks` are a prefix of `heights` on the chain that `confirmation` confirms.
 pub fn verify_batch(
-    committee: &Committee,
+    sets: &SetHistory,
     heights: &Range<u64>,
     blocks: Vec<BatchBlock>,
     results: &[BlockResult],
@@ -22,7 +22,7 @@ pub fn verify_batch(
         "the batch for heights {heights:?} has {} blocks",
         blocks.len()
     );
-    committee.verify_confirmation(confirmation)?;
+    sets.verify_confirmation(confirmation)?;
     let mut result_hash = confirmation.vote.result_hash;
     let chain = blocks.iter().map(|block| &block.summary.result).chain(results.iter().skip(1));
     for result in chain.collect::<Vec<_>>().into_iter().rev() {
@@ -35,7 +35,7 @@ pub fn verify_batch(
     }
     let verify_block = |(height, block): (u64, BatchBlock)| {
         let BatchBlock { summary: BlockSummary { header, result }, payload, receipts, confirmation } = block;
-        let block = Block::new(&committee.get_chain_id(), header, payload.into())?;
+        let block = Block::new(&sets.get_latest().get_chain_id(), header, payload.into())?;
         ensure!(
             (header.height, block.get_id()) == (height, result.block_id),
             "the block at height {height} is not the confirmed one"
@@ -50,7 +50,7 @@ pub fn verify_batch(
                 confirmation.vote.result_hash == result.compute_hash(),
                 "the confirmation at height {height} names another result"
             );
-            committee.verify_confirmation(confirmation).context("a block's own confirmation is invalid")?;
+            sets.verify_confirmation(confirmation).context("a block's own confirmation is invalid")?;
         }
         Ok(StoredBlock { block, result, receipts, confirmation })
     };

@@ -1,0 +1,155 @@
+//! Exchanges set proofs with peers whose keys need not be known, because the proofs verify from the genesis.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::future::join_all;
+use mesa_crypto::{SetHistory, SetProofError};
+use mesa_storage::DataDirectory;
+use mesa_types::{Confirmation, SetProof};
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use tokio::runtime::Runtime;
+
+/// A reply ends with the proof that takes it past this size.
+const TARGET_REPLY_BYTES: usize = 256 << 10;
+/// Each round asks this many of the bootstrap peers, and as many of the latest known set.
+const QUERIED_PEER_COUNT: usize = 4;
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A waiting validator logs its reason once in this many rounds.
+const LOG_INTERVAL_ROUNDS: usize = 240;
+
+/// The answer to a query for the proofs from a set number on. The transport's query protocol carries its version.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Reply {
+    proofs: Vec<Arc<SetProof>>,
+    /// Shows a removed validator, which can no longer follow the chain, that its successors have started.
+    confirmation: Option<Confirmation>,
+}
+
+/// Answers queries.
+#[derive(Clone)]
+pub(crate) struct SetServer {
+    sets: SetHistory,
+    confirmation: Arc<Mutex<Option<Confirmation>>>,
+}
+
+impl SetServer {
+    pub fn new(sets: SetHistory) -> Self {
+        Self { sets, confirmation: Arc::default() }
+    }
+
+    pub(super) fn set_confirmation(&self, confirmation: Confirmation) {
+        *self.confirmation.lock() = Some(confirmation);
+    }
+
+    pub fn answer_query(&self, first_number: u64) -> Vec<u8> {
+        let (mut proofs, mut byte_count) = (Vec::new(), 0);
+        for proof in self.sets.list_proofs(first_number.try_into().unwrap_or(u32::MAX)) {
+            byte_count += proof.encode().len();
+            proofs.push(proof);
+            if byte_count >= TARGET_REPLY_BYTES {
+                break;
+            }
+        }
+        let reply = Reply { proofs, confirmation: self.confirmation.lock().clone() };
+        borsh::to_vec(&reply).expect("writing to a Vec cannot fail")
+    }
+}
+
+/// What the peers of one round sent besides proofs.
+#[derive(Default)]
+pub(super) struct Round {
+    /// They are not verified.
+    pub confirmations: Vec<Confirmation>,
+    errors: Vec<String>,
+}
+
+/// Sends queries.
+pub(crate) struct Discovery {
+    runtime: Runtime,
+    bootstrap_peers: Vec<String>,
+    /// The addresses of `peers_file`.
+    configured_addresses: Vec<String>,
+}
+
+impl Discovery {
+    pub fn new(bootstrap_peers: Vec<String>, configured_addresses: Vec<String>) -> std::io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(Self { runtime, bootstrap_peers, configured_addresses })
+    }
+
+    /// Fetches and stores set proofs at least once, and until `is_complete` returns true. `goal` describes that for the log.
+    pub fn wait_for_sets(
+        &self,
+        sets: &SetHistory,
+        directory: &DataDirectory,
+        goal: &str,
+        is_complete: impl Fn() -> bool,
+    ) -> anyhow::Result<()> {
+        for round_index in 0.. {
+            let known_number = sets.get_latest().get_set().number;
+            let Round { errors, .. } = self.fetch_sets(sets, |proof| Ok(sets.append_proof(proof)?))?;
+            let set_number = sets.get_latest().get_set().number;
+            if set_number > known_number {
+                mesa_storage::write_set_proofs(directory.get_path(), &sets.list_proofs(1))?;
+            }
+            if is_complete() {
+                break;
+            }
+            if round_index % LOG_INTERVAL_ROUNDS == 0 {
+                tracing::info!(set_number, failed_queries = ?errors, "waiting for {goal}");
+            }
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Passes peers' proofs to `adopt_set`, which appends them to `sets`, until a round brings no new one.
+    pub(super) fn fetch_sets(
+        &self,
+        sets: &SetHistory,
+        adopt_set: impl Fn(Arc<SetProof>) -> anyhow::Result<bool>,
+    ) -> anyhow::Result<Round> {
+        loop {
+            let (mut round, mut has_new_set) = (Round::default(), false);
+            for (address, reply) in self.query_peers(sets) {
+                let Ok(reply) = reply.map_err(|error| round.errors.push(format!("{address}: {error}")))
+                else {
+                    continue;
+                };
+                round.confirmations.extend(reply.confirmation);
+                let adopt_proof = |proof| adopt_set(proof).map(|is_new| has_new_set |= is_new);
+                match reply.proofs.into_iter().try_for_each(adopt_proof) {
+                    Err(error) if error.is::<SetProofError>() => {
+                        round.errors.push(format!("{address}: {error}"))
+                    }
+                    result => result?,
+                }
+            }
+            if !has_new_set {
+                return Ok(round);
+            }
+        }
+    }
+
+    fn query_peers(&self, sets: &SetHistory) -> Vec<(String, std::io::Result<Reply>)> {
+        let (latest, random) = (sets.get_latest(), &mut rand::rng());
+        let members = super::list_members(&latest).into_iter().choose_multiple(random, QUERIED_PEER_COUNT);
+        let mut addresses = self.bootstrap_peers.iter().cloned().choose_multiple(random, QUERIED_PEER_COUNT);
+        addresses.extend(
+            members
+                .into_iter()
+                .map(|id| super::peers::get_address(latest.get_set(), id, &self.configured_addresses)),
+        );
+        addresses.sort_unstable();
+        addresses.dedup();
+        let first_number = u64::from(latest.get_set().number) + 1;
+        self.runtime.block_on(join_all(addresses.into_iter().map(async |address| {
+            let reply = mesa_network::query_peer(&address, first_number, QUERY_TIMEOUT).await;
+            (address, reply.and_then(|bytes| borsh::from_slice(&bytes)))
+        })))
+    }
+}
