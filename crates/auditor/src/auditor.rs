@@ -1,11 +1,10 @@
 //! The stateful second stage: execution, hashing and undo.
 
-use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use rayon::{Scope, ThreadPool, ThreadPoolBuilder};
 
@@ -28,7 +27,7 @@ const MIN_PARALLEL_RECEIPT_BYTES: usize = 48 << 10;
 /// block's signature batches.
 static HASH_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     let builder =
-        ThreadPoolBuilder::new().num_threads(3).thread_name(|index| format!("auditor-hash-{index}"));
+        ThreadPoolBuilder::new().num_threads(4).thread_name(|index| format!("auditor-hash-{index}"));
     builder.build().expect("cannot start the auditor's hashing threads")
 });
 
@@ -201,34 +200,51 @@ impl Auditor {
     /// the receipts hash.
     fn check_and_hash(&mut self, block: &CheckedBlock, receipts: &Receipts) -> (StateChanges, Verdict<Hash>) {
         let (state, Commitment { wallets, accounts, minor }) = (&self.state, &mut self.commitment);
-        let (wallet_writes, account_writes) = (state.wallets.list_writes(), state.accounts.list_writes());
-        let (mut payment_verdict, mut receipts_hash, changes) = (Ok(()), ZERO, OnceCell::new());
+        let (mut payment_verdict, mut receipts_hash, fault) = (Ok(()), ZERO, self.fault);
+        // The first task that needs one of these computes it.
+        let account_writes = LazyLock::new(|| state.accounts.list_writes());
+        let changes = (OnceLock::new(), OnceLock::new(), OnceLock::new());
+        let get_wallet_changes = || changes.0.get_or_init(|| state.wallets.list_changes());
+        let get_account_changes =
+            || changes.1.get_or_init(|| state.accounts.collect_changes(&account_writes));
+        let get_execution = || Execution {
+            state,
+            changes: changes.2.get_or_init(|| state.list_minor_changes()),
+            block,
+            receipts,
+            fault,
+        };
         let is_parallel = receipts.bytes.len() >= MIN_PARALLEL_RECEIPT_BYTES;
-        let market_verdict = HASH_POOL.in_place_scope(|scope| {
-            // The trees take longest and need only the indexes, so they start first.
+        let (market_verdict, total_verdict) = HASH_POOL.in_place_scope(|scope| {
             start_task(scope, is_parallel, || {
-                accounts.update_records(&state.accounts, &account_writes.indexes)
+                let account_changes = get_account_changes();
+                payment_verdict = get_execution().check_payments(get_wallet_changes(), account_changes);
             });
             start_task(scope, is_parallel, || {
-                wallets.update_records(&state.wallets, &wallet_writes.indexes);
+                wallets.update_records(&state.wallets, &get_wallet_changes().indexes)
+            });
+            start_task(scope, is_parallel, || {
                 receipts_hash = receipts.compute_hash();
+                accounts.update_records(&state.accounts, &account_writes.indexes);
             });
-            let changes = changes.get_or_init(|| state.collect_changes(&wallet_writes, &account_writes));
-            let execution = Execution { state, changes, block, receipts, fault: self.fault };
-            let payment_verdict = &mut payment_verdict;
-            start_task(scope, is_parallel, move || *payment_verdict = execution.check_payments());
             // These read what the programs have left in this core's cache.
-            minor.update_tables(state, changes);
-            execution.check_totals_and_markets(&mut self.summaries)
+            let execution = get_execution();
+            minor.update_tables(state, execution.changes);
+            (execution.check_markets(&mut self.summaries), execution.check_totals(get_account_changes()))
         });
-        let verdict = merge_verdicts([market_verdict, payment_verdict]).map(|()| receipts_hash);
-        (changes.into_inner().expect("the scope has collected the changes"), verdict)
+        let (Some(wallets), Some(accounts), Some(minor)) =
+            (changes.0.into_inner(), changes.1.into_inner(), changes.2.into_inner())
+        else {
+            unreachable!("the checks have collected all changes")
+        };
+        let verdict = merge_verdicts([total_verdict, market_verdict, payment_verdict]);
+        (StateChanges { wallets, accounts, minor }, verdict.map(|()| receipts_hash))
     }
 
     fn revert_changes(&mut self, changes: &StateChanges) {
         self.state.revert_changes(changes);
         self.commitment.update_tables(&self.state, changes);
-        self.summaries.update_tables(&self.state, changes);
+        self.summaries.update_tables(&self.state, &changes.minor);
     }
 
     /// Returns how many entries of the undo log belong to `block_id` and its ancestors.

@@ -5,7 +5,7 @@ use bytemuck::Pod;
 use crate::column::Column;
 use crate::merkle::{Tree, build_column, hash_records};
 use crate::records::{Global, Market, Record};
-use crate::state::{Book, State, StateChanges};
+use crate::state::{Book, MinorChanges, State, StateChanges};
 use crate::{Hash, ZERO, hash_parts};
 
 /// `commit(table)` of the specification.
@@ -99,7 +99,7 @@ pub struct MinorTrees {
 }
 
 impl MinorTrees {
-    pub fn update_tables(&mut self, state: &State, changes: &StateChanges) {
+    pub fn update_tables(&mut self, state: &State, changes: &MinorChanges) {
         self.assets.update_records(&state.assets, &changes.assets.indexes);
         self.holds.update_records(&state.holds, &changes.holds.indexes);
         self.books.truncate(state.books.len());
@@ -151,7 +151,7 @@ impl Commitment {
     pub fn update_tables(&mut self, state: &State, changes: &StateChanges) {
         self.wallets.update_records(&state.wallets, &changes.wallets.indexes);
         self.accounts.update_records(&state.accounts, &changes.accounts.indexes);
-        self.minor.update_tables(state, changes);
+        self.minor.update_tables(state, &changes.minor);
     }
 
     pub fn compute_state_hash(&self, global: &Global) -> Hash {

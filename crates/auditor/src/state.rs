@@ -5,7 +5,7 @@ use bytemuck::Pod;
 use crate::column::Column;
 use crate::indexes::{Counts, HoldIndex, OrderIndex, SeatIndex, iter_payer_wallets};
 use crate::records::{Account, Asset, Global, Hold, Market, Order, Record, Seat, Wallet};
-use crate::table::{Changes, LoggedTable, Writes};
+use crate::table::{Changes, LoggedTable};
 
 /// Names one of the state's tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -131,6 +131,12 @@ pub struct BookChanges {
 pub struct StateChanges {
     pub wallets: Changes<Wallet>,
     pub accounts: Changes<Account>,
+    pub minor: MinorChanges,
+}
+
+/// The changes to every table but wallets and accounts.
+#[derive(Debug, PartialEq, Eq)]
+pub struct MinorChanges {
     pub assets: Changes<Asset>,
     pub holds: Changes<Hold>,
     pub markets: Changes<Market>,
@@ -139,7 +145,7 @@ pub struct StateChanges {
 }
 
 impl State {
-    pub fn collect_changes(&self, wallet_writes: &Writes, account_writes: &Writes) -> StateChanges {
+    pub fn list_minor_changes(&self) -> MinorChanges {
         let markets = self.markets.list_changes();
         let mut books = Vec::new();
         for (market, book) in (0..).zip(&self.books) {
@@ -152,14 +158,7 @@ impl State {
                 });
             }
         }
-        StateChanges {
-            wallets: self.wallets.collect_changes(wallet_writes),
-            accounts: self.accounts.collect_changes(account_writes),
-            assets: self.assets.list_changes(),
-            holds: self.holds.list_changes(),
-            markets,
-            books,
-        }
+        MinorChanges { assets: self.assets.list_changes(), holds: self.holds.list_changes(), markets, books }
     }
 
     /// Ends a block.
@@ -177,16 +176,16 @@ impl State {
 
     pub fn revert_changes(&mut self, changes: &StateChanges) {
         let counts = &mut self.wallet_hold_counts;
-        iter_payer_wallets(&changes.holds.after, &self.accounts)
+        iter_payer_wallets(&changes.minor.holds.after, &self.accounts)
             .for_each(|wallet| counts.decrement_count(wallet));
-        iter_payer_wallets(&changes.holds.before, &self.accounts)
+        iter_payer_wallets(&changes.minor.holds.before, &self.accounts)
             .for_each(|wallet| counts.increment_count(wallet));
         self.wallets.revert_changes(&changes.wallets);
         self.accounts.revert_changes(&changes.accounts);
-        self.assets.revert_changes(&changes.assets);
-        self.holds.revert_changes(&changes.holds);
-        self.markets.revert_changes(&changes.markets);
-        for book_changes in &changes.books {
+        self.assets.revert_changes(&changes.minor.assets);
+        self.holds.revert_changes(&changes.minor.holds);
+        self.markets.revert_changes(&changes.minor.markets);
+        for book_changes in &changes.minor.books {
             let book = &mut self.books[book_changes.market as usize];
             book.seats.revert_changes(&book_changes.seats);
             book.orders.revert_changes(&book_changes.orders);
@@ -218,11 +217,11 @@ impl StateChanges {
         let tables = [
             TableChanges::new(Table::Wallets, &self.wallets),
             TableChanges::new(Table::Accounts, &self.accounts),
-            TableChanges::new(Table::Assets, &self.assets),
-            TableChanges::new(Table::Holds, &self.holds),
-            TableChanges::new(Table::Markets, &self.markets),
+            TableChanges::new(Table::Assets, &self.minor.assets),
+            TableChanges::new(Table::Holds, &self.minor.holds),
+            TableChanges::new(Table::Markets, &self.minor.markets),
         ];
-        let book_tables = self.books.iter().flat_map(|BookChanges { market, seats, orders }| {
+        let book_tables = self.minor.books.iter().flat_map(|BookChanges { market, seats, orders }| {
             [
                 TableChanges::new(Table::Seats(*market), seats),
                 TableChanges::new(Table::Orders(*market), orders),
@@ -230,7 +229,9 @@ impl StateChanges {
         });
         tables.into_iter().chain(book_tables).filter(|changes| !changes.indexes.is_empty())
     }
+}
 
+impl MinorChanges {
     pub fn find_book(&self, market: u32) -> Option<&BookChanges> {
         self.books
             .binary_search_by_key(&market, |book| book.market)

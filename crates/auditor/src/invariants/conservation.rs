@@ -3,18 +3,19 @@
 use foldhash::HashMap;
 
 use super::{Verdict, ensure_invariant, subtract_amount};
-use crate::records::{BUY, Funds, MAX_ASSETS, is_vacant};
-use crate::state::{BookChanges, State, StateChanges};
+use crate::records::{Account, BUY, Funds, MAX_ASSETS, is_vacant};
+use crate::state::{BookChanges, MinorChanges, State};
+use crate::table::Changes;
 
-pub fn check_supplies(state: &State, changes: &StateChanges) -> Verdict {
+pub fn check_supplies(state: &State, accounts: &Changes<Account>, changes: &MinorChanges) -> Verdict {
     #[derive(Clone, Copy, Default)]
     struct Deltas {
         funds: i128,
         supply: i128,
     }
     let mut deltas = vec![Deltas::default(); state.assets.len().min(MAX_ASSETS)];
-    for (id, before, after) in changes.accounts.iter_pairs() {
-        let keeps_asset = id >= changes.accounts.old_length || before.asset == after.asset;
+    for (id, before, after) in accounts.iter_pairs() {
+        let keeps_asset = id >= accounts.old_length || before.asset == after.asset;
         let is_valid = keeps_asset && (after.asset as usize) < deltas.len();
         ensure_invariant!(
             1,
@@ -66,10 +67,10 @@ pub fn check_supplies(state: &State, changes: &StateChanges) -> Verdict {
     Ok(())
 }
 
-pub fn check_holds(changes: &StateChanges) -> Verdict {
+pub fn check_holds(accounts: &Changes<Account>, changes: &MinorChanges) -> Verdict {
     // For each account, the change of `held` less the change of its holds.
     let mut differences: HashMap<u32, i128> = HashMap::default();
-    for (id, before, after) in changes.accounts.iter_pairs() {
+    for (id, before, after) in accounts.iter_pairs() {
         ensure_invariant!(
             2,
             after.held <= after.balance,

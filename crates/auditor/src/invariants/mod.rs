@@ -17,7 +17,9 @@ use crate::block::CheckedBlock;
 use crate::events::{Event, Events, Receipt};
 use crate::fault::Fault;
 use crate::receipts::Receipts;
-use crate::state::{State, StateChanges};
+use crate::records::{Account, Wallet};
+use crate::state::{MinorChanges, State};
+use crate::table::Changes;
 pub use summaries::Summaries;
 
 /// A broken invariant.
@@ -57,12 +59,12 @@ macro_rules! ensure_invariant {
 }
 pub(crate) use {ensure_invariant, violate_invariant};
 
-/// A block that the programs have run. Its two checks are independent and may run concurrently.
+/// A block that the programs have run. Its three checks are independent and may run concurrently.
 #[derive(Clone, Copy)]
 pub struct Execution<'a> {
     /// The state after the block.
     pub state: &'a State,
-    pub changes: &'a StateChanges,
+    pub changes: &'a MinorChanges,
     pub block: &'a CheckedBlock,
     pub receipts: &'a Receipts,
     pub fault: Option<Fault>,
@@ -70,15 +72,19 @@ pub struct Execution<'a> {
 
 impl<'a> Execution<'a> {
     /// Checks signers, nonces, fees, postings, holds and the registry against the signed transactions.
-    pub fn check_payments(self) -> Verdict {
-        payments::check_payments(self)
+    pub fn check_payments(self, wallets: &Changes<Wallet>, accounts: &Changes<Account>) -> Verdict {
+        payments::check_payments(self, wallets, accounts)
     }
 
-    /// Checks totals, books and deadlines. It updates `summaries` whatever the verdict.
-    pub fn check_totals_and_markets(self, summaries: &mut Summaries) -> Verdict {
+    /// Checks supplies and held amounts.
+    pub fn check_totals(self, accounts: &Changes<Account>) -> Verdict {
+        conservation::check_supplies(self.state, accounts, self.changes)?;
+        conservation::check_holds(accounts, self.changes)
+    }
+
+    /// Checks books and deadlines. It updates `summaries` whatever the verdict.
+    pub fn check_markets(self, summaries: &mut Summaries) -> Verdict {
         summaries.update_tables(self.state, self.changes);
-        conservation::check_supplies(self.state, self.changes)?;
-        conservation::check_holds(self.changes)?;
         for book_changes in &self.changes.books {
             conservation::check_book(self.state, book_changes)?;
             summaries.check_spread(book_changes.market)?;

@@ -12,6 +12,7 @@ use crate::events::{Event, Events, Posting, Receipt};
 use crate::fault::Fault;
 use crate::receipts::{CloseReason, Code};
 use crate::records::{Account, Asset, Hold, Market, NONE, Wallet, is_vacant};
+use crate::table::Changes;
 use crate::transaction::{HoldKey, Instruction, Leg, NewOrder, Transaction};
 
 /// The entries between the prefetches of a bucket and of its record, and between that and the use.
@@ -33,12 +34,16 @@ fn collect_live_holds(holds: &[Hold]) -> HashMap<(u32, u32, u64), Hold> {
     live_holds.map(|hold| ((hold.from, hold.to, hold.hold_id), *hold)).collect()
 }
 
-pub fn check_payments(execution: Execution) -> Verdict {
+pub fn check_payments(
+    execution: Execution,
+    wallets: &Changes<Wallet>,
+    accounts: &Changes<Account>,
+) -> Verdict {
     let Execution { state, changes, .. } = execution;
     let mut check = PaymentCheck {
         execution,
-        wallets: ExpectedRecords::new("wallet", &state.wallets, &changes.wallets),
-        accounts: ExpectedRecords::new("account", &state.accounts, &changes.accounts),
+        wallets: ExpectedRecords::new("wallet", &state.wallets, wallets),
+        accounts: ExpectedRecords::new("account", &state.accounts, accounts),
         assets: ExpectedRecords::new("asset", &state.assets, &changes.assets),
         market_count: changes.markets.old_length,
         holds: collect_live_holds(&changes.holds.before),

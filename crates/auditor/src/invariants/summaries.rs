@@ -9,7 +9,7 @@ use crate::block::BlockHeader;
 use crate::column::Column;
 use crate::events::{Event, Receipt};
 use crate::records::{BUY, Hold, Order, Record, SELL, Seat, is_vacant};
-use crate::state::{Book, State, StateChanges};
+use crate::state::{Book, MinorChanges, State};
 
 const FANOUT: usize = 16;
 /// With this many levels, one node summarizes 2^32 records.
@@ -155,7 +155,7 @@ impl Summaries {
     }
 
     /// Follows `state` after `changes` were either applied or reverted.
-    pub fn update_tables(&mut self, state: &State, changes: &StateChanges) {
+    pub fn update_tables(&mut self, state: &State, changes: &MinorChanges) {
         self.holds.update_records(&state.holds, &changes.holds.indexes);
         self.books.truncate(state.books.len());
         self.books.extend(state.books[self.books.len()..].iter().map(BookSummaries::from_book));

@@ -48,10 +48,15 @@ pub(super) fn check_block(
     block: &CheckedBlock,
     receipts: &Receipts,
 ) -> Option<u8> {
-    let changes = &state.collect_changes(&state.wallets.list_writes(), &state.accounts.list_writes());
+    let (wallets, accounts) = (&state.wallets.list_changes(), &state.accounts.list_changes());
+    let changes = &state.list_minor_changes();
     state.clear_logs();
     let execution = Execution { state, changes, block, receipts, fault: None };
-    let verdicts = [execution.check_totals_and_markets(summaries), execution.check_payments()];
+    let verdicts = [
+        execution.check_totals(accounts),
+        execution.check_markets(summaries),
+        execution.check_payments(wallets, accounts),
+    ];
     merge_verdicts(verdicts).err().map(|violation| violation.invariant)
 }
 
