@@ -10,7 +10,7 @@ mod support;
 
 use std::time::Instant;
 
-use mesa_auditor::{Auditor, LATEST_RULES_VERSION, Table, VerdictCache, verify_snapshot};
+use mesa_auditor::{Auditor, GenesisValidators, LATEST_RULES_VERSION, Table, VerdictCache, verify_snapshot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
@@ -32,6 +32,7 @@ fn draft_transaction(wallet: u32, nonce: u64, writes: Vec<(u8, u32)>, instructio
     let (signers, fee_account) = (vec![(wallet, wallet)], wallet * ASSET_COUNT);
     Draft {
         signers,
+        is_sponsored: false,
         nonce,
         expiry_slot: u64::MAX,
         fee: 1,
@@ -241,13 +242,15 @@ fn main() {
     let wallet_count = if is_execution { WALLET_COUNT as usize } else { 1 };
     let snapshot = build_snapshot(&vec![derive_key(0); wallet_count], ASSET_COUNT, u64::MAX);
     let (_, [verify_ms, ..]) = measure_action(|| verify_snapshot(&snapshot[..]).unwrap());
-    let (auditor, [load_ms, ..]) = measure_action(|| Auditor::load_snapshot(&snapshot[..]).unwrap());
+    let (mut auditor, [load_ms, ..]) = measure_action(|| Auditor::load_snapshot(&snapshot[..]).unwrap());
     println!(
         "{} MB snapshot, {} threads, verify_snapshot {verify_ms:.0} ms, load_snapshot {load_ms:.0} ms",
         snapshot.len() / 1_000_000,
         rayon::current_num_threads()
     );
     drop(snapshot);
+    let genesis = br#"{"scheme": "ed25519", "epoch_length_windows": 1, "validators": []}"#;
+    auditor.set_genesis(&GenesisValidators::parse_json(genesis).unwrap());
     let mut workload =
         Workload { auditor, nonces: vec![0; WALLET_COUNT as usize], rng: StdRng::seed_from_u64(1) };
     if stage == "grow" {

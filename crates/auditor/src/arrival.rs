@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::block::{list_signatures, split_payload};
 use crate::signatures::report_false_batch_failure;
-use crate::{BlockChecker, SignatureAssignment, VerdictCache};
+use crate::{BlockChecker, LATEST_RULES_VERSION, SignatureAssignment, VerdictCache};
 
 impl BlockChecker {
     /// Verifies the signatures of `batches` together, on the calling thread: those in `assignment`, or all. Each batch
@@ -30,7 +30,7 @@ impl BlockChecker {
             entry_ranges.push(start..entry_bytes.len());
         }
         let mut signatures = Vec::with_capacity(entry_bytes.len());
-        self.decode_entries(&entry_bytes, u64::MAX, |start, entries| {
+        self.decode_entries(&entry_bytes, LATEST_RULES_VERSION, u64::MAX, |start, entries| {
             signatures.extend(list_signatures(start, entries, &entry_bytes, assignment));
         });
         if self.verifier.verify_all(&signatures) {

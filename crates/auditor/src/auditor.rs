@@ -11,11 +11,13 @@ use rayon::{Scope, ThreadPool, ThreadPoolBuilder};
 use crate::block::{BlockChecker, CheckedBlock};
 use crate::commitment::Commitment;
 use crate::fault::Fault;
+use crate::genesis::GenesisValidators;
 use crate::invariants::{Execution, Summaries, Verdict, Violation, merge_verdicts};
 use crate::receipts::Receipts;
 use crate::signatures::Verifier;
 use crate::snapshot::{self, SnapshotError};
-use crate::state::{State, StateChanges, TableChanges};
+use crate::state::{Settings, State, StateChanges, TableChanges};
+use crate::transaction::Instruction;
 use crate::{Hash, ZERO, hash_parts, programs};
 
 /// Smaller blocks, of up to about 300 transactions, stay on the calling thread, because waking `HASH_POOL` would take
@@ -78,10 +80,15 @@ pub struct BlockResult {
 }
 
 impl BlockResult {
-    /// Yields each table that the block wrote, without allocating: wallets, accounts, assets, holds, markets, and
-    /// then the seats and the orders of each market.
+    /// Yields each table that the block wrote, without allocating: wallets, accounts, assets, holds, markets,
+    /// policies, and then the seats and the orders of each market.
     pub fn iter_changes(&self) -> impl Iterator<Item = TableChanges<'_>> {
         self.changes.iter_tables()
+    }
+
+    /// Returns the settings before and after the block.
+    pub fn get_settings(&self) -> &[Settings; 2] {
+        &self.changes.minor.settings
     }
 
     /// Returns the bytes of the receipt at `index`, in constant time. The block receipt is the last.
@@ -101,6 +108,8 @@ impl BlockResult {
 pub enum ExecuteError {
     #[error("block has parent_id {}, expected {}", hex::encode(.actual), hex::encode(.expected))]
     WrongParent { expected: Hash, actual: Hash },
+    #[error("the block has an approve_change instruction, which cannot be executed without the genesis")]
+    MissingGenesis,
     #[error(transparent)]
     Violation(Violation),
 }
@@ -139,6 +148,11 @@ impl Auditor {
         Self::load_snapshot(BufReader::new(File::open(path)?))
     }
 
+    /// Supplies what `approve_change` needs and a snapshot lacks. Without it, a block with that instruction is refused.
+    pub fn set_genesis(&mut self, genesis: &GenesisValidators) {
+        self.state.genesis = Some(genesis.clone());
+    }
+
     /// Writes the current state as a snapshot.
     pub fn write_snapshot(&self, writer: impl Write) -> io::Result<()> {
         snapshot::write_state(writer, &self.head, &self.state)
@@ -166,6 +180,13 @@ impl Auditor {
                 expected: parent.block_id,
                 actual: block.header.parent_id,
             });
+        }
+        let mut transactions = block.entries.iter().filter_map(|entry| entry.transaction.as_ref());
+        if self.state.genesis.is_none()
+            && transactions
+                .any(|transaction| matches!(transaction.instruction, Instruction::ApproveChange(_)))
+        {
+            return Err(ExecuteError::MissingGenesis);
         }
         let receipts = programs::run_block(&mut self.state, block, self.fault);
         let (changes, verdict) = self.check_and_hash(block, &receipts);

@@ -20,6 +20,9 @@ const DECODE_ENTRY_COUNT: usize = 1024;
 const PREFETCH_BYTES: usize = 2048;
 const SIGNATURE_COST: u64 = 100;
 const OPEN_ACCOUNT_COST: u64 = 2000;
+const FILL_OR_KILL_COST: u64 = 1000;
+const APPROVE_CHANGE_COST: u64 = 20_000;
+const APPROVE_CHANGE_FEE_UNITS: usize = 50;
 
 /// Why a block is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -88,24 +91,30 @@ pub(crate) struct Entry {
     pub has_valid_signatures: bool,
     /// The part of the entry's cost that does not depend on the state.
     pub static_cost: u64,
-    /// The required fee of version 2, in multiples of `min_fee`.
+    /// The required fee from version 2, in multiples of `min_fee`.
     pub fee_units: u8,
 }
 
 impl Entry {
-    fn decode(bytes: &[u8]) -> Self {
-        let transaction = TransactionView::decode(bytes).map(|view| view.transaction);
-        let extra_cost = transaction.as_ref().map_or(SIGNATURE_COST, |transaction| {
-            let opens_account = matches!(transaction.instruction, Instruction::OpenAccount { .. });
-            transaction.count_signers() as u64 * SIGNATURE_COST + u64::from(opens_account) * OPEN_ACCOUNT_COST
-        });
+    fn decode(bytes: &[u8], version: u8) -> Self {
+        let transaction = match TransactionView::decode(bytes) {
+            Some(view) if version > 2 || !view.requires_version_3() => Some(view.transaction),
+            _ => None,
+        };
+        let (extra_cost, extra_fee_units) =
+            transaction.as_ref().map_or((0, 0), |transaction| match transaction.instruction {
+                Instruction::OpenAccount { .. } => (OPEN_ACCOUNT_COST, 0),
+                Instruction::ApproveChange(_) => (APPROVE_CHANGE_COST, APPROVE_CHANGE_FEE_UNITS),
+                _ if transaction.is_fill_or_kill() => (FILL_OR_KILL_COST, 0),
+                _ => (0, 0),
+            });
         let cosigner_count = transaction.as_ref().map_or(0, |transaction| transaction.cosigners.len());
         Self {
-            fee_units: (1 + bytes.len() / 1024 + cosigner_count / 4) as u8,
+            fee_units: (1 + bytes.len() / 1024 + cosigner_count / 4 + extra_fee_units) as u8,
             transaction,
             id: ZERO,
             has_valid_signatures: false,
-            static_cost: bytes.len() as u64 + extra_cost,
+            static_cost: bytes.len() as u64 + (1 + cosigner_count as u64) * SIGNATURE_COST + extra_cost,
         }
     }
 
@@ -217,17 +226,22 @@ impl BlockChecker {
     ) -> Result<CheckedBlock, BlockError> {
         let (mut block, entry_bytes) = self.split_block(header, payload)?;
         let (mut signatures, mut unverified_counts) = (Vec::new(), vec![0u8; entry_bytes.len()]);
-        block.entries = self.decode_entries(&entry_bytes, self.block_cost_limit, |start, entries| {
-            let mut unverified = list_signatures(start, entries, &entry_bytes, assignment);
-            if let Some(cache) = cache {
-                cache.retain_misses(&mut unverified);
-            }
-            unverified.iter().for_each(|signature| unverified_counts[signature.entry_index] += 1);
-            signatures.append(&mut unverified);
-            for (entry, unverified_count) in entries.iter_mut().zip(&unverified_counts[start..]) {
-                entry.has_valid_signatures = *unverified_count == 0;
-            }
-        });
+        block.entries = self.decode_entries(
+            &entry_bytes,
+            block.header.version,
+            self.block_cost_limit,
+            |start, entries| {
+                let mut unverified = list_signatures(start, entries, &entry_bytes, assignment);
+                if let Some(cache) = cache {
+                    cache.retain_misses(&mut unverified);
+                }
+                unverified.iter().for_each(|signature| unverified_counts[signature.entry_index] += 1);
+                signatures.append(&mut unverified);
+                for (entry, unverified_count) in entries.iter_mut().zip(&unverified_counts[start..]) {
+                    entry.has_valid_signatures = *unverified_count == 0;
+                }
+            },
+        );
         let ends_at_invalid = block.header.version > 1;
         for entry_index in select_valid_signatures(self.verifier, &signatures, thread_count, ends_at_invalid)
         {
@@ -249,11 +263,16 @@ impl BlockChecker {
         if verdicts.len() != block.entry_count {
             return Err(BlockError::VerdictCount { expected: block.entry_count, actual: verdicts.len() });
         }
-        block.entries = self.decode_entries(&entry_bytes, self.block_cost_limit, |start, entries| {
-            for (entry, verdict) in entries.iter_mut().zip(&verdicts[start..]) {
-                entry.has_valid_signatures = *verdict;
-            }
-        });
+        block.entries = self.decode_entries(
+            &entry_bytes,
+            block.header.version,
+            self.block_cost_limit,
+            |start, entries| {
+                for (entry, verdict) in entries.iter_mut().zip(&verdicts[start..]) {
+                    entry.has_valid_signatures = *verdict;
+                }
+            },
+        );
         Ok(block)
     }
 
@@ -285,6 +304,7 @@ impl BlockChecker {
     pub(crate) fn decode_entries(
         &self,
         entry_bytes: &[&[u8]],
+        version: u8,
         cost_limit: u64,
         mut visit_chunk: impl FnMut(usize, &mut [Entry]),
     ) -> Vec<Entry> {
@@ -292,7 +312,7 @@ impl BlockChecker {
         let mut remaining_cost = cost_limit;
         for chunk in entry_bytes.chunks(DECODE_ENTRY_COUNT) {
             let start = entries.len();
-            append_entries(&mut entries, chunk, &mut remaining_cost);
+            append_entries(&mut entries, chunk, version, &mut remaining_cost);
             self.compute_ids(&mut entries[start..], chunk);
             visit_chunk(start, &mut entries[start..]);
         }
@@ -308,12 +328,12 @@ impl BlockChecker {
     }
 }
 
-fn append_entries(entries: &mut Vec<Entry>, entry_bytes: &[&[u8]], remaining_cost: &mut u64) {
+fn append_entries(entries: &mut Vec<Entry>, entry_bytes: &[&[u8]], version: u8, remaining_cost: &mut u64) {
     for bytes in entry_bytes {
         if *remaining_cost == 0 {
             break;
         }
-        let entry = Entry::decode(bytes);
+        let entry = Entry::decode(bytes, version);
         *remaining_cost = remaining_cost.saturating_sub(entry.static_cost);
         entries.push(entry);
     }

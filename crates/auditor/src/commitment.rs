@@ -6,6 +6,7 @@ use crate::column::Column;
 use crate::merkle::{Tree, build_column, hash_records};
 use crate::records::{Global, Market, Record};
 use crate::state::{Book, MinorChanges, State, StateChanges};
+use crate::validators::Governance;
 use crate::{Hash, ZERO, hash_parts};
 
 /// `commit(table)` of the specification.
@@ -22,8 +23,23 @@ pub fn hash_market(market: &Market, seats: Commit, orders: Commit) -> Hash {
     hash_parts(&[bytemuck::bytes_of(market), &seats, &orders])
 }
 
-pub fn hash_state(global: &Global, commits: [Commit; 5]) -> Hash {
-    hash_parts(&[b"mesa-state", bytemuck::bytes_of(global), commits.as_flattened()])
+/// `governance_hashes` are the result of `Governance::compute_hashes`.
+pub fn hash_state(
+    global: &Global,
+    [wallets, accounts, mut assets, holds, mut markets, policies]: [Commit; 6],
+    governance_hashes: Option<[Hash; 2]>,
+) -> Hash {
+    let extend_root = |commit: &mut Commit, prefix: &[u8], suffix: &[u8]| {
+        let root = hash_parts(&[prefix, &commit[4..], suffix]);
+        commit[4..].copy_from_slice(&root);
+    };
+    if let Some(hashes) = governance_hashes {
+        extend_root(&mut assets, b"mesa-validators", hashes.as_flattened());
+    }
+    if policies[..4] != [0; 4] {
+        extend_root(&mut markets, b"mesa-policies", &policies);
+    }
+    hash_parts(&[b"mesa-state", bytemuck::bytes_of(global), &wallets, &accounts, &assets, &holds, &markets])
 }
 
 /// Whether a record of type `T` is its own leaf.
@@ -91,6 +107,8 @@ impl BookTrees {
 
 /// The trees of every table but wallets and accounts.
 pub struct MinorTrees {
+    governance_hashes: Option<[Hash; 2]>,
+    policies: TableTree,
     assets: TableTree,
     holds: TableTree,
     books: Vec<BookTrees>,
@@ -100,6 +118,10 @@ pub struct MinorTrees {
 
 impl MinorTrees {
     pub fn update_tables(&mut self, state: &State, changes: &MinorChanges) {
+        if changes.settings[0].governance != changes.settings[1].governance {
+            self.governance_hashes = state.governance.as_deref().map(Governance::compute_hashes);
+        }
+        self.policies.update_records(&state.policies, &changes.policies.indexes);
         self.assets.update_records(&state.assets, &changes.assets.indexes);
         self.holds.update_records(&state.holds, &changes.holds.indexes);
         self.books.truncate(state.books.len());
@@ -134,6 +156,8 @@ impl Commitment {
             .map(|(trees, market)| trees.compute_leaf(market))
             .collect();
         let minor = MinorTrees {
+            governance_hashes: state.governance.as_deref().map(Governance::compute_hashes),
+            policies: TableTree::from_table(&state.policies),
             assets: TableTree::from_table(&state.assets),
             holds: TableTree::from_table(&state.holds),
             markets: TableTree::from_records(&market_leaves, Market::MAX_COUNT),
@@ -155,8 +179,14 @@ impl Commitment {
     }
 
     pub fn compute_state_hash(&self, global: &Global) -> Hash {
-        let tables =
-            [&self.wallets, &self.accounts, &self.minor.assets, &self.minor.holds, &self.minor.markets];
-        hash_state(global, tables.map(TableTree::get_commit))
+        let tables = [
+            &self.wallets,
+            &self.accounts,
+            &self.minor.assets,
+            &self.minor.holds,
+            &self.minor.markets,
+            &self.minor.policies,
+        ];
+        hash_state(global, tables.map(TableTree::get_commit), self.minor.governance_hashes)
     }
 }

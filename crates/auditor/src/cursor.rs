@@ -39,6 +39,11 @@ impl<'a> Cursor<'a> {
         self.read_u8().filter(|value| *value <= maximum)
     }
 
+    #[inline]
+    pub fn read_bool(&mut self) -> Option<bool> {
+        self.read_bounded(1).map(|value| value == 1)
+    }
+
     /// Reads `T[max_count]`.
     #[inline]
     pub fn read_list<T>(

@@ -16,7 +16,7 @@ pub struct Posting {
     pub balance: u64,
 }
 
-/// The fields of `order_placed` and `order_cancelled`, and the first fields of `fill`.
+/// The fields of `order_placed`, `order_cancelled` and `order_expired`, and the first fields of `fill` and `order_reduced`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OrderEvent {
     pub market: u32,
@@ -24,7 +24,7 @@ pub struct OrderEvent {
     pub client_order_id: u64,
     pub side: u8,
     pub price: u64,
-    /// The filled quantity in a `fill`, and otherwise the remaining quantity.
+    /// The filled quantity in a `fill`, the removed one in an `order_reduced`, and otherwise the remaining quantity.
     pub quantity: u64,
 }
 
@@ -43,6 +43,12 @@ pub enum Event {
     Fill { order: OrderEvent, remaining: u64 },
     HoldPlaced(Hold),
     HoldClosed { from: u32, to: u32, hold_id: u64, amount: u64, reason: u8 },
+    SetScheduled { number: u32, start_slot: u64 },
+    AccountFrozen { account: u32, is_frozen: bool },
+    SeatFrozen { market: u32, wallet: u32, asset: u32, is_frozen: bool },
+    WalletRecovered { wallet: u32 },
+    OrderReduced { order: OrderEvent, remaining: u64 },
+    OrderExpired(OrderEvent),
 }
 
 #[inline(always)]
@@ -89,6 +95,17 @@ fn read_event(cursor: &mut Cursor) -> Option<Event> {
             amount: cursor.read_u64()?,
             reason: cursor.read_bounded(2)?,
         },
+        12 => Event::SetScheduled { number: cursor.read_u32()?, start_slot: cursor.read_u64()? },
+        13 => Event::AccountFrozen { account: cursor.read_u32()?, is_frozen: cursor.read_bool()? },
+        14 => Event::SeatFrozen {
+            market: cursor.read_u32()?,
+            wallet: cursor.read_u32()?,
+            asset: cursor.read_u32()?,
+            is_frozen: cursor.read_bool()?,
+        },
+        15 => Event::WalletRecovered { wallet: cursor.read_u32()? },
+        16 => Event::OrderReduced { order: read_order(cursor)?, remaining: cursor.read_u64()? },
+        17 => Event::OrderExpired(read_order(cursor)?),
         _ => return None,
     })
 }
@@ -109,9 +126,9 @@ impl Events<'_> {
         { *self }.next()
     }
 
-    /// Skips the next events while they are `order_placed`, `order_cancelled` or `fill`.
+    /// Skips the next events while they contain an [`OrderEvent`].
     pub(crate) fn skip_order_events(&mut self) {
-        while let [7 | 8, rest @ ..] | [9, _, _, _, _, _, _, _, _, rest @ ..] = self.0
+        while let [7 | 8 | 17, rest @ ..] | [9 | 16, _, _, _, _, _, _, _, _, rest @ ..] = self.0
             && let Some(rest) = rest.get(ORDER_BYTES..)
         {
             self.0 = rest;

@@ -116,6 +116,8 @@ pub struct OrderIndex {
     by_reverse_priority: [OrderHeap; 2],
     /// For each seat, its orders keyed by `client_order_id`. A page is allocated when a seat in it has an order.
     by_seat: Vec<Option<Box<SeatPage>>>,
+    /// (`expiry_slot`, table index) of the orders that expire.
+    pub by_expiry: BTreeSet<(u64, u32)>,
     pub vacant: VacancySet,
 }
 
@@ -178,6 +180,9 @@ impl Index<Order> for OrderIndex {
             heap.iter_nodes().for_each(|(index, priority)| reverse_heap.insert(index, !priority));
         }
         self.get_seat_orders(order.seat).insert(order.client_order_id, index);
+        if order.get_expiry_slot() != 0 {
+            self.by_expiry.insert((order.get_expiry_slot(), index));
+        }
     }
 
     #[inline]
@@ -191,6 +196,9 @@ impl Index<Order> for OrderIndex {
             reverse_heap.remove(index);
         }
         self.get_seat_orders(order.seat).remove(&order.client_order_id);
+        if order.get_expiry_slot() != 0 {
+            self.by_expiry.remove(&(order.get_expiry_slot(), index));
+        }
     }
 
     fn has_same_keys(old: &Order, new: &Order) -> bool {

@@ -39,6 +39,7 @@ mod state;
 mod table;
 pub mod transaction;
 mod vacancy_set;
+mod validators;
 mod verdict_cache;
 
 #[cfg(test)]
@@ -53,7 +54,7 @@ pub use block::{BlockChecker, BlockError, BlockHeader, CheckedBlock, LATEST_RULE
 pub use events::{Event, Events, OrderEvent, Posting, Receipt};
 #[cfg(feature = "fault-injection")]
 pub use fault::Fault;
-pub use genesis::{ConfirmationError, Genesis, GenesisError, Vote};
+pub use genesis::{ConfirmationError, Genesis, GenesisError, GenesisValidators, Vote};
 pub use invariants::Violation;
 pub use mesa_auditor_ed25519::prefault_key_cache;
 pub use receipts::{
@@ -64,7 +65,8 @@ pub use signatures::{
     verify_signatures_with_library,
 };
 pub use snapshot::{SnapshotError, verify_snapshot};
-pub use state::{RecordChange, Table, TableChanges};
+pub use state::{RecordChange, Settings, Table, TableChanges};
+pub use validators::{BlsIdentity, ChangeApproval, Governance, Member, ValidatorChange, ValidatorSet};
 pub use verdict_cache::VerdictCache;
 
 /// A BLAKE3 digest.

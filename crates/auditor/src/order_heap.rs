@@ -3,6 +3,8 @@
 //! Most orders are cancelled without ever being the best. A heap inserts and removes those in constant expected
 //! time, and any order in logarithmic time.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use crate::records::MAX_MARKET_ORDERS;
@@ -39,6 +41,17 @@ impl OrderHeap {
     /// Yields each index with its priority, in no particular order.
     pub fn iter_nodes(&self) -> impl Iterator<Item = (u32, u128)> {
         self.nodes.iter().map(|node| (node.index, node.priority))
+    }
+
+    /// Yields the indexes from the best on.
+    pub fn iter_by_priority(&self) -> impl Iterator<Item = u32> {
+        let get_candidate = |position: usize| Reverse((self.nodes[position].priority, position));
+        let mut candidates = BinaryHeap::from_iter((0..self.nodes.len().min(1)).map(get_candidate));
+        std::iter::from_fn(move || {
+            let Reverse((_, position)) = candidates.pop()?;
+            candidates.extend(self.get_children(position).map(get_candidate));
+            Some(self.nodes[position].index)
+        })
     }
 
     /// Returns the best index for which `is_eligible` holds. The time is linear in the number of ineligible indexes.
@@ -138,6 +151,9 @@ mod tests {
                 assert_eq!(heap.find_best(), find_expected(1));
                 assert_eq!(heap.find_best_eligible(&|index| index.is_multiple_of(7)), find_expected(7));
             }
+            let mut expected = Vec::from_iter(priorities.keys().copied());
+            expected.sort_by_key(|index| priorities[index]);
+            assert_eq!(Vec::from_iter(heap.iter_by_priority()), expected);
         }
     }
 }

@@ -1,8 +1,9 @@
 //! Reads of the auditor's state after the head block, against which served answers are checked.
 
 use crate::auditor::Auditor;
-use crate::records::{Account, Global, NONE, Wallet};
+use crate::records::{Account, Global, NONE, Policy, Wallet};
 use crate::state::{RecordChange, StateChanges, Table};
+use crate::validators::Governance;
 
 impl Auditor {
     /// Returns a record's bytes (specification section 2), or `None` if it does not exist.
@@ -39,6 +40,16 @@ impl Auditor {
     /// Returns the global record.
     pub fn get_global(&self) -> &Global {
         &self.state.global
+    }
+
+    /// Returns `None` until an `approve_change` has applied.
+    pub fn find_governance(&self) -> Option<&Governance> {
+        self.state.governance.as_deref()
+    }
+
+    /// Returns the policy of `wallet`, or `None` if it has none.
+    pub fn find_policy(&self, wallet: u32) -> Option<&Policy> {
+        self.state.find_policy(wallet)
     }
 
     /// Returns the record of `wallet`, or `None` if it does not exist.

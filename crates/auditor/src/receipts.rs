@@ -61,6 +61,11 @@ define_codes! {
     UnknownHold = 121 "unknown_hold",
     HoldExpired = 122 "hold_expired",
     SeatSuspended = 123 "seat_suspended",
+    Frozen = 124 "frozen",
+    ApprovalRequired = 125 "approval_required",
+    NotFilled = 126 "not_filled",
+    OrderExpired = 127 "order_expired",
+    ChangePending = 128 "change_pending",
 }
 
 #[derive(Clone, Copy)]
@@ -77,6 +82,12 @@ pub enum EventTag {
     Fill = 9,
     HoldPlaced = 10,
     HoldClosed = 11,
+    SetScheduled = 12,
+    AccountFrozen = 13,
+    SeatFrozen = 14,
+    WalletRecovered = 15,
+    OrderReduced = 16,
+    OrderExpired = 17,
 }
 
 #[derive(Clone, Copy)]
@@ -151,7 +162,7 @@ impl Receipts {
         }
     }
 
-    /// Emits `order_placed`, `order_cancelled` or `fill`, whose last fields are `quantities`.
+    /// Emits an event about `order`, whose last fields are `quantities`.
     #[inline(always)]
     pub fn emit_order(&mut self, tag: EventTag, market: u32, order: &Order, quantities: &[u64]) {
         self.append_event(&[
@@ -162,6 +173,10 @@ impl Receipts {
             &order.price.to_le_bytes(),
             bytemuck::cast_slice(quantities),
         ]);
+    }
+
+    pub fn emit_freeze(&mut self, tag: EventTag, ids: &[u32], is_frozen: bool) {
+        self.append_event(&[&[tag as u8], bytemuck::cast_slice(ids), &[is_frozen.into()]]);
     }
 
     pub fn emit_hold_closed(&mut self, hold: &Hold, reason: CloseReason) {

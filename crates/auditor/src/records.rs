@@ -6,6 +6,8 @@ use bytemuck::{Pod, Zeroable};
 pub const NONE: u32 = u32::MAX;
 pub const BUY: u8 = 0;
 pub const SELL: u8 = 1;
+pub const ACTIVE: u32 = 1;
+pub const FROZEN: u32 = 2;
 
 /// The most wallets, and the most accounts.
 pub const MAX_TABLE_LENGTH: usize = 1 << 31;
@@ -31,6 +33,7 @@ macro_rules! implement_record {
 implement_record! {
     Wallet: MAX_TABLE_LENGTH,
     Account: MAX_TABLE_LENGTH,
+    Policy: MAX_TABLE_LENGTH,
     Asset: MAX_ASSETS,
     Hold: MAX_LIVE_HOLDS,
     Market: MAX_MARKETS,
@@ -55,7 +58,24 @@ pub struct Wallet {
     pub trade_key: [u8; 32],
     pub nonce: u64,
     pub last_account: u32,
-    pub pad: [u8; 4],
+    /// The index of its policy plus 1, or 0.
+    pub policy: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Policy {
+    pub threshold: u8,
+    pub guardian_count: u8,
+    pub requires_approval: u8,
+    pub pad: u8,
+    pub guardians: [u32; 7],
+}
+
+impl Policy {
+    pub fn iter_guardians(&self) -> impl Iterator<Item = u32> {
+        self.guardians.iter().copied().take(self.guardian_count.into())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
@@ -66,10 +86,14 @@ pub struct Account {
     pub balance: u64,
     pub held: u64,
     pub previous_account: u32,
-    pub marker: u32,
+    pub status: u32,
 }
 
 impl Account {
+    pub fn is_frozen(&self) -> bool {
+        self.status == FROZEN
+    }
+
     pub fn get_available(&self) -> u64 {
         self.balance.saturating_sub(self.held)
     }
@@ -80,7 +104,8 @@ impl Account {
 pub struct Asset {
     pub issuer: u32,
     pub decimals: u8,
-    pub pad: [u8; 3],
+    pub is_freezable: u8,
+    pub pad: [u8; 2],
     pub supply: u64,
     pub symbol: [u8; 16],
 }
@@ -116,13 +141,19 @@ pub struct Funds {
 #[repr(C)]
 pub struct Seat {
     pub wallet: u32,
-    pub order_count: u32,
+    pub order_count: u16,
+    pub is_base_frozen: u8,
+    pub is_quote_frozen: u8,
     pub base: Funds,
     pub quote: Funds,
     pub cancel_at_slot: u64,
 }
 
 impl Seat {
+    pub fn is_frozen(&self) -> bool {
+        self.is_base_frozen | self.is_quote_frozen != 0
+    }
+
     /// Whether `cancel_at_slot` is from 1 to `slot`.
     pub fn is_cancel_due(&self, slot: u64) -> bool {
         self.cancel_at_slot != 0 && self.cancel_at_slot <= slot
@@ -144,7 +175,22 @@ pub struct Order {
     pub seat: u32,
     pub wallet: u32,
     pub side: u8,
-    pub pad: [u8; 7],
+    pub expiry_slot_bytes: [u8; 7],
+}
+
+impl Order {
+    /// Returns 0 if the order does not expire.
+    #[inline]
+    pub fn get_expiry_slot(&self) -> u64 {
+        bytemuck::cast_ref::<Self, [u64; 6]>(self)[5] >> 8
+    }
+
+    /// Returns the low 56 bits of `slot`.
+    #[inline]
+    pub(crate) fn encode_expiry_slot(slot: u64) -> [u8; 7] {
+        let [bytes @ .., _] = slot.to_le_bytes();
+        bytes
+    }
 }
 
 #[inline]

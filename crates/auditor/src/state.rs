@@ -1,11 +1,16 @@
 //! The ledger's tables, and the set of changes that one block makes to them.
 
+use std::sync::Arc;
+
 use bytemuck::Pod;
 
+use crate::Hash;
 use crate::column::Column;
+use crate::genesis::GenesisValidators;
 use crate::indexes::{Counts, HoldIndex, OrderIndex, SeatIndex, iter_payer_wallets};
-use crate::records::{Account, Asset, Global, Hold, Market, Order, Record, Seat, Wallet};
+use crate::records::{Account, Asset, Global, Hold, Market, Order, Policy, Record, Seat, Wallet};
 use crate::table::{Changes, LoggedTable};
+use crate::validators::Governance;
 
 /// Names one of the state's tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -24,6 +29,17 @@ pub enum Table {
     Seats(u32),
     /// The 48-byte order records of the market with this id.
     Orders(u32),
+    /// 32-byte policy records.
+    Policies,
+}
+
+/// The part of the state outside the tables that a block can change.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// The global record's `min_fee`.
+    pub min_fee: u64,
+    /// `None` until an `approve_change` applies.
+    pub governance: Option<Arc<Governance>>,
 }
 
 /// A record that a block wrote.
@@ -107,7 +123,13 @@ impl Book {
 }
 
 pub struct State {
+    pub chain_id: Hash,
+    pub genesis: Option<GenesisValidators>,
     pub global: Global,
+    pub governance: Option<Arc<Governance>>,
+    /// The values at the start of the block.
+    pub old_settings: Settings,
+    pub policies: LoggedTable<Policy>,
     pub wallets: LoggedTable<Wallet>,
     pub accounts: LoggedTable<Account>,
     pub assets: LoggedTable<Asset>,
@@ -134,9 +156,12 @@ pub struct StateChanges {
     pub minor: MinorChanges,
 }
 
-/// The changes to every table but wallets and accounts.
+/// The changes to everything but wallets and accounts.
 #[derive(Debug, PartialEq, Eq)]
 pub struct MinorChanges {
+    /// Before and after the block.
+    pub settings: [Settings; 2],
+    pub policies: Changes<Policy>,
     pub assets: Changes<Asset>,
     pub holds: Changes<Hold>,
     pub markets: Changes<Market>,
@@ -145,6 +170,14 @@ pub struct MinorChanges {
 }
 
 impl State {
+    pub fn find_policy(&self, wallet: u32) -> Option<&Policy> {
+        self.policies.find_record(self.wallets.find_record(wallet)?.policy.checked_sub(1)?)
+    }
+
+    fn get_settings(&self) -> Settings {
+        Settings { min_fee: self.global.min_fee, governance: self.governance.clone() }
+    }
+
     pub fn list_minor_changes(&self) -> MinorChanges {
         let markets = self.markets.list_changes();
         let mut books = Vec::new();
@@ -158,11 +191,20 @@ impl State {
                 });
             }
         }
-        MinorChanges { assets: self.assets.list_changes(), holds: self.holds.list_changes(), markets, books }
+        MinorChanges {
+            settings: [self.old_settings.clone(), self.get_settings()],
+            policies: self.policies.list_changes(),
+            assets: self.assets.list_changes(),
+            holds: self.holds.list_changes(),
+            markets,
+            books,
+        }
     }
 
     /// Ends a block.
     pub fn clear_logs(&mut self) {
+        self.old_settings = self.get_settings();
+        self.policies.clear_log();
         self.wallets.clear_log();
         self.accounts.clear_log();
         self.assets.clear_log();
@@ -180,6 +222,10 @@ impl State {
             .for_each(|wallet| counts.decrement_count(wallet));
         iter_payer_wallets(&changes.minor.holds.before, &self.accounts)
             .for_each(|wallet| counts.increment_count(wallet));
+        self.old_settings = changes.minor.settings[0].clone();
+        (self.global.min_fee, self.governance) =
+            (self.old_settings.min_fee, self.old_settings.governance.clone());
+        self.policies.revert_changes(&changes.minor.policies);
         self.wallets.revert_changes(&changes.wallets);
         self.accounts.revert_changes(&changes.accounts);
         self.assets.revert_changes(&changes.minor.assets);
@@ -202,6 +248,7 @@ impl State {
         match table {
             Table::Wallets => view_records(&self.wallets),
             Table::Accounts => view_records(&self.accounts),
+            Table::Policies => view_records(&self.policies),
             Table::Assets => view_records(&self.assets),
             Table::Holds => view_records(&self.holds),
             Table::Markets => view_records(&self.markets),
@@ -220,6 +267,7 @@ impl StateChanges {
             TableChanges::new(Table::Assets, &self.minor.assets),
             TableChanges::new(Table::Holds, &self.minor.holds),
             TableChanges::new(Table::Markets, &self.minor.markets),
+            TableChanges::new(Table::Policies, &self.minor.policies),
         ];
         let book_tables = self.minor.books.iter().flat_map(|BookChanges { market, seats, orders }| {
             [

@@ -2,6 +2,7 @@
 #![allow(missing_docs, reason = "the specification describes each member")]
 
 use crate::cursor::Cursor;
+use crate::validators::{ChangeApproval, read_approval};
 
 /// A public key and a signature.
 pub const SIGNER_BYTES: usize = 96;
@@ -33,6 +34,13 @@ pub enum TimeInForce {
     GoodTillCancelled,
     ImmediateOrCancel,
     PostOnly,
+    FillOrKill,
+}
+
+impl TimeInForce {
+    pub fn can_rest(self) -> bool {
+        matches!(self, Self::GoodTillCancelled | Self::PostOnly)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +60,7 @@ pub struct HoldKey {
     pub hold_id: u64,
 }
 
+/// Tag 21 decodes as `CaptureHold`, and tag 22 as `CreateAsset`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Instruction {
     Noop,
@@ -61,7 +70,7 @@ pub enum Instruction {
     Burn { asset: u32, account: u32, amount: u64 },
     OpenWallet { key: [u8; 32] },
     OpenAccount { wallet: u32, asset: u32 },
-    CreateAsset { issuer: u32, decimals: u8, symbol: [u8; 16] },
+    CreateAsset { issuer: u32, decimals: u8, symbol: [u8; 16], is_freezable: bool },
     CreateMarket { base_asset: u32, quote_asset: u32, tick_size: u64, lot_size: u64 },
     Deposit { market: u32, account: u32, amount: u64 },
     Withdraw { market: u32, account: u32, amount: u64 },
@@ -74,6 +83,14 @@ pub enum Instruction {
     VoidHold { hold: HoldKey },
     RotateKey { key: [u8; 32] },
     SetTradeKey { key: [u8; 32] },
+    ApproveChange(Box<ChangeApproval>),
+    FreezeAccount { asset: u32, account: u32, is_frozen: bool },
+    FreezeSeat { asset: u32, market: u32, wallet: u32, is_frozen: bool },
+    SetGuardians { guardians: Vec<u32>, threshold: u8, requires_approval: bool },
+    RecoverWallet { wallet: u32, key: [u8; 32] },
+    ReduceOrder { market: u32, client_order_id: u64, quantity: u64 },
+    // Boxed, so that it does not enlarge every transaction.
+    PlaceExpiringOrder { order: Box<NewOrder>, expiry_slot: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +103,8 @@ pub struct Signer {
 pub struct Transaction {
     pub sender: Signer,
     pub cosigners: Vec<Signer>,
+    /// Whether the first cosigner pays the fee.
+    pub is_sponsored: bool,
     pub nonce: u64,
     pub expiry_slot: u64,
     pub fee: u64,
@@ -109,13 +128,20 @@ pub struct TransactionView<'a> {
 }
 
 impl<'a> TransactionView<'a> {
-    /// Returns `None` if `entry` is malformed.
+    /// Whether the transaction is malformed under rules versions 1 and 2.
+    #[inline]
+    pub fn requires_version_3(&self) -> bool {
+        self.transaction.is_sponsored
+            || self.instruction_tag > 19
+            || self.reference.len() > 35
+            || self.transaction.is_fill_or_kill()
+    }
+
+    /// Returns `None` if `entry` is malformed under the latest rules version.
     #[inline]
     pub fn decode(entry: &'a [u8]) -> Option<Self> {
         let cursor = &mut Cursor(entry);
-        if cursor.read_u8()? != 1 {
-            return None;
-        }
+        let is_sponsored = cursor.read_u8().filter(|version| matches!(version, 1 | 2))? == 2;
         let wallet = cursor.read_u32()?;
         let (nonce, expiry_slot, fee) = (cursor.read_u64()?, cursor.read_u64()?, cursor.read_u64()?);
         let fee_account = cursor.read_u32()?;
@@ -124,11 +150,8 @@ impl<'a> TransactionView<'a> {
         let (writes, reads) = (read_resources(cursor)?, read_resources(cursor)?);
         let instruction_tag = *cursor.0.first()?;
         let instruction = read_instruction(cursor)?;
-        let has_reference = matches!(
-            instruction,
-            Instruction::Transfer(_) | Instruction::Settle(_) | Instruction::PlaceHold { .. }
-        );
-        let reference_length = if has_reference { cursor.read_bounded(35)? } else { 0 };
+        let has_reference = matches!(instruction_tag, 1 | 2 | 15 | 21);
+        let reference_length = if has_reference { cursor.read_bounded(64)? } else { 0 };
         let reference = cursor.read_bytes(reference_length.into())?;
         let body = &entry[..entry.len() - cursor.0.len()];
         let sender = Signer { wallet, key: cursor.read_array()? };
@@ -137,13 +160,22 @@ impl<'a> TransactionView<'a> {
             signer.key = cursor.read_array()?;
             cursor.read_bytes(64)?;
         }
-        if !cursor.0.is_empty() {
+        if !cursor.0.is_empty() || (is_sponsored && cosigners.is_empty()) {
             return None;
         }
         let is_declared =
             Declarations { wallet, fee_account, writes, reads }.covers_instruction(&instruction);
-        let transaction =
-            Transaction { sender, cosigners, nonce, expiry_slot, fee, fee_account, is_declared, instruction };
+        let transaction = Transaction {
+            sender,
+            cosigners,
+            is_sponsored,
+            nonce,
+            expiry_slot,
+            fee,
+            fee_account,
+            is_declared,
+            instruction,
+        };
         Some(Self { transaction, body, writes, reads, instruction_tag, reference })
     }
 }
@@ -153,8 +185,22 @@ impl Transaction {
         1 + self.cosigners.len()
     }
 
+    /// Whether `wallet` authorizes the instruction. A sponsor's signature does not.
     pub fn has_signer(&self, wallet: u32) -> bool {
-        self.sender.wallet == wallet || self.cosigners.iter().any(|signer| signer.wallet == wallet)
+        self.sender.wallet == wallet
+            || self.cosigners.iter().skip(self.is_sponsored.into()).any(|signer| signer.wallet == wallet)
+    }
+
+    /// Returns the wallet that must own `fee_account`.
+    pub fn get_fee_payer(&self) -> u32 {
+        if self.is_sponsored { self.cosigners[0].wallet } else { self.sender.wallet }
+    }
+
+    pub(crate) fn is_fill_or_kill(&self) -> bool {
+        matches!(
+            self.instruction,
+            Instruction::PlaceOrder(NewOrder { time_in_force: TimeInForce::FillOrKill, .. })
+        )
     }
 }
 
@@ -186,7 +232,7 @@ fn read_hold_key(cursor: &mut Cursor) -> Option<HoldKey> {
     Some(HoldKey { from: cursor.read_u32()?, to: cursor.read_u32()?, hold_id: cursor.read_u64()? })
 }
 
-fn read_new_order(cursor: &mut Cursor) -> Option<NewOrder> {
+fn read_new_order(cursor: &mut Cursor, has_funding: bool) -> Option<NewOrder> {
     Some(NewOrder {
         market: cursor.read_u32()?,
         quote: read_quote(cursor)?,
@@ -194,12 +240,13 @@ fn read_new_order(cursor: &mut Cursor) -> Option<NewOrder> {
             0 => TimeInForce::GoodTillCancelled,
             1 => TimeInForce::ImmediateOrCancel,
             2 => TimeInForce::PostOnly,
+            3 => TimeInForce::FillOrKill,
             _ => return None,
         },
-        cancels_taking: cursor.read_bounded(1)? == 1,
-        funding_accounts: match cursor.read_bounded(1)? {
-            0 => None,
-            _ => Some([cursor.read_u32()?, cursor.read_u32()?]),
+        cancels_taking: cursor.read_bool()?,
+        funding_accounts: match has_funding && cursor.read_bool()? {
+            false => None,
+            true => Some([cursor.read_u32()?, cursor.read_u32()?]),
         },
     })
 }
@@ -216,10 +263,11 @@ fn read_instruction(cursor: &mut Cursor) -> Option<Instruction> {
         4 => Burn { asset: cursor.read_u32()?, account: cursor.read_u32()?, amount: cursor.read_u64()? },
         5 => OpenWallet { key: cursor.read_array()? },
         6 => OpenAccount { wallet: cursor.read_u32()?, asset: cursor.read_u32()? },
-        7 => CreateAsset {
+        tag @ (7 | 22) => CreateAsset {
             issuer: cursor.read_u32()?,
             decimals: cursor.read_u8()?,
             symbol: cursor.read_array()?,
+            is_freezable: tag == 22,
         },
         8 => CreateMarket {
             base_asset: cursor.read_u32()?,
@@ -231,15 +279,42 @@ fn read_instruction(cursor: &mut Cursor) -> Option<Instruction> {
         10 => {
             Withdraw { market: cursor.read_u32()?, account: cursor.read_u32()?, amount: cursor.read_u64()? }
         }
-        11 => PlaceOrder(read_new_order(cursor)?),
+        11 => PlaceOrder(read_new_order(cursor, true)?),
         12 => CancelOrder { market: cursor.read_u32()?, client_order_id: cursor.read_u64()? },
         13 => ReplaceQuotes { market: cursor.read_u32()?, quotes: cursor.read_list(32, read_quote)? },
         14 => ScheduleCancel { market: cursor.read_u32()?, cancel_at_slot: cursor.read_u64()? },
         15 => PlaceHold { leg: read_leg(cursor)?, expiry_slot: cursor.read_u64()? },
-        16 => CaptureHold { hold: read_hold_key(cursor)?, amount: cursor.read_u64()? },
+        16 | 21 => CaptureHold { hold: read_hold_key(cursor)?, amount: cursor.read_u64()? },
         17 => VoidHold { hold: read_hold_key(cursor)? },
         18 => RotateKey { key: cursor.read_array()? },
         19 => SetTradeKey { key: cursor.read_array()? },
+        20 => ApproveChange(read_approval(cursor)?),
+        23 => FreezeAccount {
+            asset: cursor.read_u32()?,
+            account: cursor.read_u32()?,
+            is_frozen: cursor.read_bool()?,
+        },
+        24 => FreezeSeat {
+            asset: cursor.read_u32()?,
+            market: cursor.read_u32()?,
+            wallet: cursor.read_u32()?,
+            is_frozen: cursor.read_bool()?,
+        },
+        25 => SetGuardians {
+            guardians: cursor.read_list(7, Cursor::read_u32)?,
+            threshold: cursor.read_u8()?,
+            requires_approval: cursor.read_bool()?,
+        },
+        26 => RecoverWallet { wallet: cursor.read_u32()?, key: cursor.read_array()? },
+        27 => ReduceOrder {
+            market: cursor.read_u32()?,
+            client_order_id: cursor.read_u64()?,
+            quantity: cursor.read_u64()?,
+        },
+        28 => PlaceExpiringOrder {
+            order: Box::new(read_new_order(cursor, false)?),
+            expiry_slot: cursor.read_u64()?,
+        },
         _ => return None,
     };
     Some(instruction)
@@ -282,7 +357,17 @@ impl Declarations<'_> {
             Mint { asset, account, .. } | Burn { asset, account, .. } => {
                 self.can_write(ASSET, asset) && self.can_write(ACCOUNT, account)
             }
-            OpenWallet { .. } | CreateAsset { .. } | CreateMarket { .. } => self.can_write(REGISTRY, 0),
+            OpenWallet { .. }
+            | CreateAsset { .. }
+            | CreateMarket { .. }
+            | ApproveChange(_)
+            | SetGuardians { .. } => self.can_write(REGISTRY, 0),
+            FreezeAccount { asset, account, .. } => {
+                self.can_write(ACCOUNT, account) && self.can_read(ASSET, asset)
+            }
+            FreezeSeat { asset, market, .. } => self.can_write(MARKET, market) && self.can_read(ASSET, asset),
+            RecoverWallet { wallet, .. } => self.can_write(WALLET, wallet),
+            PlaceExpiringOrder { ref order, .. } => self.can_write(MARKET, order.market),
             OpenAccount { wallet, asset } => {
                 self.can_write(REGISTRY, 0) && self.can_write(WALLET, wallet) && self.can_read(ASSET, asset)
             }
@@ -293,9 +378,10 @@ impl Declarations<'_> {
                 self.can_write(MARKET, market)
                     && funding_accounts.is_none_or(|ids| self.can_write_accounts(ids))
             }
-            CancelOrder { market, .. } | ReplaceQuotes { market, .. } | ScheduleCancel { market, .. } => {
-                self.can_write(MARKET, market)
-            }
+            CancelOrder { market, .. }
+            | ReduceOrder { market, .. }
+            | ReplaceQuotes { market, .. }
+            | ScheduleCancel { market, .. } => self.can_write(MARKET, market),
             PlaceHold { leg: Leg { from, to, .. }, .. } | VoidHold { hold: HoldKey { from, to, .. } } => {
                 self.can_write(HOLDS, 0) && self.can_write(ACCOUNT, from) && self.can_read(ACCOUNT, to)
             }

@@ -47,12 +47,17 @@ pub(crate) struct AuditedBlock {
 fn get_event_length(event: Event) -> usize {
     1 + match event {
         Event::Fee(_) | Event::Debit(_) | Event::Credit(_) => 20,
-        Event::WalletOpened { .. } | Event::AssetCreated { .. } | Event::MarketCreated { .. } => 4,
-        Event::AccountOpened { .. } => 12,
-        Event::OrderPlaced(_) | Event::OrderCancelled(_) => 33,
-        Event::Fill { .. } => 41,
+        Event::WalletOpened { .. }
+        | Event::AssetCreated { .. }
+        | Event::MarketCreated { .. }
+        | Event::WalletRecovered { .. } => 4,
+        Event::AccountOpened { .. } | Event::SetScheduled { .. } => 12,
+        Event::OrderPlaced(_) | Event::OrderCancelled(_) | Event::OrderExpired(_) => 33,
+        Event::Fill { .. } | Event::OrderReduced { .. } => 41,
         Event::HoldPlaced(_) => 32,
         Event::HoldClosed { .. } => 25,
+        Event::AccountFrozen { .. } => 5,
+        Event::SeatFrozen { .. } => 13,
     }
 }
 

@@ -81,6 +81,22 @@ fn encode_event(event: Event) -> Value {
         Event::Fill { order, remaining } => {
             ("fill", json!({"maker": encode_order_event(&order), "remaining": remaining.to_string()}))
         }
+        Event::OrderReduced { order, remaining } => (
+            "order_reduced",
+            json!({"order": encode_order_event(&order), "remaining": remaining.to_string()}),
+        ),
+        Event::OrderExpired(order) => ("order_expired", encode_order_event(&order)),
+        Event::SetScheduled { number, start_slot } => {
+            ("set_scheduled", json!({"number": number, "startSlot": start_slot}))
+        }
+        Event::AccountFrozen { account, is_frozen } => {
+            ("account_frozen", json!({"account": account, "isFrozen": is_frozen}))
+        }
+        Event::SeatFrozen { market, wallet, asset, is_frozen } => (
+            "seat_frozen",
+            json!({"market": market, "wallet": wallet, "asset": asset, "isFrozen": is_frozen}),
+        ),
+        Event::WalletRecovered { wallet } => ("wallet_recovered", json!({"wallet": wallet})),
         Event::HoldPlaced(hold) => ("hold_placed", encode_hold(&hold)),
         Event::HoldClosed { from, to, hold_id, amount, reason } => {
             let reason = ["captured", "voided", "expired"][usize::from(reason)];
@@ -129,7 +145,7 @@ pub(crate) fn get_posted_account(event: &Event) -> Option<u32> {
 /// Returns the accounts whose subscribers receive `event`.
 pub(crate) fn get_concerned_accounts(event: &Event) -> [Option<u32>; 2] {
     match *event {
-        Event::AccountOpened { account, .. } => [Some(account), None],
+        Event::AccountOpened { account, .. } | Event::AccountFrozen { account, .. } => [Some(account), None],
         Event::HoldPlaced(Hold { from, to, .. }) | Event::HoldClosed { from, to, .. } => {
             [Some(from), Some(to)]
         }

@@ -18,7 +18,7 @@ const MAX_DECODED_PER_SHAPE: u8 = 32;
 /// Larger blocks are classified at random, with a probability that falls with the square of their size.
 const CLASSIFIED_RECEIPT_BYTES: u64 = 256 << 10;
 const SHAPE_COUNT: usize = 1021;
-const CLASSES_PER_PROPERTY: usize = 256;
+const CLASSES_PER_PROPERTY: usize = 288;
 
 /// A kind is a property with one of its classes. A receipt has several kinds.
 #[derive(Clone, Copy)]
@@ -62,6 +62,12 @@ pub(crate) fn classify_event(event: &Event) -> (usize, usize, u64) {
         Event::Fill { order, remaining } => classify_order(9, order, *remaining),
         Event::HoldPlaced(hold) => (10, usize::from(hold.from == hold.to), hold.amount),
         Event::HoldClosed { amount, reason, .. } => (11, usize::from(*reason), *amount),
+        Event::SetScheduled { start_slot, .. } => (12, 0, *start_slot),
+        Event::AccountFrozen { is_frozen, .. } => (13, usize::from(*is_frozen), 0),
+        Event::SeatFrozen { is_frozen, .. } => (14, usize::from(*is_frozen), 0),
+        Event::WalletRecovered { .. } => (15, 0, 0),
+        Event::OrderReduced { order, remaining } => classify_order(16, order, *remaining),
+        Event::OrderExpired(order) => classify_order(17, order, order.quantity),
     }
 }
 

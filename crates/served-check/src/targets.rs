@@ -75,17 +75,23 @@ impl Targets {
         for event in select_events(block, index) {
             targets.accounts.extend(get_concerned_accounts(&event).into_iter().flatten());
             match event {
-                Event::WalletOpened { wallet } | Event::AccountOpened { wallet, .. } => {
-                    targets.wallets.push(wallet)
-                }
+                Event::WalletOpened { wallet }
+                | Event::AccountOpened { wallet, .. }
+                | Event::WalletRecovered { wallet } => targets.wallets.push(wallet),
                 Event::AssetCreated { .. } | Event::MarketCreated { .. } => targets.has_registry = true,
-                Event::OrderPlaced(order) | Event::OrderCancelled(order) | Event::Fill { order, .. } => {
+                Event::OrderPlaced(order)
+                | Event::OrderCancelled(order)
+                | Event::OrderExpired(order)
+                | Event::OrderReduced { order, .. }
+                | Event::Fill { order, .. } => {
                     targets.seats.push((order.market, order.wallet));
                 }
                 Event::HoldPlaced(Hold { from, to, .. }) | Event::HoldClosed { from, to, .. } => {
                     targets.hold_accounts.extend([from, to])
                 }
-                Event::Fee(_) | Event::Debit(_) | Event::Credit(_) => {}
+                Event::AccountFrozen { account, .. } => targets.accounts.push(account),
+                Event::SeatFrozen { market, wallet, .. } => targets.seats.push((market, wallet)),
+                Event::Fee(_) | Event::Debit(_) | Event::Credit(_) | Event::SetScheduled { .. } => {}
             }
         }
         [&mut targets.accounts, &mut targets.wallets, &mut targets.hold_accounts]

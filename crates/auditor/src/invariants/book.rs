@@ -9,20 +9,35 @@ use super::{Execution, Summaries, Verdict, ensure_invariant, violate_invariant};
 use crate::events::OrderEvent;
 use crate::records::{BUY, Market, Order, SELL, Seat, is_vacant};
 use crate::state::BookChanges;
-use crate::transaction::Quote;
 
 pub struct ExpectedSeat {
     index: u32,
     /// The free funds that each side pays with: quote, then base.
     free: [i128; 2],
     pub order_count: u32,
+    /// The frozen flags, in the order of `free`.
+    pub frozen_flags: [u8; 2],
     pub cancel_at_slot: u64,
 }
 
 impl ExpectedSeat {
     fn new(index: u32, seat: &Seat) -> Self {
         let free = [seat.quote.free, seat.base.free].map(i128::from);
-        Self { index, free, order_count: seat.order_count, cancel_at_slot: seat.cancel_at_slot }
+        let frozen_flags = [seat.is_quote_frozen, seat.is_base_frozen];
+        Self {
+            index,
+            free,
+            frozen_flags,
+            order_count: seat.order_count.into(),
+            cancel_at_slot: seat.cancel_at_slot,
+        }
+    }
+
+    /// Like `add_funds`, for an order's payment, which a frozen seat must not make.
+    #[inline]
+    pub fn spend_funds(&mut self, side: u8, amount: i128) -> Verdict {
+        ensure_invariant!(5, self.frozen_flags == [0; 2], "frozen seat {} traded", self.index);
+        self.add_funds(side, -amount)
     }
 
     #[inline]
@@ -139,22 +154,19 @@ impl<'a> ExpectedBook<'a> {
         self.unwritten_order_count + self.orders.len()
     }
 
-    /// Whether an order of `wallet` that equals `quote` rests now.
+    /// Returns an order that rests now.
     #[inline]
-    pub fn has_order(&mut self, wallet: u32, quote: &Quote) -> bool {
-        let is_equal = |order: &Order| {
-            (order.side, order.price, order.quantity) == (quote.side, quote.price, quote.quantity)
-        };
-        if let Some(resting) = self.orders.get(&(wallet, quote.client_order_id)) {
-            return is_equal(&resting.order);
+    pub fn find_order(&mut self, wallet: u32, client_order_id: u64) -> Option<Order> {
+        if let Some(resting) = self.orders.get(&(wallet, client_order_id)) {
+            return Some(resting.order);
         }
         let orders = &self.execution.state.books[self.id as usize].orders;
         let index = self
             .find_seat(wallet)
-            .and_then(|seat| orders.get_lookup().find_order(seat.index, quote.client_order_id));
+            .and_then(|seat| orders.get_lookup().find_order(seat.index, client_order_id));
         let is_written =
             |index| self.changes.is_some_and(|changes| changes.orders.indexes.binary_search(&index).is_ok());
-        index.is_some_and(|index| is_equal(&orders[index as usize]) && !is_written(index))
+        index.filter(|index| !is_written(*index)).map(|index| orders[index as usize])
     }
 
     /// Returns what a buyer and what a seller pays for `quantity` lots at `price`, if both products fit in 64 bits.
@@ -180,20 +192,33 @@ impl<'a> ExpectedBook<'a> {
 
     /// Follows `order_placed`.
     #[inline]
-    pub fn add_order(&mut self, event: OrderEvent) -> Verdict {
+    pub fn add_order(&mut self, event: OrderEvent, expiry_slot: u64) -> Verdict {
         let OrderEvent { wallet, client_order_id, side, price, quantity, .. } = event;
         let requirement = self.get_amounts(price, quantity)?[usize::from(side)];
         let seat = self.get_seat(wallet)?;
-        seat.add_funds(side, -requirement)?;
+        seat.spend_funds(side, requirement)?;
         seat.order_count += 1;
         let (seat, sequence) = (seat.index, self.market.next_sequence);
         self.market.next_sequence = sequence.wrapping_add(1);
         self.assert_best(side ^ 1, Rank::from_limit(price));
-        let order = Order { price, quantity, sequence, client_order_id, seat, wallet, side, pad: [0; 7] };
+        let expiry_slot_bytes = Order::encode_expiry_slot(expiry_slot);
+        let order =
+            Order { price, quantity, sequence, client_order_id, seat, wallet, side, expiry_slot_bytes };
         let resting = RestingOrder { order, first_assertion: self.assertions[usize::from(side)].get_count() };
         let is_unique = self.orders.insert((wallet, client_order_id), resting).is_none();
         ensure_invariant!(8, is_unique, "{event:?} repeats the id of a resting order");
         Ok(())
+    }
+
+    pub fn get_slot(&self) -> u64 {
+        self.execution.block.header.slot
+    }
+
+    /// Returns the `expiry_slot` of the order that `event` names, or 0 if the block did not change such an order.
+    pub fn get_expiry_slot(&self, event: &OrderEvent) -> u64 {
+        self.orders
+            .get(&(event.wallet, event.client_order_id))
+            .map_or(0, |resting| resting.order.get_expiry_slot())
     }
 
     /// Lowers the order that `event` names to `remaining` lots, and returns its rank. Its owner's free funds gain what
@@ -229,7 +254,12 @@ impl<'a> ExpectedBook<'a> {
         ensure_invariant!(8, market == self.market, "market {id} is {market:?}, expected {:?}", self.market);
         for expected in self.seats.values() {
             let seat = &state.books[id as usize].seats[expected.index as usize];
-            let free = ExpectedSeat::new(expected.index, seat).free;
+            let ExpectedSeat { free, frozen_flags, .. } = ExpectedSeat::new(expected.index, seat);
+            ensure_invariant!(
+                8,
+                frozen_flags == expected.frozen_flags,
+                "no event explains the frozen flags of {seat:?}"
+            );
             ensure_invariant!(
                 if free[0] < expected.free[0] || free[1] < expected.free[1] { 5 } else { 8 },
                 free == expected.free,

@@ -12,7 +12,7 @@ use crate::block::Entry;
 use crate::events::{Event, Events, OrderEvent, Receipt};
 use crate::prefetch::prefetch_slice;
 use crate::receipts::Code;
-use crate::records::{BUY, MAX_MARKET_ORDERS, SELL};
+use crate::records::{BUY, MAX_MARKET_ORDERS, Order, SELL};
 use crate::transaction::{Instruction, NewOrder, Quote, TimeInForce, Transaction};
 
 /// The fills and cancellations after which a taker may stop early.
@@ -23,7 +23,8 @@ const MATCH_QUOTA: usize = 4096;
 struct Activity<'a> {
     /// With their entry indexes.
     transactions: Vec<(usize, &'a Transaction)>,
-    scheduled_cancellations: Vec<OrderEvent>,
+    /// The block receipt's events, each with whether it is an `order_expired`.
+    removals: Vec<(OrderEvent, bool)>,
 }
 
 fn find_market(entry: &Entry) -> Option<(u32, &Transaction)> {
@@ -34,8 +35,11 @@ fn find_market(entry: &Entry) -> Option<(u32, &Transaction)> {
         | Withdraw { market, .. }
         | PlaceOrder(NewOrder { market, .. })
         | CancelOrder { market, .. }
+        | ReduceOrder { market, .. }
+        | FreezeSeat { market, .. }
         | ReplaceQuotes { market, .. }
         | ScheduleCancel { market, .. } => Some((market, transaction)),
+        PlaceExpiringOrder { ref order, .. } => Some((order.market, transaction)),
         _ => None,
     }
 }
@@ -51,10 +55,11 @@ pub fn check_markets(execution: Execution, summaries: &Summaries) -> Verdict {
     }
     for event in execution.get_block_receipt()?.iter_events() {
         match event {
-            Event::OrderCancelled(order) => {
-                activities.entry(order.market).or_default().scheduled_cancellations.push(order)
+            Event::OrderCancelled(order) | Event::OrderExpired(order) => {
+                let is_expiry = matches!(event, Event::OrderExpired(_));
+                activities.entry(order.market).or_default().removals.push((order, is_expiry))
             }
-            Event::OrderPlaced(_) | Event::Fill { .. } => {
+            Event::OrderPlaced(_) | Event::Fill { .. } | Event::OrderReduced { .. } => {
                 violate_invariant!(7, "the block receipt has {event:?}")
             }
             _ => {}
@@ -65,7 +70,7 @@ pub fn check_markets(execution: Execution, summaries: &Summaries) -> Verdict {
 
 fn check_market(execution: Execution, summaries: &Summaries, market: u32, activity: &Activity) -> Verdict {
     let is_checked = |receipt: Receipt| [Code::Applied as u16, Code::Overflow as u16].contains(&receipt.code);
-    if execution.state.markets.find_record(market).is_none() && activity.scheduled_cancellations.is_empty() {
+    if execution.state.markets.find_record(market).is_none() && activity.removals.is_empty() {
         for (index, _) in &activity.transactions {
             ensure_invariant!(
                 7,
@@ -89,13 +94,14 @@ fn check_market(execution: Execution, summaries: &Summaries, market: u32, activi
             _ => check_overflow(&book, &transaction.instruction, receipt.index),
         })?;
     }
-    for &order in &activity.scheduled_cancellations {
-        let (slot, deadline) = (execution.block.header.slot, book.get_seat(order.wallet)?.cancel_at_slot);
-        ensure_invariant!(
-            10,
-            (1..=slot).contains(&deadline),
-            "{order:?} was cancelled before cancel_at_slot {deadline}"
-        );
+    for &(order, is_expiry) in &activity.removals {
+        let deadline = if is_expiry {
+            book.get_expiry_slot(&order)
+        } else {
+            book.get_seat(order.wallet)?.cancel_at_slot
+        };
+        let is_due = (1..=book.get_slot()).contains(&deadline);
+        ensure_invariant!(10, is_due, "{order:?} was removed before its deadline {deadline}");
         book.reduce_order(order, 0, order.side)?;
     }
     book.compare_records(summaries)
@@ -126,24 +132,41 @@ fn follow_instruction(
     let mut move_funds = |account: u32, amount: i128| {
         let asset = execution.state.accounts.find_record(account).map(|account| account.asset);
         let side = if asset == Some(book.market.base_asset) { SELL } else { BUY };
-        book.get_seat(sender)?.add_funds(side, amount)
+        let seat = book.get_seat(sender)?;
+        ensure_invariant!(
+            5,
+            seat.frozen_flags[usize::from(side)] == 0,
+            "wallet {sender} moved frozen seat funds"
+        );
+        seat.add_funds(side, amount)
     };
     match transaction.instruction {
         // `payments` checks the posting, and invariant 1 its asset.
         Instruction::Deposit { account, amount, .. } => return move_funds(account, amount.into()),
         Instruction::Withdraw { account, amount, .. } => return move_funds(account, -i128::from(amount)),
-        Instruction::PlaceOrder(ref order) => follow_taker(book, sender, order, &mut events)?,
-        Instruction::CancelOrder { client_order_id, .. } => match events.next() {
-            Some(Event::OrderCancelled(order))
-                if (order.wallet, order.client_order_id) == (sender, client_order_id) =>
-            {
-                book.reduce_order(order, 0, order.side)?;
+        Instruction::PlaceOrder(ref order) => follow_taker(book, sender, order, 0, &mut events)?,
+        Instruction::PlaceExpiringOrder { ref order, expiry_slot } => {
+            let slot = book.get_slot();
+            ensure_invariant!(10, slot <= expiry_slot, "expiry_slot {expiry_slot} is below slot {slot}");
+            follow_taker(book, sender, order, expiry_slot, &mut events)?
+        }
+        Instruction::ReduceOrder { client_order_id, quantity, .. } => {
+            follow_reduction(book, sender, client_order_id, quantity, &mut events)?
+        }
+        Instruction::FreezeSeat { asset, wallet, is_frozen, .. } => {
+            let side = [book.market.quote_asset, book.market.base_asset].iter().position(|id| *id == asset);
+            let Some(side) = side else { violate_invariant!(7, "market {} lacks asset {asset}", book.id) };
+            // `payments` checks `seat_frozen` and the issuer's signature.
+            events.next();
+            let seat = book.get_seat(wallet)?;
+            seat.frozen_flags[side] = is_frozen.into();
+            for _ in 0..if is_frozen { seat.order_count } else { 0 } {
+                follow_cancellation(book, wallet, |_| true, &mut events)?;
             }
-            event => violate_invariant!(
-                7,
-                "the next event is {event:?}, expected to cancel order {client_order_id}"
-            ),
-        },
+        }
+        Instruction::CancelOrder { client_order_id, .. } => {
+            follow_cancellation(book, sender, |id| id == client_order_id, &mut events)?
+        }
         Instruction::ReplaceQuotes { ref quotes, .. } => {
             let has_skipped = follow_replacement(book, sender, quotes, &mut events)?;
             let index = receipt.index;
@@ -161,6 +184,48 @@ fn follow_instruction(
     expect_no_event(events)
 }
 
+/// The next event cancels an order of `wallet` whose `client_order_id` satisfies `is_expected`.
+#[inline]
+fn follow_cancellation(
+    book: &mut ExpectedBook,
+    wallet: u32,
+    is_expected: impl Fn(u64) -> bool,
+    events: &mut Events,
+) -> Verdict {
+    match events.next() {
+        Some(Event::OrderCancelled(order))
+            if order.wallet == wallet && is_expected(order.client_order_id) =>
+        {
+            book.reduce_order(order, 0, order.side).map(drop)
+        }
+        event => violate_invariant!(7, "the next event is {event:?}, expected a cancellation of {wallet}"),
+    }
+}
+
+/// The order is left with at most `quantity` lots.
+fn follow_reduction(
+    book: &mut ExpectedBook,
+    sender: u32,
+    client_order_id: u64,
+    quantity: u64,
+    events: &mut Events,
+) -> Verdict {
+    let Some(Order { side, price, quantity: old_quantity, .. }) = book.find_order(sender, client_order_id)
+    else {
+        violate_invariant!(7, "wallet {sender} has no order {client_order_id} to reduce");
+    };
+    if old_quantity > quantity {
+        let order = describe_quote(
+            book,
+            sender,
+            Quote { client_order_id, side, price, quantity: old_quantity - quantity },
+        );
+        expect_event(events, Event::OrderReduced { order, remaining: quantity })?;
+        book.reduce_order(order, quantity, side)?;
+    }
+    Ok(())
+}
+
 /// The seat is left with no order that differs from its quotes. Returns whether a quote was skipped.
 fn follow_replacement(
     book: &mut ExpectedBook,
@@ -173,7 +238,11 @@ fn follow_replacement(
     let mut resting_mask = 0u32;
     if !is_atomic && !is_suspended {
         for (position, quote) in quotes.iter().enumerate() {
-            resting_mask |= u32::from(book.has_order(sender, quote)) << position;
+            let is_resting = book.find_order(sender, quote.client_order_id).is_some_and(|order| {
+                (order.side, order.price, order.quantity) == (quote.side, quote.price, quote.quantity)
+                    && order.get_expiry_slot() == 0
+            });
+            resting_mask |= u32::from(is_resting) << position;
         }
     }
     let iter_quotes = |is_resting: bool| {
@@ -183,16 +252,7 @@ fn follow_replacement(
     };
     let is_kept = |id: u64| resting_mask != 0 && iter_quotes(true).any(|quote| quote.client_order_id == id);
     for _ in resting_mask.count_ones()..book.get_seat(sender)?.order_count {
-        match events.next() {
-            Some(Event::OrderCancelled(order))
-                if order.wallet == sender && !is_kept(order.client_order_id) =>
-            {
-                book.reduce_order(order, 0, order.side)?
-            }
-            event => {
-                violate_invariant!(7, "the next event is {event:?}, expected to cancel an order of {sender}")
-            }
-        };
+        follow_cancellation(book, sender, |id| !is_kept(id), events)?;
     }
     let mut has_skipped = false;
     for quote in iter_quotes(false) {
@@ -202,7 +262,7 @@ fn follow_replacement(
             events.next();
             has_skipped = true;
         } else {
-            follow_placement(book, sender, quote, is_suspended, events)?;
+            follow_placement(book, sender, quote, 0, is_suspended, events)?;
         }
     }
     Ok(has_skipped)
@@ -218,6 +278,7 @@ fn follow_placement(
     book: &mut ExpectedBook,
     wallet: u32,
     quote: Quote,
+    expiry_slot: u64,
     is_suspended: bool,
     events: &mut Events,
 ) -> Verdict {
@@ -234,16 +295,25 @@ fn follow_placement(
     }
     let event = describe_quote(book, wallet, quote);
     expect_event(events, Event::OrderPlaced(event))?;
-    book.add_order(event)
+    book.add_order(event, expiry_slot)
 }
 
-fn follow_taker(book: &mut ExpectedBook, sender: u32, taker: &NewOrder, events: &mut Events) -> Verdict {
+fn follow_taker(
+    book: &mut ExpectedBook,
+    sender: u32,
+    taker: &NewOrder,
+    expiry_slot: u64,
+    events: &mut Events,
+) -> Verdict {
     let (quote, maker_side) = (taker.quote, taker.quote.side ^ 1);
     let limit = Rank::from_limit(quote.price);
     book.get_amounts(quote.price, quote.quantity)?;
     // What each side has paid: the buyer in the quote asset and the seller in the base asset.
     let (mut totals, mut unfilled, mut step_count) = ([0i128; 2], quote.quantity, 0);
-    while let Some(event @ (Event::Fill { order, .. } | Event::OrderCancelled(order))) = events.peek_event() {
+    while let Some(
+        event @ (Event::Fill { order, .. } | Event::OrderCancelled(order) | Event::OrderExpired(order)),
+    ) = events.peek_event()
+    {
         let is_within_limit =
             order.side == maker_side && !limit.outranks(Rank::from_limit(order.price), maker_side);
         if !is_within_limit && matches!(event, Event::OrderCancelled(_)) {
@@ -251,6 +321,10 @@ fn follow_taker(book: &mut ExpectedBook, sender: u32, taker: &NewOrder, events: 
             break;
         }
         events.next();
+        let expiry = book.get_expiry_slot(&order);
+        let is_expired = (1..book.get_slot()).contains(&expiry);
+        let is_timely = is_expired == matches!(event, Event::OrderExpired(_));
+        ensure_invariant!(10, is_timely, "{event:?} contradicts the order's expiry_slot {expiry}");
         let rank = if let Event::Fill { remaining, .. } = event {
             let is_largest = order.quantity == unfilled || (order.quantity < unfilled && remaining == 0);
             ensure_invariant!(
@@ -263,7 +337,8 @@ fn follow_taker(book: &mut ExpectedBook, sender: u32, taker: &NewOrder, events: 
             totals = [totals[0] + amounts[0], totals[1] + amounts[1]];
             book.reduce_order(order, remaining, quote.side)?
         } else {
-            let is_permitted = order.wallet == sender && !taker.cancels_taking && unfilled > 0;
+            let is_permitted =
+                (is_expired || (order.wallet == sender && !taker.cancels_taking)) && unfilled > 0;
             ensure_invariant!(7, is_permitted, "{event:?} is no self-trade of {taker:?}");
             book.reduce_order(order, 0, order.side)?
         };
@@ -276,7 +351,7 @@ fn follow_taker(book: &mut ExpectedBook, sender: u32, taker: &NewOrder, events: 
     let [paid, received] = [quote.side, maker_side].map(|side| totals[usize::from(side)]);
     match taker.funding_accounts {
         None => {
-            book.get_seat(sender)?.add_funds(quote.side, -paid)?;
+            book.get_seat(sender)?.spend_funds(quote.side, paid)?;
             book.get_seat(sender)?.add_funds(maker_side, received)?;
         }
         Some([base_account, quote_account]) if paid > 0 => {
@@ -289,6 +364,8 @@ fn follow_taker(book: &mut ExpectedBook, sender: u32, taker: &NewOrder, events: 
         }
         Some(_) => {}
     }
+    let must_fill = taker.time_in_force == TimeInForce::FillOrKill;
+    ensure_invariant!(7, unfilled == 0 || !must_fill, "{unfilled} lots of {taker:?} were not filled");
     let has_own_order = book.find_seat(sender).is_some_and(|seat| seat.order_count > 0);
     let may_discard = step_count >= MATCH_QUOTA || (taker.cancels_taking && has_own_order);
     if unfilled == 0 || (may_discard && events.is_exhausted()) {
@@ -298,6 +375,13 @@ fn follow_taker(book: &mut ExpectedBook, sender: u32, taker: &NewOrder, events: 
         Ok(())
     } else {
         let is_suspended = book.is_suspended(sender)?;
-        follow_placement(book, sender, Quote { quantity: unfilled, ..quote }, is_suspended, events)
+        follow_placement(
+            book,
+            sender,
+            Quote { quantity: unfilled, ..quote },
+            expiry_slot,
+            is_suspended,
+            events,
+        )
     }
 }

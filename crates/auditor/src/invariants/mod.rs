@@ -7,6 +7,7 @@
 mod book;
 mod conservation;
 mod expected_records;
+mod governance;
 mod markets;
 mod payments;
 mod priority;

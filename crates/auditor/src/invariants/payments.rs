@@ -1,19 +1,22 @@
 //! Invariants 5 to 8 outside the markets: each event is one that a transaction was signed for, and the events
-//! explain every change to a wallet, account, asset or hold.
+//! explain every change to a wallet, policy, account, asset or hold.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use super::expected_records::ExpectedRecords;
-use super::signers::{compare_wallets, follow_signers};
+use super::governance::{compare_settings, follow_approval};
+use super::signers::{compare_wallets, follow_signers, has_guardian_quorum};
 use super::{Execution, Verdict, ensure_invariant, expect_event, expect_no_event, violate_invariant};
 use crate::ZERO;
 use crate::block::Entry;
 use crate::events::{Event, Events, Posting, Receipt};
 use crate::fault::Fault;
 use crate::receipts::{CloseReason, Code};
-use crate::records::{Account, Asset, Hold, Market, NONE, Wallet, is_vacant};
+use crate::records::{ACTIVE, Account, Asset, FROZEN, Hold, Market, NONE, Policy, Wallet, is_vacant};
 use crate::table::Changes;
 use crate::transaction::{HoldKey, Instruction, Leg, NewOrder, Transaction};
+use crate::validators::Governance;
 
 /// The entries between the prefetches of a bucket and of its record, and between that and the use.
 const PREFETCH_DISTANCE: usize = 4;
@@ -23,6 +26,8 @@ struct PaymentCheck<'a> {
     wallets: ExpectedRecords<'a, Wallet>,
     accounts: ExpectedRecords<'a, Account>,
     assets: ExpectedRecords<'a, Asset>,
+    policies: ExpectedRecords<'a, Policy>,
+    governance: Option<Arc<Governance>>,
     market_count: u32,
     /// The live holds among those that the block places or closes.
     holds: HashMap<(u32, u32, u64), Hold>,
@@ -45,6 +50,8 @@ pub fn check_payments(
         wallets: ExpectedRecords::new("wallet", &state.wallets, wallets),
         accounts: ExpectedRecords::new("account", &state.accounts, accounts),
         assets: ExpectedRecords::new("asset", &state.assets, &changes.assets),
+        policies: ExpectedRecords::new("policy", &state.policies, &changes.policies),
+        governance: changes.settings[0].governance.clone(),
         market_count: changes.markets.old_length,
         holds: collect_live_holds(&changes.holds.before),
         fee_total: 0,
@@ -67,6 +74,8 @@ pub fn check_payments(
     }
     check.follow_block_receipt(execution.get_block_receipt()?.iter_events())?;
     compare_wallets(&check.wallets)?;
+    check.policies.compare_records(|_, _| 5)?;
+    compare_settings(execution, &check.governance)?;
     check.assets.compare_records(|_, _| 1)?;
     check.accounts.compare_records(|actual, expected| {
         let is_loss = actual.balance < expected.balance || actual.held > expected.held;
@@ -95,7 +104,17 @@ impl PaymentCheck<'_> {
         let (slot, expiry_slot) = (self.execution.block.header.slot, transaction.expiry_slot);
         ensure_invariant!(10, slot <= expiry_slot, "expiry_slot {expiry_slot} is below slot {slot}");
         ensure_invariant!(7, *receipt.id == entry.id, "the receipt has another id than the transaction");
-        follow_signers(&mut self.wallets, transaction, self.execution.state.global.min_fee)?;
+        let min_fee = self.execution.changes.settings[0].min_fee;
+        let is_approved = follow_signers(&mut self.wallets, &self.policies, transaction, min_fee)?;
+        let code = receipt.code;
+        ensure_invariant!(
+            5,
+            is_approved != (code == Code::ApprovalRequired as u16),
+            "code {code} contradicts the guardians' signatures"
+        );
+        if !is_approved {
+            return expect_no_event(events);
+        }
         self.follow_fee(transaction, receipt.code, &mut events)?;
         if receipt.code == Code::Applied as u16 {
             self.follow_instruction(transaction, &mut events)?;
@@ -113,7 +132,7 @@ impl PaymentCheck<'_> {
             Instruction::Withdraw { .. } | Instruction::CancelOrder { .. } => true,
             Instruction::ReplaceQuotes { quotes, .. } => quotes.is_empty(),
             _ => false,
-        } && transaction.fee == self.execution.state.global.min_fee
+        } && transaction.fee == self.execution.changes.settings[0].min_fee
             && self.execution.block.header.version > 1;
         let is_fee_failure =
             [Code::InvalidFeeAccount as u16, Code::InsufficientFeeFunds as u16].contains(&code);
@@ -121,7 +140,7 @@ impl PaymentCheck<'_> {
         if is_fee_failure || is_exit {
             let account = self.accounts.find_record(id);
             let account =
-                account.filter(|account| (account.wallet, account.asset) == (transaction.sender.wallet, 0));
+                account.filter(|account| (account.wallet, account.asset) == (transaction.get_fee_payer(), 0));
             let is_true = match account {
                 None => code == Code::InvalidFeeAccount as u16,
                 Some(_) if is_exit => !is_fee_failure,
@@ -132,7 +151,7 @@ impl PaymentCheck<'_> {
         }
         if amount > 0 {
             let (posting, asset) =
-                self.lower_balance(id, amount, |owner| owner == transaction.sender.wallet)?;
+                self.lower_balance(id, amount, |owner| owner == transaction.get_fee_payer())?;
             ensure_invariant!(7, asset == 0, "the fee was paid in asset {asset}, expected 0");
             self.fee_total += u128::from(amount);
             expect_event(events, Event::Fee(posting))?;
@@ -165,16 +184,22 @@ impl PaymentCheck<'_> {
                 self.follow_debit(account, amount, is_signer, events)?;
             }
             OpenWallet { key } => {
-                let record = Wallet { key, trade_key: ZERO, nonce: 0, last_account: NONE, pad: [0; 4] };
+                let record = Wallet { key, trade_key: ZERO, nonce: 0, last_account: NONE, policy: 0 };
                 let wallet = self.wallets.append_record(record)?;
                 expect_event(events, Event::WalletOpened { wallet })?;
                 self.follow_new_account(wallet, 0, events)?;
             }
             OpenAccount { wallet, asset } => self.follow_new_account(wallet, asset, events)?,
-            CreateAsset { issuer, decimals, symbol } => {
+            CreateAsset { issuer, decimals, symbol, is_freezable } => {
                 self.check_operator(transaction)?;
-                let asset =
-                    self.assets.append_record(Asset { issuer, decimals, pad: [0; 3], supply: 0, symbol })?;
+                let asset = self.assets.append_record(Asset {
+                    issuer,
+                    decimals,
+                    is_freezable: is_freezable.into(),
+                    pad: [0; 2],
+                    supply: 0,
+                    symbol,
+                })?;
                 expect_event(events, Event::AssetCreated { asset })?;
             }
             CreateMarket { base_asset, quote_asset, tick_size, lot_size } => {
@@ -205,9 +230,12 @@ impl PaymentCheck<'_> {
                     self.follow_credit(account, amount, events)?;
                 }
             }
-            PlaceOrder(_) | CancelOrder { .. } | ReplaceQuotes { .. } | ScheduleCancel { .. } => {
-                events.skip_order_events()
-            }
+            PlaceOrder(_)
+            | PlaceExpiringOrder { .. }
+            | ReduceOrder { .. }
+            | CancelOrder { .. }
+            | ReplaceQuotes { .. }
+            | ScheduleCancel { .. } => events.skip_order_events(),
             PlaceHold { leg: Leg { from, to, amount }, expiry_slot } => {
                 self.check_owner(from, is_sender)?;
                 let account = self.accounts.get_written_record(from)?;
@@ -238,6 +266,43 @@ impl PaymentCheck<'_> {
                 (wallet.key, wallet.trade_key) = (key, ZERO);
             }
             SetTradeKey { key } => self.wallets.get_written_record(sender)?.trade_key = key,
+            ApproveChange(ref approval) => {
+                follow_approval(self.execution, &mut self.governance, approval, events)?
+            }
+            FreezeAccount { asset, account, is_frozen } => {
+                self.check_freeze_authority(transaction, asset)?;
+                let record = self.accounts.get_written_record(account)?;
+                ensure_invariant!(7, record.asset == asset, "the issuer of asset {asset} froze {record:?}");
+                record.status = if is_frozen { FROZEN } else { ACTIVE };
+                expect_event(events, Event::AccountFrozen { account, is_frozen })?;
+            }
+            FreezeSeat { asset, market, wallet, is_frozen } => {
+                self.check_freeze_authority(transaction, asset)?;
+                expect_event(events, Event::SeatFrozen { market, wallet, asset, is_frozen })?;
+                events.skip_order_events();
+            }
+            SetGuardians { ref guardians, threshold, requires_approval } => {
+                let policy = Policy {
+                    threshold,
+                    guardian_count: guardians.len() as u8,
+                    requires_approval: requires_approval.into(),
+                    pad: 0,
+                    guardians: std::array::from_fn(|index| guardians.get(index).copied().unwrap_or(0)),
+                };
+                let wallet = self.wallets.get_written_record(sender)?;
+                match wallet.policy {
+                    0 => wallet.policy = self.policies.append_record(policy)? + 1,
+                    number => *self.policies.get_written_record(number - 1)? = policy,
+                }
+            }
+            RecoverWallet { wallet, key } => {
+                let record = self.wallets.get_written_record(wallet)?;
+                let policy = record.policy.checked_sub(1).and_then(|index| self.policies.find_record(index));
+                let is_approved = policy.is_some_and(|policy| has_guardian_quorum(policy, transaction));
+                ensure_invariant!(5, is_approved, "wallet {wallet} was recovered without its guardians");
+                (record.key, record.trade_key) = (key, ZERO);
+                expect_event(events, Event::WalletRecovered { wallet })?;
+            }
         }
         Ok(())
     }
@@ -262,6 +327,14 @@ impl PaymentCheck<'_> {
     fn check_operator(&self, transaction: &Transaction) -> Verdict {
         let operator = self.execution.state.global.operator;
         ensure_invariant!(7, transaction.has_signer(operator), "operator {operator} did not sign");
+        Ok(())
+    }
+
+    fn check_freeze_authority(&self, transaction: &Transaction, id: u32) -> Verdict {
+        let asset = self.assets.find_record(id);
+        let is_authorized =
+            asset.is_some_and(|asset| asset.is_freezable == 1 && transaction.has_signer(asset.issuer));
+        ensure_invariant!(7, is_authorized, "asset {id} is not freezable, or its issuer did not sign");
         Ok(())
     }
 
@@ -290,6 +363,7 @@ impl PaymentCheck<'_> {
             amount <= account.get_available(),
             "account {id} paid {amount} from {account:?}"
         );
+        ensure_invariant!(5, account.status == ACTIVE, "frozen account {id} was debited");
         account.balance -= amount;
         Ok((Posting { account: id, amount, balance: account.balance }, account.asset))
     }
@@ -314,6 +388,7 @@ impl PaymentCheck<'_> {
         let Some(balance) = account.balance.checked_add(amount) else {
             violate_invariant!(1, "a credit of {amount} overflows the balance of account {id}");
         };
+        ensure_invariant!(5, account.status == ACTIVE, "frozen account {id} was credited");
         account.balance = balance;
         expect_event(events, Event::Credit(Posting { account: id, amount, balance })).map(|()| account.asset)
     }
@@ -345,8 +420,14 @@ impl PaymentCheck<'_> {
 
     fn follow_new_account(&mut self, wallet: u32, asset: u32, events: &mut Events) -> Verdict {
         let owner = self.wallets.get_written_record(wallet)?;
-        let record =
-            Account { wallet, asset, balance: 0, held: 0, previous_account: owner.last_account, marker: 1 };
+        let record = Account {
+            wallet,
+            asset,
+            balance: 0,
+            held: 0,
+            previous_account: owner.last_account,
+            status: ACTIVE,
+        };
         owner.last_account = self.accounts.append_record(record)?;
         expect_event(events, Event::AccountOpened { account: owner.last_account, wallet, asset })
     }

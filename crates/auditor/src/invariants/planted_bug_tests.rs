@@ -3,8 +3,11 @@
 //! A bug is planted by giving the programs another input than the signed one, or a wrongly keyed index. Their records
 //! and receipts are then consistent with each other, as those of a program with that bug would be.
 
+use std::sync::Arc;
+
 use super::Summaries;
 use super::tests::check_block;
+use crate::ValidatorChange;
 use crate::block::CheckedBlock;
 use crate::programs::run_block;
 use crate::receipts::Receipts;
@@ -13,16 +16,15 @@ use crate::snapshot::load_state;
 use crate::state::State;
 use crate::table::Index;
 use crate::test_support::instructions::*;
-use crate::test_support::{Chain, Draft};
-use crate::transaction::{Instruction, NewOrder, TimeInForce, Transaction};
+use crate::test_support::{Chain, Draft, derive_key};
+use crate::transaction::{Instruction, NewOrder, Signer, TimeInForce, Transaction};
 
 const DEADLINE_SLOT: u64 = 100;
 const TAKER_ACCOUNTS: Option<[u32; 2]> = Some([10, 11]);
 
 /// Wallets 1 to 3 have funded seats. The sells at indexes 0 to 2 are 4 lots at 10 of wallet 1, 4 lots at 10 of
 /// wallet 2, and 4 lots at 15 of wallet 1. A hold is due in `DEADLINE_SLOT`, and the seat of wallet 2 ten slots later.
-fn create_chain() -> Chain {
-    let mut chain = Chain::new();
+fn populate_chain(mut chain: Chain) -> Chain {
     for wallet in 1..4 {
         chain.apply_instruction(wallet, encode_deposit(3 * wallet + 1, 1000));
         chain.apply_instruction(wallet, encode_deposit(3 * wallet + 2, 1000));
@@ -43,7 +45,7 @@ struct Case {
 impl Case {
     /// A block in `slot` with `instructions` of distinct wallets, each with a fee of 7.
     fn new(slot: u64, instructions: &[(u32, Vec<u8>)]) -> Self {
-        let chain = Chain { slot, version: 2, ..create_chain() };
+        let chain = Chain { slot, version: 2, ..populate_chain(Chain::new()) };
         let sign_instruction = |(wallet, instruction): &(u32, Vec<u8>)| {
             chain.sign_draft(&Draft { fee: 7, ..chain.draft_transaction(*wallet, instruction.clone()) })
         };
@@ -55,8 +57,24 @@ impl Case {
         Self::new(50, &[(3, instruction)])
     }
 
+    /// The same under version 3, after the blocks of `setup`, which wallet 0 cosigns.
+    fn from_draft(setup: &[(u32, Vec<u8>)], instruction: Vec<u8>, adjust: impl FnOnce(&mut Draft)) -> Self {
+        let mut chain = populate_chain(Chain::with_version_3());
+        for (wallet, instruction) in setup {
+            let receipt = chain.run_adjusted(*wallet, instruction.clone(), |draft| {
+                draft.fee = 51;
+                draft.signers.push((0, 0));
+            });
+            assert_eq!(receipt.code, 0);
+        }
+        let mut draft = chain.draft_transaction(3, instruction);
+        adjust(&mut draft);
+        Self { entries: vec![chain.sign_draft(&draft)], chain: Chain { slot: 50, ..chain } }
+    }
+
     fn find_violation(&self, run: impl FnOnce(&mut State, &mut CheckedBlock) -> Receipts) -> Option<u8> {
         let (_, mut state, _) = load_state(&self.chain.write_snapshot()[..]).unwrap();
+        state.genesis = self.chain.auditor.state.genesis.clone();
         let mut summaries = Summaries::from_state(&state);
         let receipts = run(&mut state, &mut self.chain.check_entries(&self.entries));
         check_block(&mut state, &mut summaries, &self.chain.check_entries(&self.entries), &receipts)
@@ -256,4 +274,108 @@ fn every_byte_of_every_event_is_checked() {
         });
         assert!(violation.is_some(), "offset {offset} of the receipts at {offsets:?}");
     }
+}
+
+/// Runs the block while a record has `$value` in `$field`, as if the programs ignored that field.
+macro_rules! ignore_field {
+    ($state:ident => $table:expr, $index:expr, $field:ident = $value:expr) => {
+        |$state: &mut State, block: &mut CheckedBlock| {
+            let value = $table.update_record($index, |record| std::mem::replace(&mut record.$field, $value));
+            let receipts = run_block($state, block, None);
+            $table.update_record($index, |record| record.$field = value);
+            receipts
+        }
+    };
+}
+
+#[test]
+fn sponsor_signs_for_the_fee_and_for_nothing_else() {
+    let create_case = |is_sponsored, from| {
+        Case::from_draft(&[], encode_transfer(from, 4, 1), |draft| {
+            (draft.is_sponsored, draft.fee_account, draft.signers) = (is_sponsored, 6, vec![(3, 3), (2, 2)])
+        })
+    };
+    create_case(false, 10).assert_transaction_bug_violates(5, |transaction| transaction.is_sponsored = true);
+    create_case(true, 7)
+        .assert_transaction_bug_violates(5, |transaction| transaction.cosigners.extend_from_within(..));
+}
+
+#[test]
+fn missing_guardian_or_issuer_signature_is_detected() {
+    let add_signer =
+        |transaction: &mut Transaction| transaction.cosigners.push(Signer { wallet: 0, key: derive_key(0) });
+    let setup = [(1, encode_set_guardians(&[0], 1, false))];
+    Case::from_draft(&setup, encode_recover_wallet(1, derive_key(9)), |_| ())
+        .assert_transaction_bug_violates(5, add_signer);
+    Case::from_draft(&[(3, encode_set_guardians(&[0], 1, true))], encode_noop(), |_| ())
+        .assert_transaction_bug_violates(5, add_signer);
+    for instruction in [encode_freeze_account(1, 4, true), encode_freeze_seat(1, 1, true)] {
+        Case::from_draft(&[], instruction, |_| ()).assert_transaction_bug_violates(7, add_signer);
+    }
+}
+
+#[test]
+fn frozen_funds_do_not_move() {
+    for account in [10, 4] {
+        Case::from_draft(&[(0, encode_freeze_account(1, account, true))], encode_transfer(10, 4, 1), |_| ())
+            .assert_run_violates(5, ignore_field!(state => state.accounts, account, status = 1));
+    }
+    for instruction in
+        [encode_withdraw(10, 1), encode_order((9, BUY, 10, 1), IOC), encode_replace_quotes(&[(9, BUY, 5, 1)])]
+    {
+        Case::from_draft(&[(0, encode_freeze_seat(1, 3, true))], instruction, |_| ())
+            .assert_run_violates(5, ignore_field!(state => state.books[0].seats, 2, is_base_frozen = 0));
+    }
+}
+
+#[test]
+fn order_expires_in_its_slot_and_is_not_filled_afterwards() {
+    // The block's slot is 50.
+    for (expiry_slot, wrong_slot, instruction) in
+        [(50, 49, encode_noop()), (51, 51, encode_noop()), (49, 49, encode_order((9, BUY, 5, 1), IOC))]
+    {
+        Case::from_draft(
+            &[(1, encode_expiring_order((7, SELL, 5, 1), GTC, expiry_slot))],
+            instruction,
+            |_| (),
+        )
+        .assert_bug_violates(10, |_, block| block.header.slot = wrong_slot);
+    }
+}
+
+#[test]
+fn fill_or_kill_and_reduction_have_the_signed_quantity() {
+    Case::from_draft(&[], encode_order((9, BUY, 10, 9), FOK), |_| ())
+        .assert_order_bug_violates(7, |order| order.time_in_force = TimeInForce::ImmediateOrCancel);
+    for quantity in [1, 5] {
+        Case::from_draft(&[(3, encode_order((9, BUY, 5, 5), GTC))], encode_reduce_order(9, 2), |_| ())
+            .assert_transaction_bug_violates(7, |transaction| {
+                transaction.instruction = Instruction::ReduceOrder { market: 0, client_order_id: 9, quantity }
+            });
+    }
+}
+
+#[test]
+fn set_and_min_fee_change_only_as_approved() {
+    let change = encode_change(1, 128, &[1], &[(1, derive_key(9))]);
+    let setup = [0, 1].map(|validator| (1, encode_approval(&change, validator, validator.into())));
+    let create_case = |setup| Case::from_draft(setup, encode_approval(&change, 2, 2), |draft| draft.fee = 51);
+    let bugs: [fn(&mut ValidatorChange); 4] = [
+        |change| change.min_fee += 1,
+        |change| change.removed.push(2),
+        |change| change.members.clear(),
+        |change| change.members[0].stake += 1,
+    ];
+    for plant_bug in bugs {
+        create_case(&setup[..]).assert_transaction_bug_violates(8, |transaction| {
+            let Instruction::ApproveChange(approval) = &mut transaction.instruction else { unreachable!() };
+            plant_bug(&mut approval.change)
+        });
+    }
+    let case = create_case(&setup[..1]);
+    case.assert_bug_violates(8, |state, _| state.global.min_fee = 0);
+    case.assert_bug_violates(7, |state, _| {
+        let approvals = &mut Arc::make_mut(state.governance.as_mut().unwrap()).approvals;
+        approvals[1] = approvals[0];
+    });
 }

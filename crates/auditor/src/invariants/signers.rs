@@ -1,22 +1,33 @@
-//! Invariant 6, and the premise of invariant 5: each transaction that ran was signed with its signers' current keys.
+//! Invariant 6, and the premise of invariant 5: each transaction that ran was signed with its signers' current keys,
+//! and approved as their policies require.
 
 use super::expected_records::ExpectedRecords;
 use super::{Verdict, ensure_invariant};
 use crate::ZERO;
-use crate::records::Wallet;
+use crate::records::{Policy, Wallet};
 use crate::transaction::{Instruction, NewOrder, Transaction};
 
-/// Checks the keys and the nonce of a transaction that was applied or failed, and advances the nonce.
+/// Checks the keys and the nonce of a transaction that was applied or failed, and advances the nonce. Returns whether
+/// every signer has the approval that its policy requires.
 #[inline]
 pub fn follow_signers(
     wallets: &mut ExpectedRecords<Wallet>,
+    policies: &ExpectedRecords<Policy>,
     transaction: &Transaction,
     min_fee: u64,
-) -> Verdict {
+) -> Verdict<bool> {
     use Instruction::*;
+    let has_approval = |wallet: &Wallet| {
+        wallet.policy == 0
+            || policies.find_record(wallet.policy - 1).is_some_and(|policy| {
+                policy.requires_approval == 0 || has_guardian_quorum(policy, transaction)
+            })
+    };
+    let mut is_approved = true;
     for cosigner in &transaction.cosigners {
-        let has_key = wallets.find_record(cosigner.wallet).is_some_and(|wallet| wallet.key == cosigner.key);
-        ensure_invariant!(5, has_key, "the key of cosigner {} did not sign", cosigner.wallet);
+        let wallet = wallets.find_record(cosigner.wallet).filter(|wallet| wallet.key == cosigner.key);
+        ensure_invariant!(5, wallet.is_some(), "the key of cosigner {} did not sign", cosigner.wallet);
+        is_approved &= wallet.is_some_and(has_approval);
     }
     let (id, key) = (transaction.sender.wallet, &transaction.sender.key);
     let wallet = wallets.get_written_record(id)?;
@@ -24,6 +35,8 @@ pub fn follow_signers(
         matches!(
             transaction.instruction,
             Noop | PlaceOrder(NewOrder { funding_accounts: None, .. })
+                | PlaceExpiringOrder { .. }
+                | ReduceOrder { .. }
                 | CancelOrder { .. }
                 | ReplaceQuotes { .. }
                 | ScheduleCancel { .. }
@@ -43,7 +56,12 @@ pub fn follow_signers(
         wallet.nonce
     );
     wallet.nonce += 1;
-    Ok(())
+    Ok(is_approved && (has_approval(wallet) || *key != wallet.key))
+}
+
+pub fn has_guardian_quorum(policy: &Policy, transaction: &Transaction) -> bool {
+    let mut signers = policy.iter_guardians().filter(|guardian| transaction.has_signer(*guardian));
+    policy.threshold.checked_sub(1).is_some_and(|position| signers.nth(position.into()).is_some())
 }
 
 /// Ends the block: nonces and keys changed in no other way.
@@ -51,7 +69,9 @@ pub fn compare_wallets(wallets: &ExpectedRecords<Wallet>) -> Verdict {
     wallets.compare_records(|actual, expected| {
         if actual.nonce != expected.nonce {
             6
-        } else if (actual.key, actual.trade_key) != (expected.key, expected.trade_key) {
+        } else if (actual.key, actual.trade_key, actual.policy)
+            != (expected.key, expected.trade_key, expected.policy)
+        {
             5
         } else {
             8

@@ -51,19 +51,30 @@ impl Summarized for Seat {
     }
 }
 
-/// The best rank of each side, with price 0 if it has no order.
-impl Summarized for Order {
-    type Summary = [Rank; 2];
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct OrderSummary {
+    /// The best rank of each side, with price 0 if it has no order.
+    ranks: [Rank; 2],
+    /// The earliest `expiry_slot` less 1, which is `u64::MAX` if no order expires.
+    last_live_slot: u64,
+}
 
-    fn summarize_record(&self) -> [Rank; 2] {
-        [BUY, SELL].map(|side| if side == self.side { Rank::from_order(self) } else { Rank::zeroed() })
+impl Summarized for Order {
+    type Summary = OrderSummary;
+
+    fn summarize_record(&self) -> OrderSummary {
+        let ranks =
+            [BUY, SELL].map(|side| if side == self.side { Rank::from_order(self) } else { Rank::zeroed() });
+        OrderSummary { ranks, last_live_slot: self.get_expiry_slot().wrapping_sub(1) }
     }
 
-    fn merge_summaries(left: [Rank; 2], right: [Rank; 2]) -> [Rank; 2] {
-        [BUY, SELL].map(|side| {
-            let (left, right) = (left[usize::from(side)], right[usize::from(side)]);
+    fn merge_summaries(left: OrderSummary, right: OrderSummary) -> OrderSummary {
+        let ranks = [BUY, SELL].map(|side| {
+            let (left, right) = (left.ranks[usize::from(side)], right.ranks[usize::from(side)]);
             if (right.price != 0) & ((left.price == 0) | right.outranks(left, side)) { right } else { left }
-        })
+        });
+        OrderSummary { ranks, last_live_slot: left.last_live_slot.min(right.last_live_slot) }
     }
 }
 
@@ -169,8 +180,8 @@ impl Summaries {
     }
 
     pub(super) fn check_spread(&self, market: u32) -> Verdict {
-        if let Some(&[Rank { price: buy_price, .. }, Rank { price: sell_price, .. }]) =
-            self.books[market as usize].orders.get_root()
+        if let Some([Rank { price: buy_price, .. }, Rank { price: sell_price, .. }]) =
+            self.books[market as usize].orders.get_root().map(|root| root.ranks)
         {
             ensure_invariant!(
                 4,
@@ -189,8 +200,8 @@ impl Summaries {
         (side, rank): (u8, Rank),
         excluded_indexes: &[u32],
     ) -> Option<&'a Order> {
-        let is_better = |ranks: &[Rank; 2]| {
-            let best = ranks[usize::from(side)];
+        let is_better = |summary: &OrderSummary| {
+            let best = summary.ranks[usize::from(side)];
             best.price != 0 && best.outranks(rank, side)
         };
         self.books[market as usize].orders.find_record(
@@ -219,6 +230,14 @@ impl Summaries {
         }
         if block_receipt.event_count < BLOCK_EVENT_QUOTA {
             for (market, (summaries, book)) in self.books.iter().zip(&state.books).enumerate() {
+                let has_expired = |summary: &OrderSummary| summary.last_live_slot < slot;
+                let is_expired = |_, order: &Order| has_expired(&order.summarize_record());
+                let order = summaries.orders.find_record(&book.orders, has_expired, is_expired);
+                ensure_invariant!(
+                    10,
+                    order.is_none(),
+                    "{order:?} of market {market} rests after slot {slot}"
+                );
                 let is_scheduled = |_, seat: &Seat| {
                     (1..=slot).contains(&seat.cancel_at_slot) && (seat.order_count > 0 || !keeps_deadline)
                 };

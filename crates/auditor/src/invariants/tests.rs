@@ -147,7 +147,10 @@ fn funds_leave_only_with_authorization() {
 #[test]
 fn trade_key_pays_only_the_minimum_fee() {
     assert_eq!(find_violation(encode_noop(), TRADE_KEY_SEED, |_, _| ()), None);
-    assert_eq!(find_violation(encode_noop(), TRADE_KEY_SEED, |state, _| state.global.min_fee = 0), Some(5));
+    assert_eq!(
+        find_violation(encode_noop(), TRADE_KEY_SEED, |state, _| state.old_settings.min_fee = 0),
+        Some(5)
+    );
 }
 
 #[test]

@@ -11,6 +11,7 @@ use crate::table::LoggedTable;
 use crate::transaction::{NewOrder, Quote};
 
 const MAX_MATCH_STEPS: usize = 4096;
+const MAX_FILL_OR_KILL_STEPS: usize = 256;
 
 pub fn get_opposite(side: u8) -> u8 {
     side ^ 1
@@ -103,7 +104,7 @@ impl MarketContext<'_> {
         best_index.is_some_and(|index| crosses_price(quote, self.book.orders[index as usize].price))
     }
 
-    pub fn rest_quote(&mut self, seat: u32, quote: Quote) {
+    pub fn rest_quote(&mut self, seat: u32, quote: Quote, expiry_slot: u64) {
         if let Some(index) = self.find_eviction_candidate(&quote).filter(|_| self.version > 1) {
             self.cancel_order(index);
         }
@@ -121,13 +122,45 @@ impl MarketContext<'_> {
             market.next_sequence = sequence.wrapping_add(1);
             sequence
         });
-        let order = Order { price, quantity, sequence, client_order_id, seat, wallet, side, pad: [0; 7] };
+        let expiry_slot_bytes = Order::encode_expiry_slot(expiry_slot);
+        let order =
+            Order { price, quantity, sequence, client_order_id, seat, wallet, side, expiry_slot_bytes };
         let vacant_index = self.book.orders.get_lookup().vacant.find_lowest();
         self.book.orders.store_record(vacant_index, order);
         self.receipts.emit_order(EventTag::OrderPlaced, self.market_id, &order, &[quantity]);
     }
 
     pub fn cancel_order(&mut self, index: u32) {
+        self.remove_order(index, EventTag::OrderCancelled);
+    }
+
+    pub fn expire_order(&mut self, index: u32) {
+        self.remove_order(index, EventTag::OrderExpired);
+    }
+
+    /// Does nothing unless the order has more than `remaining` lots.
+    pub fn reduce_order(&mut self, index: u32, remaining: u64) {
+        let order = self.book.orders[index as usize];
+        if order.quantity <= remaining {
+            return;
+        }
+        let removed_quantity = order.quantity - remaining;
+        let amount = self.compute_payment(order.side, order.price, removed_quantity);
+        self.book.orders.update_record(index, |order| order.quantity = remaining);
+        self.book.seats.update_record(order.seat, |seat| {
+            let funds = seat.get_funds_mut(order.side);
+            funds.locked -= amount;
+            funds.free += amount;
+        });
+        self.receipts.emit_order(
+            EventTag::OrderReduced,
+            self.market_id,
+            &order,
+            &[removed_quantity, remaining],
+        );
+    }
+
+    fn remove_order(&mut self, index: u32, tag: EventTag) {
         let order = self.book.orders.update_record(index, |order| std::mem::replace(order, Order::zeroed()));
         let locked_amount = self.compute_payment(order.side, order.price, order.quantity);
         self.book.seats.update_record(order.seat, |seat| {
@@ -136,7 +169,7 @@ impl MarketContext<'_> {
             funds.free += locked_amount;
             seat.order_count -= 1;
         });
-        self.receipts.emit_order(EventTag::OrderCancelled, self.market_id, &order, &[order.quantity]);
+        self.receipts.emit_order(tag, self.market_id, &order, &[order.quantity]);
     }
 
     /// Cancels the orders of `seat` that `is_selected`, by ascending `sequence`.
@@ -158,6 +191,27 @@ impl MarketContext<'_> {
         }
     }
 
+    fn is_expired(&self, order: &Order) -> bool {
+        (1..self.slot).contains(&order.get_expiry_slot())
+    }
+
+    /// Whether `match_order` would fill all of `taker` within the step limit of `fok`.
+    pub fn would_fill(&self, sender: u32, taker: &NewOrder) -> bool {
+        let (orders, mut remainder) = (&self.book.orders, taker.quote.quantity);
+        let indexes = orders.get_lookup().get_side(get_opposite(taker.quote.side)).iter_by_priority();
+        for order in indexes.take(MAX_FILL_OR_KILL_STEPS).map(|index| &orders[index as usize]) {
+            match order.wallet == sender {
+                _ if !crosses_price(&taker.quote, order.price) => break,
+                _ if self.is_expired(order) => {}
+                true if taker.cancels_taking => break,
+                true => {}
+                false if order.quantity >= remainder => return true,
+                false => remainder -= order.quantity,
+            }
+        }
+        false
+    }
+
     /// Runs the matching loop and settles the makers. The caller settles the taker.
     pub fn match_order(&mut self, sender: u32, taker: &NewOrder) -> MatchResult {
         let mut result = MatchResult { remainder: taker.quote.quantity, ..MatchResult::default() };
@@ -170,7 +224,9 @@ impl MarketContext<'_> {
             if !crosses_price(&taker.quote, order.price) {
                 break;
             }
-            if step_count == MAX_MATCH_STEPS || (order.wallet == sender && taker.cancels_taking) {
+            if step_count < MAX_MATCH_STEPS && self.is_expired(&order) {
+                self.expire_order(index);
+            } else if step_count == MAX_MATCH_STEPS || (order.wallet == sender && taker.cancels_taking) {
                 result.remainder = 0;
             } else if order.wallet == sender {
                 self.cancel_order(index);
@@ -190,7 +246,7 @@ impl MarketContext<'_> {
         self.book.seats.update_record(order.seat, |seat| {
             seat.get_funds_mut(order.side).locked -= maker_payment;
             seat.get_funds_mut(get_opposite(order.side)).free += taker_payment;
-            seat.order_count -= u32::from(remaining == 0);
+            seat.order_count -= u16::from(remaining == 0);
         });
         let new_order = if remaining == 0 { Order::zeroed() } else { Order { quantity: remaining, ..order } };
         self.book.orders.update_record(index, |record| *record = new_order);

@@ -63,6 +63,10 @@ impl Interpreter<'_> {
         let hold = &self.state.holds[index as usize];
         require_condition(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
         require_condition((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
+        require_condition(
+            !self.get_account(key.from)?.is_frozen() && !self.get_account(key.to)?.is_frozen(),
+            Code::Frozen,
+        )?;
         self.close_hold(index, CloseReason::Captured);
         self.debit_account(key.from, amount);
         self.credit_account(key.to, amount);

@@ -1,4 +1,4 @@
-//! The market instructions other than `replace_quotes`, and scheduled cancellations.
+//! The market instructions other than `replace_quotes`, scheduled cancellations and the expiry of orders.
 
 use bytemuck::Zeroable;
 
@@ -8,8 +8,8 @@ use crate::receipts::Code;
 use crate::records::{Account, BUY, SELL, Seat};
 use crate::transaction::{NewOrder, Quote, TimeInForce};
 
-const MAX_SEAT_ORDERS: u32 = 20_000;
-/// No further scheduled cancellation starts once the block receipt has this many events.
+const MAX_SEAT_ORDERS: u16 = 20_000;
+/// No further scheduled cancellation or expiry starts once the block receipt has this many events.
 const MAX_BLOCK_EVENTS: u32 = 50_000;
 
 impl Interpreter<'_> {
@@ -41,7 +41,13 @@ impl Interpreter<'_> {
             [market.base_asset, market.quote_asset].contains(&account.asset),
             Code::AssetMismatch,
         )?;
-        Ok((account, if account.asset == market.base_asset { SELL } else { BUY }))
+        let (is_base, seats) =
+            (account.asset == market.base_asset, &self.state.books[market_id as usize].seats);
+        let seat = seats.get_lookup().by_wallet.get(&sender).map(|index| &seats[*index as usize]);
+        let seat_flag =
+            seat.map_or(0, |seat| if is_base { seat.is_base_frozen } else { seat.is_quote_frozen });
+        require_condition(!account.is_frozen() && seat_flag == 0, Code::Frozen)?;
+        Ok((account, if is_base { SELL } else { BUY }))
     }
 
     pub(super) fn deposit_funds(
@@ -79,19 +85,41 @@ impl Interpreter<'_> {
         Ok(())
     }
 
-    pub(super) fn place_order(&mut self, sender: u32, order: &NewOrder) -> Outcome {
+    pub(super) fn place_expiring_order(
+        &mut self,
+        sender: u32,
+        order: &NewOrder,
+        expiry_slot: u64,
+    ) -> Outcome {
+        self.get_market_context(order.market)?;
+        require_condition(
+            order.time_in_force.can_rest() && (1..1 << 56).contains(&expiry_slot),
+            Code::InvalidParameter,
+        )?;
+        require_condition(expiry_slot >= self.slot, Code::OrderExpired)?;
+        self.place_order(sender, order, expiry_slot)
+    }
+
+    pub(super) fn place_order(&mut self, sender: u32, order: &NewOrder, expiry_slot: u64) -> Outcome {
         let requirement = self.get_market_context(order.market)?.check_quote(&order.quote)?;
         match order.funding_accounts {
-            None => self.place_seat_order(sender, order, requirement),
+            None => self.place_seat_order(sender, order, requirement, expiry_slot),
             Some(accounts) => self.place_account_order(sender, order, requirement, accounts),
         }
     }
 
-    fn place_seat_order(&mut self, sender: u32, order: &NewOrder, requirement: u64) -> Outcome {
+    fn place_seat_order(
+        &mut self,
+        sender: u32,
+        order: &NewOrder,
+        requirement: u64,
+        expiry_slot: u64,
+    ) -> Outcome {
         let mut context = self.get_market_context(order.market)?;
         let quote = order.quote;
         let (seat_index, mut seat) = context.find_seat(sender)?;
-        let can_rest = order.time_in_force != TimeInForce::ImmediateOrCancel;
+        require_condition(!seat.is_frozen(), Code::Frozen)?;
+        let can_rest = order.time_in_force.can_rest();
         if can_rest {
             require_condition(!context.is_suspended(&seat), Code::SeatSuspended)?;
             require_condition(
@@ -104,9 +132,7 @@ impl Interpreter<'_> {
             )?;
         }
         require_condition(seat.get_funds_mut(quote.side).free >= requirement, Code::InsufficientFunds)?;
-        if order.time_in_force == TimeInForce::PostOnly {
-            require_condition(!context.would_cross(&quote), Code::WouldCross)?;
-        }
+        check_time_in_force(&context, sender, order)?;
         let result = context.match_order(sender, order);
         if result.paid > 0 {
             context.book.seats.update_record(seat_index, |seat| {
@@ -115,7 +141,7 @@ impl Interpreter<'_> {
             });
         }
         if can_rest && result.remainder > 0 {
-            context.rest_quote(seat_index, Quote { quantity: result.remainder, ..quote });
+            context.rest_quote(seat_index, Quote { quantity: result.remainder, ..quote }, expiry_slot);
         }
         Ok(())
     }
@@ -127,7 +153,7 @@ impl Interpreter<'_> {
         requirement: u64,
         [base_id, quote_id]: [u32; 2],
     ) -> Outcome {
-        require_condition(order.time_in_force == TimeInForce::ImmediateOrCancel, Code::InvalidParameter)?;
+        require_condition(!order.time_in_force.can_rest(), Code::InvalidParameter)?;
         let (base, quote) = (self.get_account(base_id)?, self.get_account(quote_id)?);
         require_condition(base.wallet == sender && quote.wallet == sender, Code::NotAuthorized)?;
         let mut context = self.get_market_context(order.market)?;
@@ -135,9 +161,11 @@ impl Interpreter<'_> {
             (base.asset, quote.asset) == (context.market.base_asset, context.market.quote_asset),
             Code::AssetMismatch,
         )?;
+        require_condition(!base.is_frozen() && !quote.is_frozen(), Code::Frozen)?;
         let (source, source_id, destination_id) =
             if order.quote.side == BUY { (quote, quote_id, base_id) } else { (base, base_id, quote_id) };
         require_condition(source.get_available() >= requirement, Code::InsufficientFunds)?;
+        check_time_in_force(&context, sender, order)?;
         let result = context.match_order(sender, order);
         if result.paid > 0 {
             self.debit_account(source_id, result.paid);
@@ -151,6 +179,33 @@ impl Interpreter<'_> {
         let index = context.find_order(sender, client_order_id).ok_or(Code::UnknownOrder)?;
         context.cancel_order(index);
         Ok(())
+    }
+
+    pub(super) fn reduce_order(
+        &mut self,
+        sender: u32,
+        market_id: u32,
+        client_order_id: u64,
+        quantity: u64,
+    ) -> Outcome {
+        let mut context = self.get_market_context(market_id)?;
+        require_condition(quantity != 0, Code::InvalidAmount)?;
+        let index = context.find_order(sender, client_order_id).ok_or(Code::UnknownOrder)?;
+        context.reduce_order(index, quantity);
+        Ok(())
+    }
+
+    pub(super) fn expire_orders(&mut self) {
+        let mut market_id = 0;
+        while let Ok(mut context) = self.get_market_context(market_id) {
+            while context.receipts.event_count < MAX_BLOCK_EVENTS
+                && let Some(&(expiry_slot, index)) = context.book.orders.get_lookup().by_expiry.first()
+                && expiry_slot <= context.slot
+            {
+                context.expire_order(index);
+            }
+            market_id += 1;
+        }
     }
 
     pub(super) fn schedule_cancel(&mut self, sender: u32, market_id: u32, cancel_at_slot: u64) -> Outcome {
@@ -173,6 +228,14 @@ impl Interpreter<'_> {
             }
             market_id += 1;
         }
+    }
+}
+
+fn check_time_in_force(context: &MarketContext, sender: u32, order: &NewOrder) -> Outcome {
+    match order.time_in_force {
+        TimeInForce::PostOnly => require_condition(!context.would_cross(&order.quote), Code::WouldCross),
+        TimeInForce::FillOrKill => require_condition(context.would_fill(sender, order), Code::NotFilled),
+        TimeInForce::GoodTillCancelled | TimeInForce::ImmediateOrCancel => Ok(()),
     }
 }
 

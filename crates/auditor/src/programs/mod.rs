@@ -3,11 +3,16 @@
 //! Every instruction but `settle` completes its checks before its first write, so a failure has nothing to undo.
 
 mod book;
+mod freezing;
+mod governance;
+mod guardians;
 mod holds;
 mod markets;
 mod payments;
 mod quotes;
 mod registry;
+
+use std::collections::BTreeSet;
 
 use crate::ZERO;
 use crate::block::{CheckedBlock, Entry};
@@ -26,6 +31,11 @@ type Outcome<T = ()> = Result<T, Code>;
 
 fn require_condition(condition: bool, code: Code) -> Outcome {
     if condition { Ok(()) } else { Err(code) }
+}
+
+fn are_distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
+    let mut visited = BTreeSet::new();
+    items.all(|item| visited.insert(item))
 }
 
 struct Interpreter<'a> {
@@ -72,6 +82,8 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
     }
     interpreter.close_expired_holds();
     interpreter.run_scheduled_cancels();
+    interpreter.expire_orders();
+    interpreter.apply_min_fee();
     interpreter.receipts.close_receipt(&block.block_id, Code::Applied, 0);
     interpreter.receipts
 }
@@ -116,7 +128,13 @@ impl Interpreter<'_> {
         let transaction = entry.transaction.as_ref().ok_or(Code::Malformed)?;
         require_condition(entry.has_valid_signatures, Code::InvalidSignature)?;
         self.check_admission(transaction, entry.fee_units)?;
-        self.state.wallets.update_record(transaction.sender.wallet, |wallet| wallet.nonce += 1);
+        let has_policy = self.state.wallets.update_record(transaction.sender.wallet, |wallet| {
+            wallet.nonce += 1;
+            wallet.policy != 0
+        });
+        if has_policy || !transaction.cosigners.is_empty() {
+            self.check_approvals(transaction)?;
+        }
         self.take_fee(transaction)?;
         require_condition(transaction.is_declared, Code::UndeclaredResource)?;
         self.run_instruction(transaction)
@@ -149,7 +167,7 @@ impl Interpreter<'_> {
         let account =
             self.state.accounts.find_record(transaction.fee_account).ok_or(Code::InvalidFeeAccount)?;
         require_condition(
-            account.wallet == transaction.sender.wallet && account.asset == 0,
+            account.wallet == transaction.get_fee_payer() && account.asset == 0,
             Code::InvalidFeeAccount,
         )?;
         let fee = transaction.fee.saturating_sub(Fault::WrongFee.is_enabled(self.fault).into());
@@ -180,15 +198,15 @@ impl Interpreter<'_> {
             Burn { asset, account, amount } => self.burn_asset(transaction, asset, account, amount),
             OpenWallet { key } => self.open_wallet(key),
             OpenAccount { wallet, asset } => self.open_account(wallet, asset),
-            CreateAsset { issuer, decimals, symbol } => {
-                self.create_asset(transaction, issuer, decimals, symbol)
+            CreateAsset { issuer, decimals, symbol, is_freezable } => {
+                self.create_asset(transaction, issuer, decimals, symbol, is_freezable)
             }
             CreateMarket { base_asset, quote_asset, tick_size, lot_size } => {
                 self.create_market(transaction, [base_asset, quote_asset], tick_size, lot_size)
             }
             Deposit { market, account, amount } => self.deposit_funds(sender, market, account, amount),
             Withdraw { market, account, amount } => self.withdraw_funds(sender, market, account, amount),
-            PlaceOrder(ref order) => self.place_order(sender, order),
+            PlaceOrder(ref order) => self.place_order(sender, order, 0),
             CancelOrder { market, client_order_id } => self.cancel_order(sender, market, client_order_id),
             ReplaceQuotes { market, ref quotes } => self.replace_quotes(sender, market, quotes),
             ScheduleCancel { market, cancel_at_slot } => self.schedule_cancel(sender, market, cancel_at_slot),
@@ -197,6 +215,23 @@ impl Interpreter<'_> {
             VoidHold { hold } => self.void_hold(transaction, hold),
             RotateKey { key } => self.rotate_key(sender, key),
             SetTradeKey { key } => self.set_trade_key(sender, key),
+            ApproveChange(ref approval) => self.approve_change(approval),
+            FreezeAccount { asset, account, is_frozen } => {
+                self.freeze_account(transaction, asset, account, is_frozen)
+            }
+            FreezeSeat { asset, market, wallet, is_frozen } => {
+                self.freeze_seat(transaction, asset, market, wallet, is_frozen)
+            }
+            SetGuardians { ref guardians, threshold, requires_approval } => {
+                self.set_guardians(transaction, guardians, threshold, requires_approval)
+            }
+            RecoverWallet { wallet, key } => self.recover_wallet(transaction, wallet, key),
+            ReduceOrder { market, client_order_id, quantity } => {
+                self.reduce_order(sender, market, client_order_id, quantity)
+            }
+            PlaceExpiringOrder { ref order, expiry_slot } => {
+                self.place_expiring_order(sender, order, expiry_slot)
+            }
         }
     }
 
@@ -230,6 +265,7 @@ fn permits_trade_key(instruction: &Instruction) -> bool {
     use Instruction::*;
     match instruction {
         PlaceOrder(order) => order.funding_accounts.is_none(),
+        PlaceExpiringOrder { .. } | ReduceOrder { .. } => true,
         other => matches!(other, Noop | CancelOrder { .. } | ReplaceQuotes { .. } | ScheduleCancel { .. }),
     }
 }

@@ -15,6 +15,7 @@ impl Interpreter<'_> {
         let is_authorized =
             transaction.has_signer(from.wallet) || Fault::SkipOwnerCheck.is_enabled(self.fault);
         require_condition(is_authorized, Code::NotAuthorized)?;
+        require_condition(!from.is_frozen() && !to.is_frozen(), Code::Frozen)?;
         require_condition(from.get_available() >= leg.amount, Code::InsufficientFunds)?;
         Ok(from)
     }
@@ -58,6 +59,7 @@ impl Interpreter<'_> {
         let account = self.get_account(account_id)?;
         require_condition(account.asset == asset_id, Code::AssetMismatch)?;
         require_condition(transaction.has_signer(asset.issuer), Code::NotAuthorized)?;
+        require_condition(!account.is_frozen(), Code::Frozen)?;
         Ok((asset, account))
     }
 

@@ -15,6 +15,7 @@ impl Interpreter<'_> {
     pub(super) fn replace_quotes(&mut self, sender: u32, market_id: u32, quotes: &[Quote]) -> Outcome {
         let mut context = self.get_market_context(market_id)?;
         let (seat_index, seat) = context.find_seat(sender)?;
+        require_condition(!seat.is_frozen() || quotes.is_empty(), Code::Frozen)?;
         let result = if context.version == 1 {
             replace_atomically(&mut context, seat_index, quotes).map(|()| Code::Applied)
         } else {
@@ -57,12 +58,18 @@ fn replace_individually(
     let is_suspended = context.is_suspended(&context.book.seats[seat_index as usize]);
     // Bit `i` is set if quote `i` is kept. There are at most 32.
     let mut kept_mask = 0u32;
-    context.cancel_seat_orders(seat_index, |&Order { client_order_id, side, price, quantity, .. }| {
-        let resting = Quote { client_order_id, side, price, quantity };
-        let position = quotes.iter().position(|quote| *quote == resting).filter(|_| !is_suspended);
-        kept_mask |= position.map_or(0, |position| 1 << position);
-        position.is_none()
-    });
+    context.cancel_seat_orders(
+        seat_index,
+        |order @ &Order { client_order_id, side, price, quantity, .. }| {
+            let resting = Quote { client_order_id, side, price, quantity };
+            let position = quotes
+                .iter()
+                .position(|quote| *quote == resting)
+                .filter(|_| !is_suspended && order.get_expiry_slot() == 0);
+            kept_mask |= position.map_or(0, |position| 1 << position);
+            position.is_none()
+        },
+    );
     let mut first_skip_code = None;
     for (_, &quote) in quotes.iter().enumerate().filter(|(position, _)| kept_mask >> position & 1 == 0) {
         let mut seat = context.book.seats[seat_index as usize];
@@ -76,7 +83,7 @@ fn replace_individually(
         } else if seat.get_funds_mut(side).free < context.compute_payment(side, price, quantity) {
             Code::InsufficientFunds
         } else {
-            context.rest_quote(seat_index, quote);
+            context.rest_quote(seat_index, quote, 0);
             continue;
         };
         first_skip_code.get_or_insert(skip_code);
@@ -94,7 +101,7 @@ fn replace_atomically(
 ) -> Result<(), QuoteFailure> {
     check_replacement(context, context.book.seats[seat_index as usize], quotes)?;
     context.cancel_seat_orders(seat_index, |_| true);
-    quotes.iter().for_each(|quote| context.rest_quote(seat_index, *quote));
+    quotes.iter().for_each(|quote| context.rest_quote(seat_index, *quote, 0));
     Ok(())
 }
 

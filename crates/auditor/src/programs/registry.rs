@@ -3,7 +3,9 @@
 use super::{Interpreter, Outcome, require_condition};
 use crate::ZERO;
 use crate::receipts::{Code, EventTag};
-use crate::records::{Account, Asset, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, Market, NONE, Wallet};
+use crate::records::{
+    ACTIVE, Account, Asset, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, Market, NONE, Wallet,
+};
 use crate::state::Book;
 use crate::transaction::Transaction;
 
@@ -21,7 +23,7 @@ const WEAK_COORDINATES: [[u128; 2]; 7] = [
     [0x0f67100d760b3cba4fd84d3d706a17c7, 0x7a03ac9277fdc74ec6cc392cfa53202a],
 ];
 
-fn is_weak_key(key: [u8; 32]) -> bool {
+pub(super) fn is_weak_key(key: [u8; 32]) -> bool {
     let [low, high]: [u128; 2] = bytemuck::cast(key);
     WEAK_COORDINATES.contains(&[low, high & (u128::MAX >> 1)])
 }
@@ -38,7 +40,7 @@ impl Interpreter<'_> {
             self.state.wallets.len().max(self.state.accounts.len()) < MAX_TABLE_LENGTH,
             Code::LimitExceeded,
         )?;
-        let record = Wallet { key, trade_key: ZERO, nonce: 0, last_account: NONE, pad: [0; 4] };
+        let record = Wallet { key, trade_key: ZERO, nonce: 0, last_account: NONE, policy: 0 };
         let wallet = self.state.wallets.append_record(record);
         self.receipts.emit_event(EventTag::WalletOpened, &[wallet], &[]);
         self.append_account(wallet, 0);
@@ -60,7 +62,7 @@ impl Interpreter<'_> {
 
     fn append_account(&mut self, wallet: u32, asset: u32) {
         let previous_account = self.state.wallets[wallet as usize].last_account;
-        let record = Account { wallet, asset, balance: 0, held: 0, previous_account, marker: 1 };
+        let record = Account { wallet, asset, balance: 0, held: 0, previous_account, status: ACTIVE };
         let account = self.state.accounts.append_record(record);
         self.state.wallets.update_record(wallet, |wallet| wallet.last_account = account);
         self.receipts.emit_event(EventTag::AccountOpened, &[account, wallet, asset], &[]);
@@ -72,13 +74,20 @@ impl Interpreter<'_> {
         issuer: u32,
         decimals: u8,
         symbol: [u8; 16],
+        is_freezable: bool,
     ) -> Outcome {
         require_condition(transaction.has_signer(self.state.global.operator), Code::NotAuthorized)?;
         self.state.wallets.find_record(issuer).ok_or(Code::UnknownWallet)?;
         require_condition(decimals <= MAX_DECIMALS && is_valid_symbol(&symbol), Code::InvalidParameter)?;
         require_condition(self.state.assets.len() < MAX_ASSETS, Code::LimitExceeded)?;
-        let asset =
-            self.state.assets.append_record(Asset { issuer, decimals, pad: [0; 3], supply: 0, symbol });
+        let asset = self.state.assets.append_record(Asset {
+            issuer,
+            decimals,
+            is_freezable: is_freezable.into(),
+            pad: [0; 2],
+            supply: 0,
+            symbol,
+        });
         self.receipts.emit_event(EventTag::AssetCreated, &[asset], &[]);
         Ok(())
     }

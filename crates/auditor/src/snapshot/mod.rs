@@ -3,6 +3,7 @@
 mod scan;
 
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use bytemuck::Pod;
 use rayon::prelude::*;
@@ -13,14 +14,16 @@ use crate::commitment::{Commit, Commitment, encode_commit, hash_market, hash_sta
 use crate::indexes::{Counts, iter_payer_wallets};
 use crate::invariants::Violation;
 use crate::merkle::{DEPTH, compute_root, hash_records};
-use crate::records::{Account, Global, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, Record, Wallet};
-use crate::state::{Book, State, Table};
+use crate::records::{Account, Global, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, Policy, Record, Wallet};
+use crate::state::{Book, Settings, State, Table};
 use crate::table::LoggedTable;
+use crate::validators::Governance;
 use crate::{Hash, ZERO};
 use scan::Scan;
 
 const MAGIC: [u8; 8] = *b"MESASNAP";
-const VERSION: u32 = 1;
+/// Above the size of a record with 65,535 members.
+const MAX_GOVERNANCE_BYTES: usize = 32 << 20;
 const LOAD_STEP_BYTES: usize = 64 << 20;
 /// The address space of full tables of wallets and accounts with their trees: a leaf per wallet, and a third of a node per
 /// leaf of each tree.
@@ -83,11 +86,12 @@ impl<R: Read> Source<R> {
         Ok(value[0])
     }
 
-    fn read_header(&mut self) -> Result<(Head, Global), SnapshotError> {
+    /// Returns the version, the block and the global record.
+    fn read_header(&mut self) -> Result<(u32, Head, Global), SnapshotError> {
         let magic: [u8; 8] = self.read_value()?;
         ensure_format!(magic == MAGIC, "it starts with \"{}\", expected \"MESASNAP\"", magic.escape_ascii());
         let version: u32 = self.read_value()?;
-        ensure_format!(version == VERSION, "version is {version}, expected {VERSION}");
+        ensure_format!(matches!(version, 1 | 2), "version is {version}, expected 1 or 2");
         let head = Head {
             chain_id: self.read_value()?,
             slot: self.read_value()?,
@@ -97,7 +101,7 @@ impl<R: Read> Source<R> {
             state_hash: self.read_value()?,
             receipts_hash: self.read_value()?,
         };
-        Ok((head, self.read_value()?))
+        Ok((version, head, self.read_value()?))
     }
 
     fn read_length(&mut self, max_length: usize) -> Result<usize, SnapshotError> {
@@ -144,6 +148,26 @@ impl<R: Read> Source<R> {
         Ok(encode_commit(length, compute_root(&subtree_roots, DEPTH - CHUNK_HEIGHT)))
     }
 
+    /// Reads what follows the last book.
+    fn read_extension(
+        &mut self,
+        version: u32,
+    ) -> Result<(Column<Policy>, Option<Arc<Governance>>), SnapshotError> {
+        if version == 1 {
+            return Ok((Column::new(Policy::MAX_COUNT), None));
+        }
+        let policies = self.read_table(MAX_TABLE_LENGTH)?;
+        let mut bytes = vec![0; self.read_length(MAX_GOVERNANCE_BYTES)?];
+        self.read_records(&mut bytes)?;
+        let governance = Governance::decode(&bytes).map(Arc::new);
+        ensure_format!(governance.is_some() || bytes.is_empty(), "the governance record is invalid");
+        ensure_format!(
+            governance.is_some() || !policies.is_empty(),
+            "version is 2 without a policy or a governance record"
+        );
+        Ok((policies, governance))
+    }
+
     fn check_end(&mut self) -> Result<(), SnapshotError> {
         let extra_length = self.0.by_ref().take(1).read_to_end(&mut Vec::new())?;
         ensure_format!(extra_length == 0, "data follows the last table");
@@ -178,7 +202,7 @@ fn check_state_hash(head: &Head, actual: Hash) -> Result<(), SnapshotError> {
 /// whether the header is to be trusted, by comparing [`Head::compute_result_hash`] with a confirmation.
 pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
     let mut source = Source(reader);
-    let (head, global) = source.read_header()?;
+    let (version, head, global) = source.read_header()?;
     let (mut scan, mut scan_result) = (Scan::new(global), Ok(()));
     let mut continue_scan = |visit: &mut dyn FnMut() -> Result<(), SnapshotError>| {
         if scan_result.is_ok() {
@@ -196,10 +220,22 @@ pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
         continue_scan(&mut || scan.visit_market(id, market, &seats, &orders));
         market_leaves.push(hash_market(market, compute_commit(&seats), compute_commit(&orders)));
     }
+    let (policies, governance) = source.read_extension(version)?;
     source.check_end()?;
-    let commits = [wallets, accounts, compute_commit(&assets), holds, compute_commit(&market_leaves)];
-    check_state_hash(&head, hash_state(&global, commits))?;
+    let commits = [
+        wallets,
+        accounts,
+        compute_commit(&assets),
+        holds,
+        compute_commit(&market_leaves),
+        compute_commit(&policies),
+    ];
+    check_state_hash(
+        &head,
+        hash_state(&global, commits, governance.as_deref().map(Governance::compute_hashes)),
+    )?;
     scan_result?;
+    scan.visit_policies(&policies)?;
     scan.check_totals(&assets)?;
     Ok(head)
 }
@@ -209,7 +245,7 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
     // A small table reserves its address space only when it grows, inside a block, where a refusal would abort.
     drop(map_address_space(PROBED_ADDRESS_BYTES)?);
     let mut source = Source(reader);
-    let (head, global) = source.read_header()?;
+    let (version, head, global) = source.read_header()?;
     let wallets = LoggedTable::new(source.read_large_table()?);
     let accounts = LoggedTable::new(source.read_large_table()?);
     let assets = LoggedTable::new(source.read_table(MAX_ASSETS)?);
@@ -225,24 +261,41 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
         scan.visit_market(id, market, &seats, &orders).map_err(to_malformed)?;
         books.push(Book::new(seats, orders));
     }
+    let (policies, governance) = source.read_extension(version)?;
     source.check_end()?;
     let mut wallet_hold_counts = Counts::default();
     iter_payer_wallets(&holds, &accounts).for_each(|wallet| wallet_hold_counts.increment_count(wallet));
-    let state = State { global, wallets, accounts, assets, holds, wallet_hold_counts, markets, books };
+    let state = State {
+        chain_id: head.chain_id,
+        genesis: None,
+        old_settings: Settings { min_fee: global.min_fee, governance: governance.clone() },
+        global,
+        governance,
+        policies: LoggedTable::new(policies),
+        wallets,
+        accounts,
+        assets,
+        holds,
+        wallet_hold_counts,
+        markets,
+        books,
+    };
     let (scan_result, commitment) = rayon::join(
         || scan.visit_accounts(&state.accounts).and_then(|()| scan.visit_holds(&state.holds)),
         || Commitment::from_state(&state),
     );
     check_state_hash(&head, commitment.compute_state_hash(&global))?;
     scan_result?;
+    scan.visit_policies(&state.policies)?;
     scan.check_totals(&state.assets)?;
     Ok((head, state, commitment))
 }
 
 pub(crate) fn write_state(mut writer: impl Write, head: &Head, state: &State) -> io::Result<()> {
+    let version: u32 = if state.policies.is_empty() && state.governance.is_none() { 1 } else { 2 };
     let header: [&[u8]; 10] = [
         &MAGIC,
-        &VERSION.to_le_bytes(),
+        &version.to_le_bytes(),
         &head.chain_id,
         &head.slot.to_le_bytes(),
         &head.height.to_le_bytes(),
@@ -256,10 +309,15 @@ pub(crate) fn write_state(mut writer: impl Write, head: &Head, state: &State) ->
     let book_tables =
         (0..state.books.len() as u32).flat_map(|market| [Table::Seats(market), Table::Orders(market)]);
     let tables = [Table::Wallets, Table::Accounts, Table::Assets, Table::Holds, Table::Markets];
-    for table in tables.into_iter().chain(book_tables) {
+    for table in tables.into_iter().chain(book_tables).chain((version == 2).then_some(Table::Policies)) {
         let (bytes, record_size) = state.get_table_bytes(table);
         writer.write_all(&((bytes.len() / record_size) as u32).to_le_bytes())?;
         writer.write_all(bytes)?;
+    }
+    if version == 2 {
+        let bytes = state.governance.as_deref().map(Governance::encode).unwrap_or_default();
+        writer.write_all(&(bytes.len() as u32).to_le_bytes())?;
+        writer.write_all(&bytes)?;
     }
     writer.flush()
 }

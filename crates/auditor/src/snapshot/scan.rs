@@ -5,7 +5,8 @@ use rustc_hash::FxHashMap;
 use super::SnapshotError;
 use crate::invariants::ensure_invariant;
 use crate::records::{
-    Account, Asset, BUY, Global, Hold, MAX_ASSETS, Market, NONE, Order, SELL, Seat, Wallet, is_vacant,
+    ACTIVE, Account, Asset, BUY, FROZEN, Global, Hold, MAX_ASSETS, Market, NONE, Order, Policy, SELL, Seat,
+    Wallet, is_vacant,
 };
 
 /// Returns [`SnapshotError::Inconsistent`] unless the condition holds.
@@ -36,6 +37,8 @@ pub struct Scan {
     /// For each account, `held` less the holds visited so far.
     unexplained_held: FxHashMap<u32, i128>,
     hold_keys: Vec<(u32, u32, u64)>,
+    /// (`policy`, id) of each wallet that has a policy.
+    policy_owners: Vec<(u32, u32)>,
 }
 
 fn find_duplicate<T: Copy + Ord>(mut items: Vec<T>) -> Option<T> {
@@ -53,6 +56,7 @@ impl Scan {
             totals: Vec::new(),
             unexplained_held: FxHashMap::default(),
             hold_keys: Vec::new(),
+            policy_owners: Vec::new(),
         }
     }
 
@@ -73,7 +77,9 @@ impl Scan {
     pub fn visit_wallets(&mut self, wallets: &[Wallet]) -> Result<(), SnapshotError> {
         self.lists.reserve(wallets.len());
         for wallet in wallets {
-            ensure_consistent!(wallet.pad == [0; 4], "wallet {} has non-zero padding", self.lists.len());
+            if wallet.policy != 0 {
+                self.policy_owners.push((wallet.policy, self.lists.len() as u32));
+            }
             self.lists.push(AccountList {
                 last_account: wallet.last_account,
                 latest_visited: NONE,
@@ -85,10 +91,10 @@ impl Scan {
 
     pub fn visit_accounts(&mut self, accounts: &[Account]) -> Result<(), SnapshotError> {
         for account in accounts {
-            let (id, &Account { wallet, asset, balance, held, previous_account, marker }) =
+            let (id, &Account { wallet, asset, balance, held, previous_account, status }) =
                 (self.account_count, account);
             ensure_consistent!(
-                marker == 1 && (wallet as usize) < self.lists.len(),
+                matches!(status, ACTIVE | FROZEN) && (wallet as usize) < self.lists.len(),
                 "account {id} is invalid: {account:?}"
             );
             ensure_consistent!(
@@ -147,7 +153,6 @@ impl Scan {
         let iter_live_orders = || orders.iter().filter(|order| !is_vacant(*order));
         for order in iter_live_orders() {
             let is_valid = order.side <= SELL
-                && order.pad == [0; 7]
                 && order.sequence < market.next_sequence
                 && order.price.min(order.quantity) > 0
                 && order.quantity.checked_mul(order.price.max(market.lot_size)).is_some()
@@ -164,6 +169,15 @@ impl Scan {
                 (seat.wallet as usize) < self.lists.len(),
                 "seat {index} of market {id} has unknown wallet {}",
                 seat.wallet
+            );
+            ensure_consistent!(
+                seat.is_base_frozen | seat.is_quote_frozen <= 1,
+                "seat {index} of market {id} is invalid: {seat:?}"
+            );
+            ensure_invariant!(
+                5,
+                !seat.is_frozen() || seat.order_count == 0,
+                "frozen seat {index} of market {id} has orders"
             );
             let actual: [u128; 3] =
                 [seat.order_count.into(), seat.base.locked.into(), seat.quote.locked.into()];
@@ -201,6 +215,27 @@ impl Scan {
         Ok(())
     }
 
+    pub fn visit_policies(&mut self, policies: &[Policy]) -> Result<(), SnapshotError> {
+        self.policy_owners.sort_unstable();
+        let has_owners = self.policy_owners.iter().map(|owner| owner.0).eq(1..=policies.len() as u32);
+        ensure_consistent!(
+            has_owners,
+            "the wallets do not refer to each of the {} policies once",
+            policies.len()
+        );
+        for (policy, &(_, wallet)) in policies.iter().zip(&self.policy_owners) {
+            let unused_guardians = policy.guardians.get(policy.guardian_count.into()..);
+            let is_valid = unused_guardians.is_some_and(|ids| ids.iter().all(|id| *id == 0))
+                && policy.pad == 0
+                && (policy.guardian_count.min(1)..=policy.guardian_count).contains(&policy.threshold)
+                && policy.requires_approval <= policy.guardian_count.min(1)
+                && policy.iter_guardians().all(|id| (id as usize) < self.lists.len())
+                && find_duplicate(policy.iter_guardians().chain([wallet]).collect()).is_none();
+            ensure_consistent!(is_valid, "the policy of wallet {wallet} is invalid: {policy:?}");
+        }
+        Ok(())
+    }
+
     /// Completes the scan.
     pub fn check_totals(self, assets: &[Asset]) -> Result<(), SnapshotError> {
         let Global { operator, treasury, .. } = self.global;
@@ -226,7 +261,9 @@ impl Scan {
         ensure_consistent!(duplicate.is_none(), "two holds have from, to and hold_id {duplicate:?}");
         for (id, asset) in assets.iter().enumerate() {
             ensure_consistent!(
-                asset.pad == [0; 3] && (asset.issuer as usize) < self.lists.len(),
+                asset.pad == [0; 2]
+                    && asset.is_freezable <= u8::from(id != 0)
+                    && (asset.issuer as usize) < self.lists.len(),
                 "asset {id} is invalid: {asset:?}"
             );
             let total = self.totals.get(id).copied().unwrap_or(0);

@@ -1,7 +1,7 @@
 //! The chain id and both confirmation schemes.
 
 use blst::min_sig::{AggregateSignature, SecretKey};
-use mesa_auditor::{ConfirmationError, Genesis, GenesisError};
+use mesa_auditor::{ConfirmationError, Genesis, GenesisError, ValidatorSet};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -53,9 +53,10 @@ fn parse_genesis(json: &Value) -> Result<Genesis, GenesisError> {
     Genesis::parse_json(json.to_string().as_bytes())
 }
 
-fn build_confirmation(genesis: &Genesis, scheme: u8, signers: &[u32]) -> Vec<u8> {
+fn build_confirmation(genesis: &Genesis, scheme: u8, signers: &[u32], set: Option<&ValidatorSet>) -> Vec<u8> {
     let vote = encode![9u64, [1u8; 32], [2u8; 32], [3u8; 32], [4u8; 32]];
     let digest: [u8; 32] = blake3::keyed_hash(&genesis.get_head().chain_id, &vote).into();
+    let digest = set.map_or(digest, |set| hash_bytes(&encode![digest, set.compute_hash()]));
     let signatures = if scheme == 0 {
         let signatures = signers.iter().flat_map(|index| sign_digest(*index, 3, digest));
         encode![signers.len() as u32].into_iter().chain(signatures).collect()
@@ -77,7 +78,7 @@ fn confirmation_needs_over_two_thirds_and_every_byte_intact() {
         let (json, bytes) = build_genesis(scheme);
         let genesis = parse_genesis(&json).unwrap();
         assert_eq!(genesis.get_head().chain_id, hash_bytes(&bytes));
-        let confirmation = build_confirmation(&genesis, scheme, &[0, 1, 2]);
+        let confirmation = build_confirmation(&genesis, scheme, &[0, 1, 2], None);
         let vote = genesis.verify_confirmation(&confirmation).unwrap();
         assert_eq!((vote.slot, vote.result_hash, vote.root_id), (9, [2; 32], [3; 32]));
         for offset in 0..confirmation.len() {
@@ -87,7 +88,7 @@ fn confirmation_needs_over_two_thirds_and_every_byte_intact() {
             assert!(genesis.verify_confirmation(&confirmation[..offset]).is_err(), "length {offset}");
         }
         let find_error = |scheme, signers| {
-            genesis.verify_confirmation(&build_confirmation(&genesis, scheme, signers)).err()
+            genesis.verify_confirmation(&build_confirmation(&genesis, scheme, signers, None)).err()
         };
         assert_eq!(
             find_error(scheme, &[1, 2]),
@@ -104,4 +105,20 @@ fn bls_key_without_proof_of_possession_is_refused() {
     json["validators"][2]["bls"]["proof_of_possession"] =
         json["validators"][1]["bls"]["proof_of_possession"].clone();
     assert!(matches!(parse_genesis(&json), Err(GenesisError::InvalidBlsKey(2))));
+}
+
+#[test]
+fn confirmation_is_bound_to_the_set_of_its_slot() {
+    for scheme in [0, 1] {
+        let mut genesis = parse_genesis(&build_genesis(scheme).0).unwrap();
+        let mut set = ValidatorSet { number: 1, start_slot: 9, ..genesis.get_validators().build_set() };
+        set.members[3].stake = 0;
+        let old = build_confirmation(&genesis, scheme, &[0, 1, 2], None);
+        let new = build_confirmation(&genesis, scheme, &[1, 2], Some(&set));
+        genesis.add_set(&ValidatorSet { number: 2, start_slot: 10, ..set.clone() });
+        assert_eq!(genesis.verify_confirmation(&old), Err(ConfirmationError::UnknownSet(9)));
+        genesis.add_set(&set);
+        assert_eq!(genesis.verify_confirmation(&old), Err(ConfirmationError::InvalidSignature));
+        assert_eq!(genesis.verify_confirmation(&new).unwrap().slot, 9);
+    }
 }

@@ -4,6 +4,7 @@
 mod support;
 
 mod admission;
+mod authority;
 mod confirmations;
 mod history;
 mod markets;
@@ -11,5 +12,6 @@ mod payments;
 mod queries;
 mod signatures;
 mod snapshots;
+mod validator_changes;
 mod version_2;
 mod version_3;

@@ -226,3 +226,55 @@ fn market_holds_at_most_250000_orders() {
     chain.assert_failures(0, [(encode_order((10_000, SELL, 5, 1), GTC), 112)]);
     chain.apply_instruction(0, encode_replace_quotes(&[(1, SELL, 5, 1)]));
 }
+
+#[test]
+fn reduced_order_keeps_its_priority() {
+    let mut chain = Chain { version: 3, ..build_seated_chain() };
+    chain.apply_instruction(1, encode_replace_quotes(&[(1, SELL, 10, 5), (2, SELL, 10, 5)]));
+    chain.assert_failures(1, [(encode_reduce_order(3, 0), 103), (encode_reduce_order(3, 1), 119)]);
+    assert!(chain.apply_instruction(1, encode_reduce_order(1, 5)).is_empty());
+    let expected = [encode_order_event(16, 1, (1, SELL, 10, 3)), encode![2u64]].concat();
+    assert_eq!(chain.apply_instruction(1, encode_reduce_order(1, 2)), expected);
+    assert_eq!(get_seat_funds(&chain, 0), [DEPOSIT - 70, 70, DEPOSIT, 0]);
+    assert_eq!(
+        chain.apply_instruction(2, encode_order((1, BUY, 10, 1), IOC)),
+        encode_fill_event(1, (1, SELL, 10, 1), 1)
+    );
+}
+
+#[test]
+fn fill_or_kill_needs_its_whole_quantity_within_256_orders() {
+    let mut chain = Chain { version: 3, ..build_seated_chain() };
+    chain.apply_instruction(2, encode_order((1, SELL, 10, 9), GTC));
+    chain.run_instructions(1, (0..300).map(|id| encode_order((id, SELL, 1500 - 5 * id, 1), GTC)));
+    let cases = [(1500, 256, 0, None), (50, 11, 0, Some([7, 8])), (1500, 2, 1, None)];
+    let encode_taker = |(price, quantity, self_trade, accounts)| {
+        encode_full_order((1, BUY, price, quantity), FOK, self_trade, accounts)
+    };
+    chain.assert_failures(2, cases.map(|case| (encode_taker(case), 126)));
+    let receipt = chain.run_instruction(2, encode_taker((1500, 255, 0, None)));
+    assert_eq!((receipt.code, receipt.event_count), (0, 257));
+}
+
+#[test]
+fn order_trades_until_its_expiry_slot() {
+    let mut chain = Chain { version: 3, ..build_seated_chain() };
+    let quote = (1, SELL, 10, 2);
+    let cases = [(IOC, 99, 114), (FOK, 99, 114), (GTC, 0, 114), (GTC, 1 << 56, 114), (GTC, 9, 127)];
+    chain.assert_failures(
+        1,
+        cases.map(|(time_in_force, slot, code)| (encode_expiring_order(quote, time_in_force, slot), code)),
+    );
+    chain.apply_instruction(1, encode_expiring_order(quote, GTC, 100));
+    chain.apply_instruction(1, encode_expiring_order((2, SELL, 10, 2), POST_ONLY, 200));
+    chain.slot = 100;
+    let taker = encode_order((1, BUY, 10, 1), IOC);
+    assert_eq!(chain.apply_instruction(2, taker.clone()), encode_fill_event(1, (1, SELL, 10, 1), 1));
+    assert_eq!(chain.block_receipt.take().unwrap().events[21..], encode_order_event(17, 1, (1, SELL, 10, 1)));
+    chain.slot = 201;
+    assert_eq!(chain.apply_instruction(2, taker), encode_order_event(17, 1, (2, SELL, 10, 2)));
+
+    chain.apply_instruction(1, encode_expiring_order(quote, GTC, (1 << 56) - 1));
+    let expected = [8, 7].map(|tag| encode_order_event(tag, 1, quote)).concat();
+    assert_eq!(chain.apply_instruction(1, encode_replace_quotes(&[quote])), expected);
+}

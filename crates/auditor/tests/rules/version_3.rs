@@ -78,3 +78,23 @@ fn hold_fee_grows_with_lifetime_and_with_the_holds_of_the_wallet() {
     chain.version = 2;
     assert_eq!(try_hold(chain, 1, 1 << 28, MIN_FEE), 0);
 }
+
+#[test]
+fn new_encodings_are_malformed_in_version_2() {
+    let encode_reference =
+        |length: u8| [encode![1u8, 4u32, 7u32, 1u64, length], vec![b'x'; length.into()]].concat();
+    for (instruction, codes) in [
+        (encode_reference(35), [0, 0]),
+        (encode_reference(36), [2, 0]),
+        (encode_reference(64), [2, 0]),
+        (encode_reference(65), [2, 2]),
+        (encode_order((1, BUY, 5, 1), FOK), [2, 116]),
+        (encode![21u8, 4u32, 7u32, 0u64, 1u64, *b"\x01x"], [2, 121]),
+    ] {
+        let run = |version| Chain { version, ..Chain::new() }.run_instruction(1, instruction.clone()).code;
+        assert_eq!([2, 3].map(run), codes);
+    }
+    let sponsor = |draft: &mut Draft| (draft.is_sponsored, draft.signers) = (true, vec![(1, 1); 2]);
+    let run = |version| Chain { version, ..Chain::new() }.run_adjusted(1, encode_noop(), sponsor).code;
+    assert_eq!([2, 3].map(run), [2, 0]);
+}

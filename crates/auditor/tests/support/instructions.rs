@@ -1,12 +1,13 @@
 //! Encoded instructions. The market instructions address market 0.
 
-use super::encode;
+use super::{CHAIN_ID, encode, sign_digest};
 
 pub const BUY: u8 = 0;
 pub const SELL: u8 = 1;
 pub const GTC: u8 = 0;
 pub const IOC: u8 = 1;
 pub const POST_ONLY: u8 = 2;
+pub const FOK: u8 = 3;
 
 /// `client_order_id`, `side`, `price` and `quantity`.
 pub type Quote = (u64, u8, u64, u64);
@@ -107,4 +108,48 @@ pub fn encode_rotate_key(key: [u8; 32]) -> Vec<u8> {
 
 pub fn encode_set_trade_key(key: [u8; 32]) -> Vec<u8> {
     encode![19u8, key]
+}
+
+/// A change to `min_fee` 2. Each member is a stake and a key, and gets no BLS key and the address "a".
+pub fn encode_change(
+    number: u32,
+    delay_windows: u32,
+    removed: &[u16],
+    members: &[(u64, [u8; 32])],
+) -> Vec<u8> {
+    let mut bytes = encode![number, delay_windows, 2u64, removed.len() as u8];
+    bytes.extend(removed.iter().flat_map(|id| id.to_le_bytes()));
+    bytes.push(members.len() as u8);
+    bytes.extend(members.iter().flat_map(|&(stake, key)| encode![stake, key, *b"\0\x01a"]));
+    bytes
+}
+
+pub fn encode_approval(change: &[u8], validator: u16, key_seed: u32) -> Vec<u8> {
+    let signature = sign_digest(key_seed, 8, blake3::keyed_hash(&CHAIN_ID, change).into());
+    [&[20], change, &validator.to_le_bytes(), &signature].concat()
+}
+
+pub fn encode_freeze_account(asset: u32, account: u32, is_frozen: bool) -> Vec<u8> {
+    encode![23u8, asset, account, is_frozen]
+}
+
+pub fn encode_freeze_seat(asset: u32, wallet: u32, is_frozen: bool) -> Vec<u8> {
+    encode![24u8, asset, 0u32, wallet, is_frozen]
+}
+
+pub fn encode_set_guardians(guardians: &[u32], threshold: u8, requires_approval: bool) -> Vec<u8> {
+    [&[25, guardians.len() as u8], bytemuck::cast_slice(guardians), &[threshold, requires_approval.into()]]
+        .concat()
+}
+
+pub fn encode_recover_wallet(wallet: u32, key: [u8; 32]) -> Vec<u8> {
+    encode![26u8, wallet, key]
+}
+
+pub fn encode_reduce_order(client_order_id: u64, quantity: u64) -> Vec<u8> {
+    encode![27u8, 0u32, client_order_id, quantity]
+}
+
+pub fn encode_expiring_order(quote: Quote, time_in_force: u8, expiry_slot: u64) -> Vec<u8> {
+    [encode![28u8, 0u32], encode_quote(&quote), encode![time_in_force, 0u8, expiry_slot]].concat()
 }

@@ -5,9 +5,10 @@ pub mod instructions;
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography_curve25519::signing::SigningKey;
-use mesa_auditor::{Auditor, BlockResult, CheckedBlock, Hash, Head, verify_snapshot};
+use mesa_auditor::{Auditor, BlockResult, CheckedBlock, GenesisValidators, Hash, Head, verify_snapshot};
 
 pub const ZERO: Hash = [0; 32];
+const CHAIN_ID: Hash = [7; 32];
 pub const INITIAL_BALANCE: u64 = 1_000_000;
 
 /// Concatenates the little-endian bytes of integers and arrays.
@@ -57,14 +58,29 @@ pub fn seal_snapshot(snapshot: &mut [u8]) {
             .collect()
     };
     let commit_leaves = |leaves: Vec<Hash>| encode![leaves.len() as u32, compute_root(leaves)];
-    let commits = [80, 32, 32, 32].map(|record_size| commit_leaves(read_leaves(record_size))).concat();
+    let mut commits = [80, 32, 32, 32].map(|record_size| commit_leaves(read_leaves(record_size))).concat();
     let markets = read_leaves(32);
     let hash_market = |record: Hash| {
         hash_bytes(
             &[record.to_vec(), commit_leaves(read_leaves(48)), commit_leaves(read_leaves(48))].concat(),
         )
     };
-    let market_commit = commit_leaves(markets.into_iter().map(hash_market).collect());
+    let mut market_commit = commit_leaves(markets.into_iter().map(hash_market).collect());
+    if snapshot[8] == 2 {
+        let extend_root = |root: &mut [u8], prefix: &[u8], suffix: &[u8]| {
+            root.copy_from_slice(&hash_bytes(&[prefix, root, suffix].concat()))
+        };
+        let policies = read_leaves(32);
+        if !policies.is_empty() {
+            extend_root(&mut market_commit[4..], b"mesa-policies", &commit_leaves(policies));
+        }
+        let governance = &remaining[4..];
+        if let Some(&member_count) = governance.get(20) {
+            let (set, approvals) = governance.split_at(governance.len() - 4 - 32 * usize::from(member_count));
+            let hashes = encode![hash_bytes(&approvals[4..]), hash_bytes(&[b"mesa-set", set].concat())];
+            extend_root(&mut commits[76..108], b"mesa-validators", &hashes);
+        }
+    }
     let state_hash = hash_bytes(&[b"mesa-state", &snapshot[188..212], &commits, &market_commit].concat());
     snapshot[124..156].copy_from_slice(&state_hash);
 }
@@ -73,7 +89,7 @@ pub fn seal_snapshot(snapshot: &mut [u8]) {
 /// asset `a`. Wallet 0 is the operator, every issuer and the treasury's owner. Market 0 trades asset 1 for asset 2
 /// with `tick_size` 5 and `lot_size` 10.
 pub fn build_snapshot(keys: &[[u8; 32]], asset_count: u32, block_cost_limit: u64) -> Vec<u8> {
-    let (wallet_count, chain_id) = (keys.len() as u32, [7u8; 32]);
+    let (wallet_count, chain_id) = (keys.len() as u32, CHAIN_ID);
     let mut bytes = encode![*b"MESASNAP", 1u32, chain_id, 3u64, 0u64, chain_id, ZERO, ZERO, ZERO];
     bytes.extend(encode![0u32, 0u32, 1u64, block_cost_limit, wallet_count]);
     for (wallet, key) in (0u32..).zip(keys) {
@@ -132,6 +148,7 @@ pub fn sign_digest(seed: u32, domain: u8, digest: Hash) -> Vec<u8> {
 #[derive(Clone)]
 pub struct Draft {
     pub signers: Vec<(u32, u32)>,
+    pub is_sponsored: bool,
     pub nonce: u64,
     pub expiry_slot: u64,
     pub fee: u64,
@@ -143,8 +160,14 @@ pub struct Draft {
 
 impl Draft {
     pub fn encode_body(&self) -> Vec<u8> {
-        let mut body =
-            encode![1u8, self.signers[0].0, self.nonce, self.expiry_slot, self.fee, self.fee_account];
+        let mut body = encode![
+            1 + u8::from(self.is_sponsored),
+            self.signers[0].0,
+            self.nonce,
+            self.expiry_slot,
+            self.fee,
+            self.fee_account
+        ];
         body.push(self.signers.len() as u8 - 1);
         body.extend(self.signers[1..].iter().flat_map(|signer| signer.0.to_le_bytes()));
         for resources in [&self.writes, &self.reads] {
@@ -200,6 +223,22 @@ impl Chain {
         Self::with_cost_limit(u64::MAX)
     }
 
+    /// Asset 1 is freezable. The genesis has epochs of 64 windows, and validators with stake 1 and key seeds 0 to 3.
+    pub fn with_version_3() -> Self {
+        let keys = [0, 1, 2, 3].map(derive_key);
+        let mut snapshot = build_snapshot(&keys, 3, u64::MAX);
+        let assets_offset = 212 + 4 + 4 * 80 + 4 + 12 * 32 + 4;
+        snapshot[assets_offset + 32 + 5] = 1;
+        seal_snapshot(&mut snapshot);
+        let validators =
+            keys.map(|key| serde_json::json!({"stake": 1, "key": hex::encode(key), "bls": null}));
+        let genesis =
+            serde_json::json!({"scheme": "ed25519", "epoch_length_windows": 64, "validators": validators});
+        let mut auditor = Auditor::load_snapshot(&snapshot[..]).unwrap();
+        auditor.set_genesis(&GenesisValidators::parse_json(genesis.to_string().as_bytes()).unwrap());
+        Self { auditor, version: 3, slot: 10, block_receipt: None }
+    }
+
     pub fn with_cost_limit(block_cost_limit: u64) -> Self {
         let snapshot = build_snapshot(&[0, 1, 2, 3].map(derive_key), 3, block_cost_limit);
         Self {
@@ -215,6 +254,7 @@ impl Chain {
         let id_counts = [6, 16, 5, 3, 1, 1];
         Draft {
             signers: vec![(wallet, wallet)],
+            is_sponsored: false,
             nonce: self.auditor.get_nonce(wallet).unwrap_or(0),
             expiry_slot: u64::MAX,
             fee: 1,
@@ -310,6 +350,13 @@ impl Chain {
 
     pub fn run_instruction(&mut self, wallet: u32, instruction: Vec<u8>) -> Receipt {
         self.run_adjusted(wallet, instruction, |_| ())
+    }
+
+    /// Returns the code of an `approve_change`, and its events after the fee.
+    pub fn run_approval(&mut self, change: &[u8], validator: u16, key_seed: u32) -> (u16, Vec<u8>) {
+        let instruction = instructions::encode_approval(change, validator, key_seed);
+        let receipt = self.run_adjusted(1, instruction, |draft| draft.fee = 200);
+        (receipt.code, receipt.events[21..].to_vec())
     }
 
     /// Runs an instruction that must apply, and returns its events after the fee.

@@ -1,0 +1,75 @@
+//! `set_guardians`, `recover_wallet` and the approval that a policy requires.
+
+use bytemuck::Zeroable;
+
+use super::{Interpreter, Outcome, are_distinct, require_condition};
+use crate::receipts::{Code, EventTag};
+use crate::records::Policy;
+use crate::transaction::Transaction;
+
+fn is_approved(policy: &Policy, transaction: &Transaction) -> bool {
+    let signer_count = policy.iter_guardians().filter(|guardian| transaction.has_signer(*guardian)).count();
+    policy.threshold != 0 && signer_count >= policy.threshold.into()
+}
+
+impl Interpreter<'_> {
+    pub(super) fn check_approvals(&self, transaction: &Transaction) -> Outcome {
+        let sender = &transaction.sender;
+        let uses_main_key = self.state.wallets[sender.wallet as usize].key == sender.key;
+        let has_approvals = (transaction.cosigners.iter().chain(uses_main_key.then_some(sender)))
+            .filter_map(|signer| self.state.find_policy(signer.wallet))
+            .all(|policy| policy.requires_approval == 0 || is_approved(policy, transaction));
+        require_condition(has_approvals, Code::ApprovalRequired)
+    }
+
+    pub(super) fn set_guardians(
+        &mut self,
+        transaction: &Transaction,
+        guardians: &[u32],
+        threshold: u8,
+        requires_approval: bool,
+    ) -> Outcome {
+        let (sender, wallets) = (transaction.sender.wallet, &mut self.state.wallets);
+        require_condition(
+            guardians.iter().all(|id| wallets.find_record(*id).is_some()),
+            Code::UnknownWallet,
+        )?;
+        let mut policy = Policy {
+            threshold,
+            guardian_count: guardians.len() as u8,
+            requires_approval: requires_approval.into(),
+            ..Policy::zeroed()
+        };
+        policy.guardians[..guardians.len()].copy_from_slice(guardians);
+        let is_valid = are_distinct(guardians.iter().chain([&sender]))
+            && threshold <= policy.guardian_count
+            && if guardians.is_empty() { !requires_approval } else { threshold != 0 };
+        require_condition(is_valid, Code::InvalidParameter)?;
+        require_condition(!requires_approval || is_approved(&policy, transaction), Code::NotAuthorized)?;
+        match wallets[sender as usize].policy.checked_sub(1) {
+            Some(index) => self.state.policies.update_record(index, |record| *record = policy),
+            None => {
+                let index = self.state.policies.append_record(policy);
+                wallets.update_record(sender, |wallet| wallet.policy = index + 1);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn recover_wallet(
+        &mut self,
+        transaction: &Transaction,
+        wallet: u32,
+        key: [u8; 32],
+    ) -> Outcome {
+        self.state.wallets.find_record(wallet).ok_or(Code::UnknownWallet)?;
+        let policy = self.state.find_policy(wallet);
+        require_condition(
+            policy.is_some_and(|policy| is_approved(policy, transaction)),
+            Code::NotAuthorized,
+        )?;
+        self.rotate_key(wallet, key)?;
+        self.receipts.emit_event(EventTag::WalletRecovered, &[wallet], &[]);
+        Ok(())
+    }
+}
