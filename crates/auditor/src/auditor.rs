@@ -1,10 +1,11 @@
 //! The stateful second stage: execution, hashing and undo.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock};
 
 use rayon::{Scope, ThreadPool, ThreadPoolBuilder};
 
@@ -29,7 +30,7 @@ const MIN_PARALLEL_RECEIPT_BYTES: usize = 48 << 10;
 /// block's signature batches.
 static HASH_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     let builder =
-        ThreadPoolBuilder::new().num_threads(4).thread_name(|index| format!("auditor-hash-{index}"));
+        ThreadPoolBuilder::new().num_threads(3).thread_name(|index| format!("auditor-hash-{index}"));
     builder.build().expect("cannot start the auditor's hashing threads")
 });
 
@@ -221,45 +222,35 @@ impl Auditor {
     /// the receipts hash.
     fn check_and_hash(&mut self, block: &CheckedBlock, receipts: &Receipts) -> (StateChanges, Verdict<Hash>) {
         let (state, Commitment { wallets, accounts, minor }) = (&self.state, &mut self.commitment);
-        let (mut payment_verdict, mut receipts_hash, fault) = (Ok(()), ZERO, self.fault);
-        // The first task that needs one of these computes it.
-        let account_writes = LazyLock::new(|| state.accounts.list_writes());
-        let changes = (OnceLock::new(), OnceLock::new(), OnceLock::new());
-        let get_wallet_changes = || changes.0.get_or_init(|| state.wallets.list_changes());
-        let get_account_changes =
-            || changes.1.get_or_init(|| state.accounts.collect_changes(&account_writes));
-        let get_execution = || Execution {
-            state,
-            changes: changes.2.get_or_init(|| state.list_minor_changes()),
-            block,
-            receipts,
-            fault,
-        };
+        let (wallet_writes, account_writes) = (state.wallets.list_writes(), state.accounts.list_writes());
+        let (mut payment_verdict, mut receipts_hash, changes) = (Ok(()), ZERO, OnceCell::new());
         let is_parallel = receipts.bytes.len() >= MIN_PARALLEL_RECEIPT_BYTES;
-        let (market_verdict, total_verdict) = HASH_POOL.in_place_scope(|scope| {
+        let (total_verdict, market_verdict) = HASH_POOL.in_place_scope(|scope| {
+            // The trees take longest and need only the indexes, so they start first.
             start_task(scope, is_parallel, || {
-                let account_changes = get_account_changes();
-                payment_verdict = get_execution().check_payments(get_wallet_changes(), account_changes);
+                accounts.update_records(&state.accounts, &account_writes.indexes)
             });
             start_task(scope, is_parallel, || {
-                wallets.update_records(&state.wallets, &get_wallet_changes().indexes)
-            });
-            start_task(scope, is_parallel, || {
+                wallets.update_records(&state.wallets, &wallet_writes.indexes);
                 receipts_hash = receipts.compute_hash();
-                accounts.update_records(&state.accounts, &account_writes.indexes);
+            });
+            let changes = changes.get_or_init(|| StateChanges {
+                wallets: state.wallets.collect_changes(&wallet_writes),
+                accounts: state.accounts.collect_changes(&account_writes),
+                minor: state.list_minor_changes(),
+            });
+            let execution = Execution { state, changes: &changes.minor, block, receipts, fault: self.fault };
+            let payment_verdict = &mut payment_verdict;
+            start_task(scope, is_parallel, move || {
+                *payment_verdict = execution.check_payments(&changes.wallets, &changes.accounts)
             });
             // These read what the programs have left in this core's cache.
-            let execution = get_execution();
-            minor.update_tables(state, execution.changes);
-            (execution.check_markets(&mut self.summaries), execution.check_totals(get_account_changes()))
+            minor.update_tables(state, &changes.minor);
+            (execution.check_totals(&changes.accounts), execution.check_markets(&mut self.summaries))
         });
-        let (Some(wallets), Some(accounts), Some(minor)) =
-            (changes.0.into_inner(), changes.1.into_inner(), changes.2.into_inner())
-        else {
-            unreachable!("the checks have collected all changes")
-        };
-        let verdict = merge_verdicts([total_verdict, market_verdict, payment_verdict]);
-        (StateChanges { wallets, accounts, minor }, verdict.map(|()| receipts_hash))
+        let verdict =
+            merge_verdicts([total_verdict, market_verdict, payment_verdict]).map(|()| receipts_hash);
+        (changes.into_inner().expect("the scope has collected the changes"), verdict)
     }
 
     fn revert_changes(&mut self, changes: &StateChanges) {

@@ -16,9 +16,6 @@ use crate::{Hash, ZERO};
 pub const DEPTH: usize = 16;
 /// Inputs per call of `hash_many`: a multiple of every SIMD width.
 const BATCH_LENGTH: usize = 16;
-/// On a pool's thread, an update of this many leaves offers half of its lowest `SPLIT_HEIGHT` levels to another thread.
-const MIN_SPLIT_LEAF_COUNT: usize = 6000;
-const SPLIT_HEIGHT: usize = 7;
 /// Nodes per task of a full build.
 const TASK_LENGTH: usize = 16_384;
 
@@ -144,45 +141,6 @@ fn replace_with_parents(indexes: &mut Vec<u32>) {
     indexes.truncate(parent_count);
 }
 
-/// Rehashes the ancestors in `levels` of the `children` at the ascending `indexes`. Returns their indexes in the last level.
-fn hash_paths<'a>(
-    levels: &'a mut [&mut [Hash]],
-    mut children: &'a [Hash],
-    mut indexes: Vec<u32>,
-) -> Vec<u32> {
-    for level in levels {
-        replace_with_parents(&mut indexes);
-        let stored_count = indexes.partition_point(|index| (*index as usize) < level.len());
-        hash_nodes(level, children, stored_count, |position| indexes[position] as usize);
-        children = level;
-    }
-    indexes
-}
-
-/// Like `hash_paths`, in two tasks that are separated by the last subtree boundary before the median index.
-fn hash_paths_in_halves(levels: &mut [&mut [Hash]], leaves: &[Hash], indexes: &[u32]) -> Vec<u32> {
-    let shift = 2 * levels.len();
-    let boundary = indexes[indexes.len() / 2].min(leaves.len() as u32) >> shift << shift;
-    let (low_indexes, high_indexes) = indexes.split_at(indexes.partition_point(|index| *index < boundary));
-    let (low_leaves, high_leaves) = leaves.split_at(boundary as usize);
-    let (mut low_levels, mut high_levels): (Vec<_>, Vec<_>) = (1..)
-        .zip(levels)
-        .map(|(height, level)| level.split_at_mut(boundary as usize >> (2 * height)))
-        .unzip();
-    let (mut parents, high_parents) = rayon::join(
-        || hash_paths(&mut low_levels, low_leaves, low_indexes.to_vec()),
-        || {
-            hash_paths(
-                &mut high_levels,
-                high_leaves,
-                high_indexes.iter().map(|index| index - boundary).collect(),
-            )
-        },
-    );
-    parents.extend(high_parents.iter().map(|index| index + (boundary >> shift)));
-    parents
-}
-
 /// The interior nodes over leaves that the caller stores.
 pub struct Tree {
     /// From the leaves' parents to the root. A level omits the nodes that have no stored child.
@@ -210,20 +168,15 @@ impl Tree {
         if changed_indexes.is_empty() {
             return;
         }
-        let mut length = leaves.len();
-        let mut levels = Vec::from_iter(self.levels.iter_mut().map(|level| {
-            length = length.div_ceil(4);
-            level.resize(length);
-            &mut level[..]
-        }));
-        let (lower_levels, upper_levels) = levels.split_at_mut(SPLIT_HEIGHT);
-        let indexes =
-            if changed_indexes.len() >= MIN_SPLIT_LEAF_COUNT && rayon::current_thread_index().is_some() {
-                hash_paths_in_halves(lower_levels, leaves, changed_indexes)
-            } else {
-                hash_paths(lower_levels, leaves, changed_indexes.to_vec())
-            };
-        hash_paths(upper_levels, lower_levels[SPLIT_HEIGHT - 1], indexes);
+        let mut indexes = changed_indexes.to_vec();
+        let mut children = leaves;
+        for level in &mut self.levels {
+            level.resize(children.len().div_ceil(4));
+            replace_with_parents(&mut indexes);
+            let stored_count = indexes.partition_point(|index| (*index as usize) < level.len());
+            hash_nodes(level, children, stored_count, |position| indexes[position] as usize);
+            children = level;
+        }
     }
 
     pub fn get_root(&self) -> Hash {
@@ -248,16 +201,9 @@ mod tests {
 
     #[test]
     fn incremental_root_matches_the_definition() {
-        assert_roots_after_updates();
-        rayon::scope(|_| assert_roots_after_updates());
-    }
-
-    fn assert_roots_after_updates() {
         let mut leaves: Vec<Hash> = Vec::new();
         let mut tree = Tree::from_leaves(&leaves, 1025);
-        for (round, length) in
-            [1, 4, 5, 300, 17, 16, 1025, 1024, 3, 0, 70, 70_001, 70_000, 20_000].into_iter().enumerate()
-        {
+        for (round, length) in [1, 4, 5, 300, 17, 16, 1025, 1024, 3, 0, 70].into_iter().enumerate() {
             let (shorter, longer) = (length.min(leaves.len()), length.max(leaves.len()));
             let changed: Vec<u32> =
                 (0..shorter).step_by(7).chain(shorter..longer).map(|index| index as u32).collect();
