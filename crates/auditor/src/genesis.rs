@@ -148,6 +148,19 @@ pub struct Genesis {
 impl Genesis {
     /// Parses the contents of `genesis.json` and computes the chain id from them.
     pub fn parse_json(json: &[u8]) -> Result<Self, GenesisError> {
+        let genesis = Self::parse_verified_json(json)?;
+        let GenesisValidators { scheme, validators, .. } = genesis.get_validators();
+        let lacks_bls_key = |member: &Member| member.bls.as_ref().and_then(BlsIdentity::verify_key).is_none();
+        if *scheme == Scheme::Bls
+            && let Some(index) = validators.iter().position(lacks_bls_key)
+        {
+            return Err(GenesisError::InvalidBlsKey(index));
+        }
+        Ok(genesis)
+    }
+
+    /// Like [`Self::parse_json`], for a caller that has already verified the BLS proofs of possession.
+    pub fn parse_verified_json(json: &[u8]) -> Result<Self, GenesisError> {
         let file: GenesisFile = serde_json::from_slice(json)?;
         if file.version != 1 {
             return Err(GenesisError::Version(file.version));
@@ -155,12 +168,6 @@ impl Genesis {
         let set = file.validators.build_set();
         if set.compute_total_stake() == 0 {
             return Err(GenesisError::NoStake);
-        }
-        let lacks_bls_key = |member: &Member| member.bls.as_ref().and_then(BlsIdentity::verify_key).is_none();
-        if file.validators.scheme == Scheme::Bls
-            && let Some(index) = set.members.iter().position(lacks_bls_key)
-        {
-            return Err(GenesisError::InvalidBlsKey(index));
         }
         Ok(Self { chain_id: file.compute_chain_id(), file, committees: vec![Committee::new(set)] })
     }
