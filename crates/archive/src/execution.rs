@@ -37,6 +37,7 @@ impl Execution {
                 };
                 let base = BaseState {
                     genesis: &GenesisValidators::new(settings.genesis),
+                    genesis_json: &serde_json::to_vec(settings.genesis)?,
                     tables: &snapshot.tables,
                     result: snapshot.header.get_result(),
                     snapshot_path,

@@ -158,6 +158,16 @@ impl Chain {
         mesa_ledger::State::new(&self.tables, self.genesis.clone()).expect("the primary accepts the state")
     }
 
+    /// Encodes the fields of `genesis.json` that execution depends on.
+    pub fn encode_genesis(&self) -> Vec<u8> {
+        let validators = Vec::from_iter(self.genesis.set.members.iter().map(|member| &member.info));
+        let scheme = if self.genesis.requires_bls_keys { "bls" } else { "ed25519" };
+        let genesis = serde_json::json!({
+            "scheme": scheme, "epoch_length_windows": self.genesis.epoch_length_windows, "validators": validators,
+        });
+        genesis.to_string().into_bytes()
+    }
+
     /// Encodes the state as a snapshot (specification, section 7).
     pub fn encode_snapshot(&self) -> Vec<u8> {
         fn append_table<R: Pod>(bytes: &mut Vec<u8>, records: &[R]) {

@@ -1,6 +1,6 @@
 //! Both executors side by side, with a third copy of the state that only deltas update.
 
-use mesa_auditor::Auditor;
+use mesa_auditor::{Auditor, GenesisValidators};
 use mesa_executor::{ExecutionReport, Executor, PreparedBlock, Strategy};
 use mesa_types::{Block, ExecutedBlock, Instruction, ReceiptView, Transaction};
 
@@ -23,8 +23,11 @@ impl ExecutorPair {
     pub fn new(chain: Chain, signing: Signing) -> Self {
         let state = chain.load_state();
         assert_eq!(state.compute_hash(), chain.result.state_hash, "the primary's hash after loading");
-        let auditor =
+        let mut auditor =
             Auditor::load_snapshot(&chain.encode_snapshot()[..]).expect("the auditor accepts the state");
+        auditor.set_genesis(
+            &GenesisValidators::parse_json(&chain.encode_genesis()).expect("the auditor accepts the genesis"),
+        );
         Self {
             primary: Executor::new(state, chain.result),
             chain,

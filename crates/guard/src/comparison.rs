@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytemuck::Pod;
-use mesa_auditor::{BlockResult, Table, TableChanges};
+use mesa_auditor::{BlockResult, Settings, Table, TableChanges};
 use mesa_types::state::{Market, TableDelta};
 use mesa_types::{ExecutedBlock, Hash, StateDelta};
 
@@ -25,6 +25,7 @@ pub(crate) fn compare_outputs(executed: &ExecutedBlock, audit: &Audit) -> Result
         }
     }
     compare_receipts(executed, &audit.result)?;
+    compare_settings(&executed.delta, audit.result.get_settings())?;
     compare_delta(&executed.delta, audit)
 }
 
@@ -40,6 +41,28 @@ fn compare_receipts(executed: &ExecutedBlock, audit: &BlockResult) -> Result<(),
     Err(format!("a receipt at index {index} that differs from the auditor's"))
 }
 
+fn compare_settings(delta: &StateDelta, [before, after]: &[Settings; 2]) -> Result<(), String> {
+    fn encode_value(value: &impl borsh::BorshSerialize) -> Vec<u8> {
+        borsh::to_vec(value).expect("a vector accepts every write")
+    }
+    if delta.min_fee.unwrap_or(before.min_fee) != after.min_fee {
+        return Err(format!("a delta with min_fee {:?}, expected {}", delta.min_fee, after.min_fee));
+    }
+    let has_governance = match delta.governance.as_deref() {
+        Some(actual) => {
+            after.governance.as_ref().is_some_and(|expected| expected.encode() == encode_value(actual))
+        }
+        None => before.governance == after.governance,
+    };
+    let old_number = before.governance.as_ref().map_or(0, |governance| governance.set.number);
+    let scheduled = after.governance.as_ref().filter(|governance| governance.set.number != old_number);
+    let actual_set = delta.scheduled_set.as_ref().map(|scheduled| encode_value(&scheduled.set));
+    if !has_governance || actual_set != scheduled.map(|governance| governance.set.encode()) {
+        return Err("a delta whose governance record or scheduled set differs from the auditor's".into());
+    }
+    Ok(())
+}
+
 fn compare_delta(delta: &StateDelta, audit: &Audit) -> Result<(), String> {
     if !delta.markets.is_sorted_by(|first, second| first.id < second.id) {
         return Err("a delta whose markets are not in ascending order".into());
@@ -48,6 +71,7 @@ fn compare_delta(delta: &StateDelta, audit: &Audit) -> Result<(), String> {
     tables.compare_table(Table::Wallets, &delta.wallets)?;
     tables.compare_table(Table::Accounts, &delta.accounts)?;
     tables.compare_table(Table::Assets, &delta.assets)?;
+    tables.compare_table(Table::Policies, &delta.policies)?;
     tables.compare_table(Table::Holds, &delta.holds)?;
     for (id, _) in tables.take_table(Table::Markets).into_iter().flat_map(TableChanges::iter_changed_records)
     {

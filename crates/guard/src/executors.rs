@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Select, Sender, bounded};
-use mesa_auditor::{Auditor, BlockChecker, Table};
+use mesa_auditor::{Auditor, BlockChecker, GenesisValidators, Table};
 use mesa_executor::{ExecutionReport, Executor, PreparedBlock};
 use mesa_ledger::State;
 use mesa_types::state::AccountProof;
@@ -138,7 +138,8 @@ impl Executors {
     pub(crate) fn load(chain_id: ChainId, base: &BaseState<'_>) -> Result<Self, StartError> {
         let load_auditor = || Auditor::load_snapshot_file(base.snapshot_path);
         let (auditor, state) = rayon::join(load_auditor, || State::new(base.tables, base.genesis.clone()));
-        let (auditor, state) = (auditor?, state?);
+        let (mut auditor, state) = (auditor?, state?);
+        auditor.set_genesis(&GenesisValidators::parse_json(base.genesis_json)?);
         let head = auditor.get_head();
         for (field, expected, actual) in [
             ("chain_id", chain_id.0, head.chain_id),

@@ -29,6 +29,8 @@ pub struct GuardConfig {
 pub struct BaseState<'a> {
     /// The validators that approve the first change.
     pub genesis: &'a GenesisValidators,
+    /// The same as `genesis.json`, which the auditor parses by itself.
+    pub genesis_json: &'a [u8],
     /// The state, which the primary executor copies.
     pub tables: &'a StateTables,
     /// The result that commits to the state.
@@ -72,6 +74,8 @@ pub enum GuardEvent {
 pub enum StartError {
     #[error("the auditor refused the snapshot: {0}")]
     Snapshot(#[from] mesa_auditor::SnapshotError),
+    #[error("the auditor refused the genesis: {0}")]
+    Genesis(#[from] mesa_auditor::GenesisError),
     #[error("the state is invalid: {0}")]
     State(#[from] mesa_ledger::InvalidState),
     #[error("the base state has {field} {actual}, expected {expected}")]

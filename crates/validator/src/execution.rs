@@ -25,7 +25,7 @@ impl Execution {
         snapshot_path: &Path,
         inbox: Inbox,
     ) -> anyhow::Result<Self> {
-        let genesis = &GenesisValidators::new(&read_genesis(&config.genesis_file)?);
+        let genesis = read_genesis(&config.genesis_file)?;
         let guard = Guard::start(
             GuardConfig {
                 uses_library_verifier: false,
@@ -34,7 +34,8 @@ impl Execution {
             },
             snapshot.header.chain_id,
             BaseState {
-                genesis,
+                genesis: &GenesisValidators::new(&genesis),
+                genesis_json: &serde_json::to_vec(&genesis)?,
                 tables: &snapshot.tables,
                 result: snapshot.header.get_result(),
                 snapshot_path,

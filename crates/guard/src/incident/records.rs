@@ -28,6 +28,7 @@ pub enum RecordKey {
     Market(u32),
     Seat { market: u32, index: u32 },
     Order { market: u32, index: u32 },
+    Policy(u32),
 }
 
 impl RecordKey {
@@ -35,6 +36,7 @@ impl RecordKey {
         match table {
             Table::Wallets => Self::Wallet(index),
             Table::Accounts => Self::Account(index),
+            Table::Policies => Self::Policy(index),
             Table::Assets => Self::Asset(index),
             Table::Holds => Self::Hold(index),
             Table::Markets => Self::Market(index),
@@ -50,6 +52,7 @@ impl RecordKey {
             Self::Account(id) => Resource::Account(AccountId(id)),
             Self::Asset(id) => Resource::Asset(AssetId(id)),
             Self::Hold(_) => Resource::HOLDS,
+            Self::Policy(_) => Resource::REGISTRY,
             Self::Market(market) | Self::Seat { market, .. } | Self::Order { market, .. } => {
                 Resource::Market(MarketId(market))
             }
@@ -66,6 +69,7 @@ impl RecordKey {
             Self::Wallet(index) => get_bytes(&tables.wallets, index),
             Self::Account(index) => get_bytes(&tables.accounts, index),
             Self::Asset(index) => get_bytes(&tables.assets, index),
+            Self::Policy(index) => get_bytes(&tables.policies, index),
             Self::Hold(index) => get_bytes(&tables.holds, index),
             Self::Market(id) => get_market(id).map(|tables| bytemuck::bytes_of(&tables.market)),
             Self::Seat { market, index } => {
@@ -122,6 +126,7 @@ pub(super) fn list_record_differences(delta: &StateDelta, auditor: &Auditor) -> 
         .chain(iter_records(Table::Accounts, &delta.accounts))
         .chain(iter_records(Table::Assets, &delta.assets))
         .chain(iter_records(Table::Holds, &delta.holds))
+        .chain(iter_records(Table::Policies, &delta.policies))
         .chain(market_records);
     // Where only the auditor wrote, the primary still has the prior value.
     let prior_values = auditor_writes

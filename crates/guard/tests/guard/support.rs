@@ -67,6 +67,7 @@ impl TestGuard {
         };
         let base = BaseState {
             genesis: &chain.genesis,
+            genesis_json: &chain.encode_genesis(),
             tables: &chain.tables,
             result: chain.result,
             snapshot_path: &snapshot_path,
