@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use mesa_crypto::{Committee, KeyFile, SetHistory, ValidatorKeys};
 use mesa_network::TransportError;
 use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner};
-use mesa_types::{ChainId, Genesis, Slot, ValidatorId};
+use mesa_types::{ChainId, Genesis, SignatureScheme, Slot, ValidatorId};
 
 use crate::Config;
 use crate::membership::{Discovery, Retired};
@@ -33,6 +33,18 @@ pub fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
     let genesis: Genesis = read_json(path)?;
     genesis.validate()?;
     Ok(genesis)
+}
+
+/// Verifies the BLS proofs of possession only once per data directory, because thousands of them take seconds.
+fn build_genesis_committee(genesis: &Genesis, data_directory: &Path) -> anyhow::Result<Committee> {
+    let marker_path = data_directory.join(format!("verified-{}", genesis.compute_chain_id()));
+    if genesis.scheme != SignatureScheme::Bls || marker_path.exists() {
+        return Ok(Committee::from_verified_genesis(genesis)?);
+    }
+    let committee = Committee::new(genesis)?;
+    // Without the marker, as in a directory that does not exist yet, the next start verifies again.
+    let _ = std::fs::write(marker_path, []);
+    Ok(committee)
 }
 
 impl Identity {
@@ -81,7 +93,7 @@ impl Identity {
     /// The caller sets `validator`.
     fn read_files(config: &Config) -> anyhow::Result<Self> {
         let genesis = read_genesis(&config.genesis_file)?;
-        let sets = SetHistory::new(Arc::new(Committee::new(&genesis)?));
+        let sets = SetHistory::new(Arc::new(build_genesis_committee(&genesis, &config.data_directory)?));
         for proof in mesa_storage::read_set_proofs(&config.data_directory)? {
             sets.append_proof(proof).with_context(|| {
                 format!(
@@ -147,4 +159,39 @@ pub fn initialize_data_directory(config: &Config) -> anyhow::Result<()> {
     );
     BlockLog::initialize(&directory)?;
     Ok(directory.bind_owner(DirectoryOwner::Validator(identity.validator))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_crypto::SigningKey;
+    use mesa_types::Hash;
+    use mesa_types::genesis::GENESIS_VERSION;
+
+    use super::*;
+
+    #[test]
+    fn only_a_genesis_with_valid_proofs_of_possession_is_marked_as_verified() {
+        let build_validator = |seed| {
+            ValidatorKeys::new(SigningKey::from_seed([seed; 32])).to_validator_info(1, SignatureScheme::Bls)
+        };
+        let mut genesis = Genesis {
+            version: GENESIS_VERSION,
+            name: "test".into(),
+            state_hash: Hash::ZERO,
+            scheme: SignatureScheme::Bls,
+            slot_duration_ms: 10,
+            window_timeout_ms: 200,
+            epoch_length_windows: 128,
+            max_block_bytes: 1 << 20,
+            validators: vec![build_validator(1), build_validator(2)],
+        };
+        let directory = tempfile::tempdir().unwrap();
+        build_genesis_committee(&genesis, directory.path()).unwrap();
+        genesis.validators[1].bls.as_mut().unwrap().key = build_validator(3).bls.unwrap().key;
+        for _ in 0..2 {
+            let error = build_genesis_committee(&genesis, directory.path()).unwrap_err();
+            assert!(error.to_string().contains("proof of possession"), "{error}");
+        }
+        assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 1);
+    }
 }
