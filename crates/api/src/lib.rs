@@ -34,7 +34,7 @@ mod state;
 mod status;
 mod transactions;
 
-pub use address::{AddressError, WalletAddress, WalletName};
+pub use address::{AddressError, InheritedAddresses, WalletAddress, WalletName};
 pub use blocks::*;
 pub use context::*;
 pub use encoding::IdPrefix;

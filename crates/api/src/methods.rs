@@ -61,6 +61,12 @@ define_methods! {
     /// Returns the chain id, the stake table and the minimum fee.
     "getGenesis": GetGenesis {} -> GenesisInfo;
 
+    /// Returns the encoded proofs of consecutive validator sets. The list ends at the latest set or after 256 KiB.
+    "getSetProofs": GetSetProofs {
+        /// The number of the first set. The set after the genesis has number 1.
+        pub first_number: u32,
+    } -> Vec<Base64>;
+
     /// Admits transactions and returns one result for each without waiting for a block.
     "submit": Submit {
         /// Signed transactions.
@@ -275,4 +281,7 @@ define_read_methods! {
         /// The transaction id.
         pub id: TransactionId,
     } -> ReceiptProofInfo;
+
+    /// Returns the current validator set with its approvals, and the scheduled one.
+    "getValidators": GetValidators {} -> crate::Validators;
 }

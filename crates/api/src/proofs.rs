@@ -1,9 +1,12 @@
 //! Evidence that lets a client check one validator's answer against a quorum's signatures.
 
+use mesa_types::genesis::BlsIdentity;
 use mesa_types::merkle::MerklePath;
-use mesa_types::{AccountId, BlockHeader, BlockResult, Confirmation};
+use mesa_types::{
+    AccountId, BlockHeader, BlockResult, Confirmation, Hash, PublicKey, Slot, ValidatorId, ValidatorSet,
+};
 
-use crate::encoding::{Base64, Canonical};
+use crate::encoding::{Base64, Canonical, Decimal};
 
 define_objects! {
     /// Links one block's result to a confirmation.
@@ -46,5 +49,62 @@ define_objects! {
         pub path: MerklePath,
         /// The block that produced the receipt.
         pub block: ResultProof,
+    }
+
+    /// A validator with stake.
+    pub struct MemberInfo {
+        /// Its index in the set. That of a removed validator may be given to a later one.
+        pub id: ValidatorId,
+        /// Its voting weight.
+        #[serde(with = "Decimal")]
+        pub stake: u64,
+        /// Its Ed25519 key.
+        pub key: PublicKey,
+        /// Its BLS key, if it has one.
+        pub bls: Option<BlsIdentity>,
+        /// Its peer address. It is empty until a change sets it.
+        pub address: String,
+        /// The digest of the change that it last approved, or null.
+        pub approval: Option<Hash>,
+    }
+
+    /// A validator set.
+    pub struct SetInfo {
+        /// The number of changes since the genesis.
+        pub number: u32,
+        /// Its `set_hash`.
+        pub hash: Hash,
+        /// Its first slot.
+        pub start_slot: Slot,
+        /// The minimum fee while it is current.
+        #[serde(with = "Decimal")]
+        pub min_fee: u64,
+        /// By ascending id.
+        pub members: Vec<MemberInfo>,
+    }
+
+    /// The validators at one block.
+    pub struct Validators {
+        /// The set of the block's slot.
+        pub current: SetInfo,
+        /// The set that is scheduled to follow it, or null.
+        pub next: Option<SetInfo>,
+    }
+}
+
+impl SetInfo {
+    /// Describes `set`. `approvals` is indexed by validator id, and may be empty.
+    pub fn new(set: &ValidatorSet, approvals: &[Hash]) -> Self {
+        let members = (0..).map(ValidatorId).zip(&set.members).map(|(id, member)| MemberInfo {
+            id,
+            stake: member.info.stake,
+            key: member.info.key,
+            bls: member.info.bls,
+            address: String::from_utf8_lossy(&member.address).into_owned(),
+            approval: approvals.get(id.to_index()).copied().filter(|digest| *digest != Hash::ZERO),
+        });
+        let members = members.filter(|member| member.stake > 0).collect();
+        let ValidatorSet { number, start_slot, min_fee, .. } = *set;
+        Self { number, hash: set.compute_hash(), start_slot, min_fee, members }
     }
 }

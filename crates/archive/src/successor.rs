@@ -8,9 +8,10 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
+use mesa_api::InheritedAddresses;
 use mesa_storage::{DataDirectory, LogRecord, Snapshot, SnapshotHeader};
 use mesa_types::state::StateTables;
-use mesa_types::{ChainId, Genesis, Hash, Slot};
+use mesa_types::{ChainId, Genesis, Hash, Slot, ValidatorSet};
 use mesa_validator::node_parts::{NodeSettings, read_genesis};
 use serde::Serialize;
 
@@ -31,6 +32,8 @@ pub struct Successor {
     pub slot: Slot,
     /// Its result, which the old chain's validators confirmed.
     pub result_hash: Hash,
+    /// For each validator of the new genesis, the peer address that a change gave it, or an empty string.
+    pub peer_addresses: Vec<String>,
 }
 
 /// Writes `genesis.json` and `genesis.snapshot` to the new `output_directory`. The archive must be stopped. Archives
@@ -52,10 +55,22 @@ pub fn write_successor_genesis(
     let SnapshotHeader { chain_id: previous_chain_id, height, slot, .. } = header;
     let result_hash = header.get_result().compute_hash();
     rebase_slots(&mut tables, slot);
-    // The new chain starts with set 0.
-    tables.governance = None;
+    // The latest scheduled set, without its removed members, becomes set 0.
+    let set = tables
+        .governance
+        .take()
+        .map_or_else(|| ValidatorSet::from_genesis(&previous), |record| record.set.clone());
+    if set.number > 0 {
+        tables.global.min_fee = set.min_fee;
+    }
+    let members = Vec::from_iter(set.members.into_iter().filter(|member| member.info.stake > 0));
+    let addresses = InheritedAddresses::from_name(&previous.name)
+        .format_with(&previous_chain_id, tables.wallets.len() as u32);
     let genesis = Genesis {
-        name: format!("{name}, after height {height} of chain {previous_chain_id} with result {result_hash}"),
+        name: format!(
+            "{name}{addresses} after height {height} of chain {previous_chain_id} with result {result_hash}"
+        ),
+        validators: members.iter().map(|member| member.info.clone()).collect(),
         state_hash: mesa_ledger::compute_state_hash(&tables),
         ..previous
     };
@@ -69,7 +84,16 @@ pub fn write_successor_genesis(
         anyhow::Ok(File::open(output_directory)?.sync_all()?)
     };
     write_files().with_context(|| format!("cannot write to {}", output_directory.display()))?;
-    Ok(Successor { chain_id: genesis.compute_chain_id(), previous_chain_id, height, slot, result_hash })
+    let peer_addresses =
+        members.iter().map(|member| String::from_utf8_lossy(&member.address).into()).collect();
+    Ok(Successor {
+        chain_id: genesis.compute_chain_id(),
+        previous_chain_id,
+        height,
+        slot,
+        result_hash,
+        peer_addresses,
+    })
 }
 
 /// Returns the state after the last block in the log, on which both executors and a quorum agree.

@@ -6,14 +6,16 @@ use std::time::Duration;
 use mesa_api::limits::{MIN_READ_TIMEOUT, compute_read_timeout};
 use mesa_api::methods::GetSlot;
 use mesa_api::{
-    AddressError, GenesisInfo, Method, ReadMethod, ReadOptions, Response, WalletAddress, WalletName,
+    AddressError, GenesisInfo, InheritedAddresses, Method, ReadMethod, ReadOptions, Response, WalletAddress,
+    WalletName,
 };
-use mesa_crypto::Committee;
-use mesa_types::{ChainId, Slot, WalletId};
+use mesa_crypto::{Committee, SetHistory};
+use mesa_types::{ChainId, Hash, Slot, WalletId};
 use tokio::time::Instant;
 
 use crate::checks::check_response;
 use crate::failover::{Endpoints, RETRY_DELAY};
+use crate::validator_sets::KnownSets;
 use crate::{ClientError, Connection};
 
 /// The age up to which a slot reading serves as the base of an expiry slot.
@@ -25,6 +27,9 @@ pub struct ClientOptions {
     /// The chain to use. With `None`, the client trusts the first validator that answers, also for the stake
     /// table that checks proofs.
     pub chain_id: Option<ChainId>,
+    /// The hash of a recent validator set. The client then accepts signatures only from that set and its successors,
+    /// so the keys of retired validators cannot forge a proof.
+    pub trusted_set: Option<Hash>,
     /// The longest wait for one validator's response. Where 96 slots exceed 5 s, a validator may hold a read for
     /// that long, so reads wait longer by the difference. A request to an unresponsive validator is also sent to
     /// the next one much sooner.
@@ -41,6 +46,7 @@ impl Default for ClientOptions {
     fn default() -> Self {
         Self {
             chain_id: None,
+            trusted_set: None,
             request_timeout: Duration::from_secs(8),
             retry_timeout: Duration::from_secs(15),
             outcome_timeout: Duration::from_secs(120),
@@ -63,7 +69,7 @@ pub struct Client(Arc<Shared>);
 struct Shared {
     options: ClientOptions,
     genesis: GenesisInfo,
-    committee: Committee,
+    sets: KnownSets,
     endpoints: Endpoints,
     slot_cache: tokio::sync::Mutex<Option<(Instant, Slot)>>,
 }
@@ -72,12 +78,13 @@ impl Client {
     /// Connects to the first of `addresses` that answers and serves the chain.
     pub async fn connect(addresses: &[impl AsRef<str>], options: ClientOptions) -> Result<Self, ClientError> {
         let endpoints = Endpoints::new(addresses, options.request_timeout)?;
-        let (_, (_, genesis)) =
-            endpoints.race_attempts(0, |index| endpoints.open_connection(index, options.chain_id)).await?;
-        // A validator refuses a genesis whose proofs of possession fail, and the chain id covers them.
-        let committee = Committee::from_verified_genesis(&genesis.genesis)
-            .map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
-        Ok(Self(Arc::new(Shared { options, genesis, committee, endpoints, slot_cache: None.into() })))
+        let candidates = &endpoints;
+        let open_endpoint = |index| async move {
+            let (connection, genesis) = candidates.open_connection(index, options.chain_id).await?;
+            Ok((KnownSets::start(&genesis, &connection, options.trusted_set).await?, genesis))
+        };
+        let (_, (sets, genesis)) = endpoints.race_attempts(0, open_endpoint).await?;
+        Ok(Self(Arc::new(Shared { options, genesis, sets, endpoints, slot_cache: None.into() })))
     }
 
     /// Returns the address of the validator that the next request goes to.
@@ -102,12 +109,22 @@ impl Client {
 
     /// Returns the id of the wallet, unless `name` is an address of another chain.
     pub fn resolve_wallet(&self, name: WalletName) -> Result<WalletId, AddressError> {
-        name.resolve_wallet(&self.0.genesis.chain_id)
+        InheritedAddresses::from_name(&self.0.genesis.genesis.name)
+            .resolve_wallet(&self.0.genesis.chain_id, name)
     }
 
-    /// Returns the stake table that checks confirmations.
+    /// Returns the validators of the genesis. [`Self::get_set_history`] has those of every slot.
     pub fn get_committee(&self) -> &Committee {
-        &self.0.committee
+        &self.0.sets.genesis_committee
+    }
+
+    /// Returns the validator sets that the client has verified. [`Self::refresh_sets`] extends them.
+    pub fn get_set_history(&self) -> &SetHistory {
+        &self.0.sets.history
+    }
+
+    pub(crate) fn get_known_sets(&self) -> &KnownSets {
+        &self.0.sets
     }
 
     /// Returns the client's settings.
@@ -160,6 +177,7 @@ impl Client {
         let (read_time, slot) = match *cache {
             Some(entry) if entry.0.elapsed() < SLOT_CACHE_LIFETIME => entry,
             _ => {
+                self.refresh_sets_if_due().await?;
                 let slot = self.read(&GetSlot {}, ReadOptions::CONFIRMED).await?.context.slot;
                 *cache.insert((Instant::now(), slot))
             }

@@ -23,6 +23,8 @@ mod socket;
 mod stream;
 mod submission;
 mod subscription;
+mod validator_change;
+mod validator_sets;
 mod wallet;
 
 pub use book::LocalBook;
@@ -36,4 +38,5 @@ pub use socket::connect_websocket;
 pub use stream::{StreamEvent, StreamReceiver, StreamSender, open_stream};
 pub use submission::{Outcome, SignedTransaction};
 pub use subscription::Subscription;
+pub use validator_change::{build_approval, check_change};
 pub use wallet::{Resolution, Wallet, add_salt};

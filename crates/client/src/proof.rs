@@ -10,7 +10,7 @@ use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
 use mesa_types::{AccountId, BlockResult, Hash, ReceiptView, TransactionId, WalletId};
 
 use crate::checks::check_receipt_decoding;
-use crate::{Client, ClientError, SignedTransaction};
+use crate::{Client, ClientError, Connection, SignedTransaction};
 
 fn require_condition(condition: bool, failure: &str) -> Result<(), ClientError> {
     condition.then_some(()).ok_or_else(|| ClientError::InvalidProof(failure.to_owned()))
@@ -44,6 +44,8 @@ fn verify_result(
         Some(header.slot) >= options.min_context_slot,
         "the block is older than minContextSlot",
     )?;
+    // Otherwise a retired set could sign a later block at one of its own slots.
+    require_condition(header.slot <= confirmation.vote.slot, "the block is later than the confirmation")?;
     committee
         .verify_confirmation(confirmation)
         .map_err(|error| ClientError::InvalidProof(error.to_string()))?;
@@ -119,7 +121,8 @@ impl Client {
     ) -> Result<Response<AccountInfo>, ClientError> {
         self.retry_call(|connection| async move {
             let proof = connection.read(&GetAccountProof { account }, options).await?.value;
-            verify_account_proof(self.get_committee(), account, &proof, options)
+            let verify = |committee: &Committee| verify_account_proof(committee, account, &proof, options);
+            self.get_known_sets().verify_proof(&connection, &proof.block, verify).await
         })
         .await
     }
@@ -130,11 +133,19 @@ impl Client {
         id: TransactionId,
         options: ReadOptions,
     ) -> Result<Response<Receipt>, ClientError> {
-        self.retry_call(|connection| async move {
-            let proof = connection.read(&GetReceiptProof { id }, options).await?.value;
-            verify_receipt_proof(self.get_committee(), id, &proof, options.commitment)
-        })
-        .await
+        self.retry_call(|connection| async move { self.read_proven_receipt(&connection, id, options).await })
+            .await
+    }
+
+    async fn read_proven_receipt(
+        &self,
+        connection: &Connection,
+        id: TransactionId,
+        options: ReadOptions,
+    ) -> Result<Response<Receipt>, ClientError> {
+        let proof = connection.read(&GetReceiptProof { id }, options).await?.value;
+        let verify = |committee: &Committee| verify_receipt_proof(committee, id, &proof, options.commitment);
+        self.get_known_sets().verify_proof(connection, &proof.block, verify).await
     }
 
     /// Returns the proven receipt of the transaction that consumed `nonce` of `wallet`. If its id is another
@@ -157,8 +168,7 @@ impl Client {
                     "no transaction with nonce {nonce} of wallet {wallet} was shown"
                 ))
             })?;
-            let proof = connection.read(&GetReceiptProof { id }, options).await?.value;
-            verify_receipt_proof(self.get_committee(), id, &proof, options.commitment)
+            self.read_proven_receipt(&connection, id, options).await
         })
         .await
     }

@@ -372,14 +372,9 @@ impl Wallet {
         instruction: Instruction,
         marker: Option<Resource>,
     ) -> SignedTransaction {
-        let genesis = self.client.get_genesis();
-        let envelope = Envelope {
-            wallet: self.id,
-            nonce,
-            expiry_slot,
-            fee: genesis.min_fee,
-            fee_account: self.fee_account,
-        };
+        let (genesis, min_fee) = (self.client.get_genesis(), self.client.get_min_fee(expiry_slot));
+        let envelope =
+            Envelope { wallet: self.id, nonce, expiry_slot, fee: min_fee, fee_account: self.fee_account };
         // Equal noops must have one id, or a repeated gap repair would conflict with the previous one.
         let needs_salt = instruction != Instruction::Noop;
         let hold_fee = if matches!(instruction, Instruction::PlaceHold { .. }) { self.hold_fee } else { 0 };
@@ -390,7 +385,7 @@ impl Wallet {
         if let Some(marker) = marker {
             add_read(&mut body, marker);
         }
-        body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, genesis.min_fee).max(hold_fee);
+        body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, min_fee).max(hold_fee);
         let envelope = body.envelope;
         let (id, bytes) = body.encode_signed(&genesis.chain_id, |_, id| self.key.authorize_transaction(id));
         SignedTransaction { id, envelope, bytes: bytes.into() }

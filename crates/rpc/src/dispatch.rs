@@ -154,6 +154,13 @@ impl Route<'_> {
             GetGenesis::NAME => call
                 .parse_params()
                 .map(|GetGenesis {}| responder.encode_response(Ok(state::get_genesis(backend)), None)),
+            GetSetProofs::NAME => {
+                let (method, responder) = (call.parse_params()?, responder.clone());
+                let answer = move |backend: &Backend| {
+                    Ok(responder.encode_response(Ok(proofs::list_set_proofs(backend, method)), None))
+                };
+                backend.run_read(peer, answer).await
+            }
             Submit::NAME => {
                 self.encode_submissions(
                     submission::submit_transactions(backend, peer, call.parse_params()?).await?,
@@ -188,6 +195,7 @@ impl Route<'_> {
             FindHeight::NAME => self.read_on_thread::<FindHeight>(read_history).await,
             GetRawBlocks::NAME => self.read_on_thread::<GetRawBlocks>(read_history).await,
             GetReceiptProof::NAME => self.read_on_thread::<GetReceiptProof>(read_history).await,
+            GetValidators::NAME => self.read_on_thread::<GetValidators>(read_state).await,
             GetAccountProof::NAME => {
                 let (method, commitment) = self.prepare_read().await?;
                 let proof = Box::pin(proofs::prove_account(backend, peer, method, commitment)).await;

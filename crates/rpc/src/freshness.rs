@@ -109,6 +109,7 @@ macro_rules! define_semantics {
 define_semantics! {
     GetSlot, GetBalance, GetWallet, GetAssets, GetMarkets, GetBook, GetHolds, GetAccountProof: immutable false;
     GetBalances, GetBalancesAtHeight, GetNonces: immutable false, absent |items| items.iter().any(Option::is_none);
+    GetValidators: immutable false;
     GetOrders: immutable false, absent Option::is_none;
     FindTransactions: immutable false, absent |page| page.items.is_empty();
     GetTransaction, GetTransactionByNonce, FindHeight: immutable true, absent Option::is_none;

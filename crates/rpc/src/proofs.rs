@@ -1,21 +1,26 @@
-//! The methods `getAccountProof` and `getReceiptProof`.
+//! The methods that return proofs and validator sets.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use mesa_api::encoding::Base64;
-use mesa_api::methods::{GetAccountProof, GetReceiptProof};
+use mesa_api::methods::{GetAccountProof, GetReceiptProof, GetSetProofs, GetValidators};
 use mesa_api::{
     AccountProofInfo, Commitment, Context, ErrorCode, ReceiptProofInfo, Response, ResultProof, RpcError,
+    SetInfo, Validators,
 };
+use mesa_storage::StateView;
 use mesa_types::merkle::MerklePath;
 use mesa_types::state::AccountProof;
-use mesa_types::{BlockResult, Hash};
+use mesa_types::{BlockResult, Hash, ValidatorSet};
 
 use crate::backend::{Backend, RpcResult, build_not_found_error};
 use crate::history::HistoryRead;
 use crate::peer::Peer;
+use crate::state::StateRead;
 
+/// A list of set proofs ends with the one that exceeds this size.
+const MAX_SET_PROOF_BYTES: usize = 256 << 10;
 /// A proven block that is not among this many newly confirmed blocks counts as abandoned.
 const ABANDONMENT_BLOCK_COUNT: u64 = 16;
 
@@ -134,4 +139,47 @@ pub(crate) async fn prove_account(
         block,
     };
     Ok(Response { context, value })
+}
+
+/// A halted or stale node answers too, because each proof is verifiable.
+pub(crate) fn list_set_proofs(backend: &Backend, method: GetSetProofs) -> Response<Vec<Base64>> {
+    let (mut value, mut byte_count) = (Vec::new(), 0);
+    for proof in backend.node.list_set_proofs(method.first_number) {
+        let bytes = proof.encode();
+        byte_count += bytes.len();
+        value.push(Base64(bytes.into()));
+        if byte_count > MAX_SET_PROOF_BYTES {
+            break;
+        }
+    }
+    Response { context: backend.get_context(Commitment::Finalized), value }
+}
+
+impl StateRead for GetValidators {
+    fn read_view(&self, backend: &Backend, view: &StateView<'_>) -> RpcResult<Validators> {
+        let min_fee = view.get_global().min_fee;
+        let describe_current =
+            |set: &ValidatorSet, approvals: &[Hash]| SetInfo { min_fee, ..SetInfo::new(set, approvals) };
+        let describe_genesis = || describe_current(&ValidatorSet::from_genesis(&backend.genesis), &[]);
+        let Some(governance) = view.get_governance() else {
+            return Ok(Validators { current: describe_genesis(), next: None });
+        };
+        let latest = &governance.set;
+        if latest.start_slot <= view.get_position().slot {
+            return Ok(Validators { current: describe_current(latest, &governance.approvals), next: None });
+        }
+        let current = match latest.number - 1 {
+            0 => describe_genesis(),
+            number => {
+                let proof = backend.node.list_set_proofs(number).into_iter().next().ok_or_else(|| {
+                    RpcError::new(
+                        ErrorCode::HistoryUnavailable,
+                        format!("this node lacks the proof of validator set {number}"),
+                    )
+                })?;
+                describe_current(&proof.set, &[])
+            }
+        };
+        Ok(Validators { current, next: Some(SetInfo::new(latest, &[])) })
+    }
 }

@@ -21,8 +21,11 @@ def encode_address(chain_id: str, wallet: int) -> str:
     return bech32.bech32_encode(_HUMAN_READABLE_PART, bech32.convertbits(payload, 8, 5) or [])
 
 
-def parse_wallet(chain_id: str, text: str) -> int:
-    """Returns the id in an address of the chain or in a decimal number. Raises `ValueError` otherwise."""
+def parse_wallet(chain_id: str, text: str, genesis_name: str = "") -> int:
+    """Returns the id in an address of the chain or in a decimal number. Raises `ValueError` otherwise.
+
+    The `genesis_name` of a restored chain lists the addresses that it inherited.
+    """
     address = text.strip().lower()
     if re.fullmatch("[0-9]{1,10}", address) and int(address) < _WALLET_ID_LIMIT:
         return int(address)
@@ -39,7 +42,10 @@ def parse_wallet(chain_id: str, text: str) -> int:
     version, chain_prefix, wallet = _PAYLOAD.unpack(bytes(bech32.convertbits(groups, 5, 8) or []))
     if version != _FORMAT_VERSION:
         raise ValueError(f"address {address!r} has version {version}, expected {_FORMAT_VERSION}")
-    if not bytes.fromhex(chain_id).startswith(chain_prefix):
+    _, marker, suffix = genesis_name.rpartition(", with the addresses of ")
+    inherited = re.findall("([0-9a-f]{10}):([0-9]+)", suffix.partition(",")[0] if marker else "")
+    is_inherited = any(prefix == chain_prefix.hex() and wallet < int(count) for prefix, count in inherited)
+    if not is_inherited and not bytes.fromhex(chain_id).startswith(chain_prefix):
         raise ValueError(
             f"address {address} belongs to another chain, whose id starts with {chain_prefix.hex()},"
             f" expected chain {chain_id}"

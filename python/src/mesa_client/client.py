@@ -18,12 +18,15 @@ from .record_checks import require_equal
 from .submission import Outcome, Submission, check_statuses
 from .subscription import Subscription
 from .transactions import SignedTransaction
+from .validator_sets import ValidatorSet
 
 __all__ = ["Client", "ClientOptions", "ReadOptions"]
 
 T = TypeVar("T")
 U = TypeVar("U")
 _SLOT_CACHE_SECONDS = 1
+_SET_POLL_SECONDS = 30
+"""A client that signs asks for new validator sets this often, because a set can change the minimum fee."""
 _PAGE_ITEMS = 1000
 
 
@@ -50,7 +53,8 @@ class Client:
     def __init__(self, endpoints: Endpoints, genesis: models.GenesisInfo) -> None:
         self.endpoints = endpoints
         self.genesis = genesis
-        self._committee = Committee(genesis.genesis)
+        self._committee = Committee(genesis.genesis, endpoints.options.trusted_set)
+        self._set_poll_time = time.monotonic()
         # A validator holds a read for up to 5 s or 96 slots, whichever is longer.
         self._extra_timeout = max(0, 96 * genesis.genesis.slot_duration_ms / 1000 - 5)
         self._slot_lock = asyncio.Lock()
@@ -88,7 +92,8 @@ class Client:
 
     def parse_wallet(self, wallet: int | str) -> int:
         """Returns the id that an address of this chain or an id names. Raises `ValueError` otherwise."""
-        return parse_wallet(self.genesis.chain_id, wallet) if isinstance(wallet, str) else wallet
+        name = self.genesis.genesis.name
+        return parse_wallet(self.genesis.chain_id, wallet, name) if isinstance(wallet, str) else wallet
 
     async def _call_and_check(
         self, method: str, params: Mapping[str, Any], result_type: type[T], check: Callable[[T], U]
@@ -98,9 +103,43 @@ class Client:
             result = await connection.call_method(method, params, result_type, self._extra_timeout)
             if isinstance(result, Response):
                 check_response(self.genesis.chain_id, method, params, result)
+            if method in ("getAccountProof", "getReceiptProof"):
+                with contextlib.suppress(InvalidProofError):
+                    return check(result)
+                await self._fetch_set_proofs(index)
             return check(result)
 
         return (await self.endpoints.retry_attempt(attempt, self.endpoints.options.retry_timeout))[1]
+
+    async def _fetch_set_proofs(self, index: int) -> None:
+        connection = await self.endpoints.get_connection(index)
+        while True:
+            number = len(self._committee.sets)
+            try:
+                response = await connection.call_method(
+                    "getSetProofs", {"firstNumber": number}, Response[list[bytes]], 0
+                )
+            except RpcError as error:
+                # The node's build predates validator changes.
+                if error.name == "method_not_found":
+                    return
+                raise
+            if not response.value:
+                return
+            self._committee.add_set_proofs(number, response.value)
+
+    async def refresh_sets(self) -> ValidatorSet:
+        """Fetches and verifies the validator sets that the client lacks, and returns the latest."""
+        await self.endpoints.retry_attempt(self._fetch_set_proofs, self.endpoints.options.retry_timeout)
+        self._set_poll_time = time.monotonic()
+        return self._committee.sets[-1]
+
+    def get_min_fee(self, expiry_slot: int) -> int:
+        """Returns the highest minimum fee during the lifetime of a transaction with `expiry_slot`."""
+        lifetime_ms = self.endpoints.options.transaction_lifetime * 1000
+        first_slot = max(0, expiry_slot - int(lifetime_ms / self.genesis.genesis.slot_duration_ms))
+        sets = map(self._committee.get_set, (first_slot, expiry_slot))
+        return max(known.min_fee if known.number else self.genesis.min_fee for known in sets)
 
     async def call_method(self, method: str, params: Mapping[str, Any], result_type: type[T]) -> T:
         """Calls any method of `docs/api.md`."""
@@ -327,6 +366,8 @@ class Client:
         """Returns the slot that is about `seconds` ahead of the confirmed slot."""
         async with self._slot_lock:
             if time.monotonic() - self._slot_reading[0] >= _SLOT_CACHE_SECONDS:
+                if time.monotonic() - self._set_poll_time >= _SET_POLL_SECONDS:
+                    await self.refresh_sets()
                 slot = await self.get_slot(commitment="confirmed")
                 self._slot_reading = (time.monotonic(), slot)
         read_time, slot = self._slot_reading

@@ -30,6 +30,8 @@ class ClientOptions:
     """How long a submission waits for a final outcome. It should exceed `transaction_lifetime`."""
     transaction_lifetime: float = 30
     """The approximate time from signing a transaction to its expiry slot."""
+    trusted_set: str | None = None
+    """The hash of a recent validator set. Proofs that an earlier set signed are then refused."""
 
 
 class Endpoints:

@@ -213,13 +213,13 @@ class Wallet:
         return await self.client.estimate_slot_after(self.client.endpoints.options.transaction_lifetime)
 
     def _sign_instruction(self, nonce: int, expiry_slot: int, instruction: Instruction) -> SignedTransaction:
-        genesis = self.client.genesis
+        genesis, min_fee = self.client.genesis, self.client.get_min_fee(expiry_slot)
         # Equal noops must have one id, or a repeated gap repair would conflict with the previous one.
         salt = None if instruction == _NOOP else generate_salt()
         body = TransactionBody(
-            self.id, nonce, expiry_slot, genesis.min_fee, self._fee_account, instruction, salt=salt
+            self.id, nonce, expiry_slot, min_fee, self._fee_account, instruction, salt=salt
         )
         hold_fee = self.hold_fee if instruction.encoding[0] == PLACE_HOLD_TAG else 0
-        if (fee := max(body.compute_required_fee(genesis.min_fee), hold_fee)) != body.fee:
+        if (fee := max(body.compute_required_fee(min_fee), hold_fee)) != body.fee:
             body = replace(body, fee=fee)
         return body.attach_authorizations(genesis.chain_id, [self._key])

@@ -1,7 +1,12 @@
-//! `mesa admin`: sends an operator request to a validator on this machine.
+//! `mesa admin`: sends an operator request to a validator on this machine, or changes the validator set.
+
+mod change_file;
+mod change_report;
+mod changes;
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use mesa_validator::Config;
 use mesa_validator::admin::{AdminRequest, send_admin_request};
 
@@ -9,9 +14,9 @@ use crate::output::OutputFormat;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The validator's TOML configuration.
+    /// The validator's TOML configuration. `enable-parallel` and `approve-rules` need it.
     #[arg(long)]
-    config: PathBuf,
+    config: Option<PathBuf>,
     #[command(subcommand)]
     operation: Operation,
 }
@@ -28,6 +33,8 @@ enum Operation {
         #[arg(long)]
         allow_outdated: bool,
     },
+    #[command(flatten)]
+    Change(Box<changes::Operation>),
     /// Activate a fault.
     #[cfg(feature = "fault-injection")]
     InjectFault {
@@ -44,6 +51,7 @@ enum Operation {
 
 pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let request = match arguments.operation {
+        Operation::Change(operation) => return crate::user::run_future(operation.run(output)),
         Operation::EnableParallel => AdminRequest::EnableParallel,
         Operation::ApproveRules { version, allow_outdated } => {
             AdminRequest::ApproveRules { version, allows_outdated: allow_outdated }
@@ -53,6 +61,7 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
             AdminRequest::InjectFault { kind, slot, repeat_interval_transactions }
         }
     };
-    send_admin_request(&Config::load(&arguments.config)?.get_admin_socket_path(), &request)?;
+    let config = arguments.config.context("this operation needs `mesa admin --config FILE`")?;
+    send_admin_request(&Config::load(&config)?.get_admin_socket_path(), &request)?;
     output.print_result(&serde_json::json!({ "accepted": request }), || "accepted".into())
 }

@@ -196,7 +196,12 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
             select_read_options(&client, arguments.to).await.context("cannot read the finalized slot")?;
         let wallet = arguments.owner.get_wallet()?.resolve_wallet_with(&client, options).await?;
         let assets = client.read(&GetAssets {}, options).await?.value;
-        let catalog = Catalog { chain_id: client.get_genesis().chain_id, assets, markets: Vec::new() };
+        let catalog = Catalog {
+            chain_id: client.get_genesis().chain_id,
+            inherited_addresses: Default::default(),
+            assets,
+            markets: Vec::new(),
+        };
         let asset = catalog.find_asset(arguments.asset.as_deref())?;
         let info = client.read(&GetWallet { wallet }, options).await?.value;
         let account =

@@ -134,8 +134,7 @@ fn parse_payment(
             columns.count
         );
     }
-    let wallet =
-        parse_wallet_cell(get_cell(Some(columns.wallet)))?.resolve_wallet(&options.catalog.chain_id)?;
+    let wallet = options.catalog.resolve_wallet(parse_wallet_cell(get_cell(Some(columns.wallet)))?)?;
     let asset = match (get_cell(columns.asset), options.asset) {
         ("", Some(asset)) => check_implied_asset(record, columns, asset, options).map(|()| asset)?,
         ("", None) => bail!("asset is empty; fill it in or set --asset"),
@@ -175,7 +174,7 @@ fn check_other_addresses(
             && Some(index) != columns.reference
             && !PAYER_WORDS.iter().any(|word| title.to_lowercase().contains(word))
         {
-            let wallet = parse_wallet_cell(cell)?.resolve_wallet(&catalog.chain_id)?;
+            let wallet = catalog.resolve_wallet(parse_wallet_cell(cell)?)?;
             ensure!(
                 wallet == payee,
                 "column {title:?} names wallet {wallet}, but column {:?} names wallet {payee}",
@@ -327,6 +326,7 @@ mod tests {
         };
         let catalog = Catalog {
             chain_id: mesa_types::ChainId::ZERO,
+            inherited_addresses: Default::default(),
             assets: (0..).zip(["USD", "EUR", "GOLD"]).map(build_asset).collect(),
             markets: Vec::new(),
         };

@@ -5,7 +5,10 @@ use std::collections::{BTreeSet, HashMap};
 use anyhow::{Context, bail};
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{GetAssets, GetBalances, GetMarkets, GetWallet};
-use mesa_api::{AccountInfo, AssetInfo, MarketInfo, ReadOptions, WalletAddress};
+use mesa_api::{
+    AccountInfo, AddressError, AssetInfo, InheritedAddresses, MarketInfo, ReadOptions, WalletAddress,
+    WalletName,
+};
 use mesa_client::Client;
 use mesa_types::{AccountId, AssetId, ChainId, Slot, WalletId};
 
@@ -14,6 +17,7 @@ use super::amount::{format_amount, parse_amount};
 /// The chain's assets and markets.
 pub struct Catalog {
     pub chain_id: ChainId,
+    pub inherited_addresses: InheritedAddresses,
     pub assets: Vec<AssetInfo>,
     pub markets: Vec<MarketInfo>,
 }
@@ -44,6 +48,7 @@ impl Catalog {
         let options = ReadOptions::CONFIRMED.with_min_slot(markets.context.slot);
         Ok(Self {
             chain_id: client.get_genesis().chain_id,
+            inherited_addresses: InheritedAddresses::from_name(&client.get_genesis().genesis.name),
             assets: client.read(&GetAssets {}, options).await?.value,
             markets: markets.value,
         })
@@ -66,6 +71,10 @@ impl Catalog {
     pub fn format_market_name(&self, market: &MarketInfo) -> String {
         let get_symbol = |id| self.get_asset(id).map_or("?", |asset| &asset.symbol);
         format!("{}/{}", get_symbol(market.base_asset), get_symbol(market.quote_asset))
+    }
+
+    pub fn resolve_wallet(&self, name: WalletName) -> Result<WalletId, AddressError> {
+        self.inherited_addresses.resolve_wallet(&self.chain_id, name)
     }
 
     pub fn get_address(&self, wallet: WalletId) -> WalletAddress {

@@ -1,0 +1,281 @@
+//! Proposes, shows, approves and submits a change of the validator set.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use mesa_api::methods::GetValidators;
+use mesa_api::{ReadOptions, SetInfo, Validators};
+use mesa_client::{Client, build_approval, check_change};
+use mesa_crypto::{Committee, KeyFile};
+use mesa_types::governance::ChangeApproval;
+use mesa_types::{Hash, Instruction, SignatureScheme, SigningDomain, Slot, ValidatorChange, ValidatorId};
+
+use super::change_file::{Approval, ChangeFile, FILE_VERSION, MemberEntry};
+use super::change_report::{ChangeReport, format_validators};
+use crate::output::OutputFormat;
+use crate::user::execution::{Sender, SignerArguments, get_outcome_name, parse_duration};
+use crate::user::network::NetworkArguments;
+
+#[derive(clap::Subcommand)]
+pub enum Operation {
+    /// Show the current validators, their approvals and the scheduled set.
+    Validators {
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
+    /// Write a file that proposes a change of the validator set or the minimum fee.
+    ProposeChange {
+        /// The file to create.
+        file: PathBuf,
+        #[command(flatten)]
+        proposal: Proposal,
+        /// The minimum time from the last approval to the new set's start, in which joining validators sync.
+        #[arg(long, value_parser = parse_duration, default_value = "1h")]
+        delay: Duration,
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
+    /// Check a proposed change, and show its effect and its submitted approvals.
+    ShowChange {
+        /// A file of `propose-change` or `approve-change`.
+        file: PathBuf,
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
+    /// Sign a proposed change with a validator's key. An approval cannot be withdrawn.
+    ApproveChange {
+        /// A file of `propose-change`.
+        file: PathBuf,
+        /// The file to create.
+        approval_file: PathBuf,
+        /// The validator's key file.
+        #[arg(long, value_name = "FILE")]
+        validator_key: PathBuf,
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
+    /// Send approvals from any wallet. The change is scheduled, irreversibly, once they hold over 2/3 of the stake.
+    SubmitApprovals {
+        /// Files of `approve-change`.
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        #[command(flatten)]
+        signer: SignerArguments,
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct Proposal {
+    /// Add the validator of a TOML file with `address`, `stake` and the output of `mesa keygen --validator`.
+    #[arg(long, value_name = "FILE")]
+    add: Vec<PathBuf>,
+    /// Remove a validator. To change a key, remove the validator and add one with the new key.
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    remove: Vec<ValidatorId>,
+    /// Change a validator's stake.
+    #[arg(long, value_name = "ID=STAKE", value_parser = parse_assignment::<u64>)]
+    stake: Vec<(ValidatorId, u64)>,
+    /// Change a validator's peer address.
+    #[arg(long, value_name = "ID=HOST:PORT", value_parser = parse_assignment::<String>)]
+    address: Vec<(ValidatorId, String)>,
+    /// The new minimum fee, in minor units of the fee asset.
+    #[arg(long, value_name = "UNITS")]
+    min_fee: Option<u64>,
+}
+
+fn parse_assignment<T: FromStr<Err: Display>>(text: &str) -> Result<(ValidatorId, T), String> {
+    let (id, value) = text.split_once('=').ok_or("expected ID=VALUE")?;
+    let id = id.parse().map_err(|error| format!("the id is invalid: {error}"))?;
+    Ok((id, value.parse().map_err(|error| format!("the value is invalid: {error}"))?))
+}
+
+/// The finalized validators, with the latest set as its proofs show it.
+struct SetState {
+    client: Client,
+    slot: Slot,
+    validators: Validators,
+    latest: Arc<Committee>,
+}
+
+impl SetState {
+    async fn read_from(client: Client) -> anyhow::Result<Self> {
+        let response = client.read(&GetValidators {}, ReadOptions::FINALIZED).await?;
+        let latest = client.refresh_sets().await?;
+        Ok(Self { client, slot: response.context.slot, validators: response.value, latest })
+    }
+
+    fn build_report(&self, change: &ValidatorChange) -> anyhow::Result<ChangeReport> {
+        let (genesis, number) = (self.client.get_genesis(), change.number);
+        ensure!(
+            number > self.latest.get_set().number,
+            "validator set {number} is already decided; `mesa admin validators` shows the result"
+        );
+        let next = check_change(&genesis.genesis, &self.latest, change, self.slot)?;
+        let digest = Hash(change.compute_digest(&genesis.chain_id));
+        let approvers =
+            self.validators.current.members.iter().filter(|member| member.approval == Some(digest));
+        Ok(ChangeReport {
+            digest,
+            delay_ms: u64::from(change.delay_windows) * self.get_window_ms(),
+            approvers: approvers.clone().map(|member| member.id).collect(),
+            approving_stake: approvers.map(|member| member.stake).sum(),
+            quorum_stake: self.latest.get_quorum_stake(),
+            previous: SetInfo { min_fee: self.get_min_fee(), ..SetInfo::new(self.latest.get_set(), &[]) },
+            min_fee: next.min_fee,
+            members: SetInfo::new(&next, &[]).members,
+        })
+    }
+
+    fn get_window_ms(&self) -> u64 {
+        Slot::PER_WINDOW * self.client.get_genesis().genesis.slot_duration_ms
+    }
+
+    fn get_min_fee(&self) -> u64 {
+        self.validators.next.as_ref().unwrap_or(&self.validators.current).min_fee
+    }
+
+    fn build_proposal(&self, proposal: Proposal, delay: Duration) -> anyhow::Result<ChangeFile> {
+        let set = self.latest.get_set();
+        let find_member = |id: ValidatorId| {
+            let member = set.members.get(id.to_index()).filter(|member| member.info.stake > 0);
+            member
+                .map(MemberEntry::from_member)
+                .with_context(|| format!("set {} has no validator {id}", set.number))
+        };
+        let mut changed = BTreeMap::new();
+        for (id, stake) in proposal.stake {
+            changed.entry(id).or_insert(find_member(id)?).stake = stake;
+        }
+        for (id, address) in proposal.address {
+            changed.entry(id).or_insert(find_member(id)?).address = address;
+        }
+        for id in &proposal.remove {
+            find_member(*id)?;
+            ensure!(!changed.contains_key(id), "validator {id} is both removed and changed");
+        }
+        let mut members = Vec::from_iter(changed.into_values());
+        for path in &proposal.add {
+            let member = MemberEntry::read_toml(path)?;
+            if let Some(id) = set.find_validator(&member.key) {
+                ensure!(self.latest.get_stake(id) == 0, "{} has the key of validator {id}", path.display());
+            }
+            let bls = member.bls.filter(|_| self.latest.get_scheme() == SignatureScheme::Bls);
+            members.push(MemberEntry { bls, ..member });
+        }
+        Ok(ChangeFile {
+            version: FILE_VERSION,
+            chain_id: self.latest.get_chain_id(),
+            number: set.number + 1,
+            delay_windows: delay
+                .as_millis()
+                .div_ceil(self.get_window_ms().into())
+                .try_into()
+                .unwrap_or(u32::MAX)
+                .max(mesa_types::validator_set::MIN_DELAY_WINDOWS),
+            min_fee: proposal.min_fee.unwrap_or(self.get_min_fee()),
+            removed: proposal.remove,
+            members,
+            approval: None,
+        })
+    }
+
+    fn print_validators(&self, output: OutputFormat) -> anyhow::Result<()> {
+        let slot_duration_ms = self.client.get_genesis().genesis.slot_duration_ms;
+        output.print_result(&self.validators, || {
+            format_validators(&self.validators, self.slot, slot_duration_ms)
+        })
+    }
+}
+
+/// Checks every file, and then sends those approvals that the chain lacks until they form a quorum.
+async fn submit_approvals(sender: &Sender, paths: &[PathBuf]) -> anyhow::Result<()> {
+    let state = SetState::read_from(sender.get_client().clone()).await?;
+    let chain_id = state.latest.get_chain_id();
+    let change = ChangeFile::read_json(&paths[0], chain_id)?.to_change()?;
+    let mut report = state.build_report(&change)?;
+    if let Some(SetInfo { number, start_slot, .. }) = state.validators.next {
+        anyhow::bail!("validator set {number} starts at slot {start_slot}; submit the approvals after that");
+    }
+    let mut signatures = BTreeMap::new();
+    for path in paths {
+        let (file, name) = (ChangeFile::read_json(path, chain_id)?, path.display());
+        ensure!(file.to_change()? == change, "{name} has another change than {}", paths[0].display());
+        let Approval { validator, signature } = file
+            .approval
+            .with_context(|| format!("{name} has no approval; use `mesa admin approve-change`"))?;
+        ensure!(
+            state.latest.verify_signature(validator, SigningDomain::Change, &report.digest.0, &signature),
+            "{name} has no valid signature of validator {validator}"
+        );
+        signatures.insert(validator, signature);
+    }
+    for (validator, signature) in signatures {
+        if report.approvers.contains(&validator) || report.approving_stake >= report.quorum_stake {
+            continue;
+        }
+        // Repeating an approval changes nothing, so it needs no journal.
+        let approval = ChangeApproval { change: change.clone(), validator, signature };
+        let outcome = sender
+            .wallet
+            .execute_instruction(Instruction::ApproveChange(approval.into()), sender.commitment)
+            .await?;
+        ensure!(
+            get_outcome_name(&outcome) == "applied",
+            "the approval of validator {validator} did not apply: {outcome}"
+        );
+        report.approving_stake += state.latest.get_stake(validator);
+        eprintln!(
+            "Validator {validator} approves: stake {}, of {} needed",
+            report.approving_stake, report.quorum_stake
+        );
+    }
+    Ok(())
+}
+
+impl Operation {
+    pub async fn run(self, output: OutputFormat) -> anyhow::Result<()> {
+        let report = match self {
+            Self::Validators { network } => {
+                return SetState::read_from(network.connect_client().await?).await?.print_validators(output);
+            }
+            Self::SubmitApprovals { files, signer, network } => {
+                let sender = signer.open_sender(&network).await?;
+                submit_approvals(&sender, &files).await?;
+                return SetState::read_from(sender.get_client().clone()).await?.print_validators(output);
+            }
+            Self::ProposeChange { file, proposal, delay, network } => {
+                let state = SetState::read_from(network.connect_client().await?).await?;
+                let proposal = state.build_proposal(proposal, delay)?;
+                let report = state.build_report(&proposal.to_change()?)?;
+                proposal.write_json(&file)?;
+                report
+            }
+            Self::ShowChange { file, network } => {
+                let state = SetState::read_from(network.connect_client().await?).await?;
+                state
+                    .build_report(&ChangeFile::read_json(&file, state.latest.get_chain_id())?.to_change()?)?
+            }
+            Self::ApproveChange { file, approval_file, validator_key, network } => {
+                let key = KeyFile::read(&validator_key)?.key;
+                let state = SetState::read_from(network.connect_client().await?).await?;
+                let proposal = ChangeFile::read_json(&file, state.latest.get_chain_id())?;
+                let change = proposal.to_change()?;
+                let report = state.build_report(&change)?;
+                let ChangeApproval { validator, signature, .. } =
+                    build_approval(&state.client.get_genesis().genesis, &state.latest, &change, &key)?;
+                ChangeFile { approval: Some(Approval { validator, signature }), ..proposal }
+                    .write_json(&approval_file)?;
+                report
+            }
+        };
+        output.print_result(&report, || report.format_text())
+    }
+}

@@ -1,0 +1,122 @@
+//! Follows the validator sets from the genesis, each proven by its predecessor.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mesa_api::methods::GetSetProofs;
+use mesa_api::{ErrorCode, GenesisInfo, ResultProof};
+use mesa_crypto::{Committee, SetHistory};
+use mesa_types::{Hash, SetProof, Slot};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{Client, ClientError, Connection};
+
+/// A client that signs asks for new sets this often, because a set can change the minimum fee.
+const POLL_INTERVAL: Duration = Duration::from_secs(30);
+
+impl Connection {
+    /// Verifies and appends the sets that this node has beyond those of `history`. Returns whether there were any.
+    pub async fn fetch_set_proofs(&self, history: &SetHistory) -> Result<bool, ClientError> {
+        let mut has_new_set = false;
+        loop {
+            let first_number = history.get_latest().get_set().number.saturating_add(1);
+            let proofs = match self.call(&GetSetProofs { first_number }).await {
+                // The node's build predates validator changes.
+                Err(error) if error.get_code() == Some(ErrorCode::MethodNotFound) => Vec::new(),
+                response => response?.value,
+            };
+            for bytes in proofs {
+                let proof = SetProof::decode(&bytes.0)
+                    .map_err(|error| ClientError::InvalidProof(error.to_string()))?;
+                history
+                    .append_proof(proof.into())
+                    .map_err(|error| ClientError::InvalidProof(error.to_string()))?;
+            }
+            if history.get_latest().get_set().number < first_number {
+                return Ok(has_new_set);
+            }
+            has_new_set = true;
+        }
+    }
+}
+
+pub(crate) struct KnownSets {
+    pub genesis_committee: Arc<Committee>,
+    pub history: SetHistory,
+    /// The start of the trusted set. No earlier confirmation is accepted.
+    first_trusted_slot: Slot,
+    poll_time: Mutex<Instant>,
+}
+
+impl KnownSets {
+    /// Starts at the genesis. With `trusted_set`, the sets that `connection` proves must include that one.
+    pub async fn start(
+        genesis: &GenesisInfo,
+        connection: &Connection,
+        trusted_set: Option<Hash>,
+    ) -> Result<Self, ClientError> {
+        // A validator refuses a genesis whose proofs of possession fail, and the chain id covers them.
+        let genesis_committee = Committee::from_verified_genesis(&genesis.genesis)
+            .map(Arc::new)
+            .map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
+        let (history, mut first_trusted_slot) = (SetHistory::new(genesis_committee.clone()), Slot(0));
+        if let Some(hash) = trusted_set.filter(|hash| *hash != genesis_committee.get_set().compute_hash()) {
+            connection.fetch_set_proofs(&history).await?;
+            let proof = history.list_proofs(1).into_iter().find(|proof| proof.set.compute_hash() == hash);
+            let build_error =
+                || ClientError::InvalidProof(format!("no proven validator set has the trusted hash {hash}"));
+            first_trusted_slot = proof.ok_or_else(build_error)?.set.start_slot;
+        }
+        Ok(Self { genesis_committee, history, first_trusted_slot, poll_time: Instant::now().into() })
+    }
+
+    /// Calls `verify` with the set that signed `proof`. If that fails, it fetches later sets and tries once more.
+    pub async fn verify_proof<T>(
+        &self,
+        connection: &Connection,
+        proof: &ResultProof,
+        verify: impl Fn(&Committee) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        let (slot, expected) = (proof.confirmation.vote.slot, self.first_trusted_slot);
+        if slot < expected {
+            return Err(ClientError::InvalidProof(format!(
+                "the confirmation is at slot {slot}, expected at least {expected}, where the trusted set starts"
+            )));
+        }
+        if let Ok(value) = verify(&self.history.get_committee(slot)) {
+            return Ok(value);
+        }
+        connection.fetch_set_proofs(&self.history).await?;
+        verify(&self.history.get_committee(slot))
+    }
+}
+
+impl Client {
+    /// Fetches and verifies the validator sets that the client lacks. Returns the latest, which may not have started.
+    pub async fn refresh_sets(&self) -> Result<Arc<Committee>, ClientError> {
+        let history = self.get_set_history();
+        self.retry_call(|connection| async move { connection.fetch_set_proofs(history).await }).await?;
+        *self.get_known_sets().poll_time.lock() = Instant::now();
+        Ok(history.get_latest())
+    }
+
+    pub(crate) async fn refresh_sets_if_due(&self) -> Result<(), ClientError> {
+        if self.get_known_sets().poll_time.lock().elapsed() >= POLL_INTERVAL {
+            self.refresh_sets().await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the highest minimum fee during the lifetime of a transaction that expires at `expiry_slot`.
+    pub fn get_min_fee(&self, expiry_slot: Slot) -> u64 {
+        let genesis = self.get_genesis();
+        let lifetime_slots =
+            self.get_options().transaction_lifetime.as_millis() as u64 / genesis.genesis.slot_duration_ms;
+        let get_fee = |slot| match self.get_set_history().get_committee(slot).get_set() {
+            set if set.number > 0 => set.min_fee,
+            _ => genesis.min_fee,
+        };
+        get_fee(expiry_slot).max(get_fee(Slot(expiry_slot.0.saturating_sub(lifetime_slots))))
+    }
+}
