@@ -7,12 +7,13 @@ use std::sync::Arc;
 use mesa_types::{QuorumSignature, ValidatorId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::authenticator::Authenticator;
+use crate::authenticator::SetAuthenticators;
 use crate::budget::Work;
-use crate::config::Protocol;
-use crate::stake::Tally;
+use crate::protocol::Protocol;
+use crate::stake::{StakeTable, Tally};
 use crate::statement::{PartialSignature, Signed, Statement};
 use crate::sum_verifier::SumVerifier;
+use crate::window::get_window;
 
 /// A sender's oldest part is dropped beyond this count, so a flood displaces only the flooder's signatures.
 const MAX_PARTS_PER_SENDER: usize = 128;
@@ -55,7 +56,7 @@ fn measure_work(signature: &PartialSignature, is_valid: bool) -> Work {
 #[derive(Clone)]
 pub(crate) struct SignatureAggregator<S> {
     protocol: Arc<Protocol>,
-    authenticator: Arc<dyn Authenticator>,
+    authenticators: SetAuthenticators,
     entries: BTreeMap<u64, BTreeMap<S, Entry>>,
     completed: BTreeSet<S>,
     /// Statements at lower positions are ignored.
@@ -68,10 +69,10 @@ pub(crate) struct SignatureAggregator<S> {
 }
 
 impl<S: Statement> SignatureAggregator<S> {
-    pub fn new(protocol: Arc<Protocol>, authenticator: Arc<dyn Authenticator>) -> Self {
+    pub fn new(protocol: Arc<Protocol>, authenticators: SetAuthenticators) -> Self {
         Self {
             protocol,
-            authenticator,
+            authenticators,
             entries: BTreeMap::new(),
             completed: BTreeSet::new(),
             floor: 0,
@@ -82,6 +83,18 @@ impl<S: Statement> SignatureAggregator<S> {
         }
     }
 
+    /// Drops the statements of the set that `protocol` has gained, which were counted under its predecessor.
+    pub fn adopt_set(&mut self, protocol: &Arc<Protocol>, authenticators: &SetAuthenticators) {
+        (self.protocol, self.authenticators) = (protocol.clone(), authenticators.clone());
+        let start = get_window(protocol.get_latest_set().start_slot);
+        self.entries.retain(|_, entries| entries.keys().all(|statement| statement.get_window() < start));
+        self.suspects.clear();
+    }
+
+    fn get_stakes(&self, statement: &S) -> &StakeTable {
+        self.protocol.get_stakes(statement.get_window())
+    }
+
     /// Stores a part. Returns the stake that claims to have signed the statement, or `None` if nothing changed.
     pub fn insert(&mut self, sender: ValidatorId, signed: Signed<S>) -> Option<u64> {
         let Signed { statement, signature } = signed;
@@ -89,14 +102,14 @@ impl<S: Statement> SignatureAggregator<S> {
             return None;
         }
         let key = PartKey { sender, is_relayed: !signature.is_share_of(sender) };
-        let stake = self.protocol.stakes.sum_stake(signature.iter_signers());
+        let stake = self.get_stakes(&statement).sum_stake(signature.iter_signers());
         let previous_stake =
             self.get_entry(&statement).and_then(|entry| entry.parts.get(&key)).map(|part| part.stake);
         if stake <= previous_stake.unwrap_or(0) {
             return None;
         }
         let is_suspect = self.suspects.contains(&sender);
-        let is_valid = self.is_well_formed(&signature)
+        let is_valid = self.is_well_formed(&statement, &signature)
             && (!is_suspect || self.build_verifier(&statement).verify_sum(&[&signature]).is_some());
         if is_suspect || !is_valid {
             self.record_verdict(sender, measure_work(&signature, is_valid), is_valid);
@@ -107,7 +120,7 @@ impl<S: Statement> SignatureAggregator<S> {
         if previous_stake.is_none() {
             self.record_arrival(statement, key);
         }
-        let stakes = &self.protocol.stakes;
+        let stakes = self.protocol.get_stakes(statement.get_window());
         let entry = self.entries.entry(statement.get_position()).or_default().entry(statement);
         let entry = entry.or_insert_with(|| Entry { parts: BTreeMap::new(), claimed: Tally::new(stakes) });
         entry.claimed.insert_all(stakes, signature.iter_signers());
@@ -119,11 +132,12 @@ impl<S: Statement> SignatureAggregator<S> {
     pub fn collect_quorum(&mut self, sender: ValidatorId, signed: Signed<S>) -> Option<QuorumSignature> {
         let statement = signed.statement;
         let claimed_stake = self.insert(sender, signed)?;
-        if !self.protocol.stakes.is_quorum(claimed_stake) {
+        if !self.get_stakes(&statement).is_quorum(claimed_stake) {
             return None;
         }
         let protocol = self.protocol.clone();
-        let quorum = self.aggregate_parts(&statement, |stake| protocol.stakes.is_quorum(stake))?;
+        let stakes = protocol.get_stakes(statement.get_window());
+        let quorum = self.aggregate_parts(&statement, |stake| stakes.is_quorum(stake))?;
         self.complete_statement(statement);
         Some(quorum)
     }
@@ -136,12 +150,12 @@ impl<S: Statement> SignatureAggregator<S> {
     ) -> Option<QuorumSignature> {
         loop {
             let entry = self.get_entry(statement)?;
-            let (keys, stake) = self.select_disjoint_parts(entry);
+            let (keys, stake) = Self::select_disjoint_parts(self.get_stakes(statement), entry);
             let parts: Vec<_> = keys.iter().map(|key| &entry.parts[key]).collect();
             let is_verified = parts.iter().all(|part| part.is_verified);
             if is_enough(stake) && is_verified {
                 let signatures: Vec<_> = parts.iter().map(|part| &part.signature).collect();
-                return self.authenticator.combine_parts(&signatures);
+                return self.authenticators.get(statement.get_window()).combine_parts(&signatures);
             }
             if !is_enough(entry.claimed.get_stake()) || is_verified {
                 return None;
@@ -263,11 +277,11 @@ impl<S: Statement> SignatureAggregator<S> {
     }
 
     /// Rejects parts whose size a sender could inflate.
-    fn is_well_formed(&self, signature: &PartialSignature) -> bool {
+    fn is_well_formed(&self, statement: &S, signature: &PartialSignature) -> bool {
         let PartialSignature::Aggregate(aggregate) = signature else { return true };
         let has_surplus = matches!(&aggregate.data, mesa_types::confirmation::SignatureData::Ed25519(signatures)
             if signatures.len() > aggregate.signers.iter().count());
-        aggregate.signers.is_well_formed(self.protocol.stakes.get_validator_count()) && !has_surplus
+        aggregate.signers.is_well_formed(self.get_stakes(statement).get_validator_count()) && !has_surplus
     }
 
     fn record_arrival(&mut self, statement: S, key: PartKey) {
@@ -291,11 +305,9 @@ impl<S: Statement> SignatureAggregator<S> {
 
     fn rebuild_claims(&mut self, statement: &S) {
         let Some(entry) = self.get_entry(statement) else { return };
-        let mut claimed = Tally::new(&self.protocol.stakes);
-        claimed.insert_all(
-            &self.protocol.stakes,
-            entry.parts.values().flat_map(|part| part.signature.iter_signers()),
-        );
+        let stakes = self.get_stakes(statement);
+        let mut claimed = Tally::new(stakes);
+        claimed.insert_all(stakes, entry.parts.values().flat_map(|part| part.signature.iter_signers()));
         match self.get_entry_mut(statement) {
             Some(entry) if !entry.parts.is_empty() => entry.claimed = claimed,
             _ => self.remove_entry(statement),
@@ -303,14 +315,14 @@ impl<S: Statement> SignatureAggregator<S> {
     }
 
     /// Chooses parts with disjoint signers, largest first.
-    fn select_disjoint_parts(&self, entry: &Entry) -> (Vec<PartKey>, u64) {
+    fn select_disjoint_parts(stakes: &StakeTable, entry: &Entry) -> (Vec<PartKey>, u64) {
         let mut parts: Vec<_> = entry.parts.iter().collect();
         parts.sort_by_key(|(key, part)| (Reverse(part.stake), key.is_relayed));
-        let mut signers = Tally::new(&self.protocol.stakes);
+        let mut signers = Tally::new(stakes);
         let mut keys = Vec::new();
         for (key, part) in parts {
             if !part.signature.iter_signers().any(|signer| signers.contains(signer)) {
-                signers.insert_all(&self.protocol.stakes, part.signature.iter_signers());
+                signers.insert_all(stakes, part.signature.iter_signers());
                 keys.push(*key);
             }
         }
@@ -319,7 +331,11 @@ impl<S: Statement> SignatureAggregator<S> {
 
     fn build_verifier(&self, statement: &S) -> SumVerifier<'_> {
         let digest = statement.compute_digest(&self.protocol.chain_id);
-        SumVerifier { authenticator: self.authenticator.as_ref(), domain: S::DOMAIN, digest }
+        SumVerifier {
+            authenticator: self.authenticators.get(statement.get_window()),
+            domain: S::DOMAIN,
+            digest,
+        }
     }
 
     /// Returns the aggregate of the disjoint parts `keys` if it is valid. Otherwise it finds the invalid parts by

@@ -3,12 +3,17 @@
 use std::sync::Arc;
 
 use mesa_crypto::{Committee, SignatureShare, ValidatorKeys};
-use mesa_types::{BlockId, QuorumSignature, Signature, SigningDomain, ValidatorId};
+use mesa_types::{BlockId, QuorumSignature, Signature, SigningDomain, ValidatorId, ValidatorSet};
 
+use crate::protocol::Protocol;
 use crate::statement::PartialSignature;
+use crate::window::{Window, get_window};
 
-/// Signs for one validator and verifies for all. The core checks stake itself.
+/// Signs for one validator and verifies for all, under one validator set. The core checks stake itself.
 pub trait Authenticator: Send + Sync {
+    /// Returns this validator's authenticator under the proven `set`, or `None` if one of its keys is invalid.
+    fn select_set(&self, set: &ValidatorSet) -> Option<Arc<dyn Authenticator>>;
+
     /// Signs a block as its leader.
     fn sign_proposal(&self, block_id: BlockId) -> Signature;
 
@@ -26,6 +31,31 @@ pub trait Authenticator: Send + Sync {
     -> bool;
 }
 
+/// One validator's authenticator for each known set.
+#[derive(Clone)]
+pub struct SetAuthenticators(Arc<Vec<(Window, Arc<dyn Authenticator>)>>);
+
+impl SetAuthenticators {
+    /// Selects every set of `protocol` from `authenticator`. Returns `None` if one has an invalid key.
+    pub fn new(protocol: &Protocol, authenticator: &dyn Authenticator) -> Option<Self> {
+        let select_set =
+            |set: &ValidatorSet| Some((get_window(set.start_slot), authenticator.select_set(set)?));
+        protocol.iter_sets().map(select_set).collect::<Option<_>>().map(Arc::new).map(Self)
+    }
+
+    /// Returns the authenticator of the last known set that starts at or before `window`.
+    pub fn get(&self, window: Window) -> &dyn Authenticator {
+        self.0[self.0[1..].partition_point(|(start, _)| *start <= window)].1.as_ref()
+    }
+
+    /// Appends the successor `set` of the last one. Returns false if it has an invalid key.
+    pub fn append_set(&mut self, set: &ValidatorSet) -> bool {
+        let Some(authenticator) = self.get(Window::MAX).select_set(set) else { return false };
+        Arc::make_mut(&mut self.0).push((get_window(set.start_slot), authenticator));
+        true
+    }
+}
+
 /// The production [`Authenticator`], for Ed25519 and BLS networks.
 pub struct CommitteeAuthenticator {
     committee: Arc<Committee>,
@@ -40,6 +70,15 @@ impl CommitteeAuthenticator {
 }
 
 impl Authenticator for CommitteeAuthenticator {
+    fn select_set(&self, set: &ValidatorSet) -> Option<Arc<dyn Authenticator>> {
+        let committee = if set == self.committee.get_set() {
+            self.committee.clone()
+        } else {
+            Arc::new(self.committee.with_proven_set(set.clone()).ok()?)
+        };
+        Some(Arc::new(Self::new(committee, self.keys.clone())))
+    }
+
     fn sign_proposal(&self, block_id: BlockId) -> Signature {
         self.keys.get_signing_key().sign_digest(SigningDomain::Proposal, &block_id.0)
     }
@@ -49,7 +88,7 @@ impl Authenticator for CommitteeAuthenticator {
     }
 
     fn sign_share(&self, domain: SigningDomain, digest: &[u8; 32]) -> SignatureShare {
-        self.keys.sign_share(self.committee.get_scheme(), domain, digest)
+        self.keys.sign_share(self.committee.get_scheme(), domain, &self.committee.bind_digest(digest))
     }
 
     fn combine_parts(&self, parts: &[&PartialSignature]) -> Option<QuorumSignature> {

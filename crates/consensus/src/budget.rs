@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::config::Protocol;
+use crate::protocol::Protocol;
 
 /// The fixed cost of a verification, in multiples of the cost per signer.
 const BASE_COST: u32 = 5;

@@ -1,95 +1,19 @@
 //! The core's parameters, and what it restores from disk.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_types::block::{FIRST_RULES_VERSION, MAX_SUPPORTED_RULES_VERSION};
-use mesa_types::{BlockHeader, BlockId, ChainId, Genesis, Hash, Slot, ValidatorId};
+use mesa_types::{BlockHeader, BlockId, Hash, Slot, ValidatorId};
 
+use crate::protocol::Protocol;
 use crate::safety_state::SafetyState;
-use crate::schedule::Schedule;
-use crate::stake::StakeTable;
 
-/// The confirmation count at which a block becomes the root (L1).
-pub const TOWER_DEPTH: u64 = 32;
 /// The largest network in which every validator hears every other one directly.
 pub const MAX_FULL_MESH_VALIDATORS: usize = 64;
 /// About the CPU time of a message. With 40 validators, reads then add about one broadcast per slot.
 /// A shorter interval congested 40 machines and made writes slower (`journal/finalized-reads.md`).
 const SHARED_READ_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(300);
-
-/// In a smaller network, collectors save too few messages to be worth their hop.
-const COLLECTING_VALIDATOR_COUNTS: RangeInclusive<usize> = 16..=MAX_FULL_MESH_VALIDATORS;
-
-/// What all validators of a network derive from its genesis.
-#[derive(Clone, Debug)]
-pub struct Protocol {
-    pub(crate) chain_id: ChainId,
-    pub(crate) genesis_result_hash: Hash,
-    pub(crate) stakes: StakeTable,
-    pub(crate) schedule: Schedule,
-    pub(crate) slot_duration: Duration,
-    pub(crate) window_timeout: Duration,
-    pub(crate) max_block_bytes: usize,
-    pub(crate) tower_depth: u64,
-}
-
-impl Protocol {
-    /// Derives the parameters from a validated `genesis`.
-    pub fn new(genesis: &Genesis) -> Self {
-        let stakes = StakeTable::new(genesis);
-        Self {
-            chain_id: genesis.compute_chain_id(),
-            genesis_result_hash: genesis.compute_result().compute_hash(),
-            schedule: Schedule::new(&stakes, genesis.epoch_length_windows),
-            stakes,
-            slot_duration: Duration::from_millis(genesis.slot_duration_ms),
-            window_timeout: Duration::from_millis(genesis.window_timeout_ms),
-            max_block_bytes: genesis.max_block_bytes as usize,
-            tower_depth: TOWER_DEPTH,
-        }
-    }
-
-    /// Replaces [`TOWER_DEPTH`], so that a small model reaches finalization.
-    #[cfg(feature = "fault-injection")]
-    pub fn with_tower_depth(self, tower_depth: u64) -> Self {
-        Self { tower_depth, ..self }
-    }
-
-    /// Returns the chain id.
-    pub fn get_chain_id(&self) -> ChainId {
-        self.chain_id
-    }
-
-    /// Returns the leader of `window` in the base schedule of rules version 1 (S1).
-    pub fn get_base_leader(&self, window: u64) -> ValidatorId {
-        self.schedule.get_base_leader(window)
-    }
-
-    /// Returns the leader of `window` in the base schedule from rules version 2 on (S3).
-    pub fn get_shuffled_leader(&self, window: u64) -> ValidatorId {
-        self.schedule.get_shuffled_leader(window)
-    }
-
-    /// Whether `validator` leads `window` in the base schedule of some rules version.
-    pub fn is_base_leader(&self, window: u64, validator: ValidatorId) -> bool {
-        validator == self.get_base_leader(window) || validator == self.get_shuffled_leader(window)
-    }
-
-    /// Whether `headers` (a finalized block, then its parent, and so on) must be extended with the next older
-    /// header to serve as [`Restore::headers`]. They reach back to the start of the second epoch before the
-    /// block's own (S2) and to the block's root (S1): under three epochs unless finalization was stalled.
-    pub fn needs_older_header(&self, headers: &[BlockHeader]) -> bool {
-        let (Some(base), Some(oldest)) = (headers.first(), headers.last()) else { return false };
-        if oldest.height <= 1 {
-            return false;
-        }
-        let confirmed_index = headers.iter().position(|header| header.parent_id == base.confirmed_id);
-        let has_root = confirmed_index.is_some_and(|index| (headers.len() - index) as u64 > self.tower_depth);
-        !has_root || self.schedule.needs_parent(oldest.slot, base.slot)
-    }
-}
 
 /// One validator's settings.
 #[derive(Clone, Debug)]
@@ -115,7 +39,8 @@ pub struct Config {
     /// Whether to abandon the windows of late leaders early (W4 to W7). It needs a full mesh, where lateness is observable.
     pub uses_early_timeouts: bool,
     /// Whether most ACKs and votes go through collectors instead of to everyone. It needs a full mesh.
-    pub uses_collectors: bool,
+    /// `None` leaves it to the number of validators of each slot.
+    pub uses_collectors: Option<bool>,
     /// The lag, in blocks, above which the core asks for a snapshot.
     pub snapshot_lag_blocks: u64,
     /// The minimum interval between frames that are sent only for read barriers.
@@ -131,21 +56,22 @@ pub struct Config {
 impl Config {
     /// Builds the default settings.
     pub fn new(protocol: Arc<Protocol>, validator: ValidatorId, nonce_seed: u64) -> Self {
+        let row_count = protocol.get_latest_set().members.len();
         Self {
             validator,
             nonce_seed,
             supported_rules_version: MAX_SUPPORTED_RULES_VERSION,
             approved_rules_version: FIRST_RULES_VERSION,
             initial_rules_version: MAX_SUPPORTED_RULES_VERSION,
-            repair_peers: protocol.stakes.iter_validators().filter(|peer| *peer != validator).collect(),
-            uses_early_timeouts: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
+            repair_peers: (0..row_count as u16).map(ValidatorId).filter(|peer| *peer != validator).collect(),
+            uses_early_timeouts: row_count <= MAX_FULL_MESH_VALIDATORS,
             restart_peers: None,
-            uses_collectors: COLLECTING_VALIDATOR_COUNTS.contains(&protocol.stakes.get_validator_count()),
+            uses_collectors: None,
             snapshot_lag_blocks: 500,
             read_round_interval: protocol.slot_duration / 4,
             shared_read_interval: (protocol.slot_duration / 4)
-                .max(SHARED_READ_INTERVAL_PER_VALIDATOR * protocol.stakes.get_validator_count() as u32),
-            coalesces_read_rounds: protocol.stakes.get_validator_count() <= MAX_FULL_MESH_VALIDATORS,
+                .max(SHARED_READ_INTERVAL_PER_VALIDATOR * row_count as u32),
+            coalesces_read_rounds: row_count <= MAX_FULL_MESH_VALIDATORS,
             read_timeout: protocol.window_timeout * 5,
             protocol,
         }
@@ -197,7 +123,7 @@ impl Restore {
     }
 }
 
-/// Why [`Restore::headers`] are unusable.
+/// Why the core cannot start.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages describe the variants")]
 pub enum RestoreError {
@@ -205,4 +131,6 @@ pub enum RestoreError {
     BrokenChain { slot: Slot, expected: BlockId, actual: BlockId },
     #[error("the leader schedule needs the header of block {block_id}")]
     MissingHeader { block_id: BlockId },
+    #[error("a validator set has an invalid key")]
+    InvalidSet,
 }

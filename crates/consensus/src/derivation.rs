@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use mesa_types::ValidatorId;
 
-use crate::config::{Protocol, Restore};
+use crate::config::Restore;
+use crate::protocol::Protocol;
 use crate::tree::BlockTree;
 use crate::window::{get_first_slot, get_window};
 
@@ -24,10 +25,10 @@ impl Derivation {
     }
 
     pub(crate) fn from_tree(protocol: &Protocol, tree: &BlockTree) -> Self {
-        let (base, schedule) = (tree.get_base(), &protocol.schedule);
+        let base = tree.get_base();
         let later_leaders = (get_window(base.slot) + 1..)
             .take_while(|window| {
-                schedule.get_epoch(get_first_slot(*window)) <= schedule.get_epoch(base.slot) + 1
+                protocol.get_epoch(get_first_slot(*window)) <= protocol.get_epoch(base.slot) + 1
             })
             .map(|window| tree.get_leader(window, base));
         Self {

@@ -1,10 +1,13 @@
 //! What the core consumes and produces. The driver owns threads, clocks, disks and sockets, and decides nothing.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use mesa_types::{Block, BlockError, BlockHeader, BlockId, ChainId, Confirmation, Hash, Slot, ValidatorId};
+use mesa_types::{
+    Block, BlockError, BlockHeader, BlockId, ChainId, Confirmation, Hash, SetProof, Slot, ValidatorId,
+};
 
 use crate::message::{Message, Proposal};
 use crate::safety_state::{HaltReason, SafetyState};
@@ -33,6 +36,10 @@ pub enum Input {
     Executed { block_id: BlockId, result_hash: Hash },
     /// The guard divided the signature checks of a block at `slot` (H2). It precedes that block's [`Input::Executed`].
     ChecksDivided { slot: Slot },
+    /// A block schedules a validator set from `start_slot` on (C3). It precedes that block's result.
+    SetScheduled { block_id: BlockId, start_slot: Slot },
+    /// The proof of a validator set (C1). It is verified, and ignored unless its set follows the latest one.
+    SetProof(Arc<SetProof>),
     /// The executors disagree on a block, and the tie-break has started (H1).
     Vetoed { block_id: BlockId, auditor_result_hash: Hash },
     /// A re-run agreed with the auditor on `result_hash`. It answers [`Output::Recheck`], or follows

@@ -20,6 +20,7 @@ mod interface;
 mod lockout;
 mod message;
 mod pacing;
+mod protocol;
 mod restart_point;
 mod rules;
 mod safety_state;
@@ -34,8 +35,8 @@ mod verification;
 pub mod window;
 
 pub use activation::Announcement;
-pub use authenticator::{Authenticator, CommitteeAuthenticator};
-pub use config::{Config, MAX_FULL_MESH_VALIDATORS, Protocol, Restore, RestoreError, TOWER_DEPTH};
+pub use authenticator::{Authenticator, CommitteeAuthenticator, SetAuthenticators};
+pub use config::{Config, MAX_FULL_MESH_VALIDATORS, Restore, RestoreError};
 #[cfg(feature = "fault-injection")]
 pub use derivation::Derivation;
 #[cfg(feature = "fault-injection")]
@@ -49,10 +50,12 @@ pub use message::{
     DecodeError, FORMAT_VERSION, Message, Proofs, Proposal, RangeReply, RangeRequest, RestartReply,
     SignedHistory,
 };
+pub use protocol::{Protocol, TOWER_DEPTH};
 pub use restart_point::{RestartError, RestartPlan, RestartPoint};
 #[cfg(feature = "fault-injection")]
 pub use rules::SafetyRule;
 pub use safety_state::{HaltReason, SafetyState};
+pub use stake::StakeTable;
 pub use state_machine::Core;
 pub use statement::{
     Ack, BlockCertificate, PartialSignature, Signed, Statement, Timeout, TimeoutCertificate, Veto,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mesa_types::{
-    Block, BlockError, BlockHeader, BlockId, ChainId, Confirmation, Signature, ValidatorId, Vote,
+    Block, BlockError, BlockHeader, BlockId, ChainId, Confirmation, SetProof, Signature, ValidatorId, Vote,
 };
 
 use crate::statement::{Ack, BlockCertificate, Signed, Timeout, TimeoutCertificate, Veto, encode};
@@ -70,12 +70,20 @@ pub enum Message {
     RootReply {
         /// The request's nonce.
         nonce: u64,
-        /// The height of the highest root that the sender has voted for.
+        /// The height of the highest root that the sender has voted for. The bits from 40 on hold the number of the
+        /// validator set of the sender's next window.
         root_height: u64,
     },
     /// Answers the [`Message::RootRequest`]s of many validators in one broadcast. Each entry is the requester, its
     /// nonce, and the `root_height` when its request arrived.
     RootReplies(Arc<Vec<(ValidatorId, u64, u64)>>),
+    /// Asks for the proof of a validator set. The answer is a [`Message::SetProof`], or silence.
+    SetRequest {
+        /// The set's number.
+        number: u32,
+    },
+    /// The proof of a validator set (C1).
+    SetProof(Arc<SetProof>),
 }
 
 impl Message {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use mesa_types::{Slot, ValidatorId};
 
-use crate::config::Protocol;
+use crate::protocol::Protocol;
 use crate::stake::StakeTable;
 use crate::window::Window;
 
@@ -66,8 +66,14 @@ impl Pacing {
             peak_delay: None,
             shared_overrun: Duration::ZERO,
             abandoned_at: None,
-            peers: vec![PeerPace::default(); protocol.stakes.get_validator_count()],
+            peers: vec![PeerPace::default(); protocol.get_latest_set().members.len()],
         }
+    }
+
+    /// Starts the measurements of a validator that joins.
+    pub fn reset_peer(&mut self, peer: ValidatorId) {
+        self.peers.resize(self.peers.len().max(peer.to_index() + 1), PeerPace::default());
+        self.peers[peer.to_index()] = PeerPace::default();
     }
 
     /// Returns the interval at which the core must run for the running clock to keep up with real time.

@@ -9,9 +9,9 @@ use borsh::BorshDeserialize;
 use mesa_types::block::{FIRST_RULES_VERSION, MAX_SUPPORTED_RULES_VERSION};
 use mesa_types::{BlockHeader, BlockId, ChainId, Slot};
 
-use crate::authenticator::Authenticator;
-use crate::config::Protocol;
+use crate::authenticator::{Authenticator, SetAuthenticators};
 use crate::message::{DecodeError, Proposal, strip_version};
+use crate::protocol::Protocol;
 use crate::rules::{BlockFacts, check_switch_proof};
 use crate::safety_state::{MAX_RESTART_BLOCKS, RestartBlocks, SafetyState};
 use crate::statement::{Ack, BlockCertificate, TimeoutCertificate, encode};
@@ -51,6 +51,8 @@ pub enum RestartError {
     TooManyBlocks { actual: usize },
     #[error("an acked block has rules version {actual}, expected at most the certified {expected}")]
     UnprovenRulesVersion { actual: u8, expected: u8 },
+    #[error("a validator set has an invalid key")]
+    InvalidSet,
 }
 
 impl RestartPoint {
@@ -156,7 +158,9 @@ impl RestartPlan {
         points: &[RestartPoint],
         approved_version: Option<u8>,
     ) -> Result<Self, (usize, RestartError)> {
-        let verifier = Verifier { protocol, authenticator, meter: &Default::default() };
+        let authenticators =
+            &SetAuthenticators::new(protocol, authenticator).ok_or((0, RestartError::InvalidSet))?;
+        let verifier = Verifier { protocol, authenticators, meter: &Default::default() };
         for (index, point) in points.iter().enumerate() {
             point.verify_signatures(verifier).map_err(|error| (index, error))?;
         }

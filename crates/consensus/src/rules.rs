@@ -5,6 +5,7 @@
 
 use mesa_types::{BlockId, Slot};
 
+use crate::protocol::Protocol;
 use crate::safety_state::SafetyState;
 use crate::stake::StakeTable;
 use crate::statement::Timeout;
@@ -43,6 +44,8 @@ pub enum SafetyRule {
     FenceAboveProvenWindow,
     /// R3: wait for a certificate above the fence.
     RecoveryAwaitsCertificate,
+    /// C3: do not sign where the certified chain may start a validator set that we have not adopted.
+    SetIsKnown,
 }
 
 /// A set of violated rules.
@@ -120,9 +123,15 @@ pub(crate) fn check_release(sequence: u64, durable_sequence: u64) -> Violations 
     require(sequence <= durable_sequence, SafetyRule::PersistBeforeSend)
 }
 
-/// R3: returns the fence, once the other validators that have replied hold a quorum of `replied_stake`.
-pub(crate) fn compute_fence(stakes: &StakeTable, state: &SafetyState, replied_stake: u64) -> Option<Window> {
-    stakes.is_quorum(replied_stake).then(|| state.get_window() + 1)
+/// R3: returns the fence, once the other validators that have replied are a quorum of its set and of the current one.
+pub(crate) fn compute_fence(
+    protocol: &Protocol,
+    state: &SafetyState,
+    sum_replied_stake: impl Fn(&StakeTable) -> u64,
+) -> Option<Window> {
+    let fence = state.get_window() + 1;
+    let tables = [fence - 1, fence].map(|window| protocol.get_stakes(window));
+    tables.into_iter().all(|stakes| stakes.is_quorum(sum_replied_stake(stakes))).then_some(fence)
 }
 
 /// R3: whether signing may resume. The certificate is then above every vote that the lost disk held.

@@ -16,6 +16,11 @@ pub trait Statement: Copy + Ord + BorshSerialize {
     /// Returns the slot or window that the statement is about.
     fn get_position(&self) -> u64;
 
+    /// Returns the window whose validator set signs the statement (C2).
+    fn get_window(&self) -> Window {
+        get_window(Slot(self.get_position()))
+    }
+
     /// Computes the signed digest.
     fn compute_digest(&self, chain_id: &ChainId) -> [u8; 32] {
         chain_id.hash_keyed(&encode(self))
@@ -67,6 +72,10 @@ impl Statement for Timeout {
     const DOMAIN: SigningDomain = SigningDomain::Timeout;
 
     fn get_position(&self) -> u64 {
+        self.window
+    }
+
+    fn get_window(&self) -> Window {
         self.window
     }
 }

@@ -8,9 +8,10 @@ use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::{Block, BlockId, Hash, Slot, ValidatorId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::config::{Protocol, Restore};
+use crate::config::Restore;
 use crate::lockout::Lineage;
 use crate::message::Proposal;
+use crate::protocol::Protocol;
 use crate::schedule::Reputation;
 use crate::window::{Window, get_next_slot, get_window, is_first_slot};
 
@@ -46,6 +47,8 @@ pub(crate) struct Node {
     pub received_at: Duration,
     /// Our own result, once both executors have agreed.
     pub result_hash: Option<Hash>,
+    /// Once it is executed: the first slot of the last validator set that its chain scheduled since the core's start, or 0.
+    pub set_start_slot: Slot,
     /// Whether we may have promised to serve the block.
     pub is_acked: bool,
     /// Whether a tie-break has re-run the block (H2).
@@ -111,6 +114,7 @@ impl BlockTree {
             proposal: None,
             received_at: Duration::ZERO,
             result_hash: Some(restore.base_result_hash),
+            set_start_slot: Slot(0),
             is_acked: true,
             is_rechecked: false,
             is_viable: true,
@@ -145,6 +149,10 @@ impl BlockTree {
         let root_slot = root_index.map_or(Slot(0), |index| self.confirmed_chain[index].0);
         let ancestors = blocks.iter().copied().skip_while(|(slot, _)| get_window(*slot) == window);
         Reputation::new(&self.protocol, ancestors).get_leader(&self.protocol, window, root_slot)
+    }
+
+    pub fn set_protocol(&mut self, protocol: Arc<Protocol>) {
+        self.protocol = protocol;
     }
 
     pub fn get(&self, id: BlockId) -> Option<&Node> {
@@ -285,6 +293,7 @@ impl BlockTree {
             proposal: Some(proposal),
             received_at,
             result_hash: None,
+            set_start_slot: Slot(0),
             is_acked: false,
             is_rechecked: false,
             is_viable: parent.is_viable && parent.height >= self.get_confirmed_tip().height,
@@ -344,7 +353,7 @@ impl BlockTree {
         obsolete.into_iter().for_each(|id| self.remove_node(id));
         let (base_slot, root_height) = (self.get_base().slot, self.get_root_height(self.get_base()));
         while self.confirmed_first_height < root_height
-            && !self.protocol.schedule.needs_parent(self.confirmed_chain[1].0, base_slot)
+            && !self.protocol.needs_parent(self.confirmed_chain[1].0, base_slot)
         {
             self.confirmed_chain.pop_front();
             self.confirmed_first_height += 1;

@@ -2,20 +2,21 @@
 
 use std::cell::Cell;
 
-use mesa_types::{QuorumSignature, Slot};
+use mesa_types::{QuorumSignature, SetProof, Slot};
 
-use crate::authenticator::Authenticator;
+use crate::authenticator::SetAuthenticators;
 use crate::budget::Work;
-use crate::config::Protocol;
 use crate::message::Proposal;
+use crate::protocol::Protocol;
 use crate::stake::Tally;
 use crate::statement::{BlockCertificate, Statement, Timeout, TimeoutCertificate};
+use crate::window::get_window;
 
-/// Stateless checks against the genesis stake table.
+/// Stateless checks against the validator set of each statement's window.
 #[derive(Clone, Copy)]
 pub(crate) struct Verifier<'a> {
     pub protocol: &'a Protocol,
-    pub authenticator: &'a dyn Authenticator,
+    pub authenticators: &'a SetAuthenticators,
     /// Accumulates every verification.
     pub meter: &'a Cell<Work>,
 }
@@ -24,7 +25,8 @@ impl Verifier<'_> {
     /// Whether every signer of `aggregate` signed `statement`.
     pub fn verify_aggregate<S: Statement>(&self, statement: &S, aggregate: &QuorumSignature) -> bool {
         let digest = statement.compute_digest(&self.protocol.chain_id);
-        let is_valid = self.authenticator.verify_aggregate(S::DOMAIN, &digest, aggregate);
+        let is_valid =
+            self.authenticators.get(statement.get_window()).verify_aggregate(S::DOMAIN, &digest, aggregate);
         self.record_verification(aggregate.signers.iter().count(), is_valid)
     }
 
@@ -35,7 +37,7 @@ impl Verifier<'_> {
 
     /// Whether the signers of `aggregate` are a quorum, and each signed `statement`.
     pub fn verify_quorum<S: Statement>(&self, statement: &S, aggregate: &QuorumSignature) -> bool {
-        let stakes = &self.protocol.stakes;
+        let stakes = self.protocol.get_stakes(statement.get_window());
         if !stakes.is_quorum(stakes.sum_stake(aggregate.signers.iter())) {
             return self.record_verification(0, false);
         }
@@ -56,7 +58,7 @@ impl Verifier<'_> {
     ///
     /// Each group needs its own `high_slot` and a new signer, so one validator cannot supply many valid groups.
     pub fn verify_timeout_groups(&self, proof: &TimeoutCertificate) -> bool {
-        let stakes = &self.protocol.stakes;
+        let stakes = self.protocol.get_stakes(proof.window);
         let (mut signers, mut high_slots) = (Tally::new(stakes), Vec::<Slot>::new());
         for (high_slot, group) in &proof.groups {
             let previous_stake = signers.get_stake();
@@ -75,6 +77,13 @@ impl Verifier<'_> {
     /// Whether `proposal.leader` signed the block. B1 decides whether that validator leads the window.
     pub fn verify_proposal(&self, proposal: &Proposal) -> bool {
         let Proposal { block, leader, signature, .. } = proposal;
-        self.record_verification(1, self.authenticator.verify_proposal(*leader, block.get_id(), signature))
+        let authenticator = self.authenticators.get(get_window(block.get_header().slot));
+        self.record_verification(1, authenticator.verify_proposal(*leader, block.get_id(), signature))
+    }
+
+    /// Whether the latest known set finalized the set of `proof`.
+    pub fn verify_set_proof(&self, proof: &SetProof) -> bool {
+        self.record_verification(0, proof.check_link(self.protocol.get_latest_set()).is_ok())
+            && self.verify_quorum(&proof.confirmation.vote, &proof.confirmation.signature)
     }
 }

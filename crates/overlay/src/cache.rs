@@ -1,27 +1,36 @@
 //! Lets the overlay and the core both check a certificate at the cost of one verification.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use mesa_consensus::{Authenticator, PartialSignature, SignatureShare};
-use mesa_types::{BlockId, QuorumSignature, Signature, SigningDomain, ValidatorId};
+use mesa_types::{BlockId, QuorumSignature, Signature, SigningDomain, ValidatorId, ValidatorSet};
 use parking_lot::Mutex;
 
 const CAPACITY: usize = 32;
 
-/// Remembers the latest aggregates that `inner` found valid.
-pub struct CachingAuthenticator<A> {
-    inner: A,
-    valid_aggregates: Mutex<VecDeque<(SigningDomain, [u8; 32], QuorumSignature)>>,
+type ValidAggregate = (u32, SigningDomain, [u8; 32], QuorumSignature);
+
+/// Remembers the latest aggregates that `inner` found valid. The authenticators of all sets share them.
+pub struct CachingAuthenticator {
+    inner: Arc<dyn Authenticator>,
+    set_number: u32,
+    valid_aggregates: Arc<Mutex<VecDeque<ValidAggregate>>>,
 }
 
-impl<A> CachingAuthenticator<A> {
+impl CachingAuthenticator {
     /// Wraps `inner`.
-    pub fn new(inner: A) -> Self {
-        Self { inner, valid_aggregates: Mutex::default() }
+    pub fn new(inner: impl Authenticator + 'static) -> Self {
+        Self { inner: Arc::new(inner), set_number: u32::MAX, valid_aggregates: Arc::default() }
     }
 }
 
-impl<A: Authenticator> Authenticator for CachingAuthenticator<A> {
+impl Authenticator for CachingAuthenticator {
+    fn select_set(&self, set: &ValidatorSet) -> Option<Arc<dyn Authenticator>> {
+        let (inner, valid_aggregates) = (self.inner.select_set(set)?, self.valid_aggregates.clone());
+        Some(Arc::new(Self { inner, set_number: set.number, valid_aggregates }))
+    }
+
     fn sign_proposal(&self, block_id: BlockId) -> Signature {
         self.inner.sign_proposal(block_id)
     }
@@ -44,7 +53,7 @@ impl<A: Authenticator> Authenticator for CachingAuthenticator<A> {
         digest: &[u8; 32],
         aggregate: &QuorumSignature,
     ) -> bool {
-        let entry = (domain, *digest, aggregate.clone());
+        let entry = (self.set_number, domain, *digest, aggregate.clone());
         if self.valid_aggregates.lock().contains(&entry) {
             return true;
         }

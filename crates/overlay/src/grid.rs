@@ -1,5 +1,6 @@
 //! The arrangement of validators in rows and columns.
 
+use mesa_consensus::Protocol;
 use mesa_types::ValidatorId;
 
 /// The column count is a multiple of this. Hosts that run 2, 3 or 6 consecutive ids then line up, so
@@ -22,6 +23,14 @@ impl Grid {
             (validator_count.isqrt() + COLUMN_MULTIPLE / 2) / COLUMN_MULTIPLE * COLUMN_MULTIPLE;
         let column_count = nearest_multiple.clamp(1, validator_count);
         Self { validator_count, row_count: validator_count / column_count, column_count }
+    }
+
+    /// Arranges the genesis validators, and appends the rows of later sets as extra columns, so that no validator moves.
+    pub fn from_protocol(protocol: &Protocol) -> Self {
+        Self {
+            validator_count: protocol.get_latest_set().members.len(),
+            ..Self::new(protocol.get_set(0).members.len())
+        }
     }
 
     /// Returns the number of validators.

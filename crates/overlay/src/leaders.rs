@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use mesa_consensus::window::get_window;
 use mesa_consensus::{LeaderView, Protocol, Window};
-use mesa_types::{Slot, ValidatorId};
+use mesa_types::{SetProof, Slot, ValidatorId};
 
 /// The leaders of the windows near the current one.
 pub struct RecentLeaders {
@@ -20,6 +20,11 @@ impl RecentLeaders {
     /// Covers `max_window_distance` windows on either side of the current one.
     pub fn new(protocol: Arc<Protocol>, max_window_distance: u64) -> Self {
         Self { protocol, max_window_distance, window: 0, predictions: BTreeMap::new() }
+    }
+
+    /// Follows the core's adoption of a validator set.
+    pub fn adopt_set(&mut self, proof: &Arc<SetProof>) {
+        Protocol::append_proof(&mut self.protocol, proof);
     }
 
     /// Follows the core's latest view.

@@ -17,6 +17,14 @@ pub enum Topology {
 }
 
 impl Topology {
+    /// Returns the topology of the genesis, with the rows of the latest validator set.
+    pub fn from_protocol(protocol: &Protocol) -> Self {
+        match Self::from_validator_count(protocol.get_set(0).members.len()) {
+            Self::Mesh => Self::Mesh,
+            Self::Overlay(_) => Self::Overlay(Grid::from_protocol(protocol)),
+        }
+    }
+
     /// Returns the topology of a network of `validator_count` validators.
     pub fn from_validator_count(validator_count: usize) -> Self {
         if validator_count > MAX_FULL_MESH_VALIDATORS {
@@ -61,7 +69,7 @@ pub fn build_core_config(
     let mut config = match topology {
         Topology::Mesh => Config {
             uses_early_timeouts: tuning.uses_early_timeouts,
-            uses_collectors: tuning.uses_collectors.unwrap_or(common.uses_collectors),
+            uses_collectors: tuning.uses_collectors,
             coalesces_read_rounds: true,
             ..common
         },
@@ -70,7 +78,7 @@ pub fn build_core_config(
             repair_peers: grid.list_neighbors(validator),
             restart_peers: Some(grid.list_neighbors(validator)),
             uses_early_timeouts: false,
-            uses_collectors: false,
+            uses_collectors: Some(false),
             coalesces_read_rounds: false,
             read_round_interval: 2 * slot_duration,
             ..common

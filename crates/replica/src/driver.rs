@@ -10,6 +10,7 @@ use crate::commit::release_reads;
 use crate::evidence::EvidenceCollector;
 use crate::execution::ExecutionResults;
 use crate::publication::PublicationCheck;
+use crate::set_proofs::SetProofBuilder;
 use crate::{Commit, Effect, Event, LogBatch, LogEntry, Outbound, PublishedChain, ReceiptEvent, ResultError};
 
 /// The state of the consensus thread.
@@ -28,13 +29,18 @@ pub struct Replica {
     finalized_height: u64,
     effects: VecDeque<Effect>,
     publication: PublicationCheck,
+    set_proofs: SetProofBuilder,
+    /// The set of the last [`Effect::SetAdopted`], or the latest one at the start.
+    reported_set_number: u32,
 }
 
 impl Replica {
     /// Wraps a `core` that has received no input.
     pub fn new(core: Core) -> Self {
         Self {
-            evidence: EvidenceCollector::new(core.get_validator_count()),
+            evidence: EvidenceCollector::new(core.get_protocol().get_latest_set().members.len()),
+            set_proofs: SetProofBuilder::default(),
+            reported_set_number: core.get_protocol().get_latest_set().number,
             core,
             is_replaying: true,
             results: ExecutionResults::default(),
@@ -63,6 +69,10 @@ impl Replica {
             Event::Guard(event) => {
                 if let GuardEvent::Executed(executed) = &event {
                     self.effects.push_back(Effect::NotifyReceipts(ReceiptEvent::Executed(executed.clone())));
+                    if let Some(scheduled) = &executed.delta.scheduled_set {
+                        let (block_id, start_slot) = (executed.block.get_id(), scheduled.set.start_slot);
+                        self.core.handle_input(now, Input::SetScheduled { block_id, start_slot });
+                    }
                 }
                 self.results.translate_event(event)
             }
@@ -70,6 +80,17 @@ impl Replica {
         if let Some(input) = input {
             self.evidence.observe_input(now, &input);
             self.core.handle_input(now, input);
+            self.report_adopted_set();
+        }
+    }
+
+    fn report_adopted_set(&mut self) {
+        let protocol = self.core.get_protocol();
+        if let Some(proof) = protocol.get_set_proof(self.reported_set_number + 1) {
+            tracing::info!(number = proof.set.number, start_slot = %proof.set.start_slot, "validator set adopted");
+            self.reported_set_number += 1;
+            self.evidence.set_validator_count(proof.set.members.len());
+            self.effects.push_back(Effect::SetAdopted(proof.clone()));
         }
     }
 
@@ -146,6 +167,11 @@ impl Replica {
             }
             Output::Confirmed(decided) => Effect::Commit(self.confirm_block(decided)?),
             Output::Finalized(DecidedBlock { block, confirmation, .. }) => {
+                if let Some(proof) = self.set_proofs.build_proof(block.get_id(), &confirmation) {
+                    // The core's clock never moves backward, so this input takes no time.
+                    self.core.handle_input(Duration::ZERO, Input::SetProof(proof.into()));
+                    self.report_adopted_set();
+                }
                 self.finalized_height = block.get_header().height;
                 self.effects.push_back(Effect::DropUndo(block.get_id()));
                 Effect::Commit(Commit::Finalized(block.get_id(), Box::new(confirmation)))
@@ -178,6 +204,7 @@ impl Replica {
     fn confirm_block(&mut self, decided: DecidedBlock) -> Result<Commit, ResultError> {
         let DecidedBlock { block, result_hash, confirmation } = decided;
         let executed = self.results.take_confirmed_result(&block, result_hash)?;
+        self.set_proofs.record_confirmed(&executed);
         let confirmation = (confirmation.vote.block_id == block.get_id()).then_some(confirmation);
         if let Some(confirmation) = confirmation.clone().filter(|_| !self.is_replaying) {
             self.evidence.observe_confirmation(&confirmation);

@@ -1,10 +1,11 @@
 //! What a [`Replica`](crate::Replica) consumes and produces.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use mesa_consensus::{BlockTemplate, HaltReason, Input, LeaderView, ReadTiming};
 use mesa_guard::GuardEvent;
-use mesa_types::{Block, BlockId, ValidatorId};
+use mesa_types::{Block, BlockId, SetProof, ValidatorId};
 
 use crate::{Commit, Evidence, LogBatch, Outbound, ReceiptEvent};
 
@@ -52,6 +53,9 @@ pub enum Effect {
     CompareSnapshots,
     /// Verify it off the consensus thread, and store it if it is a proof. It may be dropped.
     VerifyConflict(Box<Evidence>),
+    /// The core adopted the next validator set. Store the proof durably before the next effect, and pass it to
+    /// [`Router::route_set_proof`](crate::Router::route_set_proof), the transport and the mempool.
+    SetAdopted(Arc<SetProof>),
     /// The validator halted for this reason, or resumed.
     HaltChanged(Option<HaltReason>),
 }

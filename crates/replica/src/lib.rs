@@ -23,6 +23,7 @@ mod overlay_quota;
 mod publication;
 mod receipts;
 mod routing;
+mod set_proofs;
 mod sync_policy;
 #[cfg(test)]
 mod test_blocks;

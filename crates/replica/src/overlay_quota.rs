@@ -38,8 +38,10 @@ impl OverlayQuota {
     }
 
     fn get_byte_count(&self, peer: ValidatorId) -> &AtomicUsize {
+        // A validator that is not a neighbor uses the shared entry.
         let account = if self.grid.are_neighbors(peer, self.own_id) { peer } else { self.own_id };
-        &self.byte_counts[account.to_index()]
+        // So does a neighbor whose row was appended after our start.
+        self.byte_counts.get(account.to_index()).unwrap_or(&self.byte_counts[self.own_id.to_index()])
     }
 }
 

@@ -9,7 +9,7 @@ use mesa_mempool::{Destination, Layout, PackedBlock, is_lane_frame};
 use mesa_network::Channel;
 use mesa_network::dissemination::OutgoingProposal;
 use mesa_overlay::{Action, Event as OverlayEvent, RecentLeaders};
-use mesa_types::{Block, BlockId, ChainId, Slot, ValidatorId};
+use mesa_types::{Block, BlockId, ChainId, SetProof, Slot, ValidatorId};
 use parking_lot::RwLock;
 
 use crate::Topology;
@@ -104,6 +104,13 @@ impl Router {
             }
             Topology::Overlay(_) => Some(Route::Overlay(OverlayEvent::ViewChanged(view.clone()))),
         }
+    }
+
+    /// Follows an [`Effect::SetAdopted`](crate::Effect::SetAdopted).
+    pub fn route_set_proof(&self, proof: &Arc<SetProof>) -> Option<Route> {
+        self.leaders.write().adopt_set(proof);
+        matches!(self.topology, Topology::Overlay(_))
+            .then(|| Route::Overlay(OverlayEvent::SetAdopted(proof.clone())))
     }
 
     /// Whether a mesh collects the shards of `leader` for `slot`.

@@ -1,8 +1,9 @@
 //! A validator's disk: one append-only log with an unsynced tail, and a snapshot.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use mesa_consensus::{Proposal, SafetyState};
+use mesa_consensus::{Proposal, Protocol, SafetyState};
 use mesa_replica::LogEntry;
 use mesa_types::{BlockHeader, BlockId};
 use rustc_hash::FxHashMap;
@@ -26,6 +27,8 @@ pub(crate) struct Snapshot {
 
 #[derive(Clone)]
 pub(crate) struct Disk {
+    /// Holds the stored set proofs.
+    pub protocol: Arc<Protocol>,
     pub safety_state: Option<SafetyState>,
     pub snapshot: Snapshot,
     pub first_stored_height: u64,
@@ -39,8 +42,13 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub fn new(genesis_state: LedgerState, safety_state: Option<SafetyState>) -> Self {
+    pub fn new(
+        protocol: Arc<Protocol>,
+        genesis_state: LedgerState,
+        safety_state: Option<SafetyState>,
+    ) -> Self {
         Self {
+            protocol,
             safety_state,
             snapshot: Snapshot { state: genesis_state, headers: Vec::new() },
             first_stored_height: 1,

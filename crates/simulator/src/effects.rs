@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use mesa_consensus::Message;
+use mesa_consensus::window::get_window;
 use mesa_replica::{Commit, Effect, Event, LogBatch, LogEntry, Outbound};
 
 use crate::checkers::Violation;
@@ -50,6 +51,7 @@ impl Simulation {
             Effect::BlockStored(block) => running.mempool.insert_block(block),
             Effect::ViewChanged(view) => {
                 let route = running.router.route_view(&view);
+                running.window = get_window(view.tip_slot);
                 running.mempool.change_view(view);
                 route.into_iter().try_for_each(|route| self.follow_route(index, route))?;
             }
@@ -94,6 +96,7 @@ impl Simulation {
                 self.queue_commit(index, commit);
             }
             Effect::ReleaseReads { request } => self.answer_reads(index, request)?,
+            Effect::SetAdopted(proof) => self.adopt_set(index, &proof)?,
             Effect::CompareSnapshots => self.start_replay_sample(index),
             Effect::VerifyConflict(evidence) => self.check_conflict(index, &evidence)?,
             Effect::RecordReadTiming(_) | Effect::HaltChanged(_) => {}

@@ -74,6 +74,34 @@ pub fn generate_scenario(seed: u64, size: Size) -> Scenario {
     scenario
 }
 
+/// Builds the scenario of `seed` with two changes of the validator set. Its faults are left for
+/// [`Simulation::run_across_changes`](crate::Simulation::run_across_changes), and Byzantine stake stays under 1/3 of every set.
+pub fn generate_changing_scenario(seed: u64, size: Size) -> (Scenario, Vec<(Duration, Fault)>) {
+    let (mut scenario, random) = (generate_scenario(seed, size), &mut Random::seed_from_u64(seed));
+    scenario.epoch_length_windows = scenario.epoch_length_windows.min(32);
+    let is_byzantine = |index: &usize| scenario.byzantine.iter().any(|(validator, _)| validator == index);
+    let row_count = scenario.stakes.len();
+    // A vacant cell of the overlay's grid relays nothing, like a crashed validator.
+    let (member_probability, min_row_count) =
+        if scenario.uses_overlay { (0.9, row_count * 3 / 4) } else { (choose_item(random, &[0.5, 0.9]), 1) };
+    let genesis_row_count = random.random_range(min_row_count..=row_count);
+    let mut draw_stakes = |mut count: usize, probability: f64| loop {
+        let stakes: Vec<u64> = scenario.stakes[..count]
+            .iter()
+            .map(|stake| stake * random.random_range(1..=2) * u64::from(random.random_bool(probability)))
+            .collect();
+        if (0..count).filter(is_byzantine).map(|index| stakes[index]).sum::<u64>() * 3 < stakes.iter().sum() {
+            break stakes;
+        }
+        count = row_count.min(count + 1);
+    };
+    let genesis_stakes = draw_stakes(genesis_row_count, 1.0);
+    scenario.later_stakes = (0..2).map(|_| draw_stakes(row_count, member_probability)).collect();
+    scenario.stakes = genesis_stakes;
+    let faults = std::mem::take(&mut scenario.faults);
+    (scenario, faults)
+}
+
 fn add_lane_faults(scenario: &mut Scenario, random: &mut Random) {
     use LaneFault::*;
     const FAULTS: [LaneFault; 7] =

@@ -1,11 +1,14 @@
-//! Stands in for the ledger. The state is one nonce per wallet.
+//! Stands in for the ledger. The state is one nonce per wallet, and the last scheduled validator set.
 
 use std::sync::Arc;
 
 use mesa_types::state::{TableDelta, Wallet};
 use mesa_types::{
-    Block, BlockId, BlockResult, Code, Envelope, ExecutedBlock, Hash, ReceiptList, StateDelta, TransactionId,
+    Block, BlockId, BlockResult, Code, Envelope, ExecutedBlock, Hash, ReceiptList, Slot, StateDelta,
+    TransactionId,
 };
+
+use crate::validator_sets::SetPlan;
 
 /// The limit of `Scenario::client_wallet_count`.
 const MAX_CLIENT_WALLET_COUNT: usize = 64;
@@ -24,20 +27,27 @@ pub(crate) struct LedgerState {
     pub height: u64,
     pub result_hash: Hash,
     pub nonces: [u64; WALLET_COUNT],
+    pub set_number: u32,
+    pub set_start_slot: Slot,
 }
 
 impl LedgerState {
     pub fn from_executed(executed: &ExecutedBlock) -> Self {
+        let get_nonce = |index: usize| executed.delta.wallets.0[index].1.nonce;
         Self {
             block_id: executed.block.get_id(),
             height: executed.block.get_header().height,
             result_hash: executed.result.compute_hash(),
-            nonces: std::array::from_fn(|index| executed.delta.wallets.0[index].1.nonce),
+            nonces: std::array::from_fn(get_nonce),
+            set_number: get_nonce(WALLET_COUNT) as u32,
+            set_start_slot: Slot(get_nonce(WALLET_COUNT + 1)),
         }
     }
 
+    /// Two further records hold `set_number` and `set_start_slot`, so a delta has the whole state.
     pub fn iter_wallets(&self) -> impl Iterator<Item = (u32, Wallet)> + use<> {
-        (0..).zip(self.nonces).map(|(index, nonce)| (index, Wallet { nonce, ..Wallet::default() }))
+        let nonces = self.nonces.into_iter().chain([self.set_number.into(), self.set_start_slot.0]);
+        (0..).zip(nonces).map(|(index, nonce)| (index, Wallet { nonce, ..Wallet::default() }))
     }
 
     /// An entry without an envelope is padding.
@@ -54,7 +64,7 @@ impl LedgerState {
     }
 
     /// Runs a child of this state's block. The delta lists every wallet.
-    pub fn execute_block(&self, block: &Block) -> ExecutedBlock {
+    pub fn execute_block(&self, block: &Block, plan: &SetPlan) -> ExecutedBlock {
         let (mut next, mut receipts) = (*self, ReceiptList::default());
         let mut code = Code::Applied;
         for entry in block.iter_entries() {
@@ -63,14 +73,23 @@ impl LedgerState {
             receipts.push(TransactionId::ZERO, code, 0, &[]);
         }
         receipts.push(TransactionId::ZERO, Code::Applied, 0, &[]);
+        let scheduled_set = plan.schedule_set(block, self.set_number, self.set_start_slot).map(Arc::new);
+        if let Some(scheduled) = &scheduled_set {
+            (next.set_number, next.set_start_slot) = (scheduled.set.number, scheduled.set.start_slot);
+        }
         let result = BlockResult {
             parent_result_hash: self.result_hash,
             block_id: block.get_id(),
-            state_hash: Hash::ZERO,
+            state_hash: scheduled_set
+                .as_ref()
+                .map_or(Hash::ZERO, |scheduled| scheduled.opening.commitment.compute_hash()),
             receipts_hash: mesa_ledger::compute_receipts_hash(&receipts),
         };
-        let delta =
-            StateDelta { wallets: TableDelta(next.iter_wallets().collect()), ..StateDelta::default() };
+        let delta = StateDelta {
+            wallets: TableDelta(next.iter_wallets().collect()),
+            scheduled_set,
+            ..StateDelta::default()
+        };
         ExecutedBlock { block: block.clone(), result, receipts, delta: Arc::new(delta) }
     }
 }

@@ -30,11 +30,12 @@ mod state_sync;
 mod store;
 mod threads;
 mod transport;
+mod validator_sets;
 
 pub use byzantine::BehaviorKind;
 pub use checkers::Violation;
 pub use costs::{Costs, PayloadCosts};
-pub use generator::{Size, generate_scenario};
+pub use generator::{Size, generate_changing_scenario, generate_scenario};
 pub use latency::LatencySummary;
 pub use report::{Report, get_percentile};
 pub use scenario::{Fault, LinkQuality, Scenario, StallScope};

@@ -35,11 +35,17 @@ impl Simulation {
         self.schedule_event(self.now + interval, Event::SubmitTransaction);
         self.submit_to_faulty_origins()?;
         let wallet = self.random.random_range(0..self.scenario.client_wallet_count);
-        // Latency is measured for the clients of validators whose own links are not delayed.
-        let is_undelayed = |simulation: &Self, index: usize| simulation.network.send_delays[index].is_zero();
-        let Some(fallback) = self.choose_available_process(is_undelayed) else { return Ok(()) };
+        // Latency is measured for the clients of current members whose own links are not delayed.
+        let is_eligible = |simulation: &Self, index: usize| {
+            simulation.network.send_delays[index].is_zero()
+                && simulation.has_stake(index, simulation.get_confirmed_window())
+        };
+        let Some(fallback) = self.choose_available_process(is_eligible) else { return Ok(()) };
+        let stakes = self.protocol.get_stakes(self.get_confirmed_window());
         let is_running = |index: usize| {
-            self.processes[index].running.is_some() && self.network.send_delays[index].is_zero()
+            self.processes[index].running.is_some()
+                && self.network.send_delays[index].is_zero()
+                && stakes.get_stake(self.processes[index].get_validator()) > 0
         };
         let (process, transactions) = self.clients.submit_transaction(wallet, self.now, fallback, is_running);
         let running = self.get_running(process);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use mesa_simulator::model::{Bounds, check_model};
-use mesa_simulator::{Simulation, Size, generate_scenario};
+use mesa_simulator::{Fault, Scenario, Simulation, Size, generate_changing_scenario, generate_scenario};
 use rayon::prelude::*;
 
 /// Set RAYON_NUM_THREADS to limit the number of threads.
@@ -51,17 +51,28 @@ struct NetworkArguments {
     /// Connects them through the grid overlay, whatever their number.
     #[arg(long, requires = "validators")]
     overlay: bool,
+    /// Changes the validator set twice, and injects the faults around each change.
+    #[arg(long)]
+    set_changes: bool,
 }
 
-fn get_size(network: NetworkArguments) -> Size {
-    let build_size = if network.overlay { Size::Overlay } else { Size::Exactly };
-    network.validators.map_or(Size::Small, |count| build_size(count.into()))
+impl NetworkArguments {
+    /// Returns the scenario of `seed`, and the faults to inject around its validator set changes.
+    fn generate_scenario(&self, seed: u64) -> (Scenario, Vec<(Duration, Fault)>) {
+        let build_size = if self.overlay { Size::Overlay } else { Size::Exactly };
+        let size = self.validators.map_or(Size::Small, |count| build_size(count.into()));
+        if self.set_changes {
+            generate_changing_scenario(seed, size)
+        } else {
+            (generate_scenario(seed, size), Vec::new())
+        }
+    }
 }
 
-fn run_seeds(seeds: std::ops::Range<u64>, size: Size) -> bool {
+fn run_seeds(seeds: std::ops::Range<u64>, network: &NetworkArguments) -> bool {
     let run_seed = |seed| {
-        let outcome =
-            std::panic::catch_unwind(|| Simulation::new(generate_scenario(seed, size)).run_to_completion());
+        let (scenario, faults) = network.generate_scenario(seed);
+        let outcome = std::panic::catch_unwind(|| Simulation::new(scenario).run_across_changes(&faults));
         match outcome {
             Ok(Ok(report)) => return Some(report),
             Ok(Err(violation)) => println!("seed {seed}: {violation}"),
@@ -92,11 +103,11 @@ fn run_seeds(seeds: std::ops::Range<u64>, size: Size) -> bool {
     reports().count() == outcomes.len()
 }
 
-fn replay_seed(seed: u64, size: Size) -> bool {
-    let scenario = generate_scenario(seed, size);
-    println!("{scenario:?}");
+fn replay_seed(seed: u64, network: &NetworkArguments) -> bool {
+    let (scenario, faults) = network.generate_scenario(seed);
+    println!("{scenario:?}\n{faults:?}");
     let mut simulation = Simulation::new(scenario.clone());
-    let outcome = simulation.run_to_completion();
+    let outcome = simulation.run_across_changes(&faults);
     for process in scenario.list_validators() {
         println!("process {process}: {:?}", simulation.get_status(process));
     }
@@ -106,9 +117,7 @@ fn replay_seed(seed: u64, size: Size) -> bool {
 
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Seeds { first, count, network } => {
-            run_seeds(first..first.saturating_add(count), get_size(network))
-        }
+        Command::Seeds { first, count, network } => run_seeds(first..first.saturating_add(count), &network),
         Command::Model(bounds) => {
             let outcome = check_model(&bounds);
             println!("{outcome:?}");
@@ -120,7 +129,7 @@ fn main() -> ExitCode {
         Command::Latency { seconds, faulty } => {
             measurement::measure_behaviors(Duration::from_secs(seconds), faulty.into())
         }
-        Command::Replay { seed, network } => replay_seed(seed, get_size(network)),
+        Command::Replay { seed, network } => replay_seed(seed, &network),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -30,7 +30,7 @@ impl Simulation {
         state.iter_wallets().for_each(|(index, wallet)| wallets.set_wallet(WalletId(index), &wallet));
         let validator = self.processes[index].get_validator();
         let config = MempoolConfig {
-            committee: self.committee.clone(),
+            committee: self.build_committee(self.processes[index].disk.protocol.get_latest_set()),
             validator,
             authenticator: Arc::new(self.processes[index].authenticator),
             is_connected: Box::new(self.network.build_connection_test(index, validator)),

@@ -8,7 +8,9 @@ use std::time::Duration;
 use mesa_consensus::{Authenticator, PartialSignature, SignatureShare, Signed, Statement};
 use mesa_types::confirmation::SignatureData;
 use mesa_types::signing::BlsSignature;
-use mesa_types::{BlockId, ChainId, QuorumSignature, Signature, SignerSet, SigningDomain, ValidatorId};
+use mesa_types::{
+    BlockId, ChainId, QuorumSignature, Signature, SignerSet, SigningDomain, ValidatorId, ValidatorSet,
+};
 
 use crate::costs::Costs;
 
@@ -19,6 +21,7 @@ const MAX_FORGED_ERROR: u64 = 1 << 20;
 pub(crate) struct FakeAuthenticator {
     pub validator: ValidatorId,
     pub validator_count: usize,
+    pub set_number: u32,
 }
 
 fn read_value(bytes: &[u8]) -> u64 {
@@ -38,15 +41,30 @@ fn compute_value(signer: ValidatorId, domain: SigningDomain, digest: &[u8; 32]) 
 }
 
 impl FakeAuthenticator {
+    pub fn with_set(self, set: &ValidatorSet) -> Self {
+        Self { validator_count: set.members.len(), set_number: set.number, ..self }
+    }
+
+    /// Makes a share valid under one set only.
+    fn bind_digest(&self, digest: &[u8; 32]) -> [u8; 32] {
+        write_value(read_value(digest) ^ u64::from(self.set_number) << 32)
+    }
+
     pub fn sign_statement<S: Statement>(&self, chain_id: &ChainId, statement: S) -> Signed<S> {
         let share = self.sign_share(S::DOMAIN, &statement.compute_digest(chain_id));
         Signed { statement, signature: PartialSignature::Share(self.validator, share) }
     }
 
     /// Returns the value of `aggregate` minus the sum of its signers' genuine shares.
-    fn compute_error(domain: SigningDomain, digest: &[u8; 32], aggregate: &QuorumSignature) -> Option<u64> {
+    fn compute_error(
+        &self,
+        domain: SigningDomain,
+        digest: &[u8; 32],
+        aggregate: &QuorumSignature,
+    ) -> Option<u64> {
         let SignatureData::Bls(actual) = &aggregate.data else { return None };
-        let values = aggregate.signers.iter().map(|signer| compute_value(signer, domain, digest));
+        let values =
+            aggregate.signers.iter().map(|signer| compute_value(signer, domain, &self.bind_digest(digest)));
         Some(values.fold(read_value(&actual.0), u64::wrapping_sub))
     }
 
@@ -61,6 +79,10 @@ impl FakeAuthenticator {
 }
 
 impl Authenticator for FakeAuthenticator {
+    fn select_set(&self, set: &ValidatorSet) -> Option<Arc<dyn Authenticator>> {
+        Some(Arc::new(self.with_set(set)))
+    }
+
     fn sign_proposal(&self, block_id: BlockId) -> Signature {
         Signature(write_value(compute_value(self.validator, SigningDomain::Proposal, &block_id.0)))
     }
@@ -70,7 +92,11 @@ impl Authenticator for FakeAuthenticator {
     }
 
     fn sign_share(&self, domain: SigningDomain, digest: &[u8; 32]) -> SignatureShare {
-        SignatureShare::Bls(BlsSignature(write_value(compute_value(self.validator, domain, digest))))
+        SignatureShare::Bls(BlsSignature(write_value(compute_value(
+            self.validator,
+            domain,
+            &self.bind_digest(digest),
+        ))))
     }
 
     fn combine_parts(&self, parts: &[&PartialSignature]) -> Option<QuorumSignature> {
@@ -98,7 +124,7 @@ impl Authenticator for FakeAuthenticator {
         digest: &[u8; 32],
         aggregate: &QuorumSignature,
     ) -> bool {
-        Self::compute_error(domain, digest, aggregate) == Some(0)
+        self.compute_error(domain, digest, aggregate) == Some(0)
     }
 }
 
@@ -133,6 +159,10 @@ impl MeteredAuthenticator {
 }
 
 impl Authenticator for MeteredAuthenticator {
+    fn select_set(&self, set: &ValidatorSet) -> Option<Arc<dyn Authenticator>> {
+        Some(Arc::new(Self { inner: self.inner.with_set(set), meter: self.meter.clone(), ..*self }))
+    }
+
     fn sign_proposal(&self, block_id: BlockId) -> Signature {
         self.inner.sign_proposal(block_id)
     }
@@ -167,6 +197,6 @@ impl Authenticator for MeteredAuthenticator {
         let signer_count = aggregate.signers.iter().count() as u32;
         self.meter.add_cost(self.costs.aggregate + self.costs.aggregate_per_signer * signer_count);
         let max_error = if self.is_forging { MAX_FORGED_ERROR } else { 0 };
-        FakeAuthenticator::compute_error(domain, digest, aggregate).is_some_and(|error| error <= max_error)
+        self.inner.compute_error(domain, digest, aggregate).is_some_and(|error| error <= max_error)
     }
 }

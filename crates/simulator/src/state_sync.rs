@@ -35,15 +35,18 @@ impl Simulation {
             |peer: usize| !self.network.is_cut(index, peer) && !self.network.is_cut(peer, index);
         let peers = self.processes.iter().enumerate();
         let offers = peers.filter(|(peer, process)| process.running.is_some() && is_reachable(*peer));
-        let Some(snapshot) = offers
-            .map(|(_, process)| &process.disk.snapshot)
-            .filter(|snapshot| sample.is_download_faster(snapshot.state.height, SNAPSHOT_BYTES))
-            .max_by_key(|snapshot| snapshot.state.height)
-            .cloned()
+        let Some((snapshot, protocol)) = offers
+            .map(|(_, process)| &process.disk)
+            .filter(|disk| sample.is_download_faster(disk.snapshot.state.height, SNAPSHOT_BYTES))
+            .max_by_key(|disk| disk.snapshot.state.height)
+            .map(|disk| (disk.snapshot.clone(), disk.protocol.clone()))
         else {
             return Ok(());
         };
         self.report.state_sync_count += 1;
+        if snapshot.state.set_number > self.processes[index].disk.protocol.get_latest_set().number {
+            self.processes[index].disk.protocol = protocol;
+        }
         let first_stored_height = snapshot.state.height + 1;
         self.processes[index].disk.install_snapshot(snapshot, first_stored_height);
         self.stop_process(index);

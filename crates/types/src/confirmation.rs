@@ -66,7 +66,12 @@ impl SignerSet {
 
     /// Whether the bitmap has the length for `validator_count` validators and no bit beyond them.
     pub fn is_well_formed(&self, validator_count: usize) -> bool {
-        self.0.len() == validator_count.div_ceil(8)
+        self.0.len() == validator_count.div_ceil(8) && self.fits_validator_count(validator_count)
+    }
+
+    /// Whether the bitmap is that of a set of at most `validator_count` validators.
+    pub fn fits_validator_count(&self, validator_count: usize) -> bool {
+        self.0.len() <= validator_count.div_ceil(8)
             && self.iter().all(|member| member.to_index() < validator_count)
     }
 }

@@ -166,6 +166,7 @@ impl Driver {
                 self.metrics.observe_stage(Stage::ReadRound, round);
                 self.metrics.observe_stage(Stage::ReadRoot, root);
             }
+            Effect::SetAdopted(_) => {}
             Effect::CompareSnapshots => self.sync.report_lag(),
             Effect::VerifyConflict(evidence) => drop(self.conflicts.try_send(*evidence)),
             Effect::HaltChanged(_) => self.health.update_status(self.replica.get_core().get_status()),

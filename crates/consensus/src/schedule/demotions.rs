@@ -74,18 +74,20 @@ impl Schedule {
     ///
     /// A leader is demoted for the rest of an epoch when it misses two consecutive windows of its own. The window
     /// before its first one in an epoch is taken to be its first one in the previous epoch, which it certainly led.
-    /// The result therefore does not depend on earlier demotions, and a snapshot needs only recent headers.
+    /// The result therefore does not depend on earlier demotions, and a snapshot needs only recent headers. The windows
+    /// before `set_start` were another validator set's.
     pub fn compute_demotions(
         &self,
         stakes: &StakeTable,
         first_window: Window,
+        set_start: Window,
         mut slots: impl Iterator<Item = Slot>,
     ) -> Demotions {
         let mut child_slot = slots.next().unwrap_or(Slot::GENESIS);
-        let epoch = self.get_epoch(child_slot);
+        let epoch = get_window(child_slot) / self.epoch_length;
         let epoch_start = epoch * self.epoch_length;
         let previous_start = epoch_start.saturating_sub(self.epoch_length);
-        let lowest_window = previous_start.max(first_window);
+        let lowest_window = previous_start.max(first_window).max(set_start);
         let mut missed = BTreeSet::new();
         while get_window(child_slot) > lowest_window
             && let Some(slot) = slots.next()

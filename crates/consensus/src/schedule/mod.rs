@@ -4,16 +4,16 @@ mod demotions;
 mod exclusions;
 mod reputation;
 
-use mesa_types::{Hash, Slot, ValidatorId};
+use mesa_types::{Hash, ValidatorId};
 
 use crate::stake::StakeTable;
-use crate::window::{Window, get_first_slot, get_window};
+use crate::window::Window;
 pub(crate) use reputation::Reputation;
 
 /// Limits the rotation's length when stakes have no large common divisor.
 const MAX_MEAN_WINDOWS_PER_VALIDATOR: u64 = 8;
 
-/// The base rotation and the epoch length.
+/// One validator set's base rotation, and the epoch length.
 #[derive(Clone, Debug)]
 pub(crate) struct Schedule {
     rotation: Vec<ValidatorId>,
@@ -35,21 +35,6 @@ impl Schedule {
         windows.sort_unstable();
         let rotation: Vec<_> = windows.into_iter().map(|(_, validator)| validator).collect();
         Self { shuffled: demotions::shuffle_rotation(&rotation), rotation, epoch_length }
-    }
-
-    pub fn get_epoch(&self, slot: Slot) -> u64 {
-        get_window(slot) / self.epoch_length
-    }
-
-    /// Returns the lowest slot that the schedule of any descendant of a block at `slot` reads.
-    pub fn get_first_relevant_slot(&self, slot: Slot) -> Slot {
-        get_first_slot(self.get_epoch(slot).saturating_sub(2) * self.epoch_length)
-    }
-
-    /// Whether the schedule above `base_slot` reads the parent of the block at `slot`, which bounds the missed windows
-    /// before that block. A running validator and a snapshot retain ancestors by this one condition.
-    pub fn needs_parent(&self, slot: Slot, base_slot: Slot) -> bool {
-        slot > self.get_first_relevant_slot(base_slot)
     }
 
     pub fn get_base_leader(&self, window: Window) -> ValidatorId {

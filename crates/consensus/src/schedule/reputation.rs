@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 
 use super::demotions::{Demotions, SHUFFLED_RULES_VERSION};
 use super::exclusions::Exclusions;
-use crate::config::Protocol;
+use crate::protocol::Protocol;
 use crate::window::{Window, get_first_slot, get_next_slot, get_window, is_last_slot};
 
 /// A function of one block's chain. Cloning shares the tables.
@@ -21,7 +21,7 @@ pub(crate) enum Reputation {
 
 impl Reputation {
     /// Computes the reputation of the chain whose blocks have the slots and rules versions `blocks`, newest first.
-    /// They reach back to genesis or to `Schedule::get_first_relevant_slot`.
+    /// They reach back to genesis or to `Protocol::get_first_relevant_slot`.
     pub fn new(protocol: &Protocol, blocks: impl Iterator<Item = (Slot, u8)> + Clone) -> Self {
         let slots = blocks.clone().map(|(slot, _)| slot);
         match blocks.take_while(|(_, version)| *version >= SHUFFLED_RULES_VERSION).last() {
@@ -48,7 +48,7 @@ impl Reputation {
             Self::Exclusions { .. } if rules_version >= SHUFFLED_RULES_VERSION => {
                 Self::compute_demotions(protocol, get_window(slot) + 1, slots)
             }
-            Self::Exclusions { epoch, .. } if *epoch != protocol.schedule.get_epoch(slot) => {
+            Self::Exclusions { epoch, .. } if *epoch != protocol.get_epoch(slot) => {
                 Self::compute_exclusions(protocol, slot, slots)
             }
             _ => self.clone(),
@@ -58,9 +58,9 @@ impl Reputation {
     /// Returns the leader of a later `window` whose first block is a child of this chain's tip. `root_slot` is the slot
     /// of the tip's root: once finality has stalled for two epochs, every fork follows the base schedule.
     pub fn get_leader(&self, protocol: &Protocol, window: Window, root_slot: Slot) -> ValidatorId {
-        let schedule = &protocol.schedule;
-        let window_epoch = schedule.get_epoch(get_first_slot(window));
-        let is_root_recent = schedule.get_epoch(root_slot) + 1 >= window_epoch;
+        let schedule = protocol.get_schedule(window);
+        let window_epoch = protocol.get_epoch(get_first_slot(window));
+        let is_root_recent = protocol.get_epoch(root_slot) + 1 >= window_epoch;
         match self {
             Self::Exclusions { epoch, tables } => {
                 match tables.get(window_epoch.saturating_sub(*epoch) as usize) {
@@ -76,8 +76,8 @@ impl Reputation {
     /// Returns the leader of `window` if nobody is excluded or demoted.
     pub fn get_base_leader(&self, protocol: &Protocol, window: Window) -> ValidatorId {
         match self {
-            Self::Exclusions { .. } => protocol.schedule.get_base_leader(window),
-            Self::Demotions(_) => protocol.schedule.get_shuffled_leader(window),
+            Self::Exclusions { .. } => protocol.get_base_leader(window),
+            Self::Demotions(_) => protocol.get_shuffled_leader(window),
         }
     }
 
@@ -85,7 +85,7 @@ impl Reputation {
     pub fn list_demoted(&self, protocol: &Protocol, slot: Slot) -> Vec<ValidatorId> {
         match self {
             Self::Exclusions { tables, .. } => tables[0].excluded.iter().copied().collect(),
-            Self::Demotions(demotions) => demotions.list_demoted(protocol.schedule.get_epoch(slot)),
+            Self::Demotions(demotions) => demotions.list_demoted(protocol.get_epoch(slot)),
         }
     }
 
@@ -94,15 +94,22 @@ impl Reputation {
         first_window: Window,
         slots: impl Iterator<Item = Slot>,
     ) -> Self {
-        Self::Demotions(Arc::new(protocol.schedule.compute_demotions(&protocol.stakes, first_window, slots)))
+        let mut slots = slots.peekable();
+        let window = slots.peek().copied().map_or(0, get_window);
+        let (stakes, set_start) =
+            (protocol.get_stakes(window), get_window(protocol.get_set(window).start_slot));
+        let demotions =
+            protocol.get_schedule(window).compute_demotions(stakes, first_window, set_start, slots);
+        Self::Demotions(Arc::new(demotions))
     }
 
     fn compute_exclusions(protocol: &Protocol, tip_slot: Slot, slots: impl Iterator<Item = Slot>) -> Self {
-        let Protocol { schedule, stakes, .. } = protocol;
-        let first_slot = schedule.get_first_relevant_slot(tip_slot);
+        // Rules version 1 has only the genesis set.
+        let (schedule, stakes) = (protocol.get_schedule(0), protocol.get_stakes(0));
+        let first_slot = protocol.get_first_relevant_slot(tip_slot);
         let slots = slots.take_while(|slot| *slot >= first_slot);
         let complete: FxHashSet<Window> = slots.filter(|slot| is_last_slot(*slot)).map(get_window).collect();
-        let epoch = schedule.get_epoch(tip_slot);
+        let epoch = protocol.get_epoch(tip_slot);
         let tables = [epoch, epoch + 1].map(|epoch| {
             Arc::new(schedule.compute_exclusions(stakes, epoch, |window| complete.contains(&window)))
         });

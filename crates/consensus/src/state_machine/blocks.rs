@@ -180,7 +180,10 @@ impl Core {
 
     fn is_admissible(&self, proposal: &Proposal) -> bool {
         let (id, header) = (proposal.block.get_id(), proposal.block.get_header());
-        if self.tree.get(header.parent_id).is_none() || self.is_backlogged() {
+        if self.tree.get(header.parent_id).is_none()
+            || self.is_backlogged()
+            || !self.is_set_known(get_window(header.slot))
+        {
             return false;
         }
         let window = self.state.get_window();
@@ -208,6 +211,7 @@ impl Core {
         let (id, header) = (proposal.block.get_id(), *proposal.block.get_header());
         if let Some(work) = self.admit_proposal(from, &proposal)
             && get_window(header.slot) <= self.state.get_window() + 1
+            && self.is_set_known(get_window(header.slot))
             && self.count_siblings(&proposal) < MAX_FETCHED_PER_SLOT
             && self.tree.get(header.parent_id).is_some()
             && self.link_proposal(proposal, self.now)

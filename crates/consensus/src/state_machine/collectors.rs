@@ -3,15 +3,19 @@
 //! This saves the all-to-all messages and costs one hop. A window's last slot is always broadcast, and its certificates
 //! cover its ancestors, so faulty collectors delay a block by at most the rest of its window.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use mesa_types::{Slot, ValidatorId};
 
 use super::Core;
+use crate::config::MAX_FULL_MESH_VALIDATORS;
 use crate::message::Message;
-use crate::statement::BlockCertificate;
+use crate::statement::{BlockCertificate, Statement};
 use crate::window::{get_window, is_last_slot};
 
+/// In a smaller network, collectors save too few messages to be worth their hop.
+const COLLECTING_VALIDATOR_COUNTS: RangeInclusive<usize> = 16..=MAX_FULL_MESH_VALIDATORS;
 /// They are a third of the validators apart, so one site's outage leaves a collector.
 const COLLECTOR_COUNT: usize = 3;
 /// The distance to a late collector's replacement varies with the slot, so no validator replaces a whole run.
@@ -23,13 +27,16 @@ impl Core {
     /// Lists the collectors of `slot`, or none if its signatures are broadcast. A late validator is replaced. Validators
     /// need not agree on who is late, since any one common collector suffices.
     fn list_collectors(&self, slot: Slot) -> Vec<ValidatorId> {
-        let is_collected = self.config.uses_collectors && !is_last_slot(slot);
-        let validator_count = self.protocol.stakes.get_validator_count();
+        let members = self.protocol.get_stakes(get_window(slot)).list_members();
+        let validator_count = members.len();
+        let uses_collectors =
+            self.config.uses_collectors.unwrap_or(COLLECTING_VALIDATOR_COUNTS.contains(&validator_count));
+        let is_collected = uses_collectors && !is_last_slot(slot);
         let stride = 1 + slot.to_index() % REPLACEMENT_STRIDE_COUNT;
         let choose_collector = |index: usize| {
             let offset = slot.to_index() % validator_count + index * validator_count / COLLECTOR_COUNT;
             (0..validator_count)
-                .map(|attempt| ValidatorId(((offset + attempt * stride) % validator_count) as u16))
+                .map(|attempt| members[(offset + attempt * stride) % validator_count])
                 .find(|candidate| !self.is_late(*candidate))
         };
         let mut collectors: Vec<_> =
@@ -41,6 +48,16 @@ impl Core {
 
     /// Sends our own signed `message` to its collectors if it has any, and otherwise to everyone.
     pub(super) fn send_signed(&mut self, message: &Message) {
+        let window = match message {
+            Message::Ack(signed) => signed.statement.get_window(),
+            Message::Vote(signed) => signed.statement.get_window(),
+            Message::Timeout(signed, _) => signed.statement.window,
+            _ => self.state.get_window(),
+        };
+        // C5. Its entry proofs leave when a member's would, so a joining validator is not late in its first window (W4).
+        if !self.has_stake(self.config.validator, window) {
+            return self.outputs.flush_deferred_proofs();
+        }
         let collectors: Vec<_> = match message {
             Message::Ack(signed) => self.list_collectors(signed.statement.slot),
             Message::Vote(signed) => self.list_collectors(signed.statement.slot),

@@ -12,7 +12,7 @@ use crate::window::{Window, get_first_slot, get_last_slot, get_next_slot, get_wi
 
 impl Core {
     pub(super) fn are_early_timeouts_active(&self) -> bool {
-        let max_skip_count = self.protocol.stakes.get_validator_count() / 3 + 3;
+        let max_skip_count = self.get_current_stakes().list_members().len() / 3 + 3;
         self.config.uses_early_timeouts && self.timer.get_backoff_steps() as usize <= max_skip_count
     }
 
@@ -42,7 +42,8 @@ impl Core {
     /// Applies W7 to the leader of `block_id`.
     pub(super) fn record_omission(&mut self, block_id: BlockId) {
         if let Some(node) = self.tree.get(block_id) {
-            self.pacing.record_omission(&self.protocol.stakes, node.leader, get_window(node.slot));
+            let window = get_window(node.slot);
+            self.pacing.record_omission(self.protocol.get_stakes(window), node.leader, window);
         }
     }
 
@@ -68,7 +69,7 @@ impl Core {
 
     /// W6: whether over 1/3 of stake has abandoned `window`, so that none of its later blocks can be confirmed in it.
     fn is_abandoned_by_one_third(&self, window: Window) -> bool {
-        let stakes = &self.protocol.stakes;
+        let stakes = self.protocol.get_stakes(window);
         stakes.exceeds_one_third(stakes.sum_stake(self.peers.iter_abandoning(window)))
     }
 
@@ -98,14 +99,22 @@ impl Core {
         if leader == self.config.validator {
             self.leader.record_missed_window(window);
         }
-        self.pacing.record_timeout(&self.protocol.stakes, leader, self.count_received_blocks(window));
+        self.pacing.record_timeout(
+            self.protocol.get_stakes(window),
+            leader,
+            self.count_received_blocks(window),
+        );
     }
 
     /// Takes a delay sample if `block_id`, whose certificate has just ended `window`, is that window's last block.
     pub(super) fn measure_completed_window(&mut self, window: Window, block_id: BlockId) {
         let node = self.tree.get(block_id).filter(|node| node.slot == get_last_slot(window));
         let Some(node) = node.filter(|_| self.recovery.is_active()) else { return };
-        self.pacing.record_completion(&self.protocol.stakes, node.leader, self.now - node.received_at);
+        self.pacing.record_completion(
+            self.protocol.get_stakes(window),
+            node.leader,
+            self.now - node.received_at,
+        );
         if node.leader == self.config.validator
             && node.reputation.get_base_leader(&self.protocol, window) == node.leader
         {

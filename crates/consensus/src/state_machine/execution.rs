@@ -98,7 +98,12 @@ impl Core {
     }
 
     pub(super) fn record_result(&mut self, block_id: BlockId, result_hash: Hash) {
-        let expected = self.tree.get_mut(block_id).map(|node| *node.result_hash.get_or_insert(result_hash));
+        let parent = self.tree.get(block_id).and_then(|node| self.tree.get(node.parent_id));
+        let inherited_start = parent.map_or(Slot(0), |parent| parent.set_start_slot);
+        let expected = self.tree.get_mut(block_id).map(|node| {
+            node.set_start_slot = node.set_start_slot.max(inherited_start);
+            *node.result_hash.get_or_insert(result_hash)
+        });
         match expected {
             Some(expected) if expected != result_hash => {
                 self.enter_halt(HaltReason::ResultChanged { block_id, expected, actual: result_hash })

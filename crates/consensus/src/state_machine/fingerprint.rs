@@ -13,14 +13,15 @@ impl Core {
     pub fn hash_voting_state(&self, hasher: &mut impl Hasher) {
         // The reservation governs only our own proposals.
         let state = SafetyState { reserved_slot: Slot::GENESIS, ..self.state.clone() };
-        (state, self.recovery.phase, self.execution.reported_height).hash(hasher);
+        (state, self.recovery.phase, self.execution.reported_height, self.protocol.get_latest_set().number)
+            .hash(hasher);
         (&self.certificates.certified, &self.timer.switch_slots, self.timer.get_signed_timeout())
             .hash(hasher);
         self.certificates.pending_confirmations.keys().collect::<Vec<_>>().hash(hasher);
         self.voting.votable.keys().collect::<Vec<_>>().hash(hasher);
         self.orphans.iter().map(|orphan| orphan.block.get_id()).collect::<Vec<_>>().hash(hasher);
         for node in self.tree.iter_from(Slot(0)) {
-            (node.id, self.tree.is_confirmed(node)).hash(hasher);
+            (node.id, self.tree.is_confirmed(node), node.set_start_slot).hash(hasher);
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::safety_state::HaltReason;
 use crate::stake::Tally;
 use crate::statement::{Signed, Veto};
 use crate::tree::Node;
-use crate::window::Window;
+use crate::window::{Window, get_window};
 
 /// A dissenter whose result a re-run has refuted causes no re-run for this many windows: about an hour at 10 ms slots.
 const IGNORED_DISSENT_WINDOWS: u64 = 100_000;
@@ -49,6 +49,11 @@ pub(super) struct Disputes {
 }
 
 impl Disputes {
+    pub fn forget_peer(&mut self, peer: ValidatorId) {
+        self.ignored_until.remove(&Dissenter::Differing(peer));
+        self.ignored_until.remove(&Dissenter::Agreeing(peer));
+    }
+
     pub fn count_open(&self) -> usize {
         self.open.len()
     }
@@ -188,7 +193,7 @@ impl Core {
         let dissenters = self.list_verified_dissenters(block_id);
         if self
             .protocol
-            .stakes
+            .get_stakes(get_window(slot))
             .exceeds_one_third(self.tally_differing_votes(slot.0, block_id, local_hash).get_stake())
         {
             return self.enter_halt(HaltReason::ResultDisputed { block_id, local_hash });
@@ -203,8 +208,9 @@ impl Core {
     fn tally_differing_votes(&self, position: u64, block_id: BlockId, local_hash: Hash) -> Tally {
         let claims = self.votes.iter_claims(position);
         let claims = claims.filter(|(vote, _)| vote.block_id == block_id && vote.result_hash != local_hash);
-        let mut tally = Tally::new(&self.protocol.stakes);
-        tally.insert_all(&self.protocol.stakes, claims.flat_map(|(_, signers)| signers.iter()));
+        let stakes = self.protocol.get_stakes(get_window(Slot(position)));
+        let mut tally = Tally::new(stakes);
+        tally.insert_all(stakes, claims.flat_map(|(_, signers)| signers.iter()));
         tally
     }
 
@@ -214,7 +220,7 @@ impl Core {
         let can_open = !node.is_rechecked
             && !self.disputes.is_open(node.id)
             && node.height > self.tree.get_base().height;
-        self.protocol.stakes.exceeds_one_third(voters.get_stake())
+        self.protocol.get_stakes(get_window(node.slot)).exceeds_one_third(voters.get_stake())
             || (can_open && self.has_counted_dissenter(node))
     }
 

@@ -177,7 +177,7 @@ impl Core {
             self.leader.early_parent = None;
         } else if window > get_window(slot) + 1 {
             self.leader.early_parent = None;
-            self.leader.suspensions.insert(leader, self.protocol.schedule.get_epoch(slot));
+            self.leader.suspensions.insert(leader, self.protocol.get_epoch(slot));
         }
     }
 
@@ -196,7 +196,7 @@ impl Core {
     /// Whether missing `window` could be the second miss that S4 needs. We then do not start early, so a predecessor
     /// that splits its last block cannot get us demoted (P4).
     fn risks_demotion(&self, window: Window) -> bool {
-        let get_epoch = |window| self.protocol.schedule.get_epoch(get_first_slot(window));
+        let get_epoch = |window| self.protocol.get_epoch(get_first_slot(window));
         let (completed, epoch) = (self.leader.completed_window, get_epoch(window));
         self.leader.missed_window.is_some_and(|missed| {
             completed < missed || (get_epoch(completed) < epoch && get_epoch(missed) + 1 == epoch)
@@ -223,7 +223,7 @@ impl Core {
         }
         let certified = self.tree.get(self.state.highest_certificate.get_block_id()); // P2
         let acked = self.tree.get(self.state.last_acked.block_id).filter(|node| {
-            let epoch = self.protocol.schedule.get_epoch(node.slot);
+            let epoch = self.protocol.get_epoch(node.slot);
             node.slot == get_last_slot(window)
                 && self.leader.suspensions.get(&node.leader) != Some(&epoch)
                 && !self.risks_demotion(window + 1) // P3
@@ -233,7 +233,8 @@ impl Core {
             let is_unused =
                 !self.leader.has_forfeited(window) && last_draft.is_none_or(|draft| draft.slot < slot);
             let is_ours = || self.tree.get_leader(window, parent) == self.config.validator;
-            (is_unused && parent.slot < slot && parent.is_viable && is_ours()).then_some((slot, parent))
+            (is_unused && parent.slot < slot && parent.is_viable && is_ours() && self.is_set_known(window))
+                .then_some((slot, parent))
         })
     }
 
@@ -313,7 +314,7 @@ impl Core {
         }
         draft.block_id = Some(block.get_id());
         let proofs = Arc::new(std::mem::take(&mut draft.proofs));
-        let signature = self.authenticator.sign_proposal(block.get_id());
+        let signature = self.authenticators.get(get_window(header.slot)).sign_proposal(block.get_id());
         let proposal = Proposal { block, leader: self.config.validator, signature, proofs };
         self.send_after(self.leader.reservation_sequence, Held::Proposal(proposal));
     }

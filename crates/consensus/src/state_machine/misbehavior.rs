@@ -101,9 +101,10 @@ impl Core {
         let window = get_window(vote.slot) + 2;
         let share = self.sign_statement(Timeout { window, high_slot: Slot::GENESIS }).signature;
         let PartialSignature::Share(_, share) = share else { return };
-        let validators = self.protocol.stakes.iter_validators();
+        let validators = self.protocol.get_stakes(window).iter_validators();
         let parts: Vec<_> = validators.map(|signer| PartialSignature::Share(signer, share)).collect();
-        let Some(forged) = self.authenticator.combine_parts(&parts.iter().collect::<Vec<_>>()) else {
+        let Some(forged) = self.authenticators.get(window).combine_parts(&parts.iter().collect::<Vec<_>>())
+        else {
             return;
         };
         let Some(node) = self.tree.get(vote.block_id) else { return };
@@ -128,7 +129,7 @@ impl Core {
         let header = BlockHeader { payload_hash: Hash::digest(&[]), ..header };
         let block =
             Block::new(&self.protocol.chain_id, header, Bytes::new()).expect("an empty payload is valid");
-        let signature = self.authenticator.sign_proposal(block.get_id());
+        let signature = self.authenticators.get(get_window(header.slot)).sign_proposal(block.get_id());
         Proposal { block, leader: self.config.validator, signature, proofs: Arc::default() }
     }
 

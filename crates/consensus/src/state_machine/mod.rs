@@ -18,6 +18,7 @@ mod read_barrier;
 mod recovery;
 mod repair;
 mod restart_block;
+mod set_changes;
 mod timeouts;
 mod upgrade;
 mod voting;
@@ -30,13 +31,14 @@ use mesa_types::{Slot, ValidatorId, Vote};
 
 use crate::activation::Announcement;
 use crate::aggregator::SignatureAggregator;
-use crate::authenticator::Authenticator;
+use crate::authenticator::{Authenticator, SetAuthenticators};
 use crate::budget::Work;
-use crate::config::{Config, Protocol, Restore, RestoreError};
+use crate::config::{Config, Restore, RestoreError};
 use crate::faults::Faults;
 use crate::interface::{Counters, Input, MemoryUsage, Output, Status};
 use crate::message::Message;
 use crate::pacing::Pacing;
+use crate::protocol::Protocol;
 use crate::safety_state::SafetyState;
 use crate::statement::{Ack, PartialSignature, Signed, Statement, Timeout, Veto};
 use crate::timers::{Timer, TimerTable};
@@ -51,7 +53,7 @@ use crate::verification::Verifier;
 pub struct Core {
     config: Arc<Config>,
     protocol: Arc<Protocol>,
-    authenticator: Arc<dyn Authenticator>,
+    authenticators: SetAuthenticators,
     faults: Faults,
     now: Duration,
     timers: TimerTable,
@@ -95,6 +97,8 @@ impl Core {
     ) -> Result<Self, RestoreError> {
         let protocol = config.protocol.clone();
         restore.validate(&protocol)?;
+        let authenticators =
+            SetAuthenticators::new(&protocol, authenticator.as_ref()).ok_or(RestoreError::InvalidSet)?;
         let tree = BlockTree::new(protocol.clone(), &restore);
         let state = restore.safety_state.unwrap_or_else(|| SafetyState {
             is_recovering: true,
@@ -106,10 +110,10 @@ impl Core {
             timers: TimerTable::default(),
             counters: Counters::default(),
             meter: Cell::default(),
-            acks: SignatureAggregator::new(protocol.clone(), authenticator.clone()),
-            votes: SignatureAggregator::new(protocol.clone(), authenticator.clone()),
-            timeouts: SignatureAggregator::new(protocol.clone(), authenticator.clone()),
-            vetoes: SignatureAggregator::new(protocol.clone(), authenticator.clone()),
+            acks: SignatureAggregator::new(protocol.clone(), authenticators.clone()),
+            votes: SignatureAggregator::new(protocol.clone(), authenticators.clone()),
+            timeouts: SignatureAggregator::new(protocol.clone(), authenticators.clone()),
+            vetoes: SignatureAggregator::new(protocol.clone(), authenticators.clone()),
             catch_up: Default::default(),
             certificates: certificates::Certificates::new(tree.get_base()),
             delayed_proposals: Default::default(),
@@ -122,14 +126,14 @@ impl Core {
             outputs: Default::default(),
             peers: peers::Peers::new(&config),
             reads: read_barrier::ReadBarrier::new(&config),
-            recovery: recovery::Recovery::new(&config, &state, now),
+            recovery: recovery::Recovery::new(&state, now),
             repair: repair::Repair::new(restore.first_stored_height),
             restart: Default::default(),
             timer: Default::default(),
             voting: voting::Voting::new(&state),
             config: Arc::new(config),
             protocol,
-            authenticator,
+            authenticators,
             state,
             tree,
         };
@@ -149,9 +153,7 @@ impl Core {
         let (always_runs_rules, progress) = (self.always_runs_rules(&input), self.summarize_progress());
         match input {
             Input::Message { from, message } if self.is_peer(from) => self.handle_peer_message(from, message),
-            Input::Proposal { from, proposal } if self.protocol.stakes.contains(from) => {
-                self.handle_proposal(from, proposal)
-            }
+            Input::Proposal { from, proposal } if self.has_row(from) => self.handle_proposal(from, proposal),
             Input::Certificate(message @ (Message::Certificate(_) | Message::TimeoutCertificate(_))) => {
                 self.handle_message(self.config.validator, message)
             }
@@ -161,6 +163,8 @@ impl Core {
             Input::Durable { sequence } => self.handle_durable(sequence),
             Input::Executed { block_id, result_hash } => self.handle_executed(block_id, result_hash),
             Input::ChecksDivided { slot } => self.disputes.divided_slot = slot,
+            Input::SetScheduled { block_id, start_slot } => self.record_scheduled_set(block_id, start_slot),
+            Input::SetProof(proof) => drop(self.apply_set_proof(&proof)),
             Input::Vetoed { block_id, auditor_result_hash } => {
                 self.handle_local_veto(block_id, auditor_result_hash)
             }
@@ -278,15 +282,21 @@ impl Core {
             Message::RootRequest { nonce } => self.serve_root_request(from, nonce),
             Message::RootReply { nonce, root_height } => self.handle_root_reply(from, nonce, root_height),
             Message::RootReplies(replies) => self.handle_root_replies(from, &replies),
+            Message::SetRequest { number } => self.serve_set_proof(from, number),
+            Message::SetProof(proof) => self.handle_set_proof(from, &proof),
         }
     }
 
     fn get_verifier(&self) -> Verifier<'_> {
-        Verifier { protocol: &self.protocol, authenticator: self.authenticator.as_ref(), meter: &self.meter }
+        Verifier { protocol: &self.protocol, authenticators: &self.authenticators, meter: &self.meter }
     }
 
     fn is_peer(&self, validator: ValidatorId) -> bool {
-        validator != self.config.validator && self.protocol.stakes.contains(validator)
+        validator != self.config.validator && self.has_row(validator)
+    }
+
+    fn has_row(&self, validator: ValidatorId) -> bool {
+        validator.to_index() < self.protocol.get_latest_set().members.len()
     }
 
     /// Whether ACKs, votes, TIMEOUTs and proposals may be signed (H1, R2, R3).
@@ -295,8 +305,8 @@ impl Core {
     }
 
     fn sign_statement<S: Statement>(&self, statement: S) -> Signed<S> {
-        let share =
-            self.authenticator.sign_share(S::DOMAIN, &statement.compute_digest(&self.protocol.chain_id));
+        let authenticator = self.authenticators.get(statement.get_window());
+        let share = authenticator.sign_share(S::DOMAIN, &statement.compute_digest(&self.protocol.chain_id));
         Signed { statement, signature: PartialSignature::Share(self.config.validator, share) }
     }
 }

@@ -58,6 +58,12 @@ impl OutputQueue {
         }
     }
 
+    pub fn flush_deferred_proofs(&mut self) {
+        if !self.deferred_proofs.is_empty() {
+            self.broadcast_message(None);
+        }
+    }
+
     pub fn defer_proof(&mut self, proof: Message, now: Duration) {
         if self.deferred_proofs.len() == MAX_DEFERRED_PROOFS {
             self.deferred_proofs.pop_front();

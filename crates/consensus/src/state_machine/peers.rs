@@ -64,6 +64,15 @@ impl Peers {
         Self { records: FxHashMap::default(), cursor: config.validator.to_index() }
     }
 
+    pub fn forget_peer(&mut self, peer: ValidatorId) {
+        self.records.remove(&peer);
+    }
+
+    /// Cancels every debt, because signatures of a set that we lacked were charged as invalid.
+    pub fn clear_debts(&mut self) {
+        self.records.values_mut().for_each(|record| record.budget = Budget::default());
+    }
+
     pub fn get_history(&self, peer: ValidatorId) -> SignedHistory {
         self.records.get(&peer).map(|record| record.history.clone()).unwrap_or_default()
     }
@@ -103,14 +112,14 @@ fn keep_latest<S: Statement>(latest: &mut Option<Signed<S>>, peer: ValidatorId, 
 }
 
 impl Core {
-    /// Returns the number of validators in the genesis.
-    pub fn get_validator_count(&self) -> usize {
-        self.protocol.stakes.get_validator_count()
-    }
-
     /// Lists the peers whose windows this validator abandons because they are late (W4).
     pub fn list_late_validators(&self) -> Vec<ValidatorId> {
-        self.protocol.stakes.iter_validators().filter(|validator| self.is_late(*validator)).collect()
+        self.get_current_stakes()
+            .list_members()
+            .iter()
+            .copied()
+            .filter(|validator| self.is_late(*validator))
+            .collect()
     }
 
     /// Lists the leaders that the confirmed chain excludes or demotes (S2, S4), in no particular order.
@@ -121,6 +130,9 @@ impl Core {
 
     /// Applies a peer's message, if its budget admits it.
     pub(super) fn handle_peer_message(&mut self, from: ValidatorId, message: Message) {
+        if matches!(message, Message::SetProof(_)) {
+            return self.handle_message(from, message);
+        }
         let is_share =
             matches!(message, Message::Ack(_) | Message::Vote(_) | Message::Timeout(..) | Message::Veto(_));
         if is_share && !self.admit_input(from, Account::Shares) {
@@ -128,17 +140,25 @@ impl Core {
         }
         if matches!(
             message,
-            Message::BlockRequest(_) | Message::RangeRequest(_) | Message::RestartRequest { .. }
+            Message::BlockRequest(_)
+                | Message::RangeRequest(_)
+                | Message::RestartRequest { .. }
+                | Message::SetRequest { .. }
         ) {
             if !self.admit_input(from, Account::Requests) {
                 return;
             }
             self.charge_work(from, Account::Requests, Work::REQUEST);
         }
+        let invalid_count = self.counters.invalid_signature_count;
         self.verify_certificates(from, Account::Messages, |core| {
             core.record_message(from, &message);
             core.handle_message(from, message);
         });
+        // An honest peer's certificate is invalid only if we lack its validator set.
+        if self.counters.invalid_signature_count > invalid_count {
+            self.request_next_set(from);
+        }
     }
 
     /// Like [`Core::run_charged`], with a refund if `handler` obtains a certificate.
@@ -250,15 +270,18 @@ impl Core {
     /// Returns the next peer to ask for blocks, preferring those that are sending and have failed the fewest requests.
     pub(super) fn choose_repair_peer(&mut self) -> Option<ValidatorId> {
         let candidates = &self.config.repair_peers;
+        let windows = [get_window(self.tree.get_base().slot), self.state.get_window()];
         let rank_peer = |offset: &usize| {
-            let record = self.peers.records.get(&candidates[(self.peers.cursor + offset) % candidates.len()]);
+            let peer = candidates[(self.peers.cursor + offset) % candidates.len()];
+            let record = self.peers.records.get(&peer);
+            let is_member = windows.into_iter().any(|window| self.has_stake(peer, window));
             let silence =
                 record.and_then(|record| record.last_heard_at).map_or(Duration::MAX, |time| self.now - time);
             let failure_count = record
                 .filter(|record| record.avoided_until > self.now)
                 .map_or(0, |record| record.failure_count);
             let timeout = self.protocol.window_timeout;
-            (silence > timeout * DEAD_PEER_TIMEOUTS, failure_count, silence > timeout * 2)
+            (silence > timeout * DEAD_PEER_TIMEOUTS, failure_count, !is_member, silence > timeout * 2)
         };
         let offset = (1..=candidates.len()).min_by_key(rank_peer)?;
         self.peers.cursor = (self.peers.cursor + offset) % candidates.len();

@@ -5,9 +5,13 @@
 //! roots that are all finalized here. A faulty peer that reports a high root only leaves itself out of that quorum, so
 //! replies need no proof.
 //!
+//! A reply also names the validator set of its sender's next window. A later set cannot have started before a quorum
+//! names it, and until our finalized block belongs to that set, the read then needs a quorum of both.
+//!
 //! When many validators read, one broadcast carries our request and our replies to all of them, and ACKs and votes
 //! carry them for free. A deferred reply reports the root from when its request arrived, which is after the read.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +22,9 @@ use super::Core;
 use crate::config::Config;
 use crate::interface::{Output, ReadTiming};
 use crate::message::Message;
-use crate::stake::Tally;
+use crate::protocol::Protocol;
+use crate::stake::StakeTable;
+use crate::window::{Window, get_window};
 
 const MAX_OPEN_ROUNDS: usize = 16;
 /// This many requests per round interval are answered at once, so a few reading validators see no added delay. With
@@ -26,6 +32,15 @@ const MAX_OPEN_ROUNDS: usize = 16;
 const IMMEDIATE_REPLY_COUNT: u32 = 3;
 /// Roots this far above our finalized height cannot be reached before the round times out.
 const MAX_ROOT_LEAD: u64 = 1024;
+
+/// A reply's `root_height` holds the set number from this bit on, so the replies of the genesis set keep their encoding.
+const SET_NUMBER_SHIFT: u32 = 40;
+
+#[derive(Clone, Copy)]
+struct Reply {
+    root_height: u64,
+    set_number: u32,
+}
 
 #[derive(Clone)]
 struct Round {
@@ -36,14 +51,32 @@ struct Round {
     /// When a quorum had replied, whatever its roots.
     quorum_at: Option<Duration>,
     deadline: Duration,
-    replied: Tally,
-    stake_by_root_height: BTreeMap<u64, u64>,
+    /// The set of our finalized block at the start.
+    set_number: u32,
+    replies: BTreeMap<ValidatorId, Reply>,
+    /// Their stake, each in the set of our finalized block at its arrival. It only spares sums that cannot reach a quorum.
+    replied_stake: u64,
 }
 
 impl Round {
-    /// Returns the stake that replied with a root of at most `max_root_height`.
-    fn sum_stake(&self, max_root_height: u64) -> u64 {
-        self.stake_by_root_height.range(..=max_root_height).map(|(_, stake)| stake).sum()
+    /// Returns the stake that replied with a root of at most `max_root_height` and a set of at most `max_set_number`.
+    fn sum_stake(&self, stakes: &StakeTable, max_root_height: u64, max_set_number: u32) -> u64 {
+        let is_counted =
+            |reply: &Reply| reply.root_height <= max_root_height && reply.set_number <= max_set_number;
+        stakes.sum_stake(self.replies.iter().filter(|(_, reply)| is_counted(reply)).map(|(peer, _)| *peer))
+    }
+
+    /// Whether the replies show that nothing above our finalized block, in `window` at `height`, was finalized earlier.
+    fn is_complete(&self, protocol: &Protocol, window: Window, height: u64) -> bool {
+        let has_quorum = |window, max_set_number| {
+            let stakes = protocol.get_stakes(window);
+            stakes.is_quorum(self.sum_stake(stakes, height, max_set_number))
+        };
+        let number = protocol.get_set(window).number;
+        has_quorum(window, number)
+            || protocol.get_set_proof(number + 1).is_some_and(|next| {
+                has_quorum(window, number + 1) && has_quorum(get_window(next.set.start_slot), number + 1)
+            })
     }
 }
 
@@ -93,14 +126,14 @@ impl Core {
         if !self.defers_replies() || !self.has_read_messages() {
             return 0;
         }
-        let finalized_height = self.tree.get_base().height;
-        let sum_stake = |round: &Round| {
-            round.sum_stake(if round.quorum_at.is_some() { finalized_height } else { u64::MAX })
+        let base = self.tree.get_base();
+        let stakes = self.protocol.get_stakes(get_window(base.slot));
+        let sum_stake = |round: &Round| match round.quorum_at {
+            Some(_) => round.sum_stake(stakes, base.height, u32::MAX),
+            None => round.replied_stake,
         };
         let highest_stake = self.reads.rounds.iter().map(sum_stake).max();
-        highest_stake.map_or(usize::MAX, |stake| {
-            self.protocol.stakes.count_missing_validators(stake).saturating_sub(1)
-        })
+        highest_stake.map_or(usize::MAX, |stake| stakes.count_missing_validators(stake).saturating_sub(1))
     }
 
     fn defers_replies(&self) -> bool {
@@ -111,9 +144,15 @@ impl Core {
         self.reads.waiting = Some((request, self.reads.waiting.map_or(self.now, |(_, since)| since)));
     }
 
-    /// Returns `None` while our disk may be stale (R2) or after it was lost (R3).
+    /// Returns our reply. It is `None` while our disk may be stale (R2), after it was lost (R3), or if the set of our next
+    /// window is unknown (C3).
     fn get_voted_root_height(&self) -> Option<u64> {
-        self.voting.voted_root_height.filter(|_| self.recovery.is_active())
+        let next_window = self.state.get_window() + 1;
+        let height = self
+            .voting
+            .voted_root_height
+            .filter(|_| self.recovery.is_active() && self.is_set_known(next_window))?;
+        Some(height | u64::from(self.protocol.get_set(next_window).number) << SET_NUMBER_SHIFT)
     }
 
     pub(super) fn serve_root_request(&mut self, from: ValidatorId, nonce: u64) {
@@ -143,13 +182,20 @@ impl Core {
 
     /// A reply also answers every earlier round, whose reads are older than its request.
     pub(super) fn handle_root_reply(&mut self, from: ValidatorId, nonce: u64, root_height: u64) {
-        let (stakes, finalized_height) = (&self.protocol.stakes, self.tree.get_base().height);
+        let base = self.tree.get_base();
+        let stakes = self.protocol.get_stakes(get_window(base.slot));
+        let reply = Reply {
+            root_height: root_height % (1 << SET_NUMBER_SHIFT),
+            set_number: (root_height >> SET_NUMBER_SHIFT) as u32,
+        };
         let Some(index) = self.reads.rounds.iter().position(|round| round.nonce == nonce) else { return };
         for round in self.reads.rounds.range_mut(..=index) {
-            if root_height <= finalized_height + MAX_ROOT_LEAD && round.replied.insert(stakes, from) {
-                *round.stake_by_root_height.entry(root_height.max(finalized_height)).or_default() +=
-                    stakes.get_stake(from);
-                if round.quorum_at.is_none() && stakes.is_quorum(round.replied.get_stake()) {
+            if reply.root_height <= base.height + MAX_ROOT_LEAD
+                && let Entry::Vacant(entry) = round.replies.entry(from)
+            {
+                entry.insert(reply);
+                round.replied_stake += stakes.get_stake(from);
+                if round.quorum_at.is_none() && stakes.is_quorum(round.replied_stake) {
                     round.quorum_at = Some(self.now);
                 }
             }
@@ -159,8 +205,12 @@ impl Core {
 
     /// Completes the latest round that has its quorum, and with it all earlier ones.
     fn release_reads(&mut self) {
-        let finalized_height = self.tree.get_base().height;
-        let has_quorum = |round: &Round| self.protocol.stakes.is_quorum(round.sum_stake(finalized_height));
+        let (base, protocol) = (self.tree.get_base(), &self.protocol);
+        let window = get_window(base.slot);
+        let has_quorum = |round: &Round| {
+            (round.quorum_at.is_some() || round.set_number != protocol.get_set(window).number)
+                && round.is_complete(protocol, window, base.height)
+        };
         if let Some(index) = self.reads.rounds.iter().rposition(has_quorum) {
             for round in self.reads.rounds.drain(..=index) {
                 let quorum_at = round.quorum_at.unwrap_or(self.now);
@@ -242,9 +292,10 @@ impl Core {
             waiting_since,
             started_at: self.now,
             quorum_at: None,
+            set_number: self.protocol.get_set(get_window(self.tree.get_base().slot)).number,
             deadline: (waiting_since + self.config.read_timeout).max(self.now + self.config.read_timeout / 2),
-            replied: Tally::new(&self.protocol.stakes),
-            stake_by_root_height: BTreeMap::new(),
+            replies: BTreeMap::new(),
+            replied_stake: 0,
         });
         self.outputs.broadcast_message(Some(Message::RootRequest { nonce }));
         if let Some(root_height) = self.get_voted_root_height() {

@@ -1,20 +1,21 @@
 //! The restart exchange (R2) and recovery from a lost or stale disk (R3).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_types::{Slot, ValidatorId};
 
 use super::Core;
-use crate::config::Config;
+
 use crate::interface::RecoveryPhase;
 use crate::lockout::Tower;
 use crate::message::{Message, RestartReply, SignedHistory};
 use crate::rules::{SafetyRule, check_resumption, compute_fence, require};
 use crate::safety_state::SafetyState;
-use crate::stake::Tally;
+use crate::stake::StakeTable;
 use crate::statement::{Signed, Statement};
-use crate::window::{Window, get_last_slot};
+use crate::window::{Window, get_last_slot, get_window};
 
 /// From this request on, 1.5 window timeouts after the start, over 1/3 of the stake of `Config::restart_peers` suffices.
 /// With nearly 1/3 of all validators down, many have more than 1/3 of their neighbors down.
@@ -30,7 +31,7 @@ fn get_neighbor_request_limit(validator_count: usize) -> u32 {
 pub(super) struct Recovery {
     pub phase: RecoveryPhase,
     pub is_replayed: bool,
-    replied: Tally,
+    replied: BTreeSet<ValidatorId>,
     pub request_count: u32,
     next_request_at: Duration,
     /// When the wait for the remaining peers ends, once a quorum has replied.
@@ -40,7 +41,7 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(config: &Config, state: &SafetyState, now: Duration) -> Self {
+    pub fn new(state: &SafetyState, now: Duration) -> Self {
         Self {
             phase: if state.is_recovering {
                 RecoveryPhase::CollectingReplies
@@ -48,12 +49,16 @@ impl Recovery {
                 RecoveryPhase::Starting
             },
             is_replayed: false,
-            replied: Tally::new(&config.protocol.stakes),
+            replied: BTreeSet::new(),
             request_count: 0,
             next_request_at: now,
             grace_deadline: None,
             stored_certificate_slot: state.highest_certificate.get_slot(),
         }
+    }
+
+    pub fn forget_peer(&mut self, peer: ValidatorId) {
+        self.replied.remove(&peer);
     }
 
     pub fn is_active(&self) -> bool {
@@ -82,12 +87,19 @@ impl Core {
     }
 
     pub(super) fn handle_restart_reply(&mut self, from: ValidatorId, reply: &RestartReply) {
-        if reply.nonce != self.config.nonce_seed || !self.recovery.replied.insert(&self.protocol.stakes, from)
-        {
+        if reply.nonce != self.config.nonce_seed || self.recovery.replied.contains(&from) {
             return;
         }
         self.apply_certificate(&reply.certificate);
         reply.timeout_certificate.iter().for_each(|proof| self.apply_timeout_certificate(proof));
+        // Certificates of a validator set that we lack raise no fence, so such a reply must be repeated.
+        let timeout_window = reply.timeout_certificate.as_ref().map_or(0, |proof| proof.window);
+        if reply.certificate.get_proven_window() > self.state.get_window()
+            || timeout_window >= self.state.get_window()
+        {
+            return;
+        }
+        self.recovery.replied.insert(from);
         // A reply that arrives after we have started to sign proves a stale disk all the same.
         if !self.state.is_recovering && self.is_ahead_of_disk(&reply.history) {
             self.recovery.phase = RecoveryPhase::CollectingReplies;
@@ -110,7 +122,11 @@ impl Core {
             || history.proposal.is_some_and(|(header, signature)| {
                 let block_id = header.compute_id(&self.protocol.chain_id);
                 header.slot > state.reserved_slot
-                    && self.authenticator.verify_proposal(self.config.validator, block_id, &signature)
+                    && self.authenticators.get(get_window(header.slot)).verify_proposal(
+                        self.config.validator,
+                        block_id,
+                        &signature,
+                    )
             })
     }
 
@@ -119,15 +135,19 @@ impl Core {
             statement.get_position() > position
                 && signature.is_share_of(self.config.validator)
                 && self
-                    .authenticator
+                    .authenticators
+                    .get(statement.get_window())
                     .combine_parts(&[signature])
                     .is_some_and(|share| self.get_verifier().verify_aggregate(statement, &share))
         })
     }
 
     pub(super) fn advance_recovery(&mut self) -> Option<Duration> {
-        let stakes = &self.protocol.stakes;
-        let peer_stake = self.recovery.replied.get_stake();
+        if self.recovery.is_active() {
+            return None;
+        }
+        let (window, stakes) = (self.state.get_window(), self.get_current_stakes());
+        let peer_stake = stakes.sum_stake(self.recovery.replied.iter().copied());
         let stake_with_self = peer_stake + stakes.get_stake(self.config.validator);
         let (neighbor_stake, replied_neighbor_stake) = self.sum_neighbor_stakes();
         let required_thirds = if self.recovery.request_count < RELAXED_REQUEST_COUNT { 2 } else { 1 };
@@ -136,11 +156,11 @@ impl Core {
             || (has_neighbor_quorum && replied_neighbor_stake == neighbor_stake);
         // With an overlay, only neighbors stay connected to a running process with our key, so only they refuse us.
         let has_neighbor_reply = (self.config.restart_peers.as_ref())
-            .is_none_or(|neighbors| neighbors.iter().any(|peer| self.recovery.replied.contains(*peer)));
+            .is_none_or(|neighbors| neighbors.iter().any(|peer| self.recovery.replied.contains(peer)));
         if self.recovery.phase == RecoveryPhase::CollectingReplies && has_neighbor_reply {
             self.set_fence();
         }
-        let (stakes, mut grace_deadline) = (&self.protocol.stakes, None);
+        let (stakes, mut grace_deadline) = (self.protocol.get_stakes(window), None);
         match self.recovery.phase {
             RecoveryPhase::Starting
                 if (stakes.is_quorum(stake_with_self) && has_neighbor_reply) || has_neighbor_quorum =>
@@ -156,8 +176,9 @@ impl Core {
             RecoveryPhase::AwaitingCertificate { fence } => self.resume_above(fence),
             _ => {}
         }
+        let needs_replies = self.recovery.phase == RecoveryPhase::CollectingReplies || !has_all_replies;
         let request_deadline =
-            (self.recovery.is_collecting() && !has_all_replies).then(|| self.request_replies());
+            (self.recovery.is_collecting() && needs_replies).then(|| self.request_replies());
         grace_deadline.into_iter().chain(request_deadline).min()
     }
 
@@ -170,27 +191,34 @@ impl Core {
     fn sum_neighbor_stakes(&self) -> (u64, u64) {
         let neighbors =
             self.get_restart_peers().unwrap_or_default().iter().copied().filter(|peer| self.is_peer(*peer));
-        let replied = neighbors.clone().filter(|peer| self.recovery.replied.contains(*peer));
-        (self.protocol.stakes.sum_stake(neighbors), self.protocol.stakes.sum_stake(replied))
+        let replied = neighbors.clone().filter(|peer| self.recovery.replied.contains(peer));
+        (self.get_current_stakes().sum_stake(neighbors), self.get_current_stakes().sum_stake(replied))
     }
 
     /// Moves on from [`RecoveryPhase::CollectingReplies`] once a quorum of other validators has replied (R3).
     fn set_fence(&mut self) {
-        let (faults, stakes) = (&self.faults, &self.protocol.stakes);
+        let faults = &self.faults;
         if faults.permits(require(false, SafetyRule::RecoverAfterDiskLoss)) {
             self.state.is_recovering = false;
             self.recovery.phase = RecoveryPhase::Starting;
             return;
         }
-        let count_self = |stake| stake + stakes.get_stake(self.config.validator);
-        let stake = faults.apply_mutation(
-            SafetyRule::RecoveryExcludesSelf,
-            self.recovery.replied.get_stake(),
-            count_self,
-        );
-        if let Some(fence) = compute_fence(stakes, &self.state, stake) {
+        let sum_replied_stake = |stakes: &StakeTable| {
+            let count_self = |stake| stake + stakes.get_stake(self.config.validator);
+            let stake = stakes.sum_stake(self.recovery.replied.iter().copied());
+            faults.apply_mutation(SafetyRule::RecoveryExcludesSelf, stake, count_self)
+        };
+        if let Some(fence) = compute_fence(&self.protocol, &self.state, sum_replied_stake) {
             let fence = faults.apply_mutation(SafetyRule::FenceAboveProvenWindow, fence, |fence| fence - 1);
             self.recovery.phase = RecoveryPhase::AwaitingCertificate { fence };
+        }
+    }
+
+    /// Collects replies again if the fence belongs to a newly adopted set, which starts in `start_window` (R3).
+    pub(super) fn recheck_fence(&mut self, start_window: Window) {
+        if matches!(self.recovery.phase, RecoveryPhase::AwaitingCertificate { fence } if fence >= start_window)
+        {
+            self.recovery.phase = RecoveryPhase::CollectingReplies;
         }
     }
 
@@ -218,15 +246,14 @@ impl Core {
             if self.recovery.request_count == 0 && self.state.is_recovering {
                 self.outputs.request_persist(); // R3's marker.
             }
-            let request_limit = get_neighbor_request_limit(self.protocol.stakes.get_validator_count());
+            let stakes = self.protocol.get_stakes(Window::MAX);
+            let request_limit = get_neighbor_request_limit(stakes.get_validator_count());
             let neighbors = self.get_restart_peers().filter(|_| self.recovery.request_count < request_limit);
-            if neighbors.is_none() && self.recovery.replied.get_stake() == 0 {
+            if neighbors.is_none() && self.recovery.replied.is_empty() {
                 self.outputs.broadcast_message(Some(request));
             } else {
-                for peer in
-                    neighbors.map_or_else(|| self.protocol.stakes.iter_validators().collect(), <[_]>::to_vec)
-                {
-                    if self.is_peer(peer) && !self.recovery.replied.contains(peer) {
+                for peer in neighbors.map_or_else(|| stakes.iter_validators().collect(), <[_]>::to_vec) {
+                    if self.is_peer(peer) && !self.recovery.replied.contains(&peer) {
                         self.outputs.send_message(peer, request.clone());
                     }
                 }

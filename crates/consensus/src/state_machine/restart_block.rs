@@ -15,6 +15,7 @@ use super::Core;
 use super::output_queue::Held;
 use crate::message::{Message, Proposal};
 use crate::statement::Ack;
+use crate::window::get_window;
 
 #[derive(Clone, Default)]
 pub(super) struct RestartCandidates {
@@ -78,6 +79,9 @@ impl Core {
     pub(super) fn ack_restart_block(&mut self, ack: Ack) -> Option<Duration> {
         let node = self.tree.get(ack.block_id)?;
         self.tree.get(self.state.highest_certificate.get_block_id())?;
+        if !self.is_set_known(get_window(ack.slot)) {
+            return None;
+        }
         if !self.is_lockout_respected(node) || !self.is_supported(node) {
             self.state.restart_blocks.0.pop();
             return None;

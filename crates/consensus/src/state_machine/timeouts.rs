@@ -22,6 +22,7 @@ const RETAINED_WINDOWS: u64 = 4;
 #[derive(Clone, Default)]
 pub(super) struct WindowTimer {
     started_at: Duration,
+    set_request_at: Duration,
     /// TIMEOUTs signed since the last new confirmation.
     backoff_steps: u32,
     /// Our TIMEOUT for the current window, and when to resend it.
@@ -74,6 +75,9 @@ impl Core {
             return self.ack_restart_block(ack);
         }
         let window = self.state.get_window();
+        if !self.is_set_known(window) {
+            return Some(self.await_set());
+        }
         let deadline = match &self.timer.signed {
             Some((_, resend_at)) => *resend_at,
             None => self.compute_expiry(window),
@@ -82,7 +86,10 @@ impl Core {
             return Some(deadline);
         }
         let signed = match self.timer.signed.take() {
-            Some((signed, _)) => signed,
+            Some((signed, _)) => {
+                self.poll_next_set();
+                signed
+            }
             None => self.sign_timeout(window),
         };
         let resend_at = self.now + self.protocol.window_timeout;
@@ -95,6 +102,15 @@ impl Core {
         let sequence = self.outputs.request_persist();
         self.send_after(sequence, Held::Message(message));
         Some(resend_at)
+    }
+
+    /// C3: asks for the current window's validator set once per timeout, and returns when to ask next.
+    fn await_set(&mut self) -> Duration {
+        if self.timer.set_request_at <= self.now {
+            self.timer.set_request_at = self.now + self.protocol.window_timeout;
+            self.poll_next_set();
+        }
+        self.timer.set_request_at
     }
 
     fn sign_timeout(&mut self, window: Window) -> Signed<Timeout> {
@@ -118,7 +134,10 @@ impl Core {
 
     fn compute_expiry(&self, window: Window) -> Duration {
         let expiry = self.timer.started_at + self.compute_timeout();
-        self.check_early_timeout(window).map_or(expiry, |time| time.min(expiry))
+        match self.compute_slowdown_timeout(window) {
+            Some(timeout) => expiry.max(self.timer.started_at + timeout),
+            None => self.check_early_timeout(window).map_or(expiry, |time| time.min(expiry)),
+        }
     }
 
     pub(super) fn handle_timeout(
@@ -140,7 +159,7 @@ impl Core {
 
     fn form_timeout_certificate(&mut self, window: Window) {
         let protocol = self.protocol.clone();
-        let stakes = &protocol.stakes;
+        let stakes = protocol.get_stakes(window);
         let stake_bound = self
             .timeouts
             .iter_claims(window)

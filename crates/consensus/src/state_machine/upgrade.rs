@@ -11,7 +11,7 @@ use crate::config::Config;
 use crate::interface::RulesStatus;
 use crate::safety_state::HaltReason;
 use crate::tree::Node;
-use crate::window::{Window, is_first_slot};
+use crate::window::{Window, get_window, is_first_slot};
 
 const ANNOUNCEMENT_INTERVAL_TIMEOUTS: u32 = 5;
 /// With an overlay, the leader of one in this many windows receives every validator's announcement.
@@ -94,7 +94,7 @@ impl Core {
     }
 
     pub(super) fn get_rules_status(&self) -> RulesStatus {
-        let (announcements, stakes) = (&self.upgrade.announcements, &self.protocol.stakes);
+        let (announcements, stakes) = (&self.upgrade.announcements, self.get_current_stakes());
         let versions =
             announcements.iter_current(self.now).map(|(_, announcement)| announcement.supported_version);
         let tip = self.tree.get_confirmed_tip();
@@ -108,7 +108,12 @@ impl Core {
             status.approvers = self.list_approvers(version);
             let stake = u128::from(stakes.sum_stake(status.approvers.iter().copied()));
             status.approved_stake_percent = (stake * 100 / u128::from(stakes.get_total_stake())) as u8;
-            let peers = self.config.repair_peers.iter().copied();
+            let peers = self
+                .config
+                .repair_peers
+                .iter()
+                .copied()
+                .filter(|peer| stakes.get_stake(*peer) > 0 || self.has_stake(*peer, Window::MAX));
             status.outdated_peers = peers.filter(|peer| !announcements.has_support(*peer, version)).collect();
             status.outdated_peers.sort_unstable();
         }
@@ -155,7 +160,8 @@ impl Core {
         if self.faults.is_active(|faults| faults.raise_rules_version) {
             return self.config.supported_rules_version;
         }
-        let (inherited, stakes) = (self.get_inherited_version(parent), &self.protocol.stakes);
+        let (inherited, stakes) =
+            (self.get_inherited_version(parent), self.protocol.get_stakes(get_window(slot)));
         let (_, retry_at) = self.upgrade.raises.get(&self.config.validator).copied().unwrap_or_default();
         if !is_first_slot(slot) || self.now < self.upgrade.next_raise_at.max(retry_at) {
             return inherited;

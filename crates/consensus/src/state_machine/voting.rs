@@ -11,7 +11,7 @@ use crate::rules::{BlockFacts, SafetyRule, check_ack, check_votable, require};
 use crate::safety_state::SafetyState;
 use crate::statement::{Ack, Signed};
 use crate::tree::Node;
-use crate::window::{get_first_slot, get_window};
+use crate::window::{get_first_slot, get_window, is_last_slot};
 
 #[derive(Clone)]
 pub(super) struct Voting {
@@ -71,6 +71,16 @@ impl Core {
             && self.is_version_permitted(node, parent)
             && self.is_confirmed_ancestor_proven(node, parent)
             && self.is_lockout_respected(node)
+            && self.is_set_known(get_window(node.slot))
+            && !self.awaits_confirmation(node)
+    }
+
+    /// C4: shortly before the signing limit, ACKs alone must not end windows either.
+    fn awaits_confirmation(&self, node: &Node) -> bool {
+        let window = get_window(node.slot);
+        is_last_slot(node.slot)
+            && get_window(self.certificates.highest_confirmed_slot) < window
+            && self.compute_slowdown_timeout(window).is_some()
     }
 
     /// B2.

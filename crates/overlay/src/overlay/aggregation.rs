@@ -3,14 +3,14 @@
 
 use std::time::Duration;
 
-use mesa_consensus::{PartialSignature, SignatureShare, SumVerifier};
+use mesa_consensus::{PartialSignature, SetAuthenticators, SignatureShare, SumVerifier};
 use mesa_network::Channel;
 use mesa_types::confirmation::SignatureData;
 use mesa_types::{QuorumSignature, ValidatorId};
 use rustc_hash::FxHashMap;
 
-use super::Overlay;
 use super::escalation::Retry;
+use super::{Overlay, get_topic_window};
 use crate::collection::{Part, PartSet};
 use crate::wire::{Item, Topic};
 
@@ -144,10 +144,11 @@ impl Overlay {
 
     /// Adds a share of our row, and schedules the sum for our column.
     pub(super) fn add_share(&mut self, signer: ValidatorId, topic: Topic, share: SignatureShare) {
-        let (column, committee) = (self.grid.get_column(signer), self.config.committee.clone());
+        let (column, protocol) = (self.grid.get_column(signer), self.config.protocol.clone());
+        let stakes = protocol.get_stakes(get_topic_window(&topic));
         let part = Part {
             signature: PartialSignature::Share(signer, share),
-            stake: committee.get_stake(signer),
+            stake: stakes.get_stake(signer),
             sender: signer,
         };
         let is_new = self
@@ -159,7 +160,7 @@ impl Overlay {
         }
         let connected_peers = self.links.row_peers.iter().filter(|peer| (self.links.is_connected)(**peer));
         let row_stake: u64 =
-            connected_peers.chain([&self.config.own_id]).map(|member| committee.get_stake(*member)).sum();
+            connected_peers.chain([&self.config.own_id]).map(|member| stakes.get_stake(*member)).sum();
         let Some(collection) = self.collections.get_mut(&topic) else { return };
         if is_new {
             collection.shares.insert_part(column, part);
@@ -167,7 +168,7 @@ impl Overlay {
         if collection.shares.get_stake() <= collection.sent_stake {
             return;
         }
-        let get_percent = |stake: u64| u128::from(stake) * 100 / u128::from(row_stake);
+        let get_percent = |stake: u64| u128::from(stake) * 100 / u128::from(row_stake.max(1));
         let delay = match get_percent(collection.shares.get_stake()) {
             PROMPT_STAKE_PERCENT.. if get_percent(collection.sent_stake) < PROMPT_STAKE_PERCENT => {
                 Duration::ZERO
@@ -179,7 +180,9 @@ impl Overlay {
     }
 
     fn verify_part(&mut self, topic: &Topic, part: &Part) -> bool {
-        let is_valid = build_verifier(&self.config, topic).verify_sum(&[&part.signature]).is_some();
+        let is_valid = build_verifier(&self.config, &self.authenticators, topic)
+            .verify_sum(&[&part.signature])
+            .is_some();
         if !is_valid {
             self.record_fault(part.sender);
         }
@@ -194,7 +197,8 @@ impl Overlay {
     ) -> Option<QuorumSignature> {
         let mut faulty_senders = Vec::new();
         let parts = select_parts(self.collections.get_mut(topic)?);
-        let sum = parts.aggregate_parts(&build_verifier(&self.config, topic), &mut faulty_senders);
+        let sum = parts
+            .aggregate_parts(&build_verifier(&self.config, &self.authenticators, topic), &mut faulty_senders);
         for sender in faulty_senders {
             self.record_fault(sender);
         }
@@ -210,8 +214,11 @@ impl Overlay {
     fn sum_shares(&mut self, topic: &Topic) -> Option<QuorumSignature> {
         let shares: Vec<_> =
             self.collections.get(topic)?.shares.iter_parts().map(|part| &part.signature).collect();
-        let unverified_sum =
-            if self.is_cautious(topic) { None } else { self.config.authenticator.combine_parts(&shares) };
+        let unverified_sum = if self.is_cautious(topic) {
+            None
+        } else {
+            self.authenticators.get(get_topic_window(topic)).combine_parts(&shares)
+        };
         unverified_sum.or_else(|| self.aggregate_parts(topic, |collection| &mut collection.shares))
     }
 
@@ -269,8 +276,8 @@ impl Overlay {
     }
 
     /// Returns the row to which all signers of `aggregate` belong, if it is well-formed.
-    fn find_row(&self, aggregate: &QuorumSignature) -> Option<usize> {
-        let is_well_formed = aggregate.signers.is_well_formed(self.grid.get_validator_count())
+    fn find_row(&self, topic: &Topic, aggregate: &QuorumSignature) -> Option<usize> {
+        let is_well_formed = aggregate.signers.is_well_formed(self.get_stakes(topic).get_validator_count())
             && !matches!(&aggregate.data, SignatureData::Ed25519(list) if list.len() != aggregate.signers.iter().count());
         let mut rows = aggregate.signers.iter().map(|signer| self.grid.get_row(signer));
         rows.next().filter(|first| is_well_formed && rows.all(|row| row == *first))
@@ -278,8 +285,8 @@ impl Overlay {
 
     /// Keeps `aggregate` if it has more stake than the one that is known for its row.
     fn add_row(&mut self, sender: ValidatorId, topic: Topic, aggregate: QuorumSignature) {
-        let Some(row) = self.find_row(&aggregate) else { return self.record_fault(sender) };
-        let stake = self.config.committee.compute_stake(&aggregate.signers);
+        let Some(row) = self.find_row(&topic, &aggregate) else { return self.record_fault(sender) };
+        let stake = self.get_stakes(&topic).sum_stake(aggregate.signers.iter());
         let previous = self.collections.get(&topic).and_then(|collection| collection.rows.get_part(row));
         let is_correction = |previous: &Part| previous.sender == sender && sender == self.config.own_id;
         if previous.is_some_and(|previous| previous.stake >= stake && !is_correction(previous)) {
@@ -325,7 +332,11 @@ impl Overlay {
     }
 }
 
-pub(super) fn build_verifier<'a>(config: &'a super::OverlayConfig, topic: &Topic) -> SumVerifier<'a> {
+pub(super) fn build_verifier<'a>(
+    config: &super::OverlayConfig,
+    authenticators: &'a SetAuthenticators,
+    topic: &Topic,
+) -> SumVerifier<'a> {
     let (domain, digest) = topic.compute_signed_digest(&config.committee.get_chain_id());
-    SumVerifier { authenticator: config.authenticator.as_ref(), domain, digest }
+    SumVerifier { authenticator: authenticators.get(get_topic_window(topic)), domain, digest }
 }

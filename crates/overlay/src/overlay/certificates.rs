@@ -228,20 +228,21 @@ impl Overlay {
         );
     }
 
-    /// Whether `signers` hold a quorum. One that occurs twice counts once.
-    fn has_quorum(&self, signers: impl Iterator<Item = ValidatorId>) -> bool {
-        let committee = &self.config.committee;
-        let mut counted = SignerSet::new(committee.get_validator_count());
-        let signers = signers
-            .filter(|signer| signer.to_index() < committee.get_validator_count() && counted.insert(*signer));
-        signers.map(|signer| committee.get_stake(signer)).sum::<u64>() >= committee.get_quorum_stake()
+    /// Whether `signers` hold a quorum for `topic`. One that occurs twice counts once.
+    fn has_quorum(&self, topic: &Topic, signers: impl Iterator<Item = ValidatorId>) -> bool {
+        let stakes = self.get_stakes(topic);
+        let mut counted = SignerSet::new(stakes.get_validator_count());
+        let signers = signers.filter(|signer| stakes.get_stake(*signer) > 0 && counted.insert(*signer));
+        stakes.is_quorum(stakes.sum_stake(signers))
     }
 
     fn verify_quorum(&self, groups: &[(Topic, &QuorumSignature)]) -> bool {
         groups.len() <= self.grid.get_validator_count()
-            && self.has_quorum(groups.iter().flat_map(|(_, group)| group.signers.iter()))
+            && groups.first().is_some_and(|(topic, _)| {
+                self.has_quorum(topic, groups.iter().flat_map(|(_, group)| group.signers.iter()))
+            })
             && groups.iter().all(|(topic, group)| {
-                let verifier = build_verifier(&self.config, topic);
+                let verifier = build_verifier(&self.config, &self.authenticators, topic);
                 verifier.authenticator.verify_aggregate(verifier.domain, &verifier.digest, group)
             })
     }
@@ -256,11 +257,11 @@ impl Overlay {
         let counted = || self.collections.iter().filter(|(other, _)| is_counted(other));
         let stake_bound =
             counted().fold(0, |sum: u64, (_, collection)| sum.saturating_add(collection.rows.get_stake()));
-        if stake_bound < self.config.committee.get_quorum_stake() {
+        if !self.get_stakes(&topic).is_quorum(stake_bound) {
             return;
         }
         let parts = counted().flat_map(|(_, collection)| collection.rows.iter_parts());
-        if !self.has_quorum(parts.flat_map(|part| part.signature.iter_signers())) {
+        if !self.has_quorum(&topic, parts.flat_map(|part| part.signature.iter_signers())) {
             return;
         }
         let mut groups = Vec::new();
@@ -269,7 +270,7 @@ impl Overlay {
                 self.aggregate_parts(&topic, |collection| &mut collection.rows).map(|sum| (topic, sum)),
             );
         }
-        if !self.has_quorum(groups.iter().flat_map(|(_, sum)| sum.signers.iter())) {
+        if !self.has_quorum(&topic, groups.iter().flat_map(|(_, sum)| sum.signers.iter())) {
             return;
         }
         let (own_id, mut timeout_groups) = (self.config.own_id, Vec::new());

@@ -11,10 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use mesa_consensus::{Authenticator, LeaderView, Message, PartialSignature, Proposal, Protocol};
+use mesa_consensus::{
+    Authenticator, LeaderView, Message, PartialSignature, Proposal, Protocol, SetAuthenticators, StakeTable,
+    Statement, Window,
+};
 use mesa_crypto::{Committee, SigningKey};
 use mesa_network::Channel;
-use mesa_types::ValidatorId;
+use mesa_types::{SetProof, ValidatorId};
 
 use crate::links::Links;
 use crate::wire::{Item, Topic, decode_frame};
@@ -24,9 +27,9 @@ use crate::{Grid, RecentLeaders};
 pub struct OverlayConfig {
     /// The consensus parameters.
     pub protocol: Arc<Protocol>,
-    /// The stakes, and the keys that sign routed messages.
+    /// The latest set of `protocol`, whose keys sign routed messages.
     pub committee: Arc<Committee>,
-    /// The core's authenticator, normally a [`CachingAuthenticator`](crate::CachingAuthenticator).
+    /// The core's authenticator under `committee`, normally a [`CachingAuthenticator`](crate::CachingAuthenticator).
     pub authenticator: Arc<dyn Authenticator>,
     /// This validator.
     pub own_id: ValidatorId,
@@ -52,6 +55,8 @@ pub enum Event {
     Disseminate(Proposal),
     /// The core's output of this name.
     ViewChanged(LeaderView),
+    /// The core has verified and adopted the next validator set. It must not be dropped.
+    SetAdopted(Arc<SetProof>),
     /// The mempool forwards `payload` to `leader`.
     ForwardTransactions { leader: ValidatorId, payload: Bytes },
     /// [`Overlay::get_next_deadline`] has passed.
@@ -93,6 +98,7 @@ pub struct OverlayCounters {
 /// sleep until the next event or [`Overlay::get_next_deadline`]. Times are monotonic, from any origin.
 pub struct Overlay {
     config: OverlayConfig,
+    authenticators: SetAuthenticators,
     grid: Grid,
     now: Duration,
     deadline: Option<Duration>,
@@ -109,6 +115,15 @@ pub struct Overlay {
     routes: routing::Routes,
 }
 
+fn get_topic_window(topic: &Topic) -> Window {
+    match topic {
+        Topic::Ack(ack) => ack.get_window(),
+        Topic::Vote(vote) => vote.get_window(),
+        Topic::Timeout(timeout) => timeout.window,
+        Topic::Veto(veto) => veto.get_window(),
+    }
+}
+
 impl Overlay {
     /// Builds the overlay. `is_connected` reports whether a connection to a neighbor is open.
     pub fn new(
@@ -116,8 +131,10 @@ impl Overlay {
         is_connected: impl Fn(ValidatorId) -> bool + Send + 'static,
         now: Duration,
     ) -> Self {
-        let grid = Grid::new(config.committee.get_validator_count());
+        let grid = Grid::from_protocol(&config.protocol);
         Self {
+            authenticators: SetAuthenticators::new(&config.protocol, config.authenticator.as_ref())
+                .expect("the core accepted the keys of every set"),
             grid,
             now,
             deadline: None,
@@ -149,6 +166,7 @@ impl Overlay {
             }
             Event::Disseminate(proposal) => self.broadcast_proposal(&proposal),
             Event::ViewChanged(view) => self.leaders.record_view(&view),
+            Event::SetAdopted(proof) => self.adopt_set(&proof),
             Event::ForwardTransactions { leader, payload } => self.forward_transactions(leader, payload),
             Event::Frame { .. } | Event::Tick => {}
         }
@@ -178,6 +196,25 @@ impl Overlay {
     /// Returns the number of statements whose signatures are held.
     pub fn count_statements(&self) -> usize {
         self.collections.len()
+    }
+
+    fn adopt_set(&mut self, proof: &Arc<SetProof>) {
+        let committee = self.config.committee.with_proven_set(proof.set.clone());
+        self.config.committee = Arc::new(committee.expect("the core accepted the set's keys"));
+        self.config.authenticator =
+            self.config.authenticator.select_set(&proof.set).expect("the core accepted the set's keys");
+        self.authenticators.append_set(&proof.set);
+        Protocol::append_proof(&mut self.config.protocol, proof);
+        self.leaders.adopt_set(proof);
+        self.grid = Grid::from_protocol(&self.config.protocol);
+        self.links.row_peers = self.grid.list_row_peers(self.config.own_id).into();
+        self.links.column_peers = self.grid.list_column_peers(self.config.own_id).into();
+        // The open read round's bitmap has the previous length.
+        self.routes = Default::default();
+    }
+
+    fn get_stakes(&self, topic: &Topic) -> &StakeTable {
+        self.config.protocol.get_stakes(get_topic_window(topic))
     }
 
     fn handle_item(&mut self, from: ValidatorId, item: Item) {

@@ -82,6 +82,11 @@ impl EvidenceCollector {
         self.current_slot = slot;
     }
 
+    /// Follows the latest validator set, which has at least as many rows as every earlier one.
+    pub fn set_validator_count(&mut self, validator_count: usize) {
+        self.validator_count = validator_count;
+    }
+
     pub fn observe_input(&mut self, now: Duration, input: &Input) {
         if now >= self.reported_until {
             self.reported.clear();
@@ -139,7 +144,7 @@ impl EvidenceCollector {
             *slot == ack.slot && (is_copy || (sender.is_some() && certificate_senders.contains(&sender)));
         let is_oversized = matches!(&quorum.data, SignatureData::Ed25519(signatures)
             if signatures.len() > self.validator_count);
-        !is_surplus && !is_oversized && quorum.signers.is_well_formed(self.validator_count)
+        !is_surplus && !is_oversized && quorum.signers.fits_validator_count(self.validator_count)
     }
 
     fn get_index(&self, slot: Slot) -> usize {

@@ -1,5 +1,6 @@
 //! No proof of misbehavior names an honest validator, whoever collected it.
 
+use mesa_consensus::window::get_window;
 use mesa_consensus::{Authenticator, PartialSignature};
 use mesa_replica::{ClaimVerifier, Evidence};
 use mesa_types::{BlockId, ChainId, Confirmation, Signature, SigningDomain, ValidatorId};
@@ -49,10 +50,13 @@ impl ClaimVerifier for FakeVerifier<'_> {
 impl Simulation {
     /// Does what the `evidence` thread does with a conflict that `process` found.
     pub(crate) fn check_conflict(&mut self, process: usize, evidence: &Evidence) -> Result<(), Violation> {
+        let set = self
+            .protocol
+            .get_set(evidence.derive_accusation().map_or(0, |accusation| get_window(accusation.slot)));
         let verifier = FakeVerifier {
-            authenticator: self.processes[process].authenticator,
+            authenticator: self.processes[process].authenticator.with_set(set),
             chain_id: self.protocol.get_chain_id(),
-            stakes: &self.scenario.stakes,
+            stakes: &set.list_stakes(),
         };
         let Ok(accusation) = evidence.verify(&verifier) else {
             self.report.forged_conflict_count += 1;

@@ -7,8 +7,10 @@ use mesa_types::{Block, BlockHeader, BlockId, Hash, ReceiptList, ReceiptProof, V
 
 use super::Violation;
 use crate::ledger::LedgerState;
+use crate::validator_sets::SetPlan;
 
 pub(crate) struct Agreement {
+    plan: SetPlan,
     /// Indexed by height.
     states: Vec<LedgerState>,
     headers: Vec<BlockHeader>,
@@ -19,8 +21,9 @@ pub(crate) struct Agreement {
 }
 
 impl Agreement {
-    pub fn new(genesis_state: LedgerState) -> Self {
+    pub fn new(genesis_state: LedgerState, plan: SetPlan) -> Self {
         Self {
+            plan,
             states: vec![genesis_state],
             headers: Vec::new(),
             early_reports: BTreeMap::new(),
@@ -50,7 +53,7 @@ impl Agreement {
             });
         }
         if header.height == self.states.len() as u64 {
-            self.states.push(LedgerState::from_executed(&parent.execute_block(block)));
+            self.states.push(LedgerState::from_executed(&parent.execute_block(block, &self.plan)));
             self.headers.push(*header);
         }
         let reports = self.early_reports.remove(&header.height).unwrap_or_default();

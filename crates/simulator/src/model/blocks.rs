@@ -5,20 +5,28 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mesa_consensus::window::{get_window, is_first_slot};
 use mesa_consensus::{
-    Ack, Authenticator, BlockCertificate, BlockTemplate, Proposal, Protocol, Restore, Timeout,
+    Ack, Authenticator, BlockCertificate, BlockTemplate, Proposal, Protocol, Restore, Statement, Timeout,
     TimeoutCertificate,
 };
 use mesa_types::block::FIRST_RULES_VERSION;
-use mesa_types::{BlockId, Confirmation, Hash, Slot, ValidatorId, Vote};
+use mesa_types::{
+    BlockId, Confirmation, Hash, QuorumSignature, ScheduledSet, SetProof, Slot, ValidatorId, Vote,
+};
 
 use super::{Bounds, HONEST_COUNT};
 use crate::guard::compute_result_hash;
 use crate::scenario::Scenario;
 use crate::signatures::FakeAuthenticator;
+use crate::validator_sets::build_scheduled_set;
 
 /// The key of every honest validator in the model. They never receive each other's single signatures.
 pub(super) const SIGNER: FakeAuthenticator =
-    FakeAuthenticator { validator: ValidatorId(0), validator_count: HONEST_COUNT + 1 };
+    FakeAuthenticator { validator: ValidatorId(0), validator_count: HONEST_COUNT + 1, set_number: 0 };
+
+/// The first window of the second validator set.
+pub(super) const CHANGE_WINDOW: u64 = 2;
+/// The block that schedules it.
+pub(super) const CHANGE_BLOCK: u8 = 1;
 
 /// One block of a tree. Other blocks are named by index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,7 +66,10 @@ fn list_next_blocks<'a>(bounds: &'a Bounds, tree: &'a [BlockShape]) -> impl Iter
     let candidates = (0..).zip(tree).flat_map(move |(parent, shape): (u8, _)| {
         let slots = (shape.slot + 1..end_slot)
             .filter(|slot| *slot == shape.slot + 1 || is_first_slot(Slot((*slot).into())));
-        let confirmed = [Some(shape.confirmed), (bounds.finalization && parent > 0).then_some(parent)];
+        let confirmed = [
+            Some(shape.confirmed),
+            ((bounds.finalization || bounds.set_change) && parent > 0).then_some(parent),
+        ];
         slots.flat_map(move |slot| {
             confirmed.into_iter().flatten().map(move |confirmed| BlockShape { slot, parent, confirmed })
         })
@@ -76,16 +87,36 @@ struct Entry {
     proposal: Option<Proposal>,
 }
 
-/// Everything that the adversary can send about one tree.
+/// Everything that the adversary can send about one tree to the validators of one set.
 pub(super) struct Universe {
     pub protocol: Arc<Protocol>,
+    /// Whether [`CHANGE_BLOCK`] schedules the second set.
+    pub has_change: bool,
     entries: Vec<Entry>,
 }
 
+/// Builds the second set's proof. The model enables its validators once a valid one exists, so it verifies none.
+fn build_set_proof() -> Arc<SetProof> {
+    let ScheduledSet { set, opening } = build_scheduled_set(1, CHANGE_WINDOW, &[0, 0, 0, 0, 1, 1, 1, 1]);
+    let (block_id, result_hash) = Default::default();
+    let vote =
+        Vote { slot: Slot::GENESIS, block_id, result_hash, root_id: block_id, root_result_hash: result_hash };
+    let confirmation = Confirmation { vote, signature: SIGNER.sign_as_all(&Default::default(), vote) };
+    Arc::new(SetProof { set, opening, results: Vec::new(), confirmation })
+}
+
 impl Universe {
-    pub fn new(bounds: &Bounds, tree: Vec<BlockShape>) -> Self {
-        let protocol = Protocol::new(&Scenario::new(0, HONEST_COUNT + 1).build_genesis());
-        let protocol = if bounds.finalization { protocol.with_tower_depth(1) } else { protocol };
+    pub fn new(bounds: &Bounds, tree: Vec<BlockShape>, set_number: u32) -> Self {
+        let mut genesis = Scenario::new(0, HONEST_COUNT + 1).build_genesis();
+        if bounds.set_change {
+            genesis.epoch_length_windows = CHANGE_WINDOW;
+        }
+        let has_change = bounds.set_change
+            && get_window(Slot(tree[usize::from(CHANGE_BLOCK)].slot.into())) < CHANGE_WINDOW;
+        let protocol =
+            Protocol::new(&genesis).with_min_delay(1).with_proofs((set_number > 0).then(build_set_proof));
+        let protocol =
+            if bounds.finalization || bounds.set_change { protocol.with_tower_depth(1) } else { protocol };
         let Restore { base_id, base_result_hash, .. } = Restore::from_genesis(&protocol, None);
         let mut entries = vec![Entry {
             shape: tree[0],
@@ -120,7 +151,32 @@ impl Universe {
             let result_hash = compute_result_hash(parent.result_hash, id);
             entries.push(Entry { shape, id, result_hash, lineage: parent.lineage | 1 << index, proposal });
         }
-        Self { protocol: Arc::new(protocol), entries }
+        Self { protocol: Arc::new(protocol), has_change, entries }
+    }
+
+    /// Returns the id of the validator at `index` in this universe's set.
+    pub fn get_validator(&self, index: usize) -> ValidatorId {
+        self.protocol.get_stakes(u64::MAX).list_members()[index]
+    }
+
+    pub fn select_blocks_before_change(&self) -> u16 {
+        let count =
+            self.entries.partition_point(|entry| get_window(Slot(entry.shape.slot.into())) < CHANGE_WINDOW);
+        (1 << count) - 1
+    }
+
+    /// Whether one of the `confirmed` blocks yields a proof of the second set.
+    pub fn finalizes_change(&self, confirmed: u16) -> bool {
+        self.has_change
+            && self
+                .iter_members(self.get_roots(confirmed & self.select_blocks_before_change()))
+                .any(|root| root.lineage & 1 << CHANGE_BLOCK != 0)
+    }
+
+    fn sign_as_quorum<S: Statement>(&self, statement: S) -> QuorumSignature {
+        SIGNER
+            .with_set(self.protocol.get_set(statement.get_window()))
+            .sign_as_all(&self.protocol.get_chain_id(), statement)
     }
 
     fn get_entry(&self, block: u8) -> &Entry {
@@ -170,7 +226,7 @@ impl Universe {
             return BlockCertificate::Genesis(entry.id);
         }
         let ack = Ack { slot: Slot(entry.shape.slot.into()), block_id: entry.id };
-        BlockCertificate::Acks(ack, SIGNER.sign_as_all(&self.protocol.get_chain_id(), ack))
+        BlockCertificate::Acks(ack, self.sign_as_quorum(ack))
     }
 
     pub fn build_confirmation(&self, block: u8) -> BlockCertificate {
@@ -183,17 +239,14 @@ impl Universe {
             root_id: root.id,
             root_result_hash: root.result_hash,
         };
-        BlockCertificate::Votes(Confirmation {
-            vote,
-            signature: SIGNER.sign_as_all(&self.protocol.get_chain_id(), vote),
-        })
+        BlockCertificate::Votes(Confirmation { vote, signature: self.sign_as_quorum(vote) })
     }
 
     /// Builds a timeout certificate whose highest `high_slot` is that of `block`.
     pub fn build_timeout_certificate(&self, window: u8, block: u8) -> TimeoutCertificate {
         let certificate = self.build_certificate(block);
         let timeout = Timeout { window: window.into(), high_slot: certificate.get_slot() };
-        let groups = vec![(timeout.high_slot, SIGNER.sign_as_all(&self.protocol.get_chain_id(), timeout))];
+        let groups = vec![(timeout.high_slot, self.sign_as_quorum(timeout))];
         TimeoutCertificate { window: timeout.window, groups, certificate }
     }
 }

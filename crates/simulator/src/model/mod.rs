@@ -4,6 +4,8 @@
 //! adversary also signs for every leader, controls delivery, and fires timers at any moment. The three honest
 //! validators are interchangeable, so a global state is a sorted triple, and each local transition runs on the real
 //! core once. Steps that sign nothing are folded into the next one that does (see `observation`).
+//!
+//! With [`Bounds::set_change`], four other validators form a second set, which acts once the first has finalized it.
 
 mod blocks;
 mod observation;
@@ -17,8 +19,8 @@ use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
 pub use blocks::BlockShape;
-use blocks::{Universe, enumerate_trees};
-use observation::{Environment, ObservationId, ObservationTable};
+use blocks::{CHANGE_WINDOW, Universe, enumerate_trees};
+use observation::{Environment, Observation, ObservationId, ObservationTable};
 pub use validator::Action;
 use validator::StateTable;
 
@@ -51,6 +53,10 @@ pub struct Bounds {
     /// then their root.
     #[arg(long)]
     pub finalization: bool,
+    /// The first block schedules a disjoint validator set for window 2. Blocks may name their parent as `confirmed`,
+    /// which is then their root.
+    #[arg(long)]
+    pub set_change: bool,
     /// Replaces the enumeration with one tree, given without genesis.
     #[arg(skip)]
     pub tree: Option<Vec<BlockShape>>,
@@ -68,6 +74,8 @@ pub struct Coverage {
     pub state_count: usize,
     /// The number of those states in which a block is confirmed, or finalized if that is checked.
     pub settled_state_count: usize,
+    /// The number of states in which the second validator set has confirmed a block.
+    pub changed_state_count: usize,
 }
 
 /// A shortest run in which two conflicting blocks settle.
@@ -79,7 +87,8 @@ pub struct Counterexample {
     pub actions: Vec<Action>,
 }
 
-type GlobalState = [ObservationId; HONEST_COUNT];
+/// The honest validators of each set.
+type GlobalState = [[ObservationId; HONEST_COUNT]; 2];
 
 /// Explores every forked tree within `bounds`.
 pub fn check_model(bounds: &Bounds) -> Result<Coverage, Counterexample> {
@@ -92,6 +101,7 @@ pub fn check_model(bounds: &Bounds) -> Result<Coverage, Counterexample> {
         tree_count: coverages.len(),
         state_count: coverages.iter().map(|coverage| coverage.state_count).sum(),
         settled_state_count: coverages.iter().map(|coverage| coverage.settled_state_count).sum(),
+        changed_state_count: coverages.iter().map(|coverage| coverage.changed_state_count).sum(),
     };
     counterexample.into_inner().map_or(Ok(coverage), Err)
 }
@@ -102,16 +112,26 @@ fn explore_tree(
     tree: Vec<BlockShape>,
     counterexample: &OnceLock<Counterexample>,
 ) -> Coverage {
-    let universe = Universe::new(bounds, tree.clone());
-    let mut table = ObservationTable::new(StateTable::new(bounds, &universe));
+    let universes: Vec<_> = (0..=u32::from(bounds.set_change))
+        .map(|set_number| Universe::new(bounds, tree.clone(), set_number))
+        .collect();
+    let mut tables: Vec<_> =
+        universes.iter().map(|universe| ObservationTable::new(StateTable::new(bounds, universe))).collect();
+    let universe = &universes[0];
     // Each state with the index of its predecessor and the action that led to it.
-    let mut visited = vec![([0; HONEST_COUNT], 0, Action::FireTimer)];
+    let mut visited = vec![(GlobalState::default(), 0, Action::FireTimer)];
     let mut known: FxHashSet<GlobalState> = visited.iter().map(|(state, ..)| *state).collect();
-    let (mut index, mut settled_state_count) = (0, 0);
+    let (mut index, mut settled_state_count, mut changed_state_count) = (0, 0, 0);
     while let Some(&(state, ..)) = visited.get(index)
         && counterexample.get().is_none()
     {
-        let confirmed = find_quorums(state.map(|id| table.get_observation(id).signed.votes));
+        let observations: [_; 2] = std::array::from_fn(|set| {
+            state[set].map(|id| tables[set.min(tables.len() - 1)].get_observation(id))
+        });
+        let [first_confirmed, second_confirmed] =
+            observations.map(|members| find_quorums(members.map(|member| member.signed.votes)));
+        let confirmed = first_confirmed | second_confirmed;
+        changed_state_count += usize::from(second_confirmed != 0);
         let settled = if bounds.finalization { universe.get_roots(confirmed) } else { confirmed };
         settled_state_count += usize::from(settled & !1 != 0);
         if universe.has_conflict(settled) {
@@ -122,22 +142,25 @@ fn explore_tree(
             counterexample.get_or_init(|| Counterexample { tree, actions });
             break;
         }
-        for position in
-            (0..HONEST_COUNT).filter(|position| *position == 0 || state[position - 1] != state[*position])
-        {
-            let environment = build_environment(bounds, &universe, &table, state, position);
-            for (action, id) in table.list_successors(state[position], environment) {
-                let mut next = state;
-                next[position] = *id;
-                next.sort_unstable();
-                if known.insert(next) {
-                    visited.push((next, index, *action));
+        let active_set_count = if universe.finalizes_change(first_confirmed) { 2 } else { 1 };
+        for (set, members) in state.into_iter().enumerate().take(active_set_count) {
+            for position in (0..HONEST_COUNT)
+                .filter(|position| *position == 0 || members[position - 1] != members[*position])
+            {
+                let environment = build_environment(bounds, universe, &observations[..=set], position);
+                for (action, id) in tables[set].list_successors(members[position], environment) {
+                    let mut next = state;
+                    next[set][position] = *id;
+                    next[set].sort_unstable();
+                    if known.insert(next) {
+                        visited.push((next, index, *action));
+                    }
                 }
             }
         }
         index += 1;
     }
-    Coverage { tree_count: 1, state_count: visited.len(), settled_state_count }
+    Coverage { tree_count: 1, state_count: visited.len(), settled_state_count, changed_state_count }
 }
 
 /// Returns the bits that at least [`HONEST_QUORUM`] of the masks have.
@@ -145,23 +168,27 @@ fn find_quorums([first, second, third]: [u16; HONEST_COUNT]) -> u16 {
     first & second | first & third | second & third
 }
 
-/// Returns what the adversary can do to the validator at `position`, given everything that has been signed.
+/// Returns what the adversary can do to the validator at `position` in the last of `sets`, given everything that has been signed.
 fn build_environment(
     bounds: &Bounds,
     universe: &Universe,
-    table: &ObservationTable,
-    state: GlobalState,
+    sets: &[[Observation; HONEST_COUNT]],
     position: usize,
 ) -> Environment {
-    let observations = state.map(|id| table.get_observation(id));
+    let observations = sets[sets.len() - 1];
+    // The validator counts the windows before the change under the first set, and the others under its own.
+    let find_valid_quorums = |select_mask: fn(Observation) -> u16| {
+        let earlier_blocks = universe.select_blocks_before_change();
+        find_quorums(sets[0].map(select_mask)) & earlier_blocks
+            | find_quorums(observations.map(select_mask)) & !earlier_blocks
+    };
     // Certificates below the end of the prefix lie on every fork, so they are left out.
     let prefix_interior = (1u16 << bounds.prefix) - 1;
-    let certified =
-        find_quorums(observations.map(|observation| observation.signed.acks)) & !prefix_interior | 1;
+    let certified = find_valid_quorums(|observation| observation.signed.acks) & !prefix_interior | 1;
     let find_switch_parents = |window: usize| {
         let is_justified = |block: &u8| {
-            let high_slots =
-                observations.iter().filter_map(|observation| observation.signed.timeouts[window]);
+            let signers = if (window as u64) < CHANGE_WINDOW { &sets[0] } else { &observations };
+            let high_slots = signers.iter().filter_map(|observation| observation.signed.timeouts[window]);
             high_slots.filter(|slot| *slot <= universe.get_shape(*block).slot).count() >= HONEST_QUORUM
         };
         (0..universe.count_blocks()).filter(is_justified).fold(0, |mask, block| mask | 1 << block) & certified
@@ -169,7 +196,7 @@ fn build_environment(
     let can_wipe = observations.iter().map(|observation| observation.wipe_count).sum::<u8>() < bounds.wipes;
     Environment {
         certified,
-        confirmed: find_quorums(observations.map(|observation| observation.signed.votes)),
+        confirmed: find_valid_quorums(|observation| observation.signed.votes),
         switch_parents: std::array::from_fn(find_switch_parents),
         can_restart: observations.iter().map(|observation| observation.restart_count).sum::<u8>()
             < bounds.restarts,

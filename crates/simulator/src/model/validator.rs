@@ -4,7 +4,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use mesa_consensus::window::get_window;
+use mesa_consensus::window::{get_first_slot, get_window};
 use mesa_consensus::{
     Config, Core, Faults, Input, Message, Output, RecoveryPhase, RestartReply, Restore, SafetyState,
     SignedHistory,
@@ -13,7 +13,7 @@ use mesa_types::{Slot, ValidatorId};
 use rustc_hash::FxHashMap;
 
 use super::Bounds;
-use super::blocks::{SIGNER, Universe};
+use super::blocks::{CHANGE_BLOCK, CHANGE_WINDOW, SIGNER, Universe};
 
 const ADVERSARY: ValidatorId = ValidatorId(3);
 const NONCE: u64 = 0;
@@ -198,7 +198,7 @@ impl<'a> StateTable<'a> {
             repair_peers: Vec::new(),
             uses_early_timeouts: false,
             supported_rules_version: self.bounds.rules_version,
-            ..Config::new(protocol.clone(), SIGNER.validator, NONCE)
+            ..Config::new(protocol.clone(), self.universe.get_validator(0), NONCE)
         };
         let mut core =
             Core::new(config, Arc::new(SIGNER), Restore::from_genesis(protocol, state), Duration::ZERO)
@@ -267,10 +267,13 @@ impl<'a> StateTable<'a> {
                     local.core.handle_input(local.now, Input::Durable { sequence });
                 }
                 Output::Execute(block) => {
-                    let result_hash = self.universe.get_result_hash(self.universe.find_block(block.get_id()));
-                    local
-                        .core
-                        .handle_input(local.now, Input::Executed { block_id: block.get_id(), result_hash });
+                    let (block_id, index) = (block.get_id(), self.universe.find_block(block.get_id()));
+                    if self.universe.has_change && index == CHANGE_BLOCK {
+                        let start_slot = get_first_slot(CHANGE_WINDOW);
+                        local.core.handle_input(local.now, Input::SetScheduled { block_id, start_slot });
+                    }
+                    let result_hash = self.universe.get_result_hash(index);
+                    local.core.handle_input(local.now, Input::Executed { block_id, result_hash });
                 }
                 _ => {}
             }

@@ -12,4 +12,5 @@ mod performance;
 mod recovery;
 mod seeds;
 mod slow_validators;
+mod validator_sets;
 mod variants;

@@ -77,3 +77,17 @@ fn lockouts_protect_finalization_from_a_broken_ack_rule() {
     let bounds = Bounds { finalization: true, restarts: 1, tree, removed_rules, ..build_bounds(4, 1) };
     assert_necessary(bounds, &[SafetyRule::Lockout]);
 }
+
+/// Block 1 schedules a disjoint set, and a confirmation of block 2 finalizes it. The last two blocks are in that set's window.
+#[test]
+fn a_disjoint_validator_set_extends_the_confirmed_chain_only_under_c3() {
+    for fork in [(8, 0, 0), (8, 1, 0), (8, 2, 1)] {
+        let tree = build_tree(&[(4, 0, 0), (5, 1, 1), fork, (8, 2, 1)]);
+        let bounds = Bounds { set_change: true, tree, ..build_bounds(4, 2) };
+        let coverage = check_model(&bounds).unwrap();
+        assert!(coverage.changed_state_count > 0, "the second set confirms no block in {coverage:?}");
+        if fork == (8, 2, 1) {
+            assert!(check_model(&Bounds { removed_rules: vec![SafetyRule::SetIsKnown], ..bounds }).is_err());
+        }
+    }
+}
