@@ -14,7 +14,7 @@ use mesa_types::{Block, ChainId};
 use parking_lot::{Condvar, Mutex};
 use rayon::prelude::*;
 
-use crate::division::{ArrivalRate, Division};
+use crate::division::{ArrivalRate, DivisionConfig};
 use crate::status::GuardStatus;
 
 /// About 3,000 transfers. A larger group saves little per signature, and a block would wait longer for it.
@@ -52,7 +52,7 @@ struct Queue {
     byte_count: usize,
     running: Vec<Arc<Group>>,
     last_start_time: Option<Instant>,
-    division: Option<Arc<Division>>,
+    division: Option<Arc<DivisionConfig>>,
     rate: ArrivalRate,
     is_paused: bool,
 }
@@ -126,7 +126,7 @@ impl ArrivalVerifier {
         chunks.flat_map_iter(verify_chunk).collect()
     }
 
-    pub(crate) fn set_division(&self, division: Arc<Division>) {
+    pub(crate) fn set_division(&self, division: Arc<DivisionConfig>) {
         self.0.queue.lock().division = Some(division);
     }
 

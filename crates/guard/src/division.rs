@@ -2,8 +2,11 @@
 //!
 //! The decision is local, because verifying more signatures is always safe.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use mesa_auditor::{Governance, ValidatorSet};
 use mesa_types::transaction::Authorization;
 use mesa_types::{Block, BlockId, Transaction};
 
@@ -13,12 +16,15 @@ pub const DEFAULT_MIN_DIVIDED_SIGNATURES: usize = 2_000;
 const INTERVALS_PER_WINDOW: usize = 16;
 const RATE_WINDOW: Duration = Duration::from_millis(16 * INTERVALS_PER_WINDOW as u64);
 
+/// The most blocks between a block and the ancestor whose validator set divides its checks, by the specification.
+const MAX_ANCESTOR_DISTANCE: usize = 32;
+
 /// The settings of [`Guard::divide_signature_checks`](crate::Guard::divide_signature_checks).
 #[derive(Clone, Debug)]
 pub struct DivisionConfig {
-    /// The stakes in genesis order.
+    /// The stakes of the genesis validators. Later sets are read from the state.
     pub stakes: Vec<u64>,
-    /// This validator's index in `stakes`.
+    /// This validator's id, which an earlier set may lack.
     pub validator_index: usize,
     /// The checks are divided while this many transactions arrive per 16 ms. While none arrives, as in a replay,
     /// they are divided in a block with this many signatures.
@@ -26,6 +32,13 @@ pub struct DivisionConfig {
     /// A block that this validator vetoed before its restart. It is verified completely, so that the halt ends only
     /// if both verifiers now agree on it.
     pub vetoed_block_id: Option<BlockId>,
+}
+
+impl DivisionConfig {
+    pub(crate) fn applies_at(&self, rate: ArrivalRate, now: Instant) -> bool {
+        let entry_count = rate.entry_count.max(rate.previous_entry_count);
+        !rate.is_idle(now) && entry_count.div_ceil(INTERVALS_PER_WINDOW) >= self.min_signature_count
+    }
 }
 
 /// Counts the entries that arrived in the current window and in the one before it.
@@ -54,32 +67,72 @@ impl ArrivalRate {
 pub(crate) struct Division {
     pub(crate) primary: mesa_crypto::SignatureAssignment,
     pub(crate) auditor: mesa_auditor::SignatureAssignment,
-    min_signature_count: usize,
-    vetoed_block_id: Option<BlockId>,
+    config: Arc<DivisionConfig>,
+    /// `None` without a governance record.
+    set: Option<Arc<ValidatorSet>>,
+}
+
+/// Selects the division of a block by the validator set after a recent ancestor.
+#[derive(Default)]
+pub(crate) struct DivisionSelector {
+    config: Option<Arc<DivisionConfig>>,
+    /// The last blocks that the auditor executed, on any fork, newest first.
+    recent_sets: VecDeque<(BlockId, Option<Arc<ValidatorSet>>)>,
+    last_division: Option<Arc<Division>>,
+}
+
+impl DivisionSelector {
+    pub(crate) fn set_config(&mut self, config: Arc<DivisionConfig>) {
+        (self.config, self.last_division) = (Some(config), None);
+    }
+
+    pub(crate) fn record_block(&mut self, block_id: BlockId, governance: Option<&Governance>) {
+        self.recent_sets.push_front((block_id, governance.map(|governance| governance.set.clone())));
+        self.recent_sets.truncate(MAX_ANCESTOR_DISTANCE);
+    }
+
+    /// Returns `None` if every signature of `block` must be verified. `pending_blocks` are not recorded yet.
+    pub(crate) fn select_division(
+        &mut self,
+        block: &Block,
+        pending_blocks: &[&Block],
+    ) -> Option<Arc<Division>> {
+        let find_parent_id = |id: &BlockId| {
+            Some(pending_blocks.iter().find(|pending| pending.get_id() == *id)?.get_header().parent_id)
+        };
+        let (_, set) = std::iter::successors(Some(block.get_header().parent_id), find_parent_id)
+            .take(MAX_ANCESTOR_DISTANCE)
+            .find_map(|id| self.recent_sets.iter().find(|(recent_id, _)| *recent_id == id))?;
+        if self.last_division.as_ref().is_none_or(|division| division.set != *set) {
+            self.last_division = Division::new(self.config.clone()?, set.clone()).map(Arc::new);
+        }
+        let has_started = set.as_ref().is_none_or(|set| set.start_slot <= block.get_header().slot.0);
+        self.last_division.clone().filter(|_| has_started)
+    }
 }
 
 impl Division {
-    pub(crate) fn new(config: &DivisionConfig) -> Self {
-        Self {
-            primary: mesa_crypto::SignatureAssignment::new(&config.stakes, config.validator_index),
-            auditor: mesa_auditor::SignatureAssignment::new(&config.stakes, config.validator_index),
-            min_signature_count: config.min_signature_count,
-            vetoed_block_id: config.vetoed_block_id,
-        }
+    /// Returns `None` if this validator has no stake.
+    fn new(config: Arc<DivisionConfig>, set: Option<Arc<ValidatorSet>>) -> Option<Self> {
+        let stakes = match &set {
+            Some(set) => set.members.iter().map(|member| member.stake).collect(),
+            None => config.stakes.clone(),
+        };
+        (*stakes.get(config.validator_index)? > 0).then(|| Self {
+            primary: mesa_crypto::SignatureAssignment::new(&stakes, config.validator_index),
+            auditor: mesa_auditor::SignatureAssignment::new(&stakes, config.validator_index),
+            config,
+            set,
+        })
     }
 
     pub(crate) fn is_vetoed(&self, block: &Block) -> bool {
-        self.vetoed_block_id == Some(block.get_id())
-    }
-
-    pub(crate) fn applies_at(&self, rate: ArrivalRate, now: Instant) -> bool {
-        let entry_count = rate.entry_count.max(rate.previous_entry_count);
-        !rate.is_idle(now) && entry_count.div_ceil(INTERVALS_PER_WINDOW) >= self.min_signature_count
+        self.config.vetoed_block_id == Some(block.get_id())
     }
 
     pub(crate) fn applies_to(&self, block: &Block, rate: ArrivalRate, now: Instant) -> bool {
         if !rate.is_idle(now) {
-            return self.applies_at(rate, now);
+            return self.config.applies_at(rate, now);
         }
         let count_signatures = || {
             let transactions = block.iter_entries().filter_map(|entry| Transaction::decode(entry).ok());
@@ -87,9 +140,9 @@ impl Division {
         };
         // The bounds avoid decoding, except for few entries with many signers.
         let max_signature_count = block.get_payload().len() / size_of::<Authorization>();
-        max_signature_count >= self.min_signature_count
-            && (block.get_entry_count() >= self.min_signature_count
-                || count_signatures() >= self.min_signature_count)
+        max_signature_count >= self.config.min_signature_count
+            && (block.get_entry_count() >= self.config.min_signature_count
+                || count_signatures() >= self.config.min_signature_count)
     }
 }
 
@@ -101,12 +154,13 @@ mod tests {
 
     #[test]
     fn the_arrival_rate_decides_and_the_block_size_only_without_arrivals() {
-        let division = Division::new(&DivisionConfig {
+        let config = Arc::new(DivisionConfig {
             stakes: vec![1; 40],
             validator_index: 0,
             min_signature_count: DEFAULT_MIN_DIVIDED_SIGNATURES,
             vetoed_block_id: None,
         });
+        let division = Division::new(config, None).unwrap();
         let blocks = [100, 5_000].map(|count| Chain::new(1, |_| {}).build_block(&vec![vec![0; 150]; count]));
         let (mut rate, mut now) = (ArrivalRate::default(), Instant::now());
         for (entries_per_ms, is_divided) in [(50, false), (120, false), (130, true), (500, true), (50, false)]

@@ -12,7 +12,7 @@ use mesa_types::{AccountId, Block, BlockId, ChainId, Slot};
 use parking_lot::Mutex;
 
 use crate::arrival::ArrivalVerifier;
-use crate::division::{Division, DivisionConfig};
+use crate::division::{DivisionConfig, DivisionSelector};
 use crate::engine::Engine;
 use crate::executors::{Executors, MAX_BLOCKS_IN_PIPELINE};
 use crate::interface::{AuditObserver, BaseState, CommandError, GuardConfig, GuardEvent, StartError};
@@ -51,6 +51,8 @@ impl Guard {
         let checker = if config.uses_library_verifier { checker.with_library_verifier() } else { checker };
         let verifier = Verifier::new(chain_id, checker, status.clone());
         let auditor = executors.auditor.clone();
+        let mut divisions = DivisionSelector::default();
+        divisions.record_block(base.result.block_id, auditor.lock().find_governance());
         let engine = Engine::new(
             config.incident_directory,
             verifier.clone(),
@@ -71,7 +73,7 @@ impl Guard {
             threads: Vec::new(),
         };
         // If a thread fails to start, this is dropped before `guard`, which ends the threads that `guard` joins.
-        let pipeline = Pipeline::new(engine, verifier.clone(), config.strategy, requests);
+        let pipeline = Pipeline::new(engine, verifier.clone(), config.strategy, divisions, requests);
         for _ in 0..VERIFIER_THREAD_COUNT {
             let (requests, verifier) = (request_receiver.clone(), verifier.clone());
             let run_requests = move || requests.iter().for_each(|request| verifier.run_request(request));
@@ -141,9 +143,8 @@ impl Guard {
     }
 
     /// Makes each executor verify only its assigned signatures under a high load. Re-runs still verify all.
-    /// Panics if `config.validator_index` is not an index of `config.stakes`.
     pub fn divide_signature_checks(&self, config: &DivisionConfig) -> Result<(), CommandError> {
-        let division = Arc::new(Division::new(config));
+        let division = Arc::new(config.clone());
         self.arrival.set_division(division.clone());
         self.send_command(Command::Control(Control::DivideSignatures(division)))
     }

@@ -13,7 +13,7 @@ use mesa_executor::Strategy;
 use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, Block, BlockId};
 
-use crate::division::Division;
+use crate::division::{DivisionConfig, DivisionSelector};
 use crate::engine::Engine;
 use crate::executors::{
     CONCURRENT_ENTRY_COUNT, MAX_BLOCKS_IN_PIPELINE, MAX_PROOFS_IN_PIPELINE, Outcome, RunningBlock,
@@ -33,7 +33,7 @@ pub(crate) struct ProofRequest {
 pub(crate) enum Control {
     Recheck(BlockId),
     EnableParallel,
-    DivideSignatures(Arc<Division>),
+    DivideSignatures(Arc<DivisionConfig>),
     SetAuditObserver(AuditObserver),
     #[cfg(feature = "fault-injection")]
     InjectFault(crate::fault::Fault),
@@ -70,7 +70,7 @@ pub(crate) struct Pipeline {
     engine: Engine,
     verifier: Verifier,
     strategy: Strategy,
-    division: Option<Arc<Division>>,
+    divisions: DivisionSelector,
     verification_requests: Sender<VerificationRequest>,
     waiting: VecDeque<Command<Verification>>,
     /// A chain of blocks that starts at a child of the last agreed block.
@@ -82,13 +82,14 @@ impl Pipeline {
         engine: Engine,
         verifier: Verifier,
         strategy: Strategy,
+        divisions: DivisionSelector,
         verification_requests: Sender<VerificationRequest>,
     ) -> Self {
         Self {
             engine,
             verifier,
             strategy,
-            division: None,
+            divisions,
             verification_requests,
             waiting: VecDeque::new(),
             running: VecDeque::new(),
@@ -147,9 +148,15 @@ impl Pipeline {
         self.waiting.push_back(command);
     }
 
-    fn start_verification(&self, block: Block, submit_time: Instant) -> Verification {
+    fn start_verification(&mut self, block: Block, submit_time: Instant) -> Verification {
+        let mut pending_blocks = Vec::from_iter(self.running.iter().map(|stage| &stage.running.block));
+        pending_blocks.extend(self.waiting.iter().filter_map(|command| match command {
+            Command::Execute(verification) => Some(&verification.block),
+            _ => None,
+        }));
+        let division = self.divisions.select_division(&block, &pending_blocks);
         let (request, verification) =
-            self.verifier.create_request(block, self.strategy, self.division.clone(), submit_time);
+            self.verifier.create_request(block, self.strategy, division, submit_time);
         if verification.block.get_entry_count() < CONCURRENT_ENTRY_COUNT {
             self.verifier.run_request(request);
         } else {
@@ -201,7 +208,7 @@ impl Pipeline {
                 engine.run_operation(|engine| engine.recheck_block(block_id))
             }
             Command::Control(Control::EnableParallel) => engine.enable_parallel(),
-            Command::Control(Control::DivideSignatures(division)) => self.division = Some(division),
+            Command::Control(Control::DivideSignatures(config)) => self.divisions.set_config(config),
             Command::Control(Control::SetAuditObserver(observer)) => engine.set_audit_observer(observer),
             #[cfg(feature = "fault-injection")]
             Command::Control(Control::InjectFault(fault)) => engine.inject_fault(fault),
@@ -214,6 +221,10 @@ impl Pipeline {
     fn finish_block(&mut self, stage: Stage) {
         let block_id = stage.running.block.get_id();
         let (outcome, mut proofs) = stage.wait_for_outcome();
+        // The auditor's result is either the agreed one, or the guard halts.
+        if let Ok(audit) = &outcome.audit.result {
+            self.divisions.record_block(block_id, audit.result.get_settings()[1].governance.as_deref());
+        }
         if !outcome.is_agreed() {
             let descendants = Vec::from_iter(self.running.drain(..).map(Stage::wait_for_outcome));
             if !descendants.is_empty() {

@@ -1,8 +1,12 @@
 //! The division of signature checks: its coverage, and what a guard does with a signature that it skips or rejects.
 
-use mesa_differential::{Chain, Signing, get_key};
+use mesa_crypto::SigningKey;
+use mesa_differential::{CHAIN_ID, Chain, Signing, get_key};
 use mesa_guard::{DEFAULT_MIN_DIVIDED_SIGNATURES, DivisionConfig, GuardEvent};
-use mesa_types::{ExecutedBlock, Instruction, PublicKey};
+use mesa_types::{
+    ChangeApproval, ExecutedBlock, Instruction, PublicKey, ShortList, SigningDomain, ValidatorChange,
+    ValidatorId,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -157,6 +161,50 @@ fn a_signature_that_one_verifier_rejects_is_given_to_the_other() {
             assert_eq!((status.veto_count, status.divided_block_count), (0, 1), "{roles:?}");
         }
     }
+}
+
+#[test]
+fn the_division_follows_the_validator_set() {
+    let mut chain = build_genesis();
+    // Validator 0 leaves, 1 stays and 4 joins.
+    let tests = [0, 1, 4].map(|validator_index| {
+        let stakes = vec![1, 2, 3, 4];
+        start_guard(
+            &chain,
+            &DivisionConfig { stakes, validator_index, min_signature_count: 1, vetoed_block_id: None },
+        )
+    });
+    let assert_divided = |executed: ExecutedBlock, expected: [bool; 3]| {
+        tests.iter().for_each(|test| test.assert_executes(&executed));
+        let slot = executed.block.get_header().slot;
+        assert_eq!(
+            tests.each_ref().map(|test| test.guard.get_divided_slot() == slot),
+            expected,
+            "slot {slot}"
+        );
+    };
+    let mut member = chain.genesis.set.members[0].clone();
+    member.info.key = get_key(4);
+    let change = ValidatorChange {
+        number: 1,
+        delay_windows: 128,
+        min_fee: chain.tables.global.min_fee + 1,
+        removed: ShortList::try_from_iter([ValidatorId(0)]).unwrap(),
+        members: ShortList::try_from_iter([member]).unwrap(),
+    };
+    let approve_change = |validator: u8| {
+        let signature = SigningKey::from_seed([validator; 32])
+            .sign_digest(SigningDomain::Change, &change.compute_digest(&CHAIN_ID));
+        let approval =
+            ChangeApproval { change: change.clone(), validator: ValidatorId(validator.into()), signature };
+        (1, Instruction::ApproveChange(approval.into()))
+    };
+    let entries = chain.sign_all(Signing::Real, [2, 3].map(approve_change));
+    assert_divided(append_block(&mut chain, &entries), [true, true, false]);
+    chain.slot.0 = chain.tables.governance.as_ref().unwrap().set.start_slot.0 - 2;
+    assert_divided(append_noops(&mut chain, 5, false), [false; 3]);
+    assert_divided(append_noops(&mut chain, 5, false), [false, true, true]);
+    assert_eq!(chain.tables.global.min_fee, change.min_fee);
 }
 
 #[test]
