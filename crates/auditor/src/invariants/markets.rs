@@ -111,6 +111,7 @@ fn check_market(execution: Execution, summaries: &Summaries, market: u32, activi
 fn check_overflow(book: &ExpectedBook, instruction: &Instruction, index: u16) -> Verdict {
     let quote = match instruction {
         Instruction::PlaceOrder(order) => Some(&order.quote),
+        Instruction::PlaceExpiringOrder { order, .. } => Some(&order.quote),
         Instruction::ReplaceQuotes { quotes, .. } => quotes.get(usize::from(index)),
         _ => None,
     };

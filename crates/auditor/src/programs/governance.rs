@@ -24,7 +24,8 @@ impl Interpreter<'_> {
             .cloned()
             .unwrap_or_else(|| Governance::from_set(genesis.build_set()));
         let set = &governance.set;
-        require_condition(self.slot >= set.start_slot, Code::ChangePending)?;
+        let has_min_fee = set.number == 0 || self.state.global.min_fee == set.min_fee;
+        require_condition(self.slot >= set.start_slot && has_min_fee, Code::ChangePending)?;
         require_condition(
             set.number.checked_add(1) == Some(change.number)
                 && (128..=1 << 24).contains(&change.delay_windows),

@@ -265,6 +265,7 @@ fn order_trades_until_its_expiry_slot() {
         1,
         cases.map(|(time_in_force, slot, code)| (encode_expiring_order(quote, time_in_force, slot), code)),
     );
+    chain.assert_failures(1, [(encode_expiring_order((1, SELL, 10, u64::MAX), GTC, 99), 111)]);
     chain.apply_instruction(1, encode_expiring_order(quote, GTC, 100));
     chain.apply_instruction(1, encode_expiring_order((2, SELL, 10, 2), POST_ONLY, 200));
     chain.slot = 100;

@@ -61,7 +61,7 @@ fn set_is_scheduled_by_over_two_thirds_and_sets_min_fee_from_its_start() {
     let change = encode_change(2, 128, &[0], &[(1, 10), (1, 11), (5, 3)].map(derive_member));
     chain.slot = 767;
     assert_eq!((chain.run_approval(&change, 0, 0).0, chain.auditor.get_global().min_fee), (128, 1));
-    chain.apply_instruction(1, encode_noop());
+    assert_eq!(chain.run_approval(&change, 0, 0).0, 128);
     assert_eq!((chain.run_instruction(1, encode_noop()).code, chain.auditor.get_global().min_fee), (5, 2));
 
     assert_eq!(chain.run_approval(&change, 1, 1).0, 109);
