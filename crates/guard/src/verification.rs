@@ -137,8 +137,9 @@ impl Verifier {
         let is_rerun = is_rerun || division.as_ref().is_some_and(|division| division.is_vetoed(block));
         let division = (division.as_deref())
             .filter(|division| !is_rerun && division.applies_to(block, rate, start_time));
-        let caches = self.arrival.get_caches().filter(|_| !is_rerun);
         let claimed_batches = if is_rerun { Default::default() } else { self.arrival.claim_batches(block) };
+        // A group that `claim_batches` waited for may have created the caches.
+        let caches = self.arrival.get_caches().filter(|_| !is_rerun);
         let uncached_count = match is_rerun || rate.is_idle(start_time) {
             true => block.get_entry_count(),
             false => claimed_batches.iter().map(|batch| batch.entry_count).sum(),
