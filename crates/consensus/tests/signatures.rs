@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use common::*;
 use mesa_consensus::*;
-use mesa_types::{Slot, ValidatorId};
+use mesa_types::validator_set::wrap_assets_root;
+use mesa_types::{
+    BlockResult, Confirmation, Hash, SetOpening, SetProof, Slot, ValidatorId, ValidatorSet, Vote,
+};
 
 /// Starts a network in which the core has acked the first block.
 fn start_with_block(scheme: mesa_types::SignatureScheme, validator_count: usize) -> (Harness, Ack) {
@@ -106,4 +109,110 @@ fn timeouts_with_different_high_slots_form_one_certificate() {
         assert_eq!(send_timeout(3, 5, &certificate), 1, "no certificate backs slot 5");
         assert_eq!(send_timeout(3, 3, &genesis), 2);
     }
+}
+
+const NEXT_SET_SLOT: Slot = Slot(640);
+
+/// Builds the proof of a set without validator 1, from a confirmation by `signers` at `slot`.
+fn build_set_proof(harness: &Harness, signers: std::ops::Range<u16>, slot: Slot) -> SetProof {
+    let mut set =
+        ValidatorSet { number: 1, start_slot: NEXT_SET_SLOT, ..harness.protocol.get_latest_set().clone() };
+    set.members[1].info.stake = 0;
+    let mut opening = SetOpening::default();
+    opening.commitment.assets.root = wrap_assets_root(&Hash::ZERO, &Hash::ZERO, &set.compute_hash());
+    let (block_id, state_hash) = (harness.get_genesis_id(), opening.commitment.compute_hash());
+    let first =
+        BlockResult { parent_result_hash: Hash::ZERO, block_id, state_hash, receipts_hash: Hash::ZERO };
+    let root = BlockResult { parent_result_hash: first.compute_hash(), ..first };
+    let vote = Vote {
+        slot,
+        block_id,
+        result_hash: Hash::ZERO,
+        root_id: block_id,
+        root_result_hash: root.compute_hash(),
+    };
+    let confirmation = Confirmation { vote, signature: harness.aggregate_shares(signers, vote) };
+    SetProof { set, opening, results: vec![first, root], confirmation }
+}
+
+/// Builds a certificate for [`NEXT_SET_SLOT`] that all four validators sign under `set`.
+fn certify_under_set(harness: &Harness, set: &ValidatorSet) -> Arc<BlockCertificate> {
+    let ack = Ack { slot: NEXT_SET_SLOT, block_id: mesa_types::BlockId([1; 32]) };
+    let digest = ack.compute_digest(&harness.protocol.get_chain_id());
+    let select_set = |signer| harness.build_authenticator(signer).select_set(set).unwrap();
+    let sign_share = |signer| {
+        PartialSignature::Share(ValidatorId(signer), select_set(signer).sign_share(Ack::DOMAIN, &digest))
+    };
+    let quorum = select_set(0).combine_parts(&[0, 1, 2, 3].map(sign_share).each_ref()).unwrap();
+    Arc::new(BlockCertificate::Acks(ack, quorum))
+}
+
+#[test]
+fn only_an_intact_set_proof_is_adopted() {
+    for scheme in SCHEMES {
+        let mut harness = Harness::start(scheme, 4);
+        let valid = build_set_proof(&harness, 1..4, Slot(100));
+        let mutations: [fn(&mut SetProof); 6] = [
+            |proof| proof.set.members[2].info.stake += 1,
+            |proof| proof.set.start_slot.0 += 64,
+            |proof| proof.opening.commitment.global.min_fee += 1,
+            |proof| proof.results[0].receipts_hash.0[0] ^= 1,
+            |proof| proof.results.truncate(1),
+            |proof| proof.results.clear(),
+        ];
+        let mut proofs = vec![valid.clone(); mutations.len()];
+        proofs.iter_mut().zip(mutations).for_each(|(proof, mutate)| mutate(proof));
+        proofs.extend([
+            build_set_proof(&harness, 2..4, Slot(100)),
+            build_set_proof(&harness, 1..4, NEXT_SET_SLOT),
+        ]);
+        for (index, proof) in proofs.into_iter().enumerate() {
+            harness.handle_input(Input::SetProof(proof.into()));
+            assert_eq!(harness.core.get_protocol().get_latest_set().number, 0, "proof {index} was adopted");
+        }
+        harness.handle_input(Input::SetProof(SetProof::decode(&valid.encode()).unwrap().into()));
+        assert_eq!(*harness.core.get_protocol().get_latest_set(), valid.set);
+    }
+}
+
+#[test]
+fn a_certificate_is_valid_only_under_the_set_that_signed_it() {
+    for scheme in SCHEMES {
+        let mut harness = Harness::start(scheme, 4);
+        let proof = Arc::new(build_set_proof(&harness, 1..4, Slot(100)));
+        let [old, new] = [harness.protocol.get_latest_set(), &proof.set]
+            .map(|set| Message::Certificate(certify_under_set(&harness, set)));
+        let outputs = harness.receive_message(2, new.clone());
+        assert!(matches!(
+            outputs[..],
+            [Output::Send { to: ValidatorId(2), message: Message::SetRequest { number: 1 } }]
+        ));
+        harness.receive_message(2, Message::SetProof(proof));
+        harness.receive_message(3, old);
+        assert_eq!(harness.core.get_status().certified_slot, Slot::GENESIS);
+        harness.receive_message(2, new);
+        assert_eq!(harness.core.get_status().certified_slot, NEXT_SET_SLOT);
+    }
+}
+
+#[test]
+fn restart_replies_of_an_unknown_set_give_no_fence() {
+    let mut harness = Harness::start(mesa_types::SignatureScheme::Ed25519, 4);
+    harness.core = harness.restore_state(Restore::from_genesis(&harness.protocol, None)).unwrap();
+    let certificate = certify_under_set(&harness, &build_set_proof(&harness, 1..4, Slot(100)).set);
+    let reply = RestartReply {
+        nonce: NONCE,
+        certificate,
+        timeout_certificate: None,
+        history: SignedHistory::default(),
+    };
+    for peer in 1..4 {
+        harness.receive_message(peer, Message::RestartReply(Arc::new(reply.clone())));
+    }
+    assert_eq!(harness.core.get_status().recovery, RecoveryPhase::CollectingReplies);
+    (1..4).for_each(|peer| {
+        harness.advance_time(1_000);
+        harness.reply_to_restart(peer)
+    });
+    assert_eq!(harness.core.get_status().recovery, RecoveryPhase::AwaitingCertificate { fence: 2 });
 }

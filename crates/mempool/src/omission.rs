@@ -115,7 +115,8 @@ impl OmissionDetector {
         samples.find(|sample| sample.arrival_time + OVERDUE_AGE <= now).is_some_and(|sample| {
             let overdue_stake: u64 = sample.entries.iter().map(|(stake, _)| stake).sum();
             overdue_stake > sample.stake / 2
-                && config.committee.get_total_stake() - overdue_stake < config.committee.get_quorum_stake()
+                && config.committee.get_total_stake().saturating_sub(overdue_stake)
+                    < config.committee.get_quorum_stake()
         })
     }
 

@@ -150,6 +150,7 @@ impl Simulation {
         let committee = self.build_committee(&proof.set);
         let running = self.get_running(index);
         running.mempool.set_committee(committee.clone());
+        running.dissemination.set_committee(committee);
         let route = running.router.route_set_proof(proof);
         route.into_iter().try_for_each(|route| self.follow_route(index, route))
     }

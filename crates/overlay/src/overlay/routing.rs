@@ -168,9 +168,9 @@ impl Overlay {
     /// Repeats the oldest open read request to each validator that has not replied.
     pub(super) fn advance_read_retry(&mut self) -> Option<Duration> {
         if let Some(mut round) = self.routes.read_round.take_if(|round| round.retry_at <= self.now) {
-            let committee = &self.config.committee;
+            let stakes = self.config.protocol.get_stakes(self.certificates.get_window());
             if round.retry_count == MAX_READ_RETRIES
-                || committee.compute_stake(&round.replied) >= committee.get_quorum_stake()
+                || stakes.is_quorum(stakes.sum_stake(round.replied.iter()))
             {
                 return None;
             }

@@ -28,7 +28,8 @@ impl Behavior for SplitProposals {
             return vec![transmission];
         };
         let header = *original.block.get_header();
-        if header.parent_id != self.tips[0] || self.assignments.is_empty() {
+        if header.parent_id != self.tips[0] || self.assignments.len() != context.authenticator.validator_count
+        {
             self.tips = [header.parent_id; VERSION_COUNT];
             let version_count = context.random.random_range(2..=VERSION_COUNT);
             self.assignments =
