@@ -248,7 +248,10 @@ impl Core {
             }
             let stakes = self.protocol.get_stakes(Window::MAX);
             let request_limit = get_neighbor_request_limit(stakes.get_validator_count());
-            let neighbors = self.get_restart_peers().filter(|_| self.recovery.request_count < request_limit);
+            // Once enough have replied, only the replay remains, and further replies would take its CPU time.
+            let has_enough_replies = self.recovery.grace_deadline.is_some();
+            let neighbors = (self.get_restart_peers())
+                .filter(|_| has_enough_replies || self.recovery.request_count < request_limit);
             if neighbors.is_none() && self.recovery.replied.is_empty() {
                 self.outputs.broadcast_message(Some(request));
             } else {
