@@ -70,8 +70,10 @@ pub enum Input {
 pub enum Output {
     /// Send `message` to one peer. Any message may be lost.
     Send { to: ValidatorId, message: Message },
-    /// Send these messages to every other validator, in one frame.
+    /// Send the deferred messages and then these, if there are any, to every other validator in one frame.
     Broadcast(Vec<Message>),
+    /// Send this message with the next [`Self::Broadcast`], which follows within a slot, or with other traffic before it.
+    DeferredBroadcast(Message),
     /// Send our own proposal to every other validator.
     Disseminate(Proposal),
     /// Send a whole proposal to one peer.

@@ -14,6 +14,10 @@ use crate::window::Window;
 
 /// Of the window timeout: 32 ms by default, just above the 30 ms for which a busy machine pauses a process.
 const MIN_MARGIN_PERCENT: u32 = 16;
+/// About 300,000 transfers per second. Above it CPU time sets the latency, and fewer blocks take less of it.
+const LOADED_BYTES_PER_MS: usize = 42_000;
+const LOADED_BLOCK_INTERVAL: Duration = Duration::from_millis(16);
+const LOAD_BLOCK_COUNT: usize = 4 * Slot::PER_WINDOW as usize;
 const RETAINED_WINDOW_ENDS: usize = 32;
 /// A peer is late once its score reaches this value, so a single slow fsync does not count.
 const LATE_SCORE: usize = 2;
@@ -38,6 +42,8 @@ struct PeerPace {
 #[derive(Clone)]
 pub(crate) struct Pacing {
     slot_duration: Duration,
+    /// The length of a slot at the current load (P5).
+    block_interval: Duration,
     /// The margin of an idle, nearby network.
     min_margin: Duration,
     clock: Duration,
@@ -58,6 +64,7 @@ impl Pacing {
     pub fn new(protocol: &Protocol) -> Self {
         Self {
             slot_duration: protocol.slot_duration,
+            block_interval: protocol.slot_duration,
             min_margin: protocol.window_timeout * MIN_MARGIN_PERCENT / 100,
             clock: Duration::ZERO,
             entered_at: Duration::ZERO,
@@ -74,6 +81,18 @@ impl Pacing {
     pub fn reset_peer(&mut self, peer: ValidatorId) {
         self.peers.resize(self.peers.len().max(peer.to_index() + 1), PeerPace::default());
         self.peers[peer.to_index()] = PeerPace::default();
+    }
+
+    pub fn get_block_interval(&self) -> Duration {
+        self.block_interval
+    }
+
+    /// P5: follows the `payload_lengths` of the preferred chain, newest first. Longer slots make longer blocks, so the
+    /// interval settles at its maximum above [`LOADED_BYTES_PER_MS`], and at its minimum below that.
+    pub fn update_block_interval(&mut self, payload_lengths: impl Iterator<Item = usize>) {
+        let mean_length = payload_lengths.take(LOAD_BLOCK_COUNT).sum::<usize>() / LOAD_BLOCK_COUNT;
+        let interval = Duration::from_micros((mean_length * 1_000 / LOADED_BYTES_PER_MS) as u64);
+        self.block_interval = interval.min(LOADED_BLOCK_INTERVAL).max(self.slot_duration);
     }
 
     /// Returns the interval at which the core must run for the running clock to keep up with real time.
@@ -115,7 +134,7 @@ impl Pacing {
         let overrun = self.record_overrun(stakes, leader, Slot::PER_WINDOW);
         self.record_delay(certificate_delay + overrun);
         self.abandoned_at = None;
-        self.due_at = self.entered_at + self.slot_duration * Slot::PER_WINDOW as u32;
+        self.due_at = self.entered_at + self.block_interval * Slot::PER_WINDOW as u32;
     }
 
     /// Records our TIMEOUT for the current window, of which `block_count` blocks have arrived.
@@ -131,7 +150,7 @@ impl Pacing {
     }
 
     fn record_overrun(&mut self, stakes: &StakeTable, leader: ValidatorId, block_count: u64) -> Duration {
-        let overrun = self.clock.saturating_sub(self.due_at + self.slot_duration * block_count as u32);
+        let overrun = self.clock.saturating_sub(self.due_at + self.block_interval * block_count as u32);
         self.peers[leader.to_index()].overrun = overrun;
         let get_overrun = |validator: ValidatorId| self.peers[validator.to_index()].overrun;
         let (mut leaders, mut stake) = (Vec::from_iter(stakes.iter_validators()), 0);
@@ -150,13 +169,13 @@ impl Pacing {
 
     /// W4: whether the current window is due within a slot.
     pub fn is_window_due(&self) -> bool {
-        self.due_at <= self.clock + self.slot_duration
+        self.due_at <= self.clock + self.block_interval
     }
 
     /// W5: returns the running time left for the next block, after `block_count` blocks of the current window. After
     /// all of them, it is the time left for the last one's certificate. `None` while the delay is not measured.
     pub fn get_time_to_deadline(&self, block_count: u64) -> Option<Duration> {
-        let deadline = self.due_at + self.slot_duration * (block_count as u32 + 1) + self.compute_margin();
+        let deadline = self.due_at + self.block_interval * (block_count as u32 + 1) + self.compute_margin();
         self.peak_delay.map(|_| deadline.saturating_sub(self.clock))
     }
 

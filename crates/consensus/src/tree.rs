@@ -65,6 +65,10 @@ impl Node {
         self.proposal.as_ref().expect("every block above the base has a proposal")
     }
 
+    pub fn get_payload_length(&self) -> usize {
+        self.proposal.as_ref().map_or(0, |proposal| proposal.block.get_payload().len())
+    }
+
     pub fn clone_block(&self) -> Block {
         self.get_proposal().block.clone()
     }

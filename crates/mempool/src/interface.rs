@@ -11,9 +11,9 @@ use mesa_types::{Block, BlockId, ValidatorId};
 use crate::Layout;
 
 /// The time between two broadcasts of an idle network, per validator. It bounds the number of frames that a validator sends per second.
-const BROADCAST_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(100);
+const BROADCAST_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(200);
 /// The interval grows to this multiple at blocks of a third of the full length.
-const MAX_INTERVAL_FACTOR: f64 = 4.0;
+const MAX_INTERVAL_FACTOR: f64 = 2.0;
 /// If all lanes together carry less per block, sending it inside the proposal takes fewer frames and less time.
 const INLINE_BLOCK_BYTES: usize = 16 << 10;
 

@@ -63,12 +63,12 @@ pub(crate) fn select_entries(
     pool: &Pool,
     wallets: &mut WalletTable,
     request: &PackingRequest,
-    is_available: &impl Fn(ValidatorId, BatchId) -> bool,
+    is_available: &impl Fn(BatchId) -> bool,
 ) -> Vec<Segment> {
     let start_scan = |origin, first_slot: Slot| {
-        let batches = pool.iter_batches(origin).filter(move |batch| {
-            batch.arrival_slot >= first_slot && batch.id.is_none_or(|id| is_available(origin, id))
-        });
+        let batches = pool
+            .iter_batches(origin)
+            .filter(move |batch| batch.arrival_slot >= first_slot && batch.id.is_none_or(is_available));
         let candidates =
             batches.flat_map(move |batch| batch.iter_pending().map(move |entry| (origin, batch, entry)));
         // Entries that cannot be packed stay in the pool, so this bounds the time that each block spends on them.

@@ -112,6 +112,16 @@ impl Lane {
     pub fn iter_batches(&self) -> impl Iterator<Item = &PooledBatch> {
         self.batches.iter().filter(|batch| batch.end_slot.is_none())
     }
+
+    /// Returns the greatest length of those batches that arrived in one slot.
+    pub fn compute_peak_bytes(&self) -> usize {
+        let sums = self.iter_batches().scan((Slot::GENESIS, 0), |(slot, sum), batch| {
+            *sum = batch.frames.len() + if *slot == batch.arrival_slot { *sum } else { 0 };
+            *slot = batch.arrival_slot;
+            Some(*sum)
+        });
+        sums.max().unwrap_or(0)
+    }
 }
 
 pub(crate) struct Pool {
@@ -158,6 +168,10 @@ impl Pool {
     /// Returns the length of about the last [`RECENT_BLOCK_COUNT`] blocks.
     pub fn get_recent_block_bytes(&self) -> usize {
         self.recent_bytes
+    }
+
+    pub fn get_mean_block_bytes(&self) -> usize {
+        self.recent_bytes / RECENT_BLOCK_COUNT
     }
 
     /// Returns the pending bytes that `origin` may have while blocks are full.

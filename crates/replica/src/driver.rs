@@ -142,6 +142,7 @@ impl Replica {
     ) -> Result<(), ResultError> {
         let effect = match output {
             Output::Send { to, message } => Effect::Transmit(Outbound::Message { to, message }),
+            Output::DeferredBroadcast(message) => Effect::Transmit(Outbound::DeferredBroadcast(message)),
             Output::Broadcast(messages) => Effect::Transmit(Outbound::Broadcast(messages)),
             Output::Disseminate(proposal) => Effect::Transmit(Outbound::Disseminate(proposal)),
             Output::SendProposal { to, proposal } => Effect::Transmit(Outbound::Proposal { to, proposal }),

@@ -10,7 +10,7 @@ use mesa_network::Channel;
 use mesa_network::dissemination::OutgoingProposal;
 use mesa_overlay::{Action, Event as OverlayEvent, RecentLeaders};
 use mesa_types::{Block, BlockId, ChainId, SetProof, Slot, ValidatorId};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::Topology;
 use crate::receipts::is_receipt_frame;
@@ -19,6 +19,8 @@ use crate::receipts::is_receipt_frame;
 const MAX_WINDOW_DISTANCE: u64 = 16;
 /// A leader signs its blocks one at a time, so a window of layouts includes every block that may still be sent.
 const MAX_LAYOUT_COUNT: usize = Slot::PER_WINDOW as usize;
+/// A further deferred message is broadcast at once.
+const MAX_DEFERRED_MESSAGES: usize = 8;
 
 /// What this validator sends, before it is encoded.
 #[derive(Clone, Debug)]
@@ -26,8 +28,10 @@ const MAX_LAYOUT_COUNT: usize = Slot::PER_WINDOW as usize;
 pub enum Outbound {
     /// A message for one peer.
     Message { to: ValidatorId, message: Message },
-    /// Messages for every other validator.
+    /// Messages for every other validator. The deferred ones precede them.
     Broadcast(Vec<Message>),
+    /// A message for every other validator that waits for the next broadcast of messages or of a lane's batch.
+    DeferredBroadcast(Message),
     /// Our own proposal, for every other validator.
     Disseminate(Proposal),
     /// A requested proposal from memory.
@@ -43,6 +47,8 @@ pub enum Outbound {
 #[allow(missing_docs, reason = "the variants' comments describe their fields")]
 #[allow(clippy::large_enum_variant, reason = "a route is consumed by the caller at once")]
 pub enum Route {
+    /// Any number of routes, in order.
+    Sequence(Vec<Route>),
     /// The transport sends `frame` to one peer.
     Send { to: ValidatorId, channel: Channel, frame: Bytes },
     /// The transport sends `frame` to every peer.
@@ -75,6 +81,7 @@ pub struct Router {
     leaders: Arc<RwLock<RecentLeaders>>,
     /// The layouts of our latest blocks, newest first.
     layouts: Arc<RwLock<VecDeque<(BlockId, Layout)>>>,
+    deferred_messages: Arc<Mutex<Vec<Message>>>,
 }
 
 impl Router {
@@ -82,7 +89,7 @@ impl Router {
     pub fn new(protocol: Arc<Protocol>, topology: Topology) -> Self {
         let chain_id = protocol.get_chain_id();
         let leaders = Arc::new(RwLock::new(RecentLeaders::new(protocol, MAX_WINDOW_DISTANCE)));
-        Self { chain_id, topology, leaders, layouts: Arc::default() }
+        Self { chain_id, topology, leaders, layouts: Arc::default(), deferred_messages: Arc::default() }
     }
 
     /// Returns the block of `packed`, and keeps its layout for when consensus disseminates it.
@@ -135,8 +142,13 @@ impl Router {
             (Outbound::Message { to, message }, Topology::Mesh) => {
                 Route::Send { to, channel: Channel::Consensus, frame: Message::encode_list(&[message]) }
             }
-            (Outbound::Broadcast(messages), Topology::Mesh) => {
-                Route::Broadcast { channel: Channel::Consensus, frame: Message::encode_list(&messages) }
+            (Outbound::Broadcast(messages), _) => self.route_broadcast(messages),
+            (Outbound::DeferredBroadcast(message), _) => {
+                if self.deferred_messages.lock().len() >= MAX_DEFERRED_MESSAGES {
+                    return self.route_broadcast(vec![message]);
+                }
+                self.deferred_messages.lock().push(message);
+                Route::Sequence(Vec::new())
             }
             (Outbound::Disseminate(proposal), Topology::Mesh) => {
                 // The next leader waits for a window's last block, so it is served first.
@@ -158,17 +170,30 @@ impl Router {
                     Route::Send { to, channel: Channel::Transaction, frame }
                 }
                 Destination::UrgentPeer(to) => Route::Send { to, channel: Channel::Repair, frame },
-                Destination::AllPeers => Route::Broadcast { channel: Channel::Transaction, frame },
+                // The transport writes both frames at once, and a write costs more than its bytes.
+                Destination::AllPeers => Route::Sequence(vec![
+                    self.route_broadcast(Vec::new()),
+                    Route::Broadcast { channel: Channel::Transaction, frame },
+                ]),
             },
             (Outbound::Message { to, message }, Topology::Overlay(_)) => {
                 Route::Overlay(OverlayEvent::Send { to, message })
             }
-            (Outbound::Broadcast(messages), Topology::Overlay(_)) => {
-                Route::Overlay(OverlayEvent::Broadcast(messages))
-            }
             (Outbound::Disseminate(proposal), Topology::Overlay(_)) => {
                 Route::Overlay(OverlayEvent::Disseminate(proposal))
             }
+        }
+    }
+
+    fn route_broadcast(&self, new_messages: Vec<Message>) -> Route {
+        let mut messages = std::mem::take(&mut *self.deferred_messages.lock());
+        messages.extend(new_messages);
+        match self.topology {
+            _ if messages.is_empty() => Route::Sequence(Vec::new()),
+            Topology::Mesh => {
+                Route::Broadcast { channel: Channel::Consensus, frame: Message::encode_list(&messages) }
+            }
+            Topology::Overlay(_) => Route::Overlay(OverlayEvent::Broadcast(messages)),
         }
     }
 
@@ -226,5 +251,51 @@ impl Router {
                 Route::PeerInputs { from, inputs: vec![Input::Proposal { from, proposal }] }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_crypto::ValidatorKeys;
+    use mesa_types::genesis::{GENESIS_VERSION, SignatureScheme};
+    use mesa_types::{Genesis, Hash};
+
+    use super::*;
+
+    fn list_frames(route: Route) -> Vec<Bytes> {
+        match route {
+            Route::Sequence(routes) => routes.into_iter().flat_map(list_frames).collect(),
+            Route::Broadcast { frame, .. } => vec![frame],
+            _ => panic!("the route is {route:?}, expected a broadcast"),
+        }
+    }
+
+    #[test]
+    fn deferred_message_leaves_once_with_the_next_batch_or_broadcast() {
+        let scheme = SignatureScheme::Ed25519;
+        let genesis = Genesis {
+            version: GENESIS_VERSION,
+            name: "routing".into(),
+            state_hash: Hash::ZERO,
+            scheme,
+            slot_duration_ms: 10,
+            window_timeout_ms: 200,
+            epoch_length_windows: 1_000,
+            max_block_bytes: 1 << 20,
+            validators: vec![ValidatorKeys::from_seed([1; 32]).to_validator_info(1, scheme)],
+        };
+        let router = Router::new(Arc::new(Protocol::new(&genesis)), Topology::Mesh);
+        let send_outbound = |outbound| list_frames(router.route_outbound(outbound));
+        let build_message = |nonce| Message::RootRequest { nonce };
+        let batch = Bytes::from_static(b"batch");
+
+        assert!(send_outbound(Outbound::DeferredBroadcast(build_message(1))).is_empty());
+        let frames = send_outbound(Outbound::Transactions(Destination::AllPeers, batch.clone()));
+        assert_eq!(frames, [Message::encode_list(&[build_message(1)]), batch]);
+        assert!(send_outbound(Outbound::Broadcast(Vec::new())).is_empty());
+
+        send_outbound(Outbound::DeferredBroadcast(build_message(2)));
+        let frames = send_outbound(Outbound::Broadcast(vec![build_message(3)]));
+        assert_eq!(frames, [Message::encode_list(&[2, 3].map(build_message))]);
     }
 }

@@ -129,6 +129,8 @@ impl Driver {
                 if let Outbound::Broadcast(messages) = &outbound {
                     self.timer.record_broadcast(messages);
                     messages.iter().for_each(|message| self.health.record_veto(self.validator, message));
+                } else if let Outbound::DeferredBroadcast(message) = &outbound {
+                    self.timer.record_broadcast(std::slice::from_ref(message));
                 }
                 self.router.send_outbound(outbound);
             }

@@ -154,7 +154,7 @@ impl Core {
     /// W1. A rebroadcast tells peers that we can lead (W4), so a validator that cannot sign sends none.
     pub(super) fn rebroadcast_proof(&mut self, proof: Message) {
         if self.can_sign() {
-            self.outputs.defer_proof(proof, self.now);
+            self.outputs.defer_broadcast(proof, self.now);
         }
     }
 

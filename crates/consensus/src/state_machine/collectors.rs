@@ -1,7 +1,7 @@
 //! Routes ACKs and votes through a few collectors, who broadcast the certificate.
 //!
-//! This saves the all-to-all messages and costs one hop. A window's last slot is always broadcast, and its certificates
-//! cover its ancestors, so faulty collectors delay a block by at most the rest of its window.
+//! This saves the all-to-all messages and costs one hop. A window's last slot is also broadcast within a slot, and
+//! its certificates cover its ancestors, so faulty collectors delay a block at most until then.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -24,14 +24,13 @@ const REPLACEMENT_STRIDE_COUNT: usize = 13;
 const MAX_RETAINED_VOTES: usize = 64;
 
 impl Core {
-    /// Lists the collectors of `slot`, or none if its signatures are broadcast. A late validator is replaced. Validators
+    /// Lists the collectors of `slot`, or none if signatures are broadcast. A late validator is replaced. Validators
     /// need not agree on who is late, since any one common collector suffices.
     fn list_collectors(&self, slot: Slot) -> Vec<ValidatorId> {
         let members = self.protocol.get_stakes(get_window(slot)).list_members();
         let validator_count = members.len();
         let uses_collectors =
             self.config.uses_collectors.unwrap_or(COLLECTING_VALIDATOR_COUNTS.contains(&validator_count));
-        let is_collected = uses_collectors && !is_last_slot(slot);
         let stride = 1 + slot.to_index() % REPLACEMENT_STRIDE_COUNT;
         let choose_collector = |index: usize| {
             let offset = slot.to_index() % validator_count + index * validator_count / COLLECTOR_COUNT;
@@ -40,7 +39,7 @@ impl Core {
                 .find(|candidate| !self.is_late(*candidate))
         };
         let mut collectors: Vec<_> =
-            (0..COLLECTOR_COUNT).filter(|_| is_collected).filter_map(choose_collector).collect();
+            (0..COLLECTOR_COUNT).filter(|_| uses_collectors).filter_map(choose_collector).collect();
         collectors.sort_unstable();
         collectors.dedup();
         collectors
@@ -56,30 +55,36 @@ impl Core {
         };
         // C5. Its entry proofs leave when a member's would, so a joining validator is not late in its first window (W4).
         if !self.has_stake(self.config.validator, window) {
-            return self.outputs.flush_deferred_proofs();
+            return self.outputs.broadcast_message(None);
         }
-        let collectors: Vec<_> = match message {
-            Message::Ack(signed) => self.list_collectors(signed.statement.slot),
-            Message::Vote(signed) => self.list_collectors(signed.statement.slot),
-            _ => Vec::new(),
+        let slot = match message {
+            Message::Ack(signed) => Some(signed.statement.slot),
+            Message::Vote(signed) => Some(signed.statement.slot),
+            _ => None,
         };
-        // A halted validator's vote may be dissent, which everyone must see (H2).
-        if collectors.is_empty() || self.state.halt.is_some() {
-            if matches!(message, Message::Vote(_)) {
-                self.broadcast_collected_votes();
+        // A halted validator's vote may be dissent, which everyone must see at once (H2).
+        let collected_slot = slot.filter(|_| self.state.halt.is_none());
+        let collectors = collected_slot.map(|slot| self.list_collectors(slot)).unwrap_or_default();
+        for collector in collectors.iter().filter(|collector| **collector != self.config.validator) {
+            self.outputs.send_message(*collector, message.clone());
+        }
+        let is_broadcast = collectors.is_empty() || slot.is_some_and(is_last_slot);
+        match message {
+            Message::Vote(_) if is_broadcast => self.broadcast_collected_votes(),
+            Message::Vote(signed) => {
+                let (votes, reported_slot) = (&mut self.voting.collected_votes, self.execution.reported_slot);
+                votes.retain(|vote| vote.statement.slot > reported_slot);
+                if votes.len() < MAX_RETAINED_VOTES {
+                    votes.push(signed.clone());
+                }
             }
+            _ => {}
+        }
+        if collectors.is_empty() {
             self.outputs.broadcast_message(Some(message.clone()));
-            return self.piggyback_read_messages();
-        }
-        for collector in collectors.into_iter().filter(|collector| *collector != self.config.validator) {
-            self.outputs.send_message(collector, message.clone());
-        }
-        if let Message::Vote(signed) = message {
-            let (votes, reported_slot) = (&mut self.voting.collected_votes, self.execution.reported_slot);
-            votes.retain(|vote| vote.statement.slot > reported_slot);
-            if votes.len() < MAX_RETAINED_VOTES {
-                votes.push(signed.clone());
-            }
+            self.piggyback_read_messages();
+        } else if is_broadcast {
+            self.outputs.defer_broadcast(message.clone(), self.now);
         }
     }
 
@@ -98,7 +103,7 @@ impl Core {
     pub(super) fn broadcast_collected_votes(&mut self) {
         for vote in std::mem::take(&mut self.voting.collected_votes) {
             if vote.statement.slot > self.execution.reported_slot {
-                self.outputs.broadcast_message(Some(Message::Vote(vote)));
+                self.outputs.defer_broadcast(Message::Vote(vote), self.now);
             }
         }
     }

@@ -86,6 +86,7 @@ impl Core {
             self.outputs.request_persist();
             self.outputs.push(Output::Halted(reason));
             self.broadcast_collected_votes();
+            self.outputs.broadcast_message(None);
         }
     }
 

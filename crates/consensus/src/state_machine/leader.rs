@@ -244,13 +244,13 @@ impl Core {
             Some(draft) if draft.block_id == Some(parent.id) => draft.scheduled_at,
             _ => self.estimate_build_time(parent),
         };
-        built_at + self.protocol.slot_duration
+        built_at + self.pacing.get_block_interval()
     }
 
     /// Estimates when another leader built `block`. The transit estimate describes sharded blocks, and we may have
     /// received this one whole and a hop sooner, so the earlier blocks of its window bound its sharded arrival too.
     fn estimate_build_time(&self, block: &Node) -> Duration {
-        let slot_duration = self.protocol.slot_duration;
+        let slot_duration = self.pacing.get_block_interval();
         let earlier = self
             .tree
             .iter_ancestors(block)
@@ -343,6 +343,12 @@ impl Core {
         self.leader.view =
             LeaderView { tip_id: head.id, tip_slot: head.slot, next_slot, fork_switch_count, leaders };
         self.leader.view_timeout_window = timeout_window;
+        let ancestors = self
+            .tree
+            .get(self.leader.view.tip_id)
+            .into_iter()
+            .flat_map(|head| self.tree.iter_ancestors(head));
+        self.pacing.update_block_interval(ancestors.map(Node::get_payload_length));
         self.outputs.push(Output::ViewChanged(self.leader.view.clone()));
     }
 }

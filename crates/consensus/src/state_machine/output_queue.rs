@@ -14,7 +14,6 @@ use crate::safety_state::SafetyState;
 /// Signing pauses at this many held items, which only a stalled disk causes.
 const MAX_HELD_ITEMS: usize = 512;
 const MAX_PENDING_PERSISTS: u64 = 8;
-const MAX_DEFERRED_PROOFS: usize = 4;
 
 /// Something signed that no peer may see yet.
 #[derive(Clone)]
@@ -34,8 +33,7 @@ pub(super) struct OutputQueue {
     durable_sequence: u64,
     /// When each persist above `durable_sequence` was emitted.
     persist_times: VecDeque<Duration>,
-    /// W1's rebroadcasts, which wait for the next broadcast so that they cost no message of their own.
-    deferred_proofs: VecDeque<Message>,
+    /// The time of the first [`Output::DeferredBroadcast`] that no [`Output::Broadcast`] has followed.
     deferred_since: Option<Duration>,
 }
 
@@ -48,27 +46,18 @@ impl OutputQueue {
         self.push(Output::Send { to, message });
     }
 
-    /// Broadcasts `message` and the deferred proofs, sharing a frame with a broadcast that was not polled yet.
+    /// Broadcasts `message` and the deferred ones, sharing a frame with a broadcast that was not polled yet.
     pub fn broadcast_message(&mut self, message: Option<Message>) {
-        self.deferred_since = None;
-        let messages = self.deferred_proofs.drain(..).chain(message);
+        let follows_deferred = self.deferred_since.take().is_some();
         match self.ready.iter_mut().rev().take(8).find(|output| matches!(output, Output::Broadcast(_))) {
-            Some(Output::Broadcast(frame)) if frame.len() < 8 => frame.extend(messages),
-            _ => self.ready.push_back(Output::Broadcast(messages.collect())),
+            Some(Output::Broadcast(frame)) if frame.len() < 8 && !follows_deferred => frame.extend(message),
+            _ => self.ready.push_back(Output::Broadcast(Vec::from_iter(message))),
         }
     }
 
-    pub fn flush_deferred_proofs(&mut self) {
-        if !self.deferred_proofs.is_empty() {
-            self.broadcast_message(None);
-        }
-    }
-
-    pub fn defer_proof(&mut self, proof: Message, now: Duration) {
-        if self.deferred_proofs.len() == MAX_DEFERRED_PROOFS {
-            self.deferred_proofs.pop_front();
-        }
-        self.deferred_proofs.push_back(proof);
+    /// Broadcasts `message` within a slot, and if possible at no cost of its own.
+    pub fn defer_broadcast(&mut self, message: Message, now: Duration) {
+        self.push(Output::DeferredBroadcast(message));
         self.deferred_since.get_or_insert(now);
     }
 
@@ -148,9 +137,9 @@ impl Core {
         }
     }
 
-    /// Sends deferred proofs that found no broadcast within one slot.
+    /// Sends the deferred messages that found no broadcast within one slot.
     pub(super) fn advance_rebroadcasts(&mut self) -> Option<Duration> {
-        let deadline = self.outputs.deferred_since? + self.protocol.slot_duration;
+        let deadline = self.outputs.deferred_since? + self.pacing.get_block_interval();
         if deadline > self.now {
             return Some(deadline);
         }

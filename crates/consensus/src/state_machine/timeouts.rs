@@ -97,7 +97,7 @@ impl Core {
         // The entry proof is one of these two certificates. Either may be newer than the TIMEOUT.
         let message = Message::Timeout(signed, self.state.highest_certificate.clone());
         if let Some(proof) = self.state.get_entry_timeout_certificate() {
-            self.outputs.defer_proof(Message::TimeoutCertificate(proof.clone()), self.now);
+            self.outputs.defer_broadcast(Message::TimeoutCertificate(proof.clone()), self.now);
         }
         let sequence = self.outputs.request_persist();
         self.send_after(sequence, Held::Message(message));

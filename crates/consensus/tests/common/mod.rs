@@ -215,8 +215,11 @@ pub fn build_ack(proposal: &Proposal) -> Ack {
 pub fn list_broadcasts(outputs: &[Output]) -> Vec<&Message> {
     outputs
         .iter()
-        .filter_map(|output| if let Output::Broadcast(messages) = output { Some(messages) } else { None })
-        .flatten()
+        .flat_map(|output| match output {
+            Output::Broadcast(messages) => messages.as_slice(),
+            Output::DeferredBroadcast(message) => std::slice::from_ref(message),
+            _ => &[],
+        })
         .collect()
 }
 

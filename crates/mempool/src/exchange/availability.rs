@@ -3,8 +3,11 @@
 //! A leader names a batch as soon as it has it, because an honest origin has sent it to everyone. If over 1/3 of stake
 //! then requests it, the lane becomes suspect, and the leader names only batches of it that a quorum says it holds.
 //! An origin that sends different batches to different peers withholds each of them, so this covers equivocation too.
+//!
+//! A relayed burst reaches the leader well before the other validators, whose blocks would wait for it. Its long batches
+//! therefore need a quorum too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,6 +16,7 @@ use mesa_crypto::Committee;
 use mesa_types::{Slot, ValidatorId};
 
 use super::wire::{Batch, BatchId};
+use super::{MIN_RELAY_COUNT, MIN_RELAYED_BYTES};
 use crate::BATCH_LIFETIME_SLOTS;
 use crate::pool::Pool;
 
@@ -22,6 +26,10 @@ const MIN_SUSPECT_SLOTS: u64 = 4_096;
 const MAX_SUSPECT_SLOTS: u64 = 100_000;
 /// The number of one lane's batches in a query.
 const MAX_QUERIED_BATCHES: usize = 64;
+/// A lane has a burst if what it sent within one slot, times the validator count, exceeds this many recent blocks.
+const BURST_BLOCK_COUNT: usize = 20;
+/// A shorter recent block counts as this long, because the upload of less takes under a slot.
+const MIN_BURST_BLOCK_BYTES: usize = 128 << 10;
 
 /// Validators of a mesh, with their total stake.
 #[derive(Default)]
@@ -53,19 +61,37 @@ pub(crate) struct Availability {
     committee: Arc<Committee>,
     named_batches: HashMap<BatchId, NamedBatch>,
     suspect_until: BTreeMap<ValidatorId, Slot>,
+    burst_origins: BTreeSet<ValidatorId>,
     holders: HashMap<BatchId, PeerSet>,
     pub withheld_batch_count: u64,
 }
 
 impl Availability {
     pub fn new(committee: Arc<Committee>) -> Self {
-        let (named_batches, suspect_until, holders) = Default::default();
-        Self { committee, named_batches, suspect_until, holders, withheld_batch_count: 0 }
+        let (named_batches, suspect_until, burst_origins, holders) = Default::default();
+        Self { committee, named_batches, suspect_until, burst_origins, holders, withheld_batch_count: 0 }
     }
 
-    pub fn is_available(&self, origin: ValidatorId, id: BatchId) -> bool {
-        !self.suspect_until.contains_key(&origin)
-            || self.holders.get(&id).is_some_and(|holders| holders.stake >= self.committee.get_quorum_stake())
+    pub fn find_bursts(&mut self, pool: &Pool) {
+        let block_bytes = pool.get_mean_block_bytes().max(MIN_BURST_BLOCK_BYTES);
+        let validator_count = self.committee.get_validator_count();
+        let max_bytes = BURST_BLOCK_COUNT * block_bytes / validator_count;
+        let has_relays = validator_count / MIN_RELAY_COUNT > 1;
+        let lanes = pool.iter_lanes().filter(|(_, lane)| has_relays && lane.compute_peak_bytes() > max_bytes);
+        self.burst_origins = lanes.map(|(origin, _)| origin).collect();
+    }
+
+    fn needs_quorum(&self, origin: ValidatorId, byte_count: usize) -> bool {
+        self.suspect_until.contains_key(&origin)
+            || (byte_count >= MIN_RELAYED_BYTES && self.burst_origins.contains(&origin))
+    }
+
+    pub fn is_available(&self, batch: &Batch) -> bool {
+        !self.needs_quorum(batch.origin, batch.frames.len())
+            || self
+                .holders
+                .get(&batch.id)
+                .is_some_and(|holders| holders.stake >= self.committee.get_quorum_stake())
     }
 
     /// Whether the suspect lanes have over 1/3 of stake. One of their origins is then honest, so receivers are slow.
@@ -98,12 +124,15 @@ impl Availability {
         Some(named.bytes.clone())
     }
 
-    /// Returns the pending batches of suspect lanes that no quorum is known to hold. `validator` holds them all.
+    /// Returns the pending batches that need a quorum and lack one. `validator` holds them all.
     pub fn prepare_query(&mut self, pool: &Pool, validator: ValidatorId) -> Vec<BatchId> {
         let (mut previous_holders, mut queried_ids) = (std::mem::take(&mut self.holders), Vec::new());
-        for origin in self.suspect_until.keys() {
+        for (origin, lane) in pool.iter_lanes() {
             let end = queried_ids.len() + MAX_QUERIED_BATCHES;
-            for id in pool.iter_batches(*origin).filter_map(|batch| batch.id) {
+            for batch in lane.iter_batches() {
+                let Some(id) = batch.id.filter(|_| self.needs_quorum(origin, batch.frames.len())) else {
+                    continue;
+                };
                 let holders =
                     self.holders.entry(id).or_insert(previous_holders.remove(&id).unwrap_or_default());
                 holders.insert(&self.committee, validator);

@@ -33,6 +33,8 @@ pub(crate) const MIN_RELAYED_BYTES: usize = 8 << 10;
 const RELAY_TIMEOUT_SLOTS: u64 = 2 * Slot::PER_WINDOW;
 /// The number of validators that one copy of a batch may serve: the relay and its targets.
 pub(crate) const MAX_RELAY_GROUP_SIZE: usize = 10;
+/// An origin sends at least this many copies of a batch.
+pub(crate) const MIN_RELAY_COUNT: usize = 4;
 
 pub(crate) struct Exchange {
     pub config: MempoolConfig,
@@ -133,8 +135,9 @@ impl Exchange {
     /// Sends our batch `id` to the leaders of `targets`, unless it went to every peer directly.
     pub fn send_relayed_batch(&mut self, id: BatchId, targets: &[(Window, ValidatorId)]) {
         let Some(batch) = self.store.get(&id).filter(|_| self.relayed_ids.contains(&id)) else { return };
+        let frame = FrameHeader::Direct.encode_frame(&batch.bytes);
         for (_, leader) in targets.iter().filter(|(_, leader)| self.config.is_peer(*leader)) {
-            self.actions.push_back(build_direct_send(Destination::Peer(*leader), &batch.bytes));
+            self.actions.push_back(Action::Send(Destination::Peer(*leader), frame.clone()));
         }
     }
 
@@ -168,17 +171,16 @@ impl Exchange {
         self.store.get(&id).map(|batch| batch.slot)
     }
 
-    /// Whether our next block may name the batch `id` of `origin`.
-    pub fn is_available(&self, origin: ValidatorId, id: BatchId) -> bool {
-        self.get_batch_slot(id).is_some_and(|slot| {
+    /// Whether our next block may name the batch `id`.
+    pub fn is_available(&self, id: BatchId) -> bool {
+        self.store.get(&id).is_some_and(|batch| {
             // Slow receivers may answer no query during our window, and W7 skips a leader that omits most lanes.
-            let is_old = self.next_slot.0.saturating_sub(slot.0) >= Slot::PER_WINDOW;
-            self.availability.is_available(origin, id)
-                || (is_old && self.availability.suspects_honest_origin())
+            let is_old = self.next_slot.0.saturating_sub(batch.slot.0) >= Slot::PER_WINDOW;
+            self.availability.is_available(batch) || (is_old && self.availability.suspects_honest_origin())
         })
     }
 
-    /// Asks the peers which batches of suspect lanes they hold.
+    /// Asks the peers which batches of suspect lanes and of bursts they hold.
     pub fn query_holders(&mut self, pool: &Pool) {
         let ids = self.availability.prepare_query(pool, self.config.validator);
         if !ids.is_empty() {

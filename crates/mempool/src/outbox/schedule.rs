@@ -70,9 +70,12 @@ impl Schedule {
         wallets: &mut HashMap<WalletId, WalletQueue>,
         table: &WalletTable,
         free_bytes: usize,
+        is_first: bool,
     ) -> Bytes {
         let mut batch = PayloadBuilder::default();
+        let mut turns = 0..if is_first { self.ready_wallets.len() } else { usize::MAX };
         while batch.get_byte_count() < free_bytes.min(BATCH_BYTES)
+            && turns.next().is_some()
             && let Some((wallet, _)) = self.ready_wallets.pop_front()
         {
             let Some(queue) = wallets.get_mut(&wallet) else { continue };

@@ -237,3 +237,18 @@ fn forger_is_banned_although_its_batch_expires_before_the_confirmation() {
     let ended_count = network.ledger.count_entries(Code::InvalidSignature);
     assert!((1..=9).contains(&ended_count), "{ended_count} blocks were ended, expected at most 3 per leader");
 }
+
+#[test]
+fn burst_waits_for_a_quorum_and_other_wallets_of_its_origin_do_not() {
+    let mut network = Network::new(40, LANE_VERSION);
+    for nonce in (0..6_000).step_by(300) {
+        network.submit_nonces(0, 1, nonce..nonce + 300);
+        network.run_slot();
+    }
+    network.submit_nonces(0, 1, 6_000..8_000);
+    network.submit_nonces(0, 2, 0..1);
+    let keys = list_keys(&network.run_slot());
+    assert!(keys.contains(&(2, 0)) && keys.len() < 16, "the block has {} entries", keys.len());
+    network.run_slots(12);
+    assert_eq!(network.ledger.codes.len(), 8_001);
+}

@@ -228,3 +228,24 @@ fn collectors_save_packets_and_their_failure_costs_at_most_a_window() {
     let latencies = simulation.list_latencies(WARM_UP + from_millis(1_000));
     assert!(get_percentile(&latencies, 100) < from_millis(150), "{:?}", latencies.last());
 }
+
+#[test]
+fn slots_last_16_ms_under_a_high_load_and_none_is_skipped() {
+    [(300_000, 100), (1_000_000, 62)].into_par_iter().for_each(|(padded_block_bytes, expected_count)| {
+        let (slot_duration, max_block_bytes) = (from_millis(10), 4 << 20);
+        let mut simulation = start_network(Scenario {
+            slot_duration,
+            padded_block_bytes,
+            max_block_bytes,
+            ..Scenario::new(1, 4)
+        });
+        let first_count = simulation.list_confirmed_headers().len();
+        simulation.run_for(from_millis(1_000)).unwrap();
+        let block_count = simulation.list_confirmed_headers().len() - first_count;
+        assert!(
+            block_count.abs_diff(expected_count) <= 4,
+            "block_count is {block_count}, expected {expected_count}"
+        );
+        assert_eq!(count_skipped_slots(&simulation), 0);
+    });
+}
