@@ -1,5 +1,7 @@
 //! Injects faults into a local cluster in the middle of a run.
 
+mod replacement;
+
 use std::ops::Range;
 use std::str::FromStr;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,7 +12,9 @@ use mesa_client::api::{AuditorState, Readiness};
 use mesa_testnet::LocalCluster;
 use mesa_types::Slot;
 use mesa_validator::admin::AdminRequest;
+use tokio::runtime::Handle;
 
+use self::replacement::Replacement;
 use crate::load::{LoadContext, LoadRecord};
 use crate::measurements::{find_longest_gap, list_confirmation_times};
 use crate::report::FaultReport;
@@ -25,6 +29,7 @@ enum FaultKind {
     Kill,
     Restart,
     Wipe,
+    Replace,
     Pause(Duration),
     /// A kind that the validator interprets.
     InProcess(String),
@@ -57,6 +62,7 @@ impl FromStr for Fault {
             "kill" => (FaultKind::Kill, Some(parse_number(value)?)),
             "restart" => (FaultKind::Restart, Some(parse_number(value)?)),
             "wipe" => (FaultKind::Wipe, Some(parse_number(value)?)),
+            "replace-validator" => (FaultKind::Replace, Some(parse_number(value)?)),
             "equivocate" | "wrong-hash" | "false-veto" | "deep-veto" | "invalid-proofs" | "censor"
             | "withhold-blocks" | "split-last-block" => {
                 (FaultKind::InProcess(name.to_owned()), Some(parse_number(value)?))
@@ -78,7 +84,7 @@ impl FromStr for Fault {
     }
 }
 
-/// The faults of one run. All start together.
+/// The faults of one run. All start together, except that a replacement starts with the load.
 #[derive(Clone, Debug, Default)]
 pub struct FaultPlan {
     /// The faults, in the order of injection.
@@ -99,13 +105,24 @@ impl FaultPlan {
                 "fault {specification} affects {count} validators, expected at most {cluster_size}"
             );
         }
+        ensure!(
+            self.count_replacements() == 0 || cluster_size >= 4,
+            "replace-validator has {cluster_size} validators, expected at least 4 so that one holds under 1/3 of the stake"
+        );
         Ok(())
+    }
+
+    /// Returns the number of validators that are replaced.
+    pub(crate) fn count_replacements(&self) -> usize {
+        let replacements = self.faults.iter().filter(|fault| fault.kind == FaultKind::Replace);
+        replacements.filter_map(|fault| fault.validator_count).max().unwrap_or(0)
     }
 
     /// Injects the faults and re-enables parallel mode after each veto until `is_finished` is set. Then it
     /// restarts the killed validators, so that the history check includes them.
     pub(crate) fn run_schedule(
         &self,
+        runtime: &Handle,
         cluster: &mut LocalCluster,
         context: &LoadContext,
         is_finished: &AtomicBool,
@@ -118,52 +135,84 @@ impl FaultPlan {
             offset.as_micros() < context.duration_us.into(),
             "the faults start after {offset:?}, expected a time within the run"
         );
-        std::thread::sleep((context.start_time + offset).saturating_duration_since(Instant::now()));
-        let slot = Slot(cluster.fetch_status(0)?.node.current_slot.0 + INJECTION_LEAD_SLOTS);
+        let (cluster_size, replacement_count) = (context.home_count, self.count_replacements());
+        let (genesis, indexes) =
+            (cluster.get_directory().read_genesis()?, cluster_size - replacement_count..cluster_size);
+        let mut replacement = Replacement::new(runtime.clone(), genesis, context.layout, indexes);
+        let sleep_until = |time: Instant| std::thread::sleep(time.saturating_duration_since(Instant::now()));
+        sleep_until(context.start_time);
+        while !replacement.is_complete() && context.start_time.elapsed() + POLL_INTERVAL < offset {
+            replacement.run_step(cluster)?;
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        sleep_until(context.start_time + offset);
+        let status = (0..cluster.get_validator_count()).find_map(|index| cluster.fetch_status(index).ok());
+        let slot = Slot(status.context("no validator answers")?.node.current_slot.0 + INJECTION_LEAD_SLOTS);
         let get_time_ms = || context.start_time.elapsed().as_micros() as f64 / 1e3;
+        let build_report = |fault, effect, injected_at_ms| FaultReport {
+            fault,
+            effect,
+            injected_at_ms,
+            resume_ms: None,
+            ready_ms: None,
+        };
+        let faults = self.faults.iter().filter(|fault| fault.kind != FaultKind::Replace);
         let mut reports = Vec::new();
-        for fault in &self.faults {
+        for fault in faults.clone() {
             let injected_at_ms = get_time_ms();
-            let effect = (self.inject_fault(cluster, fault, slot))
+            let effect = (self.inject_fault(cluster, cluster_size, fault, slot))
                 .with_context(|| format!("cannot inject {}", fault.specification))?;
             eprintln!("{:.3} s: {effect}", injected_at_ms / 1e3);
-            reports.push(FaultReport {
-                fault: fault.specification.clone(),
-                effect,
-                injected_at_ms,
-                resume_ms: None,
-                ready_ms: None,
-            });
+            reports.push(build_report(fault.specification.clone(), effect, injected_at_ms));
         }
-        let mut deadline = None;
+        let (mut deadline, mut loaded_count) = (None, replacement.count_replaced());
         loop {
-            if deadline.is_none() && is_finished.load(Ordering::Relaxed) {
+            if !is_finished.load(Ordering::Relaxed) {
+                loaded_count = replacement.count_replaced();
+            } else if deadline.is_none() && replacement.is_complete() {
                 cluster.start_stopped()?;
                 deadline = Some(Instant::now() + RECOVERY_TIMEOUT);
             }
+            if replacement_count > 0 {
+                replacement.run_step(cluster)?;
+            }
             let readiness = poll_validators(cluster);
-            for (fault, report) in self.faults.iter().zip(&mut reports) {
-                let is_ready = fault
-                    .list_indexes(readiness.len())
-                    .all(|index| readiness[index] == Some(Readiness::Ready));
+            for (fault, report) in faults.clone().zip(&mut reports) {
+                let is_ready =
+                    fault.list_indexes(cluster_size).all(|index| readiness[index] == Some(Readiness::Ready));
                 if is_ready && matches!(fault.kind, FaultKind::Restart | FaultKind::Wipe) {
                     report.ready_ms.get_or_insert(get_time_ms() - report.injected_at_ms);
                 }
             }
-            let is_settled = readiness
-                .iter()
-                .all(|readiness| matches!(readiness, Some(Readiness::Ready | Readiness::Halted)));
+            let is_settled = readiness.iter().enumerate().all(|(index, readiness)| {
+                matches!(readiness, Some(Readiness::Ready | Readiness::Halted)) || cluster.is_retired(index)
+            });
             if deadline.is_some_and(|deadline| is_settled || Instant::now() > deadline) {
-                return Ok(reports);
+                break;
             }
             std::thread::sleep(POLL_INTERVAL);
         }
+        if replacement_count > 0 {
+            let effect = format!(
+                "replaced {replacement_count} of {cluster_size} validators, {loaded_count} of them before the load ended; \
+                 a client that knew only the genesis verified a balance under validator set {}",
+                replacement.verify_balance(cluster)?
+            );
+            reports.push(build_report(format!("replace-validator:{replacement_count}"), effect, 0.0));
+        }
+        Ok(reports)
     }
 
     /// Returns a description of what happened.
-    fn inject_fault(&self, cluster: &mut LocalCluster, fault: &Fault, slot: Slot) -> anyhow::Result<String> {
-        let indexes = fault.list_indexes(cluster.get_validator_count());
-        let validators = format!("{} of {} validators", indexes.len(), cluster.get_validator_count());
+    fn inject_fault(
+        &self,
+        cluster: &mut LocalCluster,
+        cluster_size: usize,
+        fault: &Fault,
+        slot: Slot,
+    ) -> anyhow::Result<String> {
+        let indexes = fault.list_indexes(cluster_size);
+        let validators = format!("{} of {cluster_size} validators", indexes.len());
         Ok(match &fault.kind {
             FaultKind::Kill => {
                 cluster.kill_together(indexes)?;
@@ -183,6 +232,7 @@ impl FaultPlan {
                 })?;
                 format!("restarted {validators} with an empty data directory")
             }
+            FaultKind::Replace => unreachable!("a replacement runs in steps"),
             FaultKind::Pause(duration) => {
                 indexes.clone().try_for_each(|index| cluster.pause_validator(index))?;
                 std::thread::sleep(*duration);
@@ -240,6 +290,7 @@ mod tests {
         let in_process = |kind: &str| FaultKind::InProcess(kind.to_owned());
         for (specification, kind, indexes) in [
             ("kill:1", FaultKind::Kill, 6..7),
+            ("replace-validator:3", FaultKind::Replace, 4..7),
             ("power-loss", FaultKind::Restart, 0..7),
             ("wrong-hash:2", in_process("wrong-hash"), 5..7),
             ("deep-veto:2", in_process("deep-veto"), 5..7),

@@ -44,6 +44,8 @@ pub enum Target {
     Remote {
         /// Their RPC addresses.
         addresses: Vec<String>,
+        /// The RPC addresses of validators that may take over from the last of `addresses`, in the same order.
+        replacement_addresses: Vec<String>,
         /// The chain's `genesis.snapshot`. Without it, the checker rebuilds the state.
         snapshot_path: Option<PathBuf>,
     },
@@ -105,10 +107,20 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         std::fs::File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
     }
     let runtime = Runtime::new()?;
-    let (mut cluster, addresses, snapshot_path) = open_target(&target, state)?;
+    let (mut cluster, mut addresses, snapshot_path) = open_target(&target, state)?;
     let (genesis, slot) = runtime.block_on(fetch_genesis(&addresses, &layout))?;
     let context = SigningContext::new(&genesis, layout, slot);
-    let (records, duration_us) = sign_workload(&runtime, &addresses, &context, operations, shard, settings)?;
+    let home_count = addresses.len();
+    addresses.extend(prepare_replacements(&target, cluster.as_mut())?);
+    let (records, duration_us) = sign_workload(
+        &runtime,
+        &addresses[..home_count],
+        addresses.len(),
+        &context,
+        operations,
+        shard,
+        settings,
+    )?;
     ensure!(
         settings.warmup_seconds == 0 || settings.warmup_seconds * 1_000_000 < duration_us,
         "--warmup-seconds is {}, expected less than the workload's {:.1} s",
@@ -130,6 +142,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         settings,
         timeouts,
         addresses: addresses.clone(),
+        home_count,
         layout,
         start_time: wait_for_start(start_time)?,
         duration_us,
@@ -138,15 +151,16 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     });
     let time_range = load_context.start_time..load_context.start_time + Duration::from_micros(duration_us);
     let finish_heavy_client = heavy_client.map(|client| client.start_load(time_range));
-    let (record, faults) = run_step(&format!("Sending for {:.0} s", duration_us as f64 / 1e6), || {
+    let result = run_step(&format!("Sending for {:.0} s", duration_us as f64 / 1e6), || {
         run_timed_phase(&runtime, load_context, records, checker.as_mut(), &target, cluster.as_mut())
-    })?;
-    let heavy_client = finish_heavy_client.map(|finish_client| finish_client()).transpose()?;
+    });
     let mut violations = Violations::default();
-    record.reads.iter().for_each(|reads| violations.merge_violations(&reads.violations));
     if let Some(cluster) = &mut cluster {
         finish_cluster(cluster, &target, &mut violations)?;
     }
+    let (record, faults) = result?;
+    let heavy_client = finish_heavy_client.map(|finish_client| finish_client()).transpose()?;
+    record.reads.iter().for_each(|reads| violations.merge_violations(&reads.violations));
     let measurements = Measurements::from_record(&record, duration_us, timeouts, settings.warmup_seconds);
     let mut report = Report::new(description, measurements, shard);
     (report.faults, report.heavy_client) = (faults, heavy_client);
@@ -199,7 +213,21 @@ fn open_target(
                 (cluster.list_rpc_addresses(), cluster.get_directory().get_snapshot_path());
             Ok((Some(cluster), addresses, Some(snapshot_path)))
         }
-        Target::Remote { addresses, snapshot_path } => Ok((None, addresses.clone(), snapshot_path.clone())),
+        Target::Remote { addresses, snapshot_path, .. } => {
+            Ok((None, addresses.clone(), snapshot_path.clone()))
+        }
+    }
+}
+
+/// Returns the RPC addresses of the validators that join during the run.
+fn prepare_replacements(target: &Target, cluster: Option<&mut LocalCluster>) -> anyhow::Result<Vec<String>> {
+    match (target, cluster) {
+        (Target::Remote { replacement_addresses, .. }, _) => Ok(replacement_addresses.clone()),
+        #[cfg(feature = "fault-injection")]
+        (Target::Local { faults, .. }, Some(cluster)) => (0..faults.count_replacements())
+            .map(|_| cluster.add_validator().map(|index| cluster.get_rpc_address(index)))
+            .collect(),
+        _ => Ok(Vec::new()),
     }
 }
 
@@ -234,6 +262,7 @@ async fn fetch_genesis(addresses: &[String], layout: &StateLayout) -> anyhow::Re
 fn sign_workload(
     runtime: &Runtime,
     addresses: &[String],
+    endpoint_count: usize,
     context: &SigningContext,
     operations: impl Iterator<Item = Operation>,
     shard: Option<Shard>,
@@ -262,7 +291,7 @@ fn sign_workload(
     let sign_group = |operations: Vec<Operation>| {
         Ok(SenderRecord::new(
             Arc::new(Schedule::sign_operations(context, &operations, &mut nonces)?),
-            addresses.len(),
+            endpoint_count,
         ))
     };
     Ok((run_step(&description, || groups.into_iter().map(sign_group).collect())?, duration_us))
@@ -331,7 +360,7 @@ fn run_timed_phase(
             let context = context.clone();
             scope.spawn(move || {
                 faults
-                    .run_schedule(cluster, &context, is_finished)
+                    .run_schedule(runtime.handle(), cluster, &context, is_finished)
                     .inspect_err(|error| eprintln!("the run will fail: {error:#}"))
             })
         });

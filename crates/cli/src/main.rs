@@ -44,6 +44,8 @@ enum Command {
     Cluster(commands::cluster::Arguments),
     /// Writes a network's genesis and its validators' configurations.
     Genesis(commands::genesis::Arguments),
+    /// Writes the key and the configuration of a validator that is to join a running network.
+    Join(commands::join::Arguments),
     /// Verifies a validator's confirmations and replays its history with the auditor alone.
     Audit(commands::audit::Arguments),
     /// Replays an incident bundle and names the first differing transaction.
@@ -108,6 +110,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Demo(arguments) => commands::demo::run(arguments, output),
         Command::Cluster(arguments) => commands::cluster::run(arguments, output),
         Command::Genesis(arguments) => commands::genesis::run(arguments, output),
+        Command::Join(arguments) => commands::join::run(arguments, output),
         Command::Audit(arguments) => commands::audit::run(arguments, output),
         Command::Incident(arguments) => commands::incident::run(arguments, output),
         Command::Evidence(arguments) => commands::evidence::run(arguments, output),

@@ -18,6 +18,7 @@ use crate::execution::Execution;
 use crate::health::Health;
 use crate::inbox::Inbox;
 use crate::log_writer::read_entry;
+use crate::membership::Membership;
 use crate::mempool_service::MempoolHandle;
 use crate::metrics::{Metrics, Stage};
 use crate::read_barrier::ReadBarriers;
@@ -47,6 +48,7 @@ pub(crate) struct Driver {
     pub stored_records: Option<LogReplay>,
     pub inbox: Inbox,
     pub router: Router,
+    pub membership: Arc<Membership>,
     pub execution: Execution,
     pub mempool: MempoolHandle,
     pub sync: SyncHandle,
@@ -168,7 +170,10 @@ impl Driver {
                 self.metrics.observe_stage(Stage::ReadRound, round);
                 self.metrics.observe_stage(Stage::ReadRoot, root);
             }
-            Effect::SetAdopted(_) => {}
+            Effect::SetAdopted(proof) => {
+                self.membership.adopt_set(proof.clone())?;
+                self.router.route_set_proof(&proof);
+            }
             Effect::CompareSnapshots => self.sync.report_lag(),
             Effect::VerifyConflict(evidence) => drop(self.conflicts.try_send(*evidence)),
             Effect::HaltChanged(_) => self.health.update_status(self.replica.get_core().get_status()),

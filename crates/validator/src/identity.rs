@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use mesa_consensus::Protocol;
 use mesa_crypto::{Committee, KeyFile, SetHistory, ValidatorKeys};
 use mesa_network::TransportError;
 use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner};
@@ -81,13 +82,17 @@ impl Identity {
                     || sets.list_proofs(1).iter().any(|proof| proof.set.find_validator(&key).is_some())
             })?;
         }
-        let latest = sets.get_latest();
-        let retired = Retired { set_number: latest.get_set().number, pending_count: 0 };
-        Ok((
-            Self { validator: latest.find_validator(&key).ok_or(retired)?, ..identity },
-            directory,
-            discovery,
-        ))
+        let validator = sets.get_latest().find_validator(&key).unwrap_or_default();
+        let identity = Self { validator, ..identity };
+        identity.check_key()?;
+        Ok((identity, directory, discovery))
+    }
+
+    /// Fails if the latest set has given our id to another key.
+    pub fn check_key(&self) -> Result<(), Retired> {
+        let latest = self.sets.get_latest();
+        let has_key = latest.get_key(self.validator) == Some(self.keys.get_public_key());
+        has_key.then_some(()).ok_or(Retired { set_number: latest.get_set().number, pending_count: 0 })
     }
 
     /// The caller sets `validator`.
@@ -115,6 +120,11 @@ impl Identity {
             keys,
             peer_addresses,
         })
+    }
+
+    /// Builds the consensus parameters with every known set.
+    pub fn build_protocol(&self) -> Protocol {
+        Protocol::new(&self.genesis).with_proofs(self.sets.list_proofs(1))
     }
 
     /// Returns our stake in `committee`, which may give our id to another key.

@@ -252,7 +252,7 @@ impl MempoolService {
             Event::InvalidBatch(origin) => self.mempool.ban_origin(origin),
             Event::BlockStored(block) => self.mempool.insert_block(block),
             Event::ViewChanged(view) => self.mempool.change_view(view),
-            Event::CommitteeChanged(committee) => drop(committee),
+            Event::CommitteeChanged(committee) => self.mempool.set_committee(committee),
             Event::BuildPayload(template) => {
                 self.mempool.handle_deadline(start.elapsed());
                 self.run_actions();

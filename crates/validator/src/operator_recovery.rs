@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, bail, ensure};
-use mesa_consensus::{CommitteeAuthenticator, Proposal, Protocol, RestartError, RestartPlan, RestartPoint};
+use mesa_consensus::{CommitteeAuthenticator, Proposal, RestartError, RestartPlan, RestartPoint};
 use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner, LogRecord, RecoveredLog};
 use mesa_types::{ChainId, Slot, ValidatorId};
 use serde::{Deserialize, Serialize};
@@ -147,7 +147,7 @@ fn merge_exports(
     let points = exports.iter().map(|export| decode_point(export).with_context(|| describe_export(export)));
     let points = points.collect::<anyhow::Result<Vec<_>>>()?;
     let authenticator = CommitteeAuthenticator::new(committee.clone(), identity.keys.clone());
-    match RestartPlan::new(&Protocol::new(&identity.genesis), &authenticator, &points, approved_version) {
+    match RestartPlan::new(&identity.build_protocol(), &authenticator, &points, approved_version) {
         Err((_, error @ RestartError::UnprovenRulesVersion { .. })) => {
             bail!(
                 "{error}; every operator must pass --rules-version with the highest version that a quorum approved"

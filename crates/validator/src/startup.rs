@@ -67,7 +67,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let (inbox, metrics) = (Inbox::default(), Arc::new(Metrics::new()));
 
     let RestoredState { protocol, log, store, execution, restore, records } =
-        restore_state(config, &identity, &directory, &inbox, &supervisor)?;
+        restore_state(config, &identity, &discovery, &directory, &inbox, &supervisor)?;
     // After the guard has started, because its own threads inherit the workers' class.
     let wallet_count = store.read_state(ReadLevel::Confirmed).get_wallet_count();
     if config.tuning.core_count.is_none() && wallet_count >= MIN_DEDICATED_WALLET_COUNT {
@@ -79,7 +79,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let authenticator = CommitteeAuthenticator::new(identity.sets.get_latest(), identity.keys.clone());
     let authenticator = Arc::new(CachingAuthenticator::new(authenticator));
     let slot_duration = Duration::from_millis(identity.genesis.slot_duration_ms);
-    let topology = Topology::from_validator_count(identity.sets.get_latest().get_validator_count());
+    let topology = Topology::from_protocol(&protocol);
     let set_server = SetServer::new(identity.sets.clone());
     let receivers = Receivers {
         set_server: set_server.clone(),
@@ -189,6 +189,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         stored_records: Some(records),
         inbox: inbox.clone(),
         router: router.clone(),
+        membership: membership.clone(),
         execution,
         mempool,
         sync,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use mesa_auditor::{Auditor, BlockChecker};
+use mesa_auditor::{Auditor, BlockChecker, GenesisValidators};
 use mesa_client::api::limits::MAX_PAGE_ITEMS;
 use mesa_client::api::methods::{GetBalances, GetBlock, GetGenesis, GetRawBlocks};
 use mesa_client::api::{GenesisInfo, ReadOptions};
@@ -78,7 +78,7 @@ impl Checker {
         layout: StateLayout,
         snapshot_path: Option<&Path>,
     ) -> anyhow::Result<Self> {
-        let auditor = match snapshot_path {
+        let mut auditor = match snapshot_path {
             Some(path) => Auditor::load_snapshot_file(path)
                 .with_context(|| format!("cannot load {}", path.display()))?,
             None => rebuild_genesis_state(genesis, layout)?,
@@ -91,6 +91,7 @@ impl Checker {
             actual == expected,
             "the genesis snapshot has result_hash {actual}, expected the chain's {expected}"
         );
+        auditor.set_genesis(&GenesisValidators::parse_json(&serde_json::to_vec(&genesis.genesis)?)?);
         Ok(Self { addresses: addresses.to_vec(), replay: Replay::new(auditor) })
     }
 

@@ -47,6 +47,8 @@ pub(super) struct Dispatcher {
     timeouts: Timeouts,
     progress: Arc<ProgressClock>,
     endpoints: Vec<Endpoint>,
+    /// The number of endpoints that wallets start with. The others replace the last ones of these, in order.
+    home_count: usize,
     /// The endpoints that are not excluded.
     available_endpoints: Vec<usize>,
     retry_queue: RetryQueue,
@@ -56,13 +58,21 @@ pub(super) struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub fn new(record: SenderRecord, timeouts: Timeouts, progress: Arc<ProgressClock>) -> Self {
+    pub fn new(
+        record: SenderRecord,
+        home_count: usize,
+        timeouts: Timeouts,
+        progress: Arc<ProgressClock>,
+    ) -> Self {
         let endpoint_count = record.finality_logs.len();
         Self {
             timeouts,
             progress,
-            endpoints: (0..endpoint_count).map(|_| Endpoint::default()).collect(),
-            available_endpoints: (0..endpoint_count).collect(),
+            endpoints: (0..endpoint_count)
+                .map(|index| Endpoint { is_excluded: index >= home_count, ..Endpoint::default() })
+                .collect(),
+            home_count,
+            available_endpoints: (0..home_count).collect(),
             retry_queue: RetryQueue::default(),
             next_index: 0,
             unresolved_count: record.schedule.len(),
@@ -202,12 +212,20 @@ impl Dispatcher {
         self.record
     }
 
+    /// Returns the replacement of `endpoint`, if it has one that confirms transactions.
+    pub fn find_replacement(&self, endpoint: usize) -> Option<usize> {
+        let index = endpoint + self.endpoints.len() - self.home_count;
+        (index >= self.home_count && !self.endpoints.get(index)?.is_excluded).then_some(index)
+    }
+
     fn select_endpoint(&self, wallet: WalletId) -> usize {
-        let home = select_index(wallet, Purpose::Home, self.endpoints.len());
+        let home = select_index(wallet, Purpose::Home, self.home_count);
         if !self.endpoints[home].is_excluded || self.available_endpoints.is_empty() {
             return home;
         }
-        self.available_endpoints[select_index(wallet, Purpose::Failover, self.available_endpoints.len())]
+        self.find_replacement(home).unwrap_or_else(|| {
+            self.available_endpoints[select_index(wallet, Purpose::Failover, self.available_endpoints.len())]
+        })
     }
 
     fn send_transaction(&mut self, index: u32, now_us: u64) {

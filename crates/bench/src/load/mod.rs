@@ -70,6 +70,8 @@ pub(crate) struct LoadContext {
     pub settings: LoadSettings,
     pub timeouts: Timeouts,
     pub addresses: Vec<String>,
+    /// The addresses from this index on are those of replacements.
+    pub home_count: usize,
     pub layout: StateLayout,
     pub start_time: Instant,
     pub duration_us: u64,
@@ -107,7 +109,7 @@ pub(crate) fn run_load(
             runtime.spawn(monitor::monitor_validator(context.clone(), endpoint, stop_signal.clone()))
         })
         .collect();
-    let readers: Vec<_> = (endpoints.filter(|_| context.settings.read_rate > 0))
+    let readers: Vec<_> = (endpoints.take(context.home_count).filter(|_| context.settings.read_rate > 0))
         .map(|endpoint| runtime.spawn(reads::run_reader(context.clone(), endpoint, ticks.clone())))
         .collect();
     let thread_count = records.len();

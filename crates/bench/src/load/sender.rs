@@ -40,7 +40,7 @@ pub(super) fn run_sender(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let schedule = record.schedule.clone();
     let endpoint_count = context.addresses.len();
-    let dispatcher = Dispatcher::new(record, context.timeouts, context.progress.clone());
+    let dispatcher = Dispatcher::new(record, context.home_count, context.timeouts, context.progress.clone());
     let outbox_signals = (0..endpoint_count).map(|_| Notify::new()).collect();
     let sender = Rc::new(Sender { context, schedule, dispatcher: dispatcher.into(), outbox_signals });
     let tasks = LocalSet::new();
@@ -120,19 +120,20 @@ impl Sender {
         sequences: &mut SequenceTable,
     ) -> anyhow::Result<()> {
         let (mut dispatcher, now_us) = (self.dispatcher.borrow_mut(), self.context.get_time_us());
-        let mut handle_refusals = |refused: &[u64], reason: &dyn ToString, retry_after_us| {
-            if !refused.is_empty() {
-                dispatcher.count_refusals(reason.to_string(), refused.len());
-            }
-            for sequence in refused {
-                dispatcher.handle_refusal(endpoint, sequences.remove(*sequence)?, retry_after_us, now_us);
-            }
-            anyhow::Ok(())
-        };
+        let mut handle_refusals =
+            |dispatcher: &mut Dispatcher, refused: &[u64], reason: &dyn ToString, retry_after_us| {
+                if !refused.is_empty() {
+                    dispatcher.count_refusals(reason.to_string(), refused.len());
+                }
+                for sequence in refused {
+                    dispatcher.handle_refusal(endpoint, sequences.remove(*sequence)?, retry_after_us, now_us);
+                }
+                anyhow::Ok(())
+            };
         match event {
             StreamEvent::Outcomes(block) => {
-                handle_refusals(&block.superseded, &"superseded", None)?;
-                handle_refusals(&block.expired, &ErrorCode::Expired, None)?;
+                handle_refusals(&mut dispatcher, &block.superseded, &"superseded", None)?;
+                handle_refusals(&mut dispatcher, &block.expired, &ErrorCode::Expired, None)?;
                 let counts = [block.sequences.len(), block.codes.len(), block.entry_indexes.len()];
                 ensure!(
                     counts == [counts[0]; 3],
@@ -149,7 +150,16 @@ impl Sender {
                 let name = refusals.error.get_name();
                 let retry_after_us = refusals.error.data.retry_after_ms.unwrap_or(0).saturating_mul(1000);
                 let is_retryable = name.is_retryable() || name == ErrorCode::NonceTooFarAhead;
-                handle_refusals(&refusals.sequences, &name, is_retryable.then_some(retry_after_us))?;
+                // This is how a leaving validator refuses.
+                if name == ErrorCode::CatchingUp && dispatcher.find_replacement(endpoint).is_some() {
+                    dispatcher.handle_failure(endpoint, now_us);
+                }
+                handle_refusals(
+                    &mut dispatcher,
+                    &refusals.sequences,
+                    &name,
+                    is_retryable.then_some(retry_after_us),
+                )?;
             }
             StreamEvent::Finalized(watermark) => {
                 dispatcher.handle_finalized(endpoint, watermark.slot, now_us);

@@ -28,6 +28,10 @@ pub struct Arguments {
     /// The RPC addresses of running validators.
     #[arg(long, value_name = "URL", num_args = 1.., value_delimiter = ',')]
     rpc: Vec<String>,
+    /// The RPC addresses of validators that join during the run. They take over the wallets of the last --rpc
+    /// addresses, in the same order.
+    #[arg(long, value_name = "URL", num_args = 1.., value_delimiter = ',', conflicts_with = "local")]
+    replacement_rpc: Vec<String>,
     /// Writes the workload as a trace and sends nothing.
     #[arg(long, value_name = "FILE", conflicts_with = "trace")]
     write_trace: Option<PathBuf>,
@@ -102,11 +106,11 @@ pub struct Arguments {
     log_directory: Option<PathBuf>,
     /// Injects a fault: scheduler-race, program-bug, stall:MS, kill:COUNT, restart:COUNT, wipe:COUNT, pause:MS,
     /// power-loss, equivocate:COUNT, wrong-hash:COUNT, slow-leader:MS, deep-veto:COUNT, invalid-proofs:COUNT,
-    /// withhold-lane:COUNT, equivocate-lane:COUNT or flood-lane:COUNT. May be repeated.
+    /// withhold-lane:COUNT, equivocate-lane:COUNT, flood-lane:COUNT or replace-validator:COUNT. May be repeated.
     #[cfg(feature = "fault-injection")]
     #[arg(long, value_name = "SPEC", conflicts_with = "rpc")]
     fault: Vec<mesa_bench::faults::Fault>,
-    /// When the faults start [default: the middle of the run].
+    /// When the faults other than replace-validator start [default: the middle of the run].
     #[cfg(feature = "fault-injection")]
     #[arg(long, value_name = "MS", requires = "fault")]
     fault_at_ms: Option<u64>,
@@ -207,7 +211,13 @@ fn describe_layout(layout: &StateLayout) -> String {
 fn build_target(arguments: &Arguments) -> anyhow::Result<Target> {
     let Some(validator_count) = arguments.local else {
         ensure!(arguments.overrides == OverrideArguments::default(), "--chain and --tuning require --local");
+        let (actual, limit) = (arguments.replacement_rpc.len(), arguments.rpc.len());
+        ensure!(
+            actual <= limit,
+            "--replacement-rpc has {actual} addresses, expected at most the {limit} of --rpc"
+        );
         return Ok(Target::Remote {
+            replacement_addresses: arguments.replacement_rpc.clone(),
             addresses: arguments.rpc.clone(),
             snapshot_path: arguments.genesis_snapshot.clone(),
         });

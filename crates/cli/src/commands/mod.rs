@@ -17,6 +17,7 @@ pub mod genesis;
 pub mod history;
 pub mod hold;
 pub mod incident;
+pub mod join;
 pub mod keygen;
 pub mod market;
 pub mod order;

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use super::mailbox::{Command, Mailbox};
 use super::query::QueryHandler;
-use super::{Channel, PeerTable};
+use super::{Channel, PeerRole, PeerTable};
 
 /// Totals since the transport started. Arrays are indexed by [`Channel`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -138,6 +138,13 @@ impl NetworkHandle {
     /// Whether an authenticated connection to `peer` is open.
     pub fn is_connected(&self, peer: ValidatorId) -> bool {
         self.0.connected_flags[peer.to_index()].load(Relaxed)
+    }
+
+    /// Lists the peers that are kept connected.
+    pub fn list_neighbors(&self) -> Vec<ValidatorId> {
+        let mut neighbors = self.0.peers.read().list_ids(|entry| entry.role == PeerRole::Neighbor);
+        neighbors.retain(|id| *id != self.0.own_id);
+        neighbors
     }
 
     /// Replaces the peer table. New neighbors are dialed, and the connections of retired or replaced keys are closed.

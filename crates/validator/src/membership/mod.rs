@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use mesa_consensus::Input;
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::{Confirmation, SetProof, Slot, ValidatorSet};
 use parking_lot::Mutex;
 
 pub(crate) use self::discovery::{Discovery, SetServer};
-pub(crate) use self::peers::{build_peer_table, list_members, list_neighbors};
+pub(crate) use self::peers::{build_peer_table, list_members};
 use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::mempool_service::MempoolHandle;
@@ -131,7 +132,7 @@ impl Membership {
                     .fetch_sets(&self.identity.sets, |proof| {
                         let is_new = self.adopt_set(proof.clone())?;
                         if is_new {
-                            drop((inbox, proof));
+                            inbox.post_local(Input::SetProof(proof));
                         }
                         Ok(is_new)
                     })?

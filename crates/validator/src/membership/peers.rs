@@ -18,12 +18,12 @@ pub(crate) fn build_peer_table(identity: &Identity, includes_previous_set: bool)
     };
     let mut entries: Vec<_> = (0..=u16::MAX).map(ValidatorId).zip(&set.members).map(build_entry).collect();
     let previous = includes_previous_set.then(|| identity.get_previous_committee());
-    let committees: Vec<_> = previous.into_iter().chain([latest]).collect();
-    for id in committees.iter().flat_map(|committee| list_members(committee)) {
-        entries[id.to_index()].role = PeerRole::OnDemand;
-    }
-    for id in committees.iter().flat_map(|committee| list_neighbors(committee, identity.validator)) {
-        entries[id.to_index()].role = PeerRole::Neighbor;
+    let topology = Topology::from_protocol(&identity.build_protocol());
+    for id in previous.into_iter().chain([latest]).flat_map(|committee| list_members(&committee)) {
+        entries[id.to_index()].role = match topology {
+            Topology::Overlay(grid) if !grid.are_neighbors(id, identity.validator) => PeerRole::OnDemand,
+            _ => PeerRole::Neighbor,
+        };
     }
     PeerTable(entries)
 }
@@ -40,17 +40,4 @@ pub(super) fn get_address(set: &ValidatorSet, id: ValidatorId, configured_addres
 pub(crate) fn list_members(committee: &Committee) -> Vec<ValidatorId> {
     let ids = (0..committee.get_validator_count() as u16).map(ValidatorId);
     ids.filter(|id| committee.get_stake(*id) > 0).collect()
-}
-
-/// Lists the members to which `own_id` stays connected.
-pub(crate) fn list_neighbors(committee: &Committee, own_id: ValidatorId) -> Vec<ValidatorId> {
-    let mut neighbors = match Topology::from_validator_count(committee.get_validator_count()) {
-        Topology::Mesh => list_members(committee),
-        Topology::Overlay(grid) if own_id.to_index() < grid.get_validator_count() => {
-            grid.list_neighbors(own_id)
-        }
-        Topology::Overlay(_) => Vec::new(),
-    };
-    neighbors.retain(|id| *id != own_id && committee.get_stake(*id) > 0);
-    neighbors
 }

@@ -5,16 +5,15 @@ use std::collections::BTreeMap;
 use mesa_api::{ValidatorCondition, ValidatorFinding};
 
 use super::Monitor;
-use crate::membership::list_neighbors;
 
 /// A lost connection or a delay is reported after this many consecutive observations, so a start names nobody.
 const MIN_TRANSIENT_OBSERVATION_COUNT: u32 = 3;
 
 /// Lists the conditions that hold now.
 pub(super) fn observe_findings(monitor: &Monitor) -> Vec<ValidatorFinding> {
-    let (node, own_id) = (&monitor.node, monitor.node.validator);
-    let mut down = list_neighbors(&node.get_committee(), own_id);
-    down.retain(|peer| !node.router.network.is_connected(*peer));
+    let (node, committee) = (&monitor.node, monitor.node.get_committee());
+    let mut down = node.router.network.list_neighbors();
+    down.retain(|peer| committee.get_stake(*peer) > 0 && !node.router.network.is_connected(*peer));
     let (mut late, demoted) = node.health.list_slow_leaders();
     late.retain(|peer| !down.contains(peer));
     let proven = monitor.evidence.list_proofs().into_iter().map(|(validator, offense, _)| {

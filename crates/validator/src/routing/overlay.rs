@@ -40,8 +40,7 @@ pub(super) struct OverlayHandle {
 
 impl OverlayHandle {
     pub fn start(config: OverlayConfig, router: Router) -> std::io::Result<Self> {
-        let quota =
-            Arc::new(OverlayQuota::new(Grid::new(config.committee.get_validator_count()), config.own_id));
+        let quota = Arc::new(OverlayQuota::new(Grid::from_protocol(&config.protocol), config.own_id));
         let (event_sender, events) = crossbeam_channel::unbounded();
         let connections = router.network.clone();
         let overlay = Overlay::new(config, move |peer| connections.is_connected(peer), Duration::ZERO);

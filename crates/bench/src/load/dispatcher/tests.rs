@@ -34,8 +34,12 @@ fn simulate_load(shard: Shard, get_behavior: impl Fn(usize, u64) -> Behavior) ->
     let schedule = Arc::new(
         Schedule::sign_operations(&context, &operations.collect::<Vec<_>>(), &mut [0; 200]).unwrap(),
     );
-    let mut dispatcher =
-        Dispatcher::new(SenderRecord::new(schedule.clone(), ENDPOINT_COUNT), TIMEOUTS, Arc::default());
+    let mut dispatcher = Dispatcher::new(
+        SenderRecord::new(schedule.clone(), ENDPOINT_COUNT),
+        ENDPOINT_COUNT,
+        TIMEOUTS,
+        Arc::default(),
+    );
     let mut nonces = [0; 200];
     let mut outcomes = BTreeMap::new();
     let mut pending: Vec<(u32, usize)> = Vec::new();

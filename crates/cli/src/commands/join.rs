@@ -1,0 +1,64 @@
+//! `mesa join`: writes the key and the configuration of a validator that is to join a running network.
+
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use mesa_crypto::{KeyFile, ValidatorKeys};
+use mesa_testnet::{JoiningValidator, NetworkDirectory};
+use serde_json::json;
+
+use crate::output::OutputFormat;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Holds the network's genesis.json, genesis.snapshot and peers.json, and receives a new validator-* directory.
+    #[arg(long = "data-dir", value_name = "DIR", default_value = "mesa-data")]
+    directory: PathBuf,
+    /// Where the other validators will reach this one.
+    #[arg(long, value_name = "HOST:PORT")]
+    address: String,
+    /// The stake that member.toml requests.
+    #[arg(long)]
+    stake: NonZeroU64,
+    /// The peer addresses of current validators. They are required once no genesis validator remains.
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', num_args = 1..)]
+    bootstrap_peers: Vec<String>,
+    /// The address on which RPC and monitoring listen.
+    #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
+    rpc_bind: IpAddr,
+    /// The RPC port. Monitoring uses the next one.
+    #[arg(long, value_name = "PORT", default_value_t = 8900)]
+    base_port: u16,
+    /// Sets a key of the configuration's [tuning] table. May be repeated.
+    #[arg(long, value_name = "KEY=VALUE")]
+    tuning: Vec<String>,
+}
+
+pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    let directory = NetworkDirectory::new(&arguments.directory);
+    let validator = JoiningValidator {
+        address: arguments.address,
+        bootstrap_peers: arguments.bootstrap_peers,
+        rpc_address: SocketAddr::new(arguments.rpc_bind, arguments.base_port),
+        tuning: mesa_testnet::parse_tuning(&arguments.tuning)?,
+    };
+    let (index, config) = validator.write(&directory)?;
+    let keys = ValidatorKeys::new(KeyFile::read(&config.key_file)?.key);
+    let mut member = toml::Table::try_from(
+        keys.to_validator_info(arguments.stake.get(), directory.read_genesis()?.scheme),
+    )?;
+    member.insert("address".into(), validator.address.into());
+    let (config_path, member_path) =
+        (directory.get_config_path(index), directory.get_validator_path(index).join("member.toml"));
+    std::fs::write(&member_path, member.to_string())
+        .with_context(|| format!("cannot write {}", member_path.display()))?;
+    output.print_result(&json!({"config": config_path, "member": member_path, "key": member["key"]}), || {
+        format!(
+            "Wrote {}. Send {} to the operator who proposes the change.",
+            config_path.display(),
+            member_path.display()
+        )
+    })
+}
