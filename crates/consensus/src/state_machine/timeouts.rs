@@ -99,6 +99,10 @@ impl Core {
         if let Some(proof) = self.state.get_entry_timeout_certificate() {
             self.outputs.defer_broadcast(Message::TimeoutCertificate(proof.clone()), self.now);
         }
+        // C5 withholds the TIMEOUT, but a removed validator may be the only one with the entry proof.
+        if !self.has_stake(self.config.validator, window) {
+            self.rebroadcast_proof(Message::Certificate(self.state.highest_certificate.clone()));
+        }
         let sequence = self.outputs.request_persist();
         self.send_after(sequence, Held::Message(message));
         Some(resend_at)

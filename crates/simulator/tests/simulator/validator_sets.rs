@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use mesa_consensus::Status;
 use mesa_simulator::{
     BehaviorKind, Fault, Scenario, Simulation, Size, StallScope, from_millis, generate_changing_scenario,
     get_percentile,
@@ -94,13 +95,30 @@ fn a_replaced_set_answers_no_finalized_read_by_itself() {
     let mut simulation = Simulation::new(Scenario { has_clients: false, ..build_scenario(4, Some(4..8)) });
     let start_window = simulation.run_to_adoption(1).unwrap();
     simulation.run_to_window(start_window).unwrap();
+    // A vote that awaits its confirmation would block the read by its root alone.
+    let has_pending_vote = |status: Status| status.certified_slot > status.confirmed_slot;
+    simulation.inject_fault(Fault::DropBlocks(true)).unwrap();
+    simulation.run_for(from_millis(30)).unwrap();
+    simulation.inject_fault(Fault::DropBlocks(false)).unwrap();
     simulation.inject_fault(Fault::Partition(vec![0, 1, 2, 3])).unwrap();
     simulation.run_to_window(start_window + 3).unwrap();
+    assert!(!(0..4).any(|process| simulation.get_status(process).is_none_or(has_pending_vote)));
     for (process, expected_count) in [(0, 0), (4, 1)] {
         simulation.request_read(process).unwrap();
         simulation.run_for(from_millis(500)).unwrap();
         assert_eq!(simulation.list_read_latencies().len(), expected_count);
     }
+}
+
+#[test]
+fn removed_validators_repeat_the_entry_proof_that_the_new_set_missed() {
+    let mut simulation = Simulation::new(build_scenario(4, Some(4..8)));
+    let start_window = simulation.run_to_adoption(1).unwrap();
+    simulation.run_to_window(start_window - 3).unwrap();
+    simulation.inject_fault(Fault::Partition(vec![0, 1, 2, 3])).unwrap();
+    simulation.run_for(from_millis(1_000)).unwrap();
+    simulation.inject_fault(Fault::HealNetwork).unwrap();
+    simulation.check_liveness().unwrap();
 }
 
 /// Half of the new stake first starts after the boundary, which is like a loss of its disks.
