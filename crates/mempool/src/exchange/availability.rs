@@ -58,7 +58,7 @@ struct NamedBatch {
 }
 
 pub(crate) struct Availability {
-    committee: Arc<Committee>,
+    pub committee: Arc<Committee>,
     named_batches: HashMap<BatchId, NamedBatch>,
     suspect_until: BTreeMap<ValidatorId, Slot>,
     burst_origins: BTreeSet<ValidatorId>,
@@ -115,7 +115,7 @@ impl Availability {
     pub fn serve_request(&mut self, peer: ValidatorId, id: &BatchId) -> Option<Bytes> {
         let named = self.named_batches.get_mut(id)?;
         named.requesters.insert(&self.committee, peer).then_some(())?;
-        let holder_stake = self.committee.get_total_stake() - named.requesters.stake;
+        let holder_stake = self.committee.get_total_stake().saturating_sub(named.requesters.stake);
         if let Some(origin) = named.origin.take_if(|_| holder_stake < self.committee.get_quorum_stake()) {
             let until = self.suspect_until.entry(origin).or_insert(Slot(named.slot.0 + MIN_SUSPECT_SLOTS));
             until.0 = (until.0 + named.bytes.len() as u64).min(named.slot.0 + MAX_SUSPECT_SLOTS);

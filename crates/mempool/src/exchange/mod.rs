@@ -8,11 +8,13 @@ mod store;
 pub(crate) mod wire;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use foldhash::HashSet;
 use mesa_consensus::Window;
+use mesa_crypto::Committee;
 use mesa_types::{Slot, ValidatorId};
 
 use self::assembly::Assembler;
@@ -77,6 +79,16 @@ impl Exchange {
 
     pub fn get_counters(&self) -> LaneCounters {
         LaneCounters { withheld_batch_count: self.availability.withheld_batch_count, ..self.counters }
+    }
+
+    pub fn set_committee(&mut self, committee: Arc<Committee>) {
+        // An id that has another key belongs to another validator.
+        self.banned_until
+            .retain(|origin, _| committee.get_key(*origin) == self.config.committee.get_key(*origin));
+        self.config.authenticator =
+            self.config.authenticator.select_set(committee.get_set()).expect("a committee has valid keys");
+        self.availability.committee = committee.clone();
+        self.config.committee = committee;
     }
 
     pub fn set_next_slot(&mut self, slot: Slot) {
