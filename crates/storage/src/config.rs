@@ -51,7 +51,7 @@ impl Default for StoreConfig {
             history_retention_blocks: None,
             prunes_only_archived: false,
             block_time_rule: BlockTimeRule { window: 1, slot_duration_ms: 0 },
-            empty_confirmation_interval: 16,
+            empty_confirmation_interval: 128,
             min_compaction_bytes: 64 << 20,
             index_memory_entries: 1 << 21,
             scrub_bytes_per_second: 32 << 20,

@@ -2,6 +2,7 @@
 //!
 //! A block's data is `metadata || chunk table || receipts`, followed by the payload only if the log does not have
 //! it. A chunk covers 32 receipts and their entries, so one receipt is read and verified without the whole block.
+//! A block that changed nothing is usually [derived](super::derivation), and has no data.
 
 use std::ops::Range;
 use std::path::Path;
@@ -14,6 +15,7 @@ use mesa_types::{Block, BlockResult, ChainId, Confirmation, ReceiptList, Receipt
 
 use super::chunk_cache::{ChunkCache, ChunkContent};
 use super::data_file::DataFile;
+use super::derivation::build_empty_receipts;
 use super::row::{CHUNK_RECEIPTS, Chunk, Extent, ROW_BYTES, ROWS_FILE, Row, compute_chunks};
 use crate::checksum::compute_checksum;
 use crate::error::{Result, StorageError};
@@ -129,11 +131,11 @@ impl BlockFiles {
         Some((location, !probe.is_empty() && read_suffix().is_some_and(|suffix| suffix == probe)))
     }
 
-    /// Appends a block's data. Unless `may_use_log`, it includes the payload.
-    pub fn write_data(&self, parts: BlockParts<'_>, first_ordinal: u32, may_use_log: bool) -> Result<Row> {
+    /// Appends a block's data. If `is_repair`, it depends neither on the log nor on other blocks.
+    pub fn write_data(&self, parts: BlockParts<'_>, first_ordinal: u32, is_repair: bool) -> Result<Row> {
         let BlockParts { block, result, receipts, confirmation } = parts;
         let (proposal, is_payload_in_log) =
-            may_use_log.then(|| self.find_proposal(block)).flatten().unwrap_or_default();
+            (!is_repair).then(|| self.find_proposal(block)).flatten().unwrap_or_default();
         let metadata = BlockMetadata {
             summary: BlockSummary { header: *block.get_header(), result: *result },
             confirmation: confirmation.cloned(),
@@ -141,6 +143,8 @@ impl BlockFiles {
         };
         let mut prefix = metadata.encode_framed();
         let row = Row {
+            height: block.get_header().height,
+            derivation: None,
             slot: block.get_header().slot,
             timestamp_ms: block.get_header().timestamp_ms,
             block_id: block.get_id(),
@@ -153,6 +157,9 @@ impl BlockFiles {
             is_payload_in_log,
             proposal,
         };
+        if !is_repair && let derivation @ Some(_) = self.find_derivation(parts, &row) {
+            return Ok(Row { derivation, metadata_bytes: 0, receipts_bytes: 0, ..row });
+        }
         prefix.extend_from_slice(bytemuck::cast_slice(&compute_chunks(block, receipts)));
         let payload: &[u8] = if is_payload_in_log { &[] } else { block.get_payload() };
         for bytes in [prefix.as_slice(), receipts.as_bytes(), payload] {
@@ -161,8 +168,8 @@ impl BlockFiles {
         Ok(row)
     }
 
-    pub fn write_row(&self, height: u64, row: &Row) -> Result<()> {
-        self.rows.write_at(&row.encode(height), (height - self.first_height) * ROW_BYTES as u64)
+    pub fn write_row(&self, row: &Row) -> Result<()> {
+        self.rows.write_at(&row.encode(), (row.height - self.first_height) * ROW_BYTES as u64)
     }
 
     pub fn read_row(&self, height: u64) -> Result<Row> {
@@ -185,6 +192,10 @@ impl BlockFiles {
     }
 
     pub fn read_metadata(&self, row: &Row) -> Result<BlockMetadata> {
+        if let Some(derivation) = row.derivation {
+            let summary = self.derive_summary(row, derivation)?;
+            return Ok(BlockMetadata { summary, confirmation: None, receipts_checksum: 0 });
+        }
         let bytes = self.data.read_at(row.data_offset, row.metadata_bytes as usize)?;
         BlockMetadata::decode(&bytes, row, &self.data.reader.path)
     }
@@ -216,7 +227,7 @@ impl BlockFiles {
         Ok(bytes)
     }
 
-    fn describe_damage(&self, summary: &BlockSummary, reason: impl std::fmt::Display) -> StorageError {
+    pub fn describe_damage(&self, summary: &BlockSummary, reason: impl std::fmt::Display) -> StorageError {
         StorageError::from_corruption(
             &self.data.reader.path,
             format!("block {}: {reason}", summary.header.height),
@@ -225,6 +236,9 @@ impl BlockFiles {
 
     pub fn read_receipts(&self, row: &Row) -> Result<(BlockMetadata, ReceiptList)> {
         let metadata = self.read_metadata(row)?;
+        if row.derivation.is_some() {
+            return Ok((metadata, build_empty_receipts(row.block_id)));
+        }
         let bytes = self.data.read_at(row.get_receipts_offset(), row.receipts_bytes as usize)?;
         if compute_checksum(&bytes) != metadata.receipts_checksum {
             return Err(self.describe_damage(&metadata.summary, "the receipts have an invalid checksum"));
@@ -236,13 +250,20 @@ impl BlockFiles {
 
     pub fn read_block(&self, row: &Row) -> Result<StoredBlock> {
         let (BlockMetadata { summary, confirmation, .. }, receipts) = self.read_receipts(row)?;
-        let payload = self.read_payload(row, 0, row.payload_bytes as usize)?.into();
+        let payload = match row.payload_bytes {
+            0 => Bytes::new(),
+            length => self.read_payload(row, 0, length as usize)?.into(),
+        };
         let block = Block::new(&self.chain_id, summary.header, payload)
             .map_err(|error| self.describe_damage(&summary, error))?;
         Ok(StoredBlock { block, result: summary.result, receipts, confirmation })
     }
 
     fn read_chunk(&self, height: u64, row: &Row, chunk_index: usize) -> Result<ChunkContent> {
+        if row.derivation.is_some() {
+            let receipts = build_empty_receipts(row.block_id).as_bytes().to_vec();
+            return Ok(ChunkContent { receipts, entries: Vec::new() });
+        }
         let mut chunk = Chunk::zeroed();
         let chunk_offset = row.get_chunks_offset() + (chunk_index * size_of::<Chunk>()) as u64;
         self.data.read_into(bytemuck::bytes_of_mut(&mut chunk), chunk_offset)?;

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use super::block_file::{BlockMetadata, DATA_FILE};
+use super::block_file::{BlockFiles, BlockMetadata, DATA_FILE};
 use super::row::{Chunk, Extent, ROW_BYTES, ROWS_FILE, Row};
 use super::volume::Volume;
 use crate::checksum::compute_checksum;
@@ -13,19 +13,19 @@ use crate::log::SequentialLogReader;
 const DATA_READ_AHEAD_BYTES: usize = 1 << 20;
 const ROWS_READ_AHEAD_BYTES: usize = 128 << 10;
 
-pub(super) struct BlockVerifier {
+pub(super) struct BlockVerifier<'a> {
+    files: &'a BlockFiles,
     path: PathBuf,
-    first_height: u64,
     rows: DirectReader,
     data: DirectReader,
     log: SequentialLogReader,
 }
 
-impl BlockVerifier {
-    pub fn open(volume: &Volume) -> Result<Self> {
+impl<'a> BlockVerifier<'a> {
+    pub fn open(volume: &'a Volume) -> Result<Self> {
         Ok(Self {
             path: volume.path.clone(),
-            first_height: volume.files.first_height,
+            files: &volume.files,
             rows: DirectReader::open(&volume.path.join(ROWS_FILE))?,
             data: DirectReader::open(&volume.path.join(DATA_FILE))?,
             log: SequentialLogReader::new(volume.context.log.clone()),
@@ -39,23 +39,24 @@ impl BlockVerifier {
 
     /// Verifies the durable block at `height`, with its proposal in the log.
     pub fn verify_block(&mut self, height: u64) -> Result<()> {
-        let row_offset = (height - self.first_height) * ROW_BYTES as u64;
+        let row_offset = (height - self.files.first_height) * ROW_BYTES as u64;
         let row = Row::decode(
             height,
             self.rows.read_ahead(row_offset, ROW_BYTES, ROWS_READ_AHEAD_BYTES)?,
             &self.path,
         )?;
+        let record = row.get_proposal().map(|location| self.log.verify_record(&location)).transpose()?;
+        if row.derivation.is_some() {
+            return self.files.read_metadata(&row).map(drop);
+        }
         let length = (row.get_data_end() - row.data_offset) as usize;
         let data = self.data.read_ahead(row.data_offset, length, length + DATA_READ_AHEAD_BYTES)?;
         let (metadata, data) = data.split_at(row.metadata_bytes as usize);
         let (chunks, data) = data.split_at((row.get_receipts_offset() - row.get_chunks_offset()) as usize);
         let (receipts, mut payload) = data.split_at(row.receipts_bytes as usize);
         BlockMetadata::decode(metadata, &row, &self.path)?;
-        if let Some(location) = row.get_proposal() {
-            let record = self.log.verify_record(&location)?;
-            if row.is_payload_in_log {
-                payload = &record[record.len().saturating_sub(row.payload_bytes as usize)..];
-            }
+        if let Some(record) = record.filter(|_| row.is_payload_in_log) {
+            payload = &record[record.len().saturating_sub(row.payload_bytes as usize)..];
         }
         let chunks: Vec<Chunk> = bytemuck::pod_collect_to_vec(chunks);
         verify_section(&self.path, height, "receipts", receipts, chunks.iter().map(|chunk| chunk.receipts))?;

@@ -105,7 +105,7 @@ impl Volume {
             match first_ordinal {
                 // The preceding row is damaged too. It is marked, and this block is repaired after it.
                 Err(StorageError::HistoryUnavailable { .. }) => {}
-                first_ordinal => rows.push((height, self.files.write_data(*parts, first_ordinal?, false)?)),
+                first_ordinal => rows.push((height, self.files.write_data(*parts, first_ordinal?, true)?)),
             }
         }
         if rows.is_empty() {
@@ -116,7 +116,7 @@ impl Volume {
         let mut manifest = writer.manifest.clone();
         manifest.data_length = self.files.get_data_length();
         self.commit_manifest(&mut writer, manifest)?;
-        rows.iter().try_for_each(|(height, row)| self.files.write_row(*height, row))?;
+        rows.iter().try_for_each(|(_, row)| self.files.write_row(row))?;
         self.files.sync_rows()?;
         let mut damaged_heights = self.damaged_heights.lock();
         rows.iter().for_each(|(height, _)| damaged_heights.remove(*height));

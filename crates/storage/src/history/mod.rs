@@ -7,6 +7,7 @@ mod block_verifier;
 mod chunk_cache;
 mod damage;
 mod data_file;
+mod derivation;
 mod height_set;
 pub(crate) mod keys;
 mod lookup;

@@ -1,11 +1,13 @@
 //! The row that locates a block, and the table of chunks that locates its receipts and entries.
 
+use std::ops::Range;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable};
 use mesa_types::{Block, BlockId, PayloadBuilder, ReceiptList, Slot};
 
+use super::derivation::Derivation;
 use crate::ChainPosition;
 use crate::checksum::{compute_checksum, extend_checksum};
 use crate::error::{Result, StorageError};
@@ -15,10 +17,18 @@ use crate::log::RecordLocation;
 pub(super) const ROWS_FILE: &str = "rows";
 pub(super) const ROW_BYTES: usize = 109;
 pub(super) const CHUNK_RECEIPTS: usize = 32;
+/// The bytes from `metadata_bytes` through `is_payload_in_log`. A derived block has its derivation and the tag there.
+const DERIVATION_RANGE: Range<usize> = 64..77;
+const DERIVATION_TAG: u8 = 2;
 
 /// A row is its Borsh encoding and a CRC-32C that is seeded with the height.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Row {
+    #[borsh(skip)]
+    pub height: u64,
+    /// Present if the block has no data. The three lengths are then 0.
+    #[borsh(skip)]
+    pub derivation: Option<Derivation>,
     pub slot: Slot,
     pub timestamp_ms: u64,
     pub block_id: BlockId,
@@ -35,26 +45,38 @@ pub(crate) struct Row {
 }
 
 impl Row {
-    pub fn encode(&self, height: u64) -> Vec<u8> {
+    pub fn encode(&self) -> Vec<u8> {
         let mut bytes = encode(self);
-        bytes.extend_from_slice(&extend_checksum(height as u32, &bytes).to_le_bytes());
+        if let Some(derivation) = self.derivation {
+            bytes[DERIVATION_RANGE].copy_from_slice(&encode(&(derivation, DERIVATION_TAG)));
+        }
+        bytes.extend_from_slice(&extend_checksum(self.height as u32, &bytes).to_le_bytes());
         bytes
     }
 
     /// Decodes the `ROW_BYTES` of the row of `height`, which were read from `path`.
     pub fn decode(height: u64, bytes: &[u8], path: &Path) -> Result<Self> {
         let (body, checksum) = bytes.split_at(ROW_BYTES - 4);
+        let (mut fields, mut derivation) = ([0; ROW_BYTES - 4], None);
+        fields.copy_from_slice(body);
+        if let [encoded @ .., DERIVATION_TAG] = &body[DERIVATION_RANGE] {
+            derivation = borsh::from_slice(encoded).ok();
+            fields[DERIVATION_RANGE].fill(0);
+        }
         // At one height a zeroed row has a valid checksum, but every block has a receipt.
-        let row = borsh::from_slice(body).ok().filter(|row: &Self| {
+        let row = borsh::from_slice(&fields).ok().filter(|row: &Self| {
             row.receipt_count > 0 && extend_checksum(height as u32, body).to_le_bytes() == checksum
         });
-        row.ok_or_else(|| {
+        row.map(|row| Self { height, derivation, ..row }).ok_or_else(|| {
             StorageError::from_corruption(path, format!("the row of height {height} is invalid"))
         })
     }
 
     /// Returns the offset in `data` at which the block ends.
     pub fn get_data_end(&self) -> u64 {
+        if self.derivation.is_some() {
+            return self.data_offset;
+        }
         let payload_bytes = if self.is_payload_in_log { 0 } else { self.payload_bytes };
         self.get_receipts_offset() + u64::from(self.receipts_bytes) + u64::from(payload_bytes)
     }

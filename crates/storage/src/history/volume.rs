@@ -144,8 +144,8 @@ impl Volume {
         let _writer_guard = self.writer.lock();
         let (height, first_ordinal) = (parts.block.get_header().height, self.get_receipt_count());
         assert_eq!(height, self.get_heights().end, "a volume's heights are consecutive");
-        let row = self.files.write_data(parts, first_ordinal, true)?;
-        self.files.write_row(height, &row)?;
+        let row = self.files.write_data(parts, first_ordinal, false)?;
+        self.files.write_row(&row)?;
         let mut visible = self.visible.write();
         visible.memory.insert(index_entries, first_ordinal, memory_entry_limit);
         visible.receipt_count += row.receipt_count;

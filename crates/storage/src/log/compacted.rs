@@ -1,13 +1,15 @@
-//! The format of a compacted segment: the proposals and confirmations of a segment, found by their offsets in it.
+//! The format of a compacted segment: the thinned records of a segment, found by their offsets in it.
 //!
-//! `file = index length:u32 || index || group ...`. A group is one Zstandard frame of records with their offsets.
+//! `file = index length:u32 || index || group ...`. A group is one Zstandard frame of packed records.
 
+use std::borrow::Cow;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::RecordLocation;
 use super::format::{SegmentHeader, SegmentName};
+use super::packing::{pack_records, unpack_records};
 use crate::checksum::compute_checksum;
 use crate::direct_io::DirectReader;
 use crate::error::{IoContext, Result, StorageError};
@@ -40,20 +42,12 @@ impl Metadata for CompactedIndex {
     const MAGIC: &'static [u8; 8] = b"MESACLOG";
 }
 
-/// Records with their frames, each with its segment offset, ascending.
-pub(super) struct RecordGroup {
-    segment: SegmentName,
-    records: Vec<(u64, Vec<u8>)>,
-}
+/// Records with their frames, each with the location that it had in the segment, ascending.
+pub(super) struct RecordGroup(Vec<(RecordLocation, Vec<u8>)>);
 
 impl RecordGroup {
     pub fn iter_records(&self) -> impl Iterator<Item = (RecordLocation, &[u8])> {
-        self.records.iter().map(|(offset, bytes)| {
-            (
-                RecordLocation { segment: self.segment, offset: *offset, length: bytes.len() as u32 },
-                &bytes[..],
-            )
-        })
+        self.0.iter().map(|(location, bytes)| (*location, &bytes[..]))
     }
 
     pub fn find_record(&self, location: &RecordLocation) -> Option<&[u8]> {
@@ -61,21 +55,20 @@ impl RecordGroup {
     }
 }
 
-/// Returns the content of the file at `path` that keeps the records at the ascending `locations` of `segment`.
+/// Returns the content of the file at `path` that keeps `records`, whose locations ascend.
 pub(super) fn encode_compacted(
     path: &Path,
     header: SegmentHeader,
-    segment: &[u8],
-    locations: &[RecordLocation],
+    segment_length: u64,
+    records: &[(RecordLocation, Cow<'_, [u8]>)],
 ) -> Result<Vec<u8>> {
-    let mut index = CompactedIndex { header, segment_length: segment.len() as u64, groups: Vec::new() };
+    let mut index = CompactedIndex { header, segment_length, groups: Vec::new() };
     let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).add_context("compress", path)?;
-    let (mut body, mut records, mut byte_count) = (Vec::new(), Vec::new(), 0);
-    for location in locations {
-        records.push((location.offset, &segment[location.get_range()]));
-        byte_count += location.length as usize;
-        if byte_count >= GROUP_BYTES || Some(location) == locations.last() {
-            let uncompressed = files::encode(&std::mem::take(&mut records));
+    let (mut body, mut start, mut byte_count) = (Vec::new(), 0, 0);
+    for (end, (location, record)) in (1..).zip(records) {
+        byte_count += record.len();
+        if byte_count >= GROUP_BYTES || end == records.len() {
+            let uncompressed = pack_records(&header.chain_id, &records[start..end]);
             let compressed = compressor.compress(&uncompressed).add_context("compress", path)?;
             index.groups.push(GroupInfo {
                 end_offset: location.get_range().end as u64,
@@ -84,7 +77,7 @@ pub(super) fn encode_compacted(
                 checksum: compute_checksum(&compressed),
             });
             body.extend(compressed);
-            byte_count = 0;
+            (start, byte_count) = (end, 0);
         }
     }
     Ok([files::encode(&index.encode_framed()), body].concat())
@@ -147,9 +140,8 @@ impl CompactedSegment {
         if compute_checksum(compressed) != info.checksum {
             return Err(describe_damage());
         }
-        let records = zstd::bulk::decompress(compressed, info.uncompressed_bytes as usize)
-            .and_then(|bytes| borsh::from_slice(&bytes))
-            .map_err(|_| describe_damage())?;
-        Ok(RecordGroup { segment: self.name, records })
+        let bytes = zstd::bulk::decompress(compressed, info.uncompressed_bytes as usize).ok();
+        let records = bytes.and_then(|bytes| unpack_records(&self.index.header.chain_id, self.name, &bytes));
+        records.map(RecordGroup).ok_or_else(describe_damage)
     }
 }

@@ -1,14 +1,16 @@
-//! Replaces old segments of small blocks, which are mostly superseded safety states and padding, by compacted ones.
+//! Replaces old segments of small blocks, which are mostly superseded safety states and certificates, by compacted ones.
 //!
 //! The compacted file is read back and published before the segment is removed. A crash therefore leaves the segment,
 //! the compacted file or both. With both, readers use the segment, and it is compacted again.
 
+use std::borrow::Cow;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use super::compacted::{CompactedSegment, encode_compacted};
 use super::format::{SegmentHeader, SegmentName};
 use super::scan::list_chain_records;
+use super::thinning::thin_records;
 use super::{LogReader, RecordLocation};
 use crate::background::{
     PacedWriter, StopSignal, WRITE_PIECE_BYTES, remove_file_gradually, run_at_low_priority,
@@ -67,13 +69,14 @@ fn compact_segment(
         let reason = format!("its valid batches end at offset {actual}, expected {expected}");
         return Err(StorageError::from_corruption(&path, reason));
     }
-    let bytes = encode_compacted(&path, header, &segment[..actual], &locations)?;
+    let records = thin_records(&header.chain_id, &segment, &locations);
+    let bytes = encode_compacted(&path, header, actual as u64, &records)?;
     let file = NamedFile::create_temporary(&log_path.join(TEMPORARY_FILE_STEM))?;
     let result = PacedWriter::new(&file, BYTES_PER_SECOND, stop).and_then(|mut writer| {
         writer.append_bytes(&bytes)?;
         writer.finish()?;
         file.sync_data()?;
-        verify_records(&file.path, name, &segment, &locations)
+        verify_records(&file.path, name, &records)
     });
     if result.is_err() {
         return result.and(files::remove_file(&file.path));
@@ -94,14 +97,9 @@ fn read_paced(path: &Path, stop: &StopSignal) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// Checks that the compacted file at `path` has exactly the records at `locations` of `segment`.
-fn verify_records(
-    path: &Path,
-    name: SegmentName,
-    segment: &[u8],
-    locations: &[RecordLocation],
-) -> Result<()> {
-    let mut expected = locations.iter().map(|location| (*location, &segment[location.get_range()]));
+/// Checks that the compacted file at `path` has exactly `records`.
+fn verify_records(path: &Path, name: SegmentName, records: &[(RecordLocation, Cow<'_, [u8]>)]) -> Result<()> {
+    let mut expected = records.iter().map(|(location, record)| (*location, &record[..]));
     let mut is_equal = true;
     for group in CompactedSegment::open(path, name)?.iter_groups() {
         is_equal &= group?.iter_records().all(|actual| Some(actual) == expected.next());

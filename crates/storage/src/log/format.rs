@@ -139,6 +139,16 @@ pub(super) fn decode_record(
     Some((record, FRAME_BYTES + length))
 }
 
+/// Returns the record of `proposal`, with its frame.
+pub(super) fn encode_proposal_record(height: u64, block_id: BlockId, proposal: &[u8]) -> Vec<u8> {
+    let body = [&files::encode(&RecordPrefix::Proposal { height, block_id }), proposal].concat();
+    [&encode_frame(&body)[..], &body].concat()
+}
+
+fn encode_frame(body: &[u8]) -> [u8; FRAME_BYTES] {
+    bytemuck::cast([body.len() as u32, compute_checksum(body)])
+}
+
 /// Encodes one batch at the end of a segment.
 pub(super) struct BatchEncoder<'a> {
     buffer: &'a mut AppendBuffer,
@@ -190,7 +200,7 @@ impl<'a> BatchEncoder<'a> {
             .chain(parts)
             .for_each(|part| self.buffer.push(part));
         let (frame, body) = self.buffer.get_pushed_bytes(offset).split_at_mut(FRAME_BYTES);
-        frame.copy_from_slice(bytemuck::bytes_of(&[body.len() as u32, compute_checksum(body)]));
+        frame.copy_from_slice(&encode_frame(body));
     }
 
     /// Frames the batch and pads it to whole sectors.

@@ -4,10 +4,12 @@ mod compacted;
 mod compaction;
 mod format;
 mod integrity;
+mod packing;
 mod reader;
 mod scan;
 #[cfg(test)]
 mod tests;
+mod thinning;
 
 use std::path::{Path, PathBuf};
 

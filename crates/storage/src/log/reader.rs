@@ -185,7 +185,9 @@ impl LogReader {
         };
         *self.cached_group.lock() = Some(group.clone());
         let find_bytes = || {
-            group.find_record(location)?.get(offset.checked_sub(location.offset)? as usize..)?.get(..length)
+            let bytes = group.find_record(location)?.get(offset.checked_sub(location.offset)? as usize..)?;
+            // A thinned record is shorter than its location, and is only read whole.
+            if length == location.length as usize { Some(bytes) } else { bytes.get(..length) }
         };
         find_bytes().map(<[u8]>::to_vec).ok_or_else(|| self.describe_damage(location))
     }

@@ -362,3 +362,60 @@ fn the_committed_compacted_segment_is_read() {
     assert_eq!(list_extensions(&files), ["compacted", "segment"]);
     assert_intact_through(&Fixture::new().recover_from(&files), 4);
 }
+
+#[test]
+fn compaction_keeps_the_signed_header_of_an_empty_block_in_under_90_bytes() {
+    use mesa_consensus::{Proofs, Proposal};
+    use mesa_types::confirmation::SignatureData;
+    use mesa_types::*;
+
+    let (fixture, block_count) = (Fixture::new(), 2048);
+    let (mut log, _) = fixture.open(0);
+    let (mut ids, mut expected) = (vec![BlockId::ZERO; 3], Vec::new());
+    for height in 1..=block_count {
+        let header = BlockHeader {
+            rules_version: 1 + u8::from(height > 700),
+            slot: Slot(height + height / 1000 * 100_000),
+            height,
+            parent_id: ids[ids.len() - 1],
+            confirmed_id: ids[ids.len() - 3],
+            timestamp_ms: if height == 50 { u64::MAX } else { 10 * height + height % 3 },
+            payload_hash: Hash::ZERO,
+        };
+        let payload: &[u8] = if height == 300 { &[1, 0, 9] } else { &[] };
+        let block = Block::from_payload(&CHAIN_ID, header, payload.into()).unwrap();
+        let (block_id, hash) = (block.get_id(), Hash(rand::random()));
+        ids.push(block_id);
+        let vote = Vote {
+            slot: header.slot,
+            block_id,
+            result_hash: hash,
+            root_id: block_id,
+            root_result_hash: hash,
+        };
+        let data = SignatureData::Ed25519((0..27).map(|_| Signature(rand::random())).collect());
+        let confirmation =
+            Confirmation { vote, signature: QuorumSignature { signers: SignerSet::new(40), data } };
+        let proofs = Proofs { confirmation: Some(confirmation.clone()), ..Proofs::default() }.into();
+        let (leader, signature) = (ValidatorId(height as u16 / 4 % 40), Signature(rand::random()));
+        let mut proposal = Proposal { block, leader, signature, proofs };
+        let confirmation = LogRecord::Confirmation { height, confirmation };
+        log.append_records(&[
+            LogRecord::Proposal { block_id, height, bytes: proposal.encode() },
+            confirmation.clone(),
+        ])
+        .unwrap();
+        if payload.is_empty() {
+            proposal.proofs = Default::default();
+        }
+        expected.push(LogRecord::Proposal { block_id, height, bytes: proposal.encode() });
+        expected.extend((height % thinning::CONFIRMATION_INTERVAL == 1).then_some(confirmation));
+    }
+    log.start_segment().unwrap();
+    compact_segments(&fixture, block_count);
+    let (name, bytes) = fixture.read_files().pop_first().unwrap();
+    assert!(bytes.len() < 90 * block_count as usize, "{name} has {} bytes", bytes.len());
+    assert!(fixture.open(0).1.records == expected);
+    let served = log.get_reader().read_proposal(&ids[1500]).unwrap().unwrap();
+    assert_eq!(Proposal::decode(&CHAIN_ID, served).unwrap().block.get_id(), ids[1500]);
+}

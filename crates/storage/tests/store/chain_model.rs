@@ -98,6 +98,31 @@ impl ChainModel {
         model
     }
 
+    /// Appends `block_count` blocks that change nothing.
+    pub fn with_idle_blocks(mut self, block_count: u64) -> Self {
+        for height in (self.blocks.len() as u64 + 1..).take(block_count as usize) {
+            let parent = self.get_result(height - 1);
+            let header = BlockHeader {
+                slot: Slot(3 + 2 * height),
+                height,
+                parent_id: parent.block_id,
+                confirmed_id: self.get_result(height - 1 - height % 3).block_id,
+                timestamp_ms: 1000 + 20 * height,
+                ..*self.get_block(height - 1).block.get_header()
+            };
+            let block = Block::from_payload(&CHAIN_ID, header, Default::default()).unwrap();
+            let (block_id, mut receipts) = (block.get_id(), ReceiptList::default());
+            receipts.push(TransactionId(block_id.0), Code::Applied, 0, &[]);
+            let leaf = Hash::digest(&[receipts.as_bytes()]);
+            let receipts_hash = merkle::MerklePath::from_leaves(vec![leaf], 0).compute_root(0, leaf);
+            let result =
+                BlockResult { parent_result_hash: parent.compute_hash(), block_id, receipts_hash, ..parent };
+            self.blocks.push(Arc::new(ExecutedBlock { block, result, receipts, delta: Arc::default() }));
+            self.states.push(self.states[height as usize - 1].clone());
+        }
+        self
+    }
+
     pub fn get_block(&self, height: u64) -> &Arc<ExecutedBlock> {
         &self.blocks[height as usize - 1]
     }

@@ -311,3 +311,33 @@ fn compacted_segments_serve_every_read_and_their_damage_is_repaired() {
         repair_and_check(&mut node, &model);
     }
 }
+
+#[test]
+fn idle_blocks_are_derived_from_their_rows_and_the_damage_of_an_anchor_is_repaired() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(4, 1).with_idle_blocks(606));
+    let config =
+        StoreConfig { empty_confirmation_interval: 128, ..build_scrub_config(Duration::from_millis(1)) };
+    let mut node = Node::start(path.path(), &model, config);
+    node.advance_to(&model, 610);
+    node.store.flush().unwrap();
+    let data_path = find_file(path.path(), "data");
+    let data_length = data_path.metadata().unwrap().len() as usize;
+    assert!(data_length < 20 * 600, "data has {data_length} bytes");
+    for (name, offset) in [("data", data_length / 2), ("rows", 109 * 50)] {
+        let file = std::fs::File::options().write(true).open(find_file(path.path(), name)).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, &[0xFF; 100], offset as u64).unwrap();
+        wait_for_scrub(&node.store);
+        let damaged_count = node.store.get_health().damaged_block_count;
+        assert!((2..=64).contains(&damaged_count), "100 bytes of {name} damaged {damaged_count} blocks");
+        run_backfill(&node.store, &model);
+        wait_for_scrub(&node.store);
+        assert!(node.store.get_health().is_complete());
+        for height in 5..=600 {
+            let (actual, expected) =
+                (node.store.read_block(height).unwrap().unwrap(), model.build_stored_block(height));
+            let record = node.store.read_record(ReceiptLocation { height, index: 0 }).unwrap().unwrap();
+            assert_eq!(record.get_receipt().as_bytes(), expected.receipts.as_bytes());
+            assert_eq!(actual, StoredBlock { confirmation: actual.confirmation.clone(), ..expected });
+        }
+    }
+}
