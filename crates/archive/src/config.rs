@@ -23,7 +23,7 @@ pub struct ArchiveConfig {
     pub rpc_listen: SocketAddr,
     /// Where metrics and health checks are served, if anywhere.
     pub monitoring_listen: Option<SocketAddr>,
-    /// Each validator's RPC address in genesis order, or an empty string for one that offers none.
+    /// Each validator's RPC address by validator id, or an empty string for one that offers none.
     pub validator_addresses: Vec<String>,
     /// The RPC addresses of further sources of blocks, such as other archives.
     #[serde(default)]

@@ -98,7 +98,7 @@ mod tests {
     use mesa_testnet::{NetworkDirectory, TestNetwork};
 
     use super::*;
-    use crate::sources::Sources;
+    use crate::sets::StoredSets;
 
     #[test]
     fn transactions_and_confirmations_are_verified_with_a_library() {
@@ -117,7 +117,7 @@ mod tests {
         let checker = Execution::start(&settings, &directory).unwrap().0.guard.get_checker();
         // The text includes the address of the verifying function.
         assert_eq!(format!("{checker:?}"), format!("{:?}", checker.with_library_verifier()));
-        let sources = Sources::new(mesa_crypto::Committee::new(&genesis).unwrap(), &[&String::new()]);
-        assert_eq!(sources.committee.quorum_backend.get_name(), "ed25519-zebra");
+        let sets = StoredSets::open(&genesis, settings.data_directory).unwrap();
+        assert_eq!(sets.history.get_latest().quorum_backend.get_name(), "ed25519-zebra");
     }
 }

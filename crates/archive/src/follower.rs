@@ -47,6 +47,7 @@ impl Follower {
                 break;
             }
             let blocks: Vec<_> = blocks.into_iter().map(ConfirmedBlock::from).collect();
+            self.sources.sets.store_new_proofs().context("cannot write the set proofs")?;
             append_blocks(&mut self.log, &blocks).context("cannot write the block log")?;
             if !blocks.into_iter().all(|block| self.send_block(block)) {
                 break;

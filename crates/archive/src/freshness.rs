@@ -11,9 +11,10 @@ use anyhow::ensure;
 use mesa_api::Commitment;
 use mesa_api::methods::GetSlot;
 use mesa_client::ClientError;
+use mesa_crypto::SetHistory;
 use mesa_rpc::Unavailable;
 use mesa_storage::{ChainStore, ReadLevel};
-use mesa_types::{ChainId, ValidatorId};
+use mesa_types::{ChainId, Slot, ValidatorId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -28,7 +29,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 type ReportTimes = Vec<Option<Instant>>;
 
 pub(crate) struct Freshness {
-    stakes: Vec<u64>,
+    pub sets: SetHistory,
+    /// The slot of the latest published block.
+    confirmed_slot: AtomicU64,
     stall_timeout: Duration,
     halt_reason: OnceLock<String>,
     /// When the latest block was published, or the start.
@@ -49,33 +52,31 @@ fn includes_honest_stake(stakes: &[u64], flags: impl Iterator<Item = bool>) -> b
     3 * selected > stakes.iter().copied().map(u128::from).sum()
 }
 
-/// Checks that `addresses`, in the order of `stakes`, can show that the archive is current.
+/// Checks that `addresses`, in the order of `stakes`, can show that the archive is current. A longer list is of a
+/// set that the archive has yet to fetch.
 pub(crate) fn check_validator_addresses(addresses: &[String], stakes: &[u64]) -> anyhow::Result<()> {
-    let (actual, expected) = (addresses.len(), stakes.len());
-    ensure!(
-        actual == expected,
-        "validator_addresses has {actual} entries, expected {expected} in genesis order"
-    );
     for (index, address) in addresses.iter().enumerate().filter(|(_, address)| !address.is_empty()) {
         ensure!(!addresses[..index].contains(address), "validator_addresses has {address} twice");
     }
     ensure!(
-        includes_honest_stake(stakes, addresses.iter().map(|address| !address.is_empty())),
+        addresses.len() > stakes.len()
+            || includes_honest_stake(stakes, addresses.iter().map(|address| !address.is_empty())),
         "validator_addresses covers at most 1/3 of the stake, expected more"
     );
     Ok(())
 }
 
 impl Freshness {
-    pub fn new(stakes: &[u64], stall_timeout: Duration) -> Self {
+    pub fn new(sets: SetHistory, address_count: usize, stall_timeout: Duration) -> Self {
         Self {
-            stakes: stakes.to_vec(),
+            sets,
+            confirmed_slot: AtomicU64::new(0),
             stall_timeout,
             halt_reason: OnceLock::new(),
             progress_time: Mutex::new(Instant::now()),
             publications: watch::Sender::new(()),
-            confirmed_reports: watch::Sender::new(vec![None; stakes.len()]),
-            finalized_reports: watch::Sender::new(vec![None; stakes.len()]),
+            confirmed_reports: watch::Sender::new(vec![None; address_count]),
+            finalized_reports: watch::Sender::new(vec![None; address_count]),
             barrier_time: watch::Sender::new(Instant::now()),
             passed_barrier_count: AtomicU64::new(0),
         }
@@ -97,12 +98,17 @@ impl Freshness {
     }
 
     /// Call it after the store has advanced.
-    pub fn notify_published(&self) {
+    pub fn notify_published(&self, slot: Slot) {
+        self.confirmed_slot.store(slot.0, Ordering::SeqCst);
         self.publications.send_replace(());
     }
 
     fn has_reports(&self, reports: &ReportTimes, is_recent: impl Fn(Instant) -> bool) -> bool {
-        includes_honest_stake(&self.stakes, reports.iter().map(|time| time.is_some_and(&is_recent)))
+        // The latest set counts once it has started. Its predecessor has started in any case.
+        let previous_slot = self.sets.get_latest().get_set().start_slot.0.saturating_sub(1);
+        let committee =
+            self.sets.get_committee(Slot(previous_slot.max(self.confirmed_slot.load(Ordering::SeqCst))));
+        includes_honest_stake(committee.get_stakes(), reports.iter().map(|time| time.is_some_and(&is_recent)))
     }
 
     /// Whether the confirmed chain was current within the stall timeout.
@@ -211,14 +217,28 @@ impl Freshness {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
+    use mesa_crypto::Committee;
+    use mesa_testnet::{NetworkDirectory, TestNetwork};
 
     use super::*;
 
     const STAKES: [u64; 4] = [2, 2, 1, 1];
 
+    fn build_freshness() -> Freshness {
+        let temporary = tempfile::tempdir().unwrap();
+        let mut genesis =
+            TestNetwork::new_local(4).write_genesis(&NetworkDirectory::new(temporary.path())).unwrap();
+        genesis.validators.iter_mut().zip(STAKES).for_each(|(validator, stake)| validator.stake = stake);
+        Freshness::new(
+            SetHistory::new(Committee::new(&genesis).unwrap().into()),
+            4,
+            Duration::from_secs(3600),
+        )
+    }
+
     #[test]
     fn a_barrier_needs_later_reports_from_over_a_third_of_the_stake() {
-        let freshness = Freshness::new(&STAKES, Duration::from_secs(3600));
+        let freshness = build_freshness();
         freshness.finalized_reports.send_replace(vec![Some(Instant::now()); 4]);
         let mut barrier = Box::pin(freshness.wait_for_barrier());
         assert_eq!((&mut barrier).now_or_never(), None);
@@ -231,7 +251,7 @@ mod tests {
 
     #[test]
     fn an_advancing_archive_is_catching_up_until_over_a_third_of_the_stake_agrees() {
-        let freshness = Freshness::new(&STAKES, Duration::from_secs(3600));
+        let freshness = build_freshness();
         let now = Some(Instant::now());
         freshness.confirmed_reports.send_replace(vec![None, None, now, now]);
         assert_eq!(freshness.check_readable(), Err(Unavailable::CatchingUp));
@@ -248,7 +268,8 @@ mod tests {
             check_validator_addresses(&addresses, &STAKES).map_err(|error| error.to_string())
         };
         assert_eq!(check_addresses(&["a:1", "", "", "b:1"]), Ok(()));
-        assert!(check_addresses(&["a:1"]).unwrap_err().contains("expected 4"));
+        assert_eq!(check_addresses(&["", "", "", "", "c:1"]), Ok(()));
+        assert!(check_addresses(&["a:1"]).unwrap_err().contains("1/3"));
         assert!(check_addresses(&["a:1", "a:1", "", ""]).unwrap_err().contains("twice"));
         assert!(check_addresses(&["a:1", "", "", ""]).unwrap_err().contains("1/3"));
     }

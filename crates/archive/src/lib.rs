@@ -18,6 +18,7 @@ mod freshness;
 mod monitor;
 mod node;
 mod publisher;
+mod sets;
 mod sources;
 mod startup;
 mod successor;

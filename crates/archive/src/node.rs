@@ -9,7 +9,7 @@ use mesa_guard::Guard;
 use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, TransactionId, WalletId};
+use mesa_types::{AccountId, SetProof, TransactionId, WalletId};
 use mesa_validator::node_parts::{collect_process_status, request_proof};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -59,6 +59,10 @@ impl Node for ArchiveNode {
 
     fn check_readable(&self) -> Result<(), Unavailable> {
         self.freshness.check_readable()
+    }
+
+    fn list_set_proofs(&self, first_number: u32) -> Vec<Arc<SetProof>> {
+        self.freshness.sets.list_proofs(first_number)
     }
 
     fn get_status(&self) -> NodeStatus {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
 use mesa_rpc::RpcServer;
+use mesa_storage::ReadLevel;
 use mesa_types::{Confirmation, ExecutedBlock};
 use mesa_validator::node_parts::ServedCheck;
 
@@ -60,7 +61,7 @@ impl Publisher {
             store.finalize_block(&vote.root_id)?;
             self.server.notify_finalized();
         }
-        freshness.notify_published();
+        freshness.notify_published(store.get_position(ReadLevel::Confirmed).slot);
         Ok(())
     }
 }

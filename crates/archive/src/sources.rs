@@ -1,15 +1,18 @@
 //! Fetches blocks from untrusted nodes, one node at a time, and verifies them against confirmations.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use mesa_api::methods::{GetRawBlocks, GetStatus};
 use mesa_api::{RawBlock, ReadMethod, ReadOptions, Response};
-use mesa_client::Connection;
-use mesa_crypto::{Backend, Committee};
+use mesa_client::{ClientError, Connection};
+use mesa_crypto::SetHistory;
 use mesa_storage::{BlockSummary, StoredBlock};
 use mesa_types::{ChainId, Slot, ValidatorId};
 use mesa_validator::node_parts::{BatchBlock, verify_batch};
+
+use crate::sets::StoredSets;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -19,6 +22,8 @@ const MAX_IDLE_DURATION: Duration = Duration::from_millis(500);
 /// Sources take turns of this length. That spreads the load, and bounds the delay that a slow one causes.
 const MAX_TURN_DURATION: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// A quarter of the shortest delay of a validator change.
+const SET_POLL_INTERVAL_SLOTS: u64 = 128;
 /// The limits on consecutive blocks without a confirmation.
 const MAX_UNCONFIRMED_BYTES: usize = 512 << 20;
 const MAX_UNCONFIRMED_BLOCKS: usize = 100_000;
@@ -57,39 +62,47 @@ impl Endpoint {
         method: &M,
         options: ReadOptions,
     ) -> anyhow::Result<Response<M::Output>> {
-        let read = async {
+        self.run_request(|connection| async move { connection.read(method, options).await }).await
+    }
+
+    async fn run_request<T, F: Future<Output = Result<T, ClientError>>>(
+        &mut self,
+        send_request: impl FnOnce(Connection) -> F,
+    ) -> anyhow::Result<T> {
+        let request = async {
             let connection = match self.connection.take().filter(Connection::is_open) {
                 Some(connection) => connection,
                 None => self.open_connection().await?,
             };
-            let result = connection.read(method, options).await;
+            let result = send_request(connection.clone()).await;
             self.connection = Some(connection);
             Ok(result?)
         };
-        tokio::time::timeout(REQUEST_TIMEOUT, read).await?
+        tokio::time::timeout(REQUEST_TIMEOUT, request).await?
     }
 }
 
 pub(crate) struct Sources {
-    pub committee: Committee,
+    pub sets: Arc<StoredSets>,
     endpoints: Vec<Endpoint>,
     index: usize,
     turn_start_time: Instant,
     /// Whether the current source had no further blocks when it last answered.
     is_at_tip: bool,
+    next_set_poll_slot: Slot,
     last_warning_time: Option<Instant>,
 }
 
 impl Sources {
     /// `addresses` must not be empty.
-    pub fn new(mut committee: Committee, addresses: &[&String]) -> Self {
-        committee.quorum_backend = Backend::LIBRARY;
+    pub fn new(sets: Arc<StoredSets>, addresses: &[&String]) -> Self {
         Self {
-            committee,
+            sets,
             endpoints: addresses.iter().map(|address| Endpoint::new(address, None)).collect(),
             index: rand::random_range(0..addresses.len()),
             turn_start_time: Instant::now(),
             is_at_tip: false,
+            next_set_poll_slot: Slot(0),
             last_warning_time: None,
         }
     }
@@ -118,7 +131,20 @@ impl Sources {
 
     fn select_next_source(&mut self) {
         self.endpoints[self.index].connection = None;
+        self.next_set_poll_slot = Slot(0);
         (self.index, self.turn_start_time) = ((self.index + 1) % self.endpoints.len(), Instant::now());
+    }
+
+    /// Fetches the sets up to that of `slot`, which the current source has confirmed.
+    async fn poll_sets(&mut self, slot: Slot) -> anyhow::Result<()> {
+        if slot >= self.next_set_poll_slot {
+            let history = &self.sets.history;
+            let fetch_proofs =
+                |connection: Connection| async move { connection.fetch_set_proofs(history).await };
+            self.endpoints[self.index].run_request(fetch_proofs).await?;
+            self.next_set_poll_slot = Slot(slot.0.saturating_add(SET_POLL_INTERVAL_SLOTS));
+        }
+        Ok(())
     }
 
     /// Fetches pages until one has a confirmation, and returns the blocks up to the last confirmation.
@@ -140,7 +166,8 @@ impl Sources {
             blocks.extend(page);
             if let Some(last_index) = blocks.iter().rposition(|block| block.confirmation.is_some()) {
                 blocks.truncate(last_index + 1);
-                return verify_blocks(&self.committee, first_height, blocks);
+                self.poll_sets(blocks[last_index].header.slot).await?;
+                return verify_blocks(&self.sets.history, first_height, blocks);
             }
             ensure!(
                 start_time.elapsed() < timeout
@@ -155,7 +182,7 @@ impl Sources {
 
 /// The last of `blocks` has a confirmation.
 fn verify_blocks(
-    committee: &Committee,
+    sets: &SetHistory,
     first_height: u64,
     blocks: Vec<RawBlock>,
 ) -> anyhow::Result<Vec<StoredBlock>> {
@@ -168,11 +195,5 @@ fn verify_blocks(
     let blocks: Vec<_> = blocks.into_iter().map(convert_block).collect();
     let confirmation =
         blocks.last().and_then(|block| block.confirmation.clone()).expect("the last block is confirmed");
-    verify_batch(
-        &mesa_crypto::SetHistory::new(committee.clone().into()),
-        &(first_height..first_height + blocks.len() as u64),
-        blocks,
-        &[],
-        &confirmation,
-    )
+    verify_batch(sets, &(first_height..first_height + blocks.len() as u64), blocks, &[], &confirmation)
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use crossbeam_channel::bounded;
-use mesa_crypto::Committee;
 use mesa_rpc::RpcServer;
 use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
 use mesa_validator::node_parts::*;
@@ -19,6 +18,7 @@ use crate::freshness::{Freshness, check_validator_addresses};
 use crate::monitor::ArchiveMonitor;
 use crate::node::ArchiveNode;
 use crate::publisher::Publisher;
+use crate::sets::StoredSets;
 use crate::sources::Sources;
 
 /// Runs an archive in this process. It returns only with a fatal error or [`mesa_validator::RestartRequired`].
@@ -27,16 +27,20 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     let core_count = config.tuning.get_core_count();
     start_worker_pool(core_count)?;
     let genesis = read_genesis(&config.genesis_file)?;
-    let committee = Committee::new(&genesis)?;
-    let chain_id = committee.get_chain_id();
-    check_validator_addresses(&config.validator_addresses, committee.get_stakes())?;
+    let chain_id = genesis.compute_chain_id();
     tracing::info!(%chain_id, core_count, "starting an archive");
     let settings = config.get_settings(&genesis);
     let directory = DataDirectory::open(&config.data_directory, chain_id)?;
+    let sets = Arc::new(StoredSets::open(&genesis, &config.data_directory)?);
+    check_validator_addresses(&config.validator_addresses, sets.history.get_latest().get_stakes())?;
     run_pending_rebuild(&settings, &directory)?;
     let (supervisor, fatal_errors) = Supervisor::new();
     let rpc_config = build_rpc_config(&settings);
-    let freshness = Arc::new(Freshness::new(committee.get_stakes(), rpc_config.stall_timeout));
+    let freshness = Arc::new(Freshness::new(
+        sets.history.clone(),
+        config.validator_addresses.len(),
+        rpc_config.stall_timeout,
+    ));
 
     let (execution, snapshot, stored) = Execution::start(&settings, &directory)?;
     let (log, records) = open_log(&directory, snapshot.header.height)?;
@@ -73,6 +77,7 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
         base_header,
     );
     freshness.record_progress();
+    freshness.notify_published(store.get_position(ReadLevel::Confirmed).slot);
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(core_count.div_ceil(2))
@@ -97,7 +102,7 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
 
     let addresses = config.validator_addresses.iter().chain(&config.source_addresses);
     let addresses = Vec::from_iter(addresses.filter(|address| !address.is_empty()));
-    let [sources, repair_sources] = [(); 2].map(|()| Sources::new(committee.clone(), &addresses));
+    let [sources, repair_sources] = [(); 2].map(|()| Sources::new(sets.clone(), &addresses));
     let (block_sender, blocks) = bounded(MAX_RUNNING_BLOCKS);
     let tip = store.get_position(ReadLevel::Confirmed);
     let follower = Follower { log, sources, freshness, runtime: handle.clone(), tip, blocks: block_sender };

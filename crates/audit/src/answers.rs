@@ -14,6 +14,7 @@ use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
 use crate::replay::Replay;
+use crate::sets::fetch_proven_sets;
 use crate::source::{AuditError, Progress, audit_history};
 
 /// Enough rounds for each rarer method to have two turns.
@@ -36,6 +37,10 @@ pub async fn audit_validator(
     follow: bool,
     mut report_progress: impl FnMut(Progress),
 ) -> Result<(), AuditError> {
+    if replay.get_height() > 0 {
+        let sets = fetch_proven_sets(genesis_json, address).await.map_err(AuditError::Client)?;
+        sets.iter().for_each(|set| replay.add_set(set));
+    }
     let connection = SocketConnection { address: address.into(), runtime: Handle::current(), socket: None };
     let mut checker = Checker::new(replay.attach_feed(), genesis_json, Box::new(connection))?;
     // The thread stops when this function drops the flag.

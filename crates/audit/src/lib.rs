@@ -7,6 +7,7 @@
 
 mod answers;
 mod replay;
+mod sets;
 mod source;
 
 pub use answers::{audit_validator, require_compared_answers};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use mesa_api::encoding::Base64;
-use mesa_auditor::{Auditor, BlockResult, CheckedBlock, Genesis, Hash, Head, Vote};
+use mesa_auditor::{Auditor, BlockResult, CheckedBlock, Genesis, Hash, Head, ValidatorSet, Vote};
 use mesa_served_check::{Feed, Source};
 use rayon::prelude::*;
 use schemars::JsonSchema;
@@ -81,6 +81,8 @@ pub struct Replay {
     replayed_entry_count: u64,
     /// The rules version of the last replayed block, or 0 before the first.
     rules_version: u8,
+    /// The highest validator set that `genesis` knows.
+    set_number: u32,
     feed: Option<Arc<Feed>>,
     /// The last finalized block or the snapshot's, and every block after it.
     recent_heads: VecDeque<Head>,
@@ -96,7 +98,8 @@ fn compare_hashes(subject: &str, actual: &[u8], expected: &Hash) -> Result<(), S
 impl Replay {
     /// Starts at the snapshot that `auditor` has loaded. A snapshot other than the genesis is not trusted: every
     /// later result hash depends on it, so the first confirmation verifies it.
-    pub fn new(genesis: Genesis, auditor: Auditor) -> Result<Self, StartError> {
+    pub fn new(genesis: Genesis, mut auditor: Auditor) -> Result<Self, StartError> {
+        auditor.set_genesis(genesis.get_validators());
         let (head, genesis_head) = (auditor.get_head(), genesis.get_head());
         if head.chain_id != genesis_head.chain_id {
             return Err(StartError::WrongChain { expected: genesis_head.chain_id, actual: head.chain_id });
@@ -111,9 +114,16 @@ impl Replay {
             report,
             replayed_entry_count: 0,
             rules_version: 0,
+            set_number: 0,
             feed: None,
             recent_heads: [head].into(),
         })
+    }
+
+    /// Verifies the confirmations from the start of the trusted `set` with it.
+    pub(crate) fn add_set(&mut self, set: &ValidatorSet) {
+        self.genesis.add_set(set);
+        self.set_number = self.set_number.max(set.number);
     }
 
     /// Returns a feed that receives each later block.
@@ -151,11 +161,12 @@ impl Replay {
 
     /// Checks the next blocks. After a finding, only [`get_report`](Self::get_report) is meaningful.
     pub fn replay_blocks(&mut self, blocks: &[EncodedBlock]) -> Result<(), Finding> {
-        let (checker, genesis) = (self.get_checker(), &self.genesis);
+        let (checker, genesis, set_number) = (self.get_checker(), &self.genesis, self.set_number);
+        let verify_vote = |genesis: &Genesis, block: &EncodedBlock| {
+            block.confirmation.as_ref().map(|bytes| genesis.verify_confirmation(&bytes.0)).transpose()
+        };
         let verify_signatures = |block: &EncodedBlock| {
-            let vote =
-                block.confirmation.as_ref().map(|bytes| genesis.verify_confirmation(&bytes.0)).transpose();
-            (checker.check_block(&block.header.0, &block.payload.0), vote)
+            (checker.check_block(&block.header.0, &block.payload.0), verify_vote(genesis, block))
         };
         let verified: Vec<_> = blocks.par_iter().map(verify_signatures).collect();
         for (block, (checked, vote)) in blocks.iter().zip(verified) {
@@ -164,6 +175,12 @@ impl Replay {
                 checked.map_err(|error| Finding { height, slot: None, cause: error.to_string() })?;
             let build_finding = |cause| Finding { height, slot: Some(checked.header.slot), cause };
             self.execute_block(block, &checked).map_err(build_finding)?;
+            // The set in a snapshot must not verify that snapshot.
+            let has_trusted_base = self.report.start_height == 0 || self.report.confirmation_count > 0;
+            if let Some(governance) = self.auditor.find_governance().filter(|_| has_trusted_base) {
+                self.add_set(&governance.set.clone());
+            }
+            let vote = if self.set_number == set_number { vote } else { verify_vote(&self.genesis, block) };
             if let Some(vote) = vote.map_err(|error| build_finding(error.to_string()))? {
                 self.accept_vote(&vote).map_err(build_finding)?;
             }

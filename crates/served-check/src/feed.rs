@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, bounded};
-use mesa_auditor::{Auditor, BlockHeader, BlockResult, Hash, Table};
+use mesa_auditor::{Auditor, BlockHeader, BlockResult, Hash, Table, ValidatorSet};
 use parking_lot::Mutex;
 
 use crate::block::{AuditedBlock, BlockOrigin, BlockState};
@@ -75,6 +75,9 @@ struct Progress {
     unfinalized: VecDeque<(Hash, u64)>,
     confirmed: HeightBounds,
     finalized: HeightBounds,
+    /// The validator sets in the confirmed states since the start, and the slot of the last such state.
+    sets: Vec<Arc<ValidatorSet>>,
+    confirmed_slot: u64,
 }
 
 /// Collects what the checker compares.
@@ -109,6 +112,8 @@ impl Feed {
             unfinalized: VecDeque::new(),
             confirmed: bounds,
             finalized: bounds,
+            sets: Vec::new(),
+            confirmed_slot: 0,
         };
         Self {
             source,
@@ -189,6 +194,15 @@ impl Feed {
         if let Some((reference, observed)) = self.reference.as_ref().zip(last_run) {
             reference.push_block(&observed.block);
         }
+        if let Some(block) = last_run.map(|observed| observed.block.clone()) {
+            progress.confirmed_slot = block.head.slot;
+            if let Some(governance) =
+                block.get_state().and_then(|state| state.result.get_settings()[1].governance.as_ref())
+                && governance.set.number > progress.sets.last().map_or(0, |set| set.number)
+            {
+                progress.sets.push(governance.set.clone());
+            }
+        }
         for observed in progress.executed.extract_if(.., |observed| observed.block.head.height <= height) {
             if self.is_sampled && observed.block.head.compute_result_hash() == result_hash {
                 self.confirmed_blocks.0.try_send(observed).ok();
@@ -212,6 +226,12 @@ impl Feed {
     /// Returns the totals since the start.
     pub fn get_counters(&self) -> &Counters {
         &self.counters
+    }
+
+    /// Returns the validator sets of the confirmed states since the start, and the slot of the last such state.
+    pub(crate) fn list_sets(&self) -> (Vec<Arc<ValidatorSet>>, u64) {
+        let progress = self.progress.lock();
+        (progress.sets.clone(), progress.confirmed_slot)
     }
 
     pub(crate) fn get_bounds(&self, is_finalized: bool) -> HeightBounds {

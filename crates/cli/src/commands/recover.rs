@@ -84,8 +84,12 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
                 &output_directory,
             )?;
             output.print_result(&successor, || {
+                let peers = match successor.peer_addresses.iter().all(String::is_empty) {
+                    true => String::new(),
+                    false => format!("\npeers.json must list these addresses, and the earlier one for each empty entry: {:?}", successor.peer_addresses),
+                };
                 format!(
-                    "chain {} starts with the state after height {} (slot {}) of chain {}\nlater blocks of that chain are lost",
+                    "chain {} starts with the state after height {} (slot {}) of chain {}\nlater blocks of that chain are lost{peers}",
                     successor.chain_id, successor.height, successor.slot, successor.previous_chain_id
                 )
             })

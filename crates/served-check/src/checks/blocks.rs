@@ -10,8 +10,7 @@ use crate::expected::encode_block;
 use crate::feed::Source;
 use crate::session::{Session, View};
 use crate::verdict::{
-    CheckResult, Failure, compare_json, encode_base64, ensure_correct, read_base64, read_number,
-    require_known,
+    CheckResult, compare_json, encode_base64, ensure_correct, read_base64, read_number, require_known,
 };
 
 /// A block is requested together with its parent if that is smaller than this.
@@ -43,12 +42,11 @@ pub(crate) fn fetch_block(session: &mut Session, height: u64) -> CheckResult<Arc
     Ok(session.window.fetched_block.insert(Arc::new(block)).clone())
 }
 
-fn check_confirmation(session: &Session, raw: &Value, block: &AuditedBlock) -> CheckResult {
+fn check_confirmation(session: &mut Session, raw: &Value, block: &AuditedBlock) -> CheckResult {
     if raw["confirmation"].is_null() {
         return Ok(());
     }
-    let vote = session.genesis.verify_confirmation(&read_base64(raw, "confirmation")?);
-    let actual = vote.map_err(|error| Failure::Wrong(error.to_string()))?.result_hash;
+    let actual = super::proofs::verify_confirmation(session, raw)?.result_hash;
     compare_json(
         "the confirmed result_hash",
         &hex::encode(actual).into(),

@@ -1,15 +1,18 @@
 //! Account and receipt proofs, verified as `docs/api.md` describes.
 
 use mesa_api::methods::{GetAccountProof, GetReceiptProof};
-use mesa_auditor::{BlockHeader, Hash, Head};
+use mesa_auditor::{BlockHeader, ConfirmationError, Hash, Head, Vote};
 use serde_json::{Value, json};
 
 use crate::block::{AuditedBlock, compute_block_id, decode_result};
+use crate::feed::Source;
 use crate::session::{Session, View};
 use crate::verdict::{
     CheckResult, Failure, compare_json, encode_base64, ensure_correct, read_base64, require_known,
 };
 
+/// A set starts at least 128 windows after the start of the window that schedules it.
+const MIN_CHANGE_DELAY_SLOTS: u64 = 127 * 4;
 const RESULT_BYTES: usize = 128;
 /// The offset in a proof's `state` of the accounts' root: after the global record, one commitment and one length.
 const ACCOUNTS_ROOT_OFFSET: usize = 24 + 36 + 4;
@@ -29,8 +32,21 @@ fn compute_root(proof: &Value, mut index: u32, leaf: Hash) -> CheckResult<Hash> 
     Ok(node)
 }
 
+/// Verifies the `confirmation` of `answer`. It is inconclusive if the auditor may not have seen the set of its slot.
+pub(crate) fn verify_confirmation(session: &mut Session, answer: &Value) -> CheckResult<Vote> {
+    let (bytes, (sets, confirmed_slot)) = (read_base64(answer, "confirmation")?, session.feed.list_sets());
+    sets.iter().for_each(|set| session.genesis.add_set(set));
+    let slot = bytes.first_chunk().copied().map_or(0, u64::from_le_bytes);
+    let may_lag = session.feed.source == Source::Remote || confirmed_slot == 0;
+    session.genesis.verify_confirmation(&bytes).map_err(|error| match error {
+        ConfirmationError::UnknownSet(_) => Failure::Inconclusive,
+        _ if may_lag && slot >= confirmed_slot + MIN_CHANGE_DELAY_SLOTS => Failure::Inconclusive,
+        error => Failure::Wrong(error.to_string()),
+    })
+}
+
 /// Verifies that a quorum gave the proof's block the commitment of `view`, and returns that block.
-fn verify_result_proof(session: &Session, view: View, proof: &Value) -> CheckResult<Head> {
+fn verify_result_proof(session: &mut Session, view: View, proof: &Value) -> CheckResult<Head> {
     let (chain_id, header_bytes) = (session.genesis.get_head().chain_id, read_base64(proof, "header")?);
     let header = BlockHeader::decode(&header_bytes).map_err(|error| Failure::Wrong(error.to_string()))?;
     let results = read_base64(proof, "results")?;
@@ -43,8 +59,7 @@ fn verify_result_proof(session: &Session, view: View, proof: &Value) -> CheckRes
         compare_hashes("a parent_result_hash", &descendant.parent_result_hash, &result_hash)?;
         result_hash = descendant.compute_result_hash();
     }
-    let vote = session.genesis.verify_confirmation(&read_base64(proof, "confirmation")?);
-    let vote = vote.map_err(|error| Failure::Wrong(error.to_string()))?;
+    let vote = verify_confirmation(session, proof)?;
     ensure_correct!(
         result_hash == vote.root_result_hash || !view.is_finalized && result_hash == vote.result_hash,
         "the last result_hash is {}, expected one that the confirmation shows as {}",

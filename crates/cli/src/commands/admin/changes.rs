@@ -109,6 +109,12 @@ impl SetState {
     async fn read_from(client: Client) -> anyhow::Result<Self> {
         let response = client.read(&GetValidators {}, ReadOptions::FINALIZED).await?;
         let latest = client.refresh_sets().await?;
+        let (actual, expected) =
+            (latest.get_set().number, response.value.next.as_ref().unwrap_or(&response.value.current).number);
+        ensure!(
+            actual >= expected,
+            "the validator proves only validator set {actual}, expected set {expected}"
+        );
         Ok(Self { client, slot: response.context.slot, validators: response.value, latest })
     }
 

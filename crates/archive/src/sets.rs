@@ -1,0 +1,40 @@
+//! The validator sets that the archive has verified, and their file.
+
+use std::path::{Path, PathBuf};
+
+use mesa_crypto::{Backend, Committee, SetHistory};
+use mesa_storage::{read_set_proofs, write_set_proofs};
+use mesa_types::Genesis;
+use parking_lot::Mutex;
+
+pub(crate) struct StoredSets {
+    pub history: SetHistory,
+    data_directory: PathBuf,
+    /// The number of the last set in the file.
+    stored_number: Mutex<u32>,
+}
+
+impl StoredSets {
+    /// Verifies the proofs in `data_directory`, with a third-party library.
+    pub fn open(genesis: &Genesis, data_directory: &Path) -> anyhow::Result<Self> {
+        let mut committee = Committee::new(genesis)?;
+        committee.quorum_backend = Backend::LIBRARY;
+        let history = SetHistory::new(committee.into());
+        for proof in read_set_proofs(data_directory)? {
+            history.append_proof(proof)?;
+        }
+        let stored_number = history.get_latest().get_set().number.into();
+        Ok(Self { history, data_directory: data_directory.into(), stored_number })
+    }
+
+    pub fn store_new_proofs(&self) -> anyhow::Result<()> {
+        let (mut stored_number, number) =
+            (self.stored_number.lock(), self.history.get_latest().get_set().number);
+        if number > *stored_number {
+            write_set_proofs(&self.data_directory, &self.history.list_proofs(1))?;
+            tracing::info!(number, "stored a new validator set; check validator_addresses against it");
+            *stored_number = number;
+        }
+        Ok(())
+    }
+}
