@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use mesa_consensus::{Core, DecidedBlock, Input, Output};
 use mesa_guard::GuardEvent;
+use mesa_mempool::Destination;
 
 use crate::commit::release_reads;
 use crate::evidence::EvidenceCollector;
@@ -66,6 +67,12 @@ impl Replica {
     pub fn handle_event(&mut self, now: Duration, event: Event) {
         let input = match event {
             Event::Input(input) => Some(input),
+            Event::LaneBroadcast(frame) => {
+                self.core.send_reads_with_batch(now);
+                self.effects
+                    .push_back(Effect::Transmit(Outbound::Transactions(Destination::AllPeers, frame)));
+                None
+            }
             Event::Guard(event) => {
                 if let GuardEvent::Executed(executed) = &event {
                     self.effects.push_back(Effect::NotifyReceipts(ReceiptEvent::Executed(executed.clone())));

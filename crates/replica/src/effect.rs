@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use mesa_consensus::{BlockTemplate, HaltReason, Input, LeaderView, ReadTiming};
 use mesa_guard::GuardEvent;
 use mesa_types::{Block, BlockId, SetProof, ValidatorId};
@@ -17,6 +18,8 @@ pub enum Event {
     Input(Input),
     /// An answer to [`Effect::Execute`] or [`Effect::Recheck`].
     Guard(GuardEvent),
+    /// A frame of the mempool for every peer. The waiting read messages share its writes.
+    LaneBroadcast(Bytes),
 }
 
 /// A command from [`Replica::poll_effect`](crate::Replica::poll_effect). Run them in order.

@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use mesa_consensus::Input;
+use mesa_mempool::Destination;
 use mesa_types::ValidatorId;
 use rustc_hash::FxHashMap;
 
-use crate::Event;
+use crate::{Event, Outbound};
 
 /// The inputs that one peer may have queued. Further ones are dropped, which consensus treats as message loss.
 const MAX_INPUTS_PER_PEER: usize = 2_048;
@@ -84,6 +86,17 @@ impl EventQueue {
     /// [`Core::count_deferrable_read_frames`](mesa_consensus::Core::count_deferrable_read_frames) before sleeping.
     pub fn defer_read_frames(&mut self, frame_count: usize) {
         self.max_deferred_read_frames = frame_count;
+    }
+
+    /// Returns a frame of the mempool for sending, or queues it if it is a broadcast that read messages wait for.
+    pub fn offer_lane_frame(&mut self, destination: Destination, frame: Bytes) -> Option<Outbound> {
+        if destination != Destination::AllPeers || self.max_deferred_read_frames == 0 {
+            return Some(Outbound::Transactions(destination, frame));
+        }
+        // One frame per pass, so a stalled consensus thread holds back no further batch.
+        self.max_deferred_read_frames = 0;
+        self.push_local(Event::LaneBroadcast(frame));
+        None
     }
 
     /// Whether the consensus thread must run before its next deadline.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use mesa_consensus::{BlockTemplate, Input};
 use mesa_mempool::{Action, LaneCounters, Mempool, MempoolConfig, Outbox, WalletTable};
-use mesa_replica::{Event, Outbound};
+use mesa_replica::Event;
 use mesa_types::block::Entries;
 use mesa_types::{PayloadBuilder, Slot, WalletId};
 
@@ -104,7 +104,8 @@ impl Simulation {
         for action in actions {
             match action {
                 Action::Send(destination, frame) => {
-                    self.transmit_outbound(index, Outbound::Transactions(destination, frame))?
+                    let outbound = self.get_running(index).queue.offer_lane_frame(destination, frame);
+                    outbound.into_iter().try_for_each(|outbound| self.transmit_outbound(index, outbound))?;
                 }
                 Action::Deliver { leader, proposal } => {
                     let route = self.get_running(index).router.route_proposal(leader, proposal);

@@ -4,8 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytes::Bytes;
 use mesa_consensus::Input;
-use mesa_replica::{Event, EventQueue};
+use mesa_mempool::Destination;
+use mesa_replica::{Event, EventQueue, Outbound};
 use mesa_types::ValidatorId;
 use parking_lot::{Condvar, Mutex};
 
@@ -32,6 +34,15 @@ impl Inbox {
     /// Queues an input from a thread of this process.
     pub fn post_local(&self, input: Input) {
         self.post_event(Event::Input(input));
+    }
+
+    /// Returns a frame of the mempool for sending, unless the consensus thread sends it with its read messages.
+    pub fn offer_lane_frame(&self, destination: Destination, frame: Bytes) -> Option<Outbound> {
+        let outbound = self.0.queue.lock().offer_lane_frame(destination, frame);
+        if outbound.is_none() {
+            self.0.wake_up.notify_one();
+        }
+        outbound
     }
 
     /// Queues the inputs of one frame from `peer`, up to its limits.

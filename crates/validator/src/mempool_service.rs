@@ -12,7 +12,6 @@ use mesa_crypto::Committee;
 use mesa_guard::ArrivalVerifier;
 use mesa_mempool::{Action, LaneCounters, Mempool, MempoolConfig, Outbox, WalletTable};
 use mesa_network::NetworkHandle;
-use mesa_replica::Outbound;
 use mesa_rpc::{Admission, RpcServer};
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::{Block, ExecutedBlock, ValidatorId, WalletId};
@@ -267,7 +266,9 @@ impl MempoolService {
         while let Some(action) = self.mempool.poll_action() {
             match action {
                 Action::Send(destination, frame) => {
-                    self.router.send_outbound(Outbound::Transactions(destination, frame))
+                    if let Some(outbound) = self.inbox.offer_lane_frame(destination, frame) {
+                        self.router.send_outbound(outbound);
+                    }
                 }
                 Action::Deliver { leader, proposal } => self.router.deliver_proposal(leader, proposal),
                 Action::ReportOmission(block_id) => self.inbox.post_local(Input::Omission { block_id }),

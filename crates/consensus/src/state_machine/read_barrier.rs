@@ -8,8 +8,8 @@
 //! A reply also names the validator set of its sender's next window. A later set cannot have started before a quorum
 //! names it, and until our finalized block belongs to that set, the read then needs a quorum of both.
 //!
-//! When many validators read, one broadcast carries our request and our replies to all of them, and ACKs and votes
-//! carry them for free. A deferred reply reports the root from when its request arrived, which is after the read.
+//! When many validators read, one broadcast carries our request and our replies to all of them, and ACKs, votes and
+//! our lane's batches carry them for free. A deferred reply reports the root from when its request arrived, which is after the read.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -20,16 +20,19 @@ use mesa_types::ValidatorId;
 
 use super::Core;
 use crate::config::Config;
-use crate::interface::{Output, ReadTiming};
+use crate::interface::{Input, Output, ReadTiming};
 use crate::message::Message;
 use crate::protocol::Protocol;
 use crate::stake::StakeTable;
+use crate::timers::Timer;
 use crate::window::{Window, get_window};
 
 const MAX_OPEN_ROUNDS: usize = 16;
 /// This many requests per round interval are answered at once, so a few reading validators see no added delay. With
 /// more, every reply is deferred for the next two shared intervals.
 const IMMEDIATE_REPLY_COUNT: u32 = 3;
+/// After a batch of our lane, one frame of read messages leaves this much sooner, which is about halfway to the next batch.
+const BATCH_INTERVAL_DIVISOR: u32 = 3;
 /// Roots this far above our finalized height cannot be reached before the round times out.
 const MAX_ROOT_LEAD: u64 = 1024;
 
@@ -87,6 +90,8 @@ pub(super) struct ReadBarrier {
     rounds: VecDeque<Round>,
     next_nonce: u64,
     last_sent_at: Option<Duration>,
+    /// Whether the last read messages left with a batch of our lane.
+    follows_batch: bool,
     /// The nonce of each peer's latest unanswered request, and our voted root when it arrived.
     deferred_replies: BTreeMap<ValidatorId, (u64, u64)>,
     /// The number of peers' requests in the current interval, and when that ends.
@@ -101,6 +106,7 @@ impl ReadBarrier {
             rounds: VecDeque::new(),
             next_nonce: config.nonce_seed,
             last_sent_at: None,
+            follows_batch: false,
             deferred_replies: BTreeMap::new(),
             recent_requests: (0, Duration::ZERO),
             defers_replies_until: Duration::ZERO,
@@ -241,6 +247,7 @@ impl Core {
         let Config { read_round_interval, shared_read_interval, .. } = *self.config;
         let interval = match (self.defers_replies(), self.outputs.count_held()) {
             (false, _) => read_round_interval,
+            (true, _) if self.reads.follows_batch => shared_read_interval / BATCH_INTERVAL_DIVISOR,
             (true, 0) => shared_read_interval,
             // A held ACK or vote leaves when its fsync ends.
             (true, _) => shared_read_interval + read_round_interval / 2,
@@ -263,11 +270,20 @@ impl Core {
         }
     }
 
+    /// Broadcasts the waiting read messages, because the driver is about to broadcast a batch of our lane.
+    pub fn send_reads_with_batch(&mut self, now: Duration) {
+        self.handle_input(now, Input::Tick);
+        self.piggyback_read_messages();
+        self.reads.follows_batch = true;
+        let expiry = self.advance_reads();
+        self.timers.set_expiry(Timer::ReadRound, expiry);
+    }
+
     fn send_read_messages(&mut self, has_broadcast: bool) {
         if !self.has_read_messages() {
             return;
         }
-        self.reads.last_sent_at = Some(self.now);
+        (self.reads.last_sent_at, self.reads.follows_batch) = (Some(self.now), false);
         let starts_round = self.can_start_read_round();
         if let Some((last_request, since)) = self.reads.waiting.take_if(|_| starts_round) {
             self.start_read_round(last_request, since);

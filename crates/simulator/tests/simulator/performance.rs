@@ -85,6 +85,26 @@ fn reads_on_every_validator_add_at_most_one_broadcast_per_slot_by_default() {
 }
 
 #[test]
+fn reads_leave_with_the_batches_of_busy_lanes() {
+    let [idle_p99, busy_p99] = [from_millis(1_000), Duration::from_micros(200)].map(|transaction_interval| {
+        let mut simulation = Simulation::new(Scenario {
+            read_interval: Duration::from_micros(20),
+            transaction_interval,
+            client_wallet_count: 64,
+            shared_read_interval: Some(from_millis(12)),
+            ..Scenario::new(1, 20)
+        });
+        simulation.run_for(from_millis(300)).unwrap();
+        let first_read = simulation.list_read_latencies().len();
+        simulation.run_for(from_millis(500)).unwrap();
+        let mut latencies = simulation.list_read_latencies()[first_read..].to_vec();
+        latencies.sort_unstable();
+        get_percentile(&latencies, 99)
+    });
+    assert!(busy_p99 < idle_p99 * 4 / 5, "{busy_p99:?} with busy lanes, {idle_p99:?} with idle ones");
+}
+
+#[test]
 fn slow_dissemination_does_not_lengthen_the_handover_between_leaders() {
     let mut simulation = start_network(Scenario { packing_duration: from_millis(10), ..Scenario::new(1, 7) });
     let height = simulation.list_confirmed_headers().len();
