@@ -15,7 +15,7 @@ use crate::rules::{SafetyRule, check_resumption, compute_fence, require};
 use crate::safety_state::SafetyState;
 use crate::stake::StakeTable;
 use crate::statement::{Signed, Statement};
-use crate::window::{Window, get_last_slot, get_window};
+use crate::window::{Window, get_last_slot, get_next_slot, get_window};
 
 /// From this request on, 1.5 window timeouts after the start, over 1/3 of the stake of `Config::restart_peers` suffices.
 /// With nearly 1/3 of all validators down, many have more than 1/3 of their neighbors down.
@@ -63,6 +63,12 @@ impl Recovery {
 
     pub fn is_active(&self) -> bool {
         self.phase == RecoveryPhase::Active
+    }
+
+    /// Whether the leader of `window` has forfeited it if it restarted when we did. It reserves a window one ahead.
+    pub fn is_interrupted_window(&self, window: Window) -> bool {
+        let slot = self.stored_certificate_slot;
+        slot > Slot::GENESIS && window <= get_window(get_next_slot(slot)) + 1
     }
 
     fn is_collecting(&self) -> bool {

@@ -16,6 +16,8 @@ use crate::window::Window;
 
 /// Each TIMEOUT multiplies the timeout by 5/4, up to about 18 times its initial value (W3).
 const MAX_BACKOFF_STEPS: u32 = 13;
+/// The windows that a restart interrupted get this fraction of the timeout (W3).
+const INTERRUPTED_TIMEOUT_DIVISOR: u32 = 4;
 /// Timeout certificates are kept for this many windows below the current one.
 const RETAINED_WINDOWS: u64 = 4;
 
@@ -137,7 +139,10 @@ impl Core {
     }
 
     fn compute_expiry(&self, window: Window) -> Duration {
-        let expiry = self.timer.started_at + self.compute_timeout();
+        // An overlay does not show the TIMEOUT by which a leader gives up its window (W4).
+        let is_forfeited = !self.config.uses_early_timeouts && self.recovery.is_interrupted_window(window);
+        let divisor = if is_forfeited { INTERRUPTED_TIMEOUT_DIVISOR } else { 1 };
+        let expiry = self.timer.started_at + self.compute_timeout() / divisor;
         match self.compute_slowdown_timeout(window) {
             Some(timeout) => expiry.max(self.timer.started_at + timeout),
             None => self.check_early_timeout(window).map_or(expiry, |time| time.min(expiry)),

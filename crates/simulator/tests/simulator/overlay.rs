@@ -236,3 +236,15 @@ fn transactions_reach_every_validator_past_crashed_relays() {
     let recipients = network.simulation.list_honest_processes().into_iter().filter(|index| *index < 100);
     assert_eq!(arrivals, Vec::from_iter(recipients.map(|index| (index, ValidatorId(100)))));
 }
+
+#[test]
+fn confirmations_resume_soon_after_a_power_loss_from_which_a_tenth_does_not_return() {
+    let mut network = Network::start(Scenario::new_large(1, 100));
+    network.run_slots(10);
+    network.inject_fault(Fault::CutPower((0..100).collect()));
+    let count_blocks = |network: &Network| network.simulation.list_confirmed_headers().len();
+    let block_count = count_blocks(&network);
+    network.inject_fault(Fault::Start(choose_faulty(100, 90)));
+    // The two forfeited windows would take 22 slots with whole timeouts.
+    network.run_until(20, |network| count_blocks(network) >= block_count + 3);
+}
