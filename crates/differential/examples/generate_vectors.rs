@@ -1,15 +1,15 @@
-//! Prints `docs/execution-vectors-N.json` for the rules version N in its argument: two scripted blocks, then short random ones, each kept only if it covers a new case.
+//! Prints `docs/execution-vectors-N.json` for the rules version N in its argument: scripted blocks, then short random ones, each kept only if it covers a new case.
 
 use std::collections::BTreeSet;
 
 use mesa_differential::{
-    Chain, ExecutorPair, Generator, INITIAL_BALANCE, Profile, Signing, VECTOR_WALLET_COUNT,
-    configure_vector_genesis, get_account,
+    Coverage, ExecutorPair, Generator, INITIAL_BALANCE, Profile, Signing, VECTOR_WALLET_COUNT,
+    build_approval, build_member, build_vector_genesis, get_account, get_key,
 };
 use mesa_executor::Strategy;
 use mesa_types::{
     Code, Event, ExecutedBlock, Funding, Instruction, MarketId, Quote, ReceiptView, SelfTrade, ShortList,
-    Side, TimeInForce, Transaction,
+    Side, TimeInForce, Transaction, ValidatorChange, ValidatorId,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -54,11 +54,15 @@ fn list_cases(executed: &ExecutedBlock) -> Vec<String> {
     });
     let ends_early =
         executed.receipts.get(0).is_some_and(|receipt| receipt.get_code() == Code::InvalidSignature);
-    cases.chain(ends_early.then(|| "ends early".to_owned())).collect()
+    cases
+        .chain(executed.delta.min_fee.map(|_| "changes min_fee".to_owned()))
+        .chain(ends_early.then(|| "ends early".to_owned()))
+        .collect()
 }
 
 /// Lists blocks in which wallet 3 deposits its whole fee balance and then leaves the market without paying.
-fn list_scripted_blocks(min_fee: u64) -> [Vec<Instruction>; 2] {
+/// The last three approve a validator change, schedule it, and find it pending.
+fn list_scripted_blocks(min_fee: u64) -> [Vec<Instruction>; 5] {
     let (market, fee_account) = (MarketId(0), get_account(3, 0));
     let place_order = |client_order_id, side| Instruction::PlaceOrder {
         market,
@@ -81,16 +85,20 @@ fn list_scripted_blocks(min_fee: u64) -> [Vec<Instruction>; 2] {
         Instruction::ReplaceQuotes { market, quotes: ShortList::default() },
         Instruction::Withdraw { market, account: fee_account, amount: last_amount },
     ];
-    [entering, leaving]
+    let removed = ShortList::try_from_iter([ValidatorId(0)]).expect("1 id");
+    let members = ShortList::try_from_iter([build_member(4, 1)]).expect("1 member");
+    let change = ValidatorChange { number: 1, delay_windows: 128, min_fee: min_fee + 1, removed, members };
+    let approve = |validator: u16| vec![build_approval(change.clone(), validator, get_key(validator.into()))];
+    [entering, leaving, approve(2), approve(3), approve(1)]
 }
 
 fn main() {
-    let mut pair =
-        ExecutorPair::new(Chain::new(VECTOR_WALLET_COUNT, configure_vector_genesis), Signing::Real);
-    pair.chain.rules_version = std::env::args()
+    let rules_version = std::env::args()
         .nth(1)
         .and_then(|version| version.parse().ok())
         .expect("the argument is the rules version");
+    let mut pair = ExecutorPair::new(build_vector_genesis(rules_version), Signing::Real);
+    let mut coverage = Coverage::default();
     let snapshot = hex::encode(pair.chain.encode_snapshot());
     let (mut random, mut covered, mut blocks) = (StdRng::seed_from_u64(0), BTreeSet::new(), Vec::new());
     let mut scripted_blocks = list_scripted_blocks(pair.chain.tables.global.min_fee).into_iter();
@@ -98,24 +106,31 @@ fn main() {
         let profile = Profile {
             wallet_count: VECTOR_WALLET_COUNT,
             max_entry_count: 0,
-            error_rate: if attempt < 5_000 { 0 } else { 40 },
+            error_rate: if attempt < 5_000 || attempt % 2 == 0 { 0 } else { 40 },
             block_cost_limit: 0,
             signing: Signing::Real,
         };
         let parent = pair.chain.clone();
+        // Some blocks follow skipped slots, so that orders have expired and a scheduled set has started.
+        pair.chain.slot.0 += [0, 0, 0, 0, 0, 8, 600][attempt % 7];
         let entries = match scripted_blocks.next() {
             Some(block) => {
                 parent.sign_all(Signing::Real, block.into_iter().map(|instruction| (3, instruction)))
             }
-            None => Generator::new(&mut random, profile, &parent).generate_entries(3),
+            None => Generator::new(&mut random, profile, &pair.chain).generate_entries(3),
         };
-        let executed = pair.execute_block(parent.build_block(&entries), Strategy::Serial);
+        let executed = pair.execute_block(pair.chain.build_block(&entries), Strategy::Serial);
         let cases = list_cases(&executed);
-        if executed.block.get_payload().len() > 2_000 || cases.iter().all(|case| covered.contains(case)) {
+        let mut new_coverage = coverage.clone();
+        new_coverage.record_block(&executed);
+        let has_new_case = cases.iter().any(|case| !covered.contains(case))
+            || new_coverage.list_missing_cases() != coverage.list_missing_cases();
+        if executed.block.get_payload().len() > 2_000 || !has_new_case {
             pair.roll_back_to(parent);
             continue;
         }
         covered.extend(cases);
+        coverage = new_coverage;
         blocks.push(json!({
             "header": hex::encode(executed.block.get_header().encode()),
             "payload": hex::encode(executed.block.get_payload()),
@@ -126,10 +141,12 @@ fn main() {
             "result_hash": executed.result.compute_hash(),
         }));
     }
-    eprintln!("covered cases: {covered:#?}");
+    eprintln!("covered cases: {covered:#?}\nmissing cases: {:?}", coverage.list_missing_cases());
+    let genesis: serde_json::Value =
+        serde_json::from_slice(&pair.chain.encode_genesis()).expect("the genesis is JSON");
     let final_snapshot = hex::encode(pair.chain.encode_snapshot());
     println!(
         "{:#}",
-        json!({"version": 1, "snapshot": snapshot, "blocks": blocks, "final_snapshot": final_snapshot})
+        json!({"version": 1, "genesis": genesis, "snapshot": snapshot, "blocks": blocks, "final_snapshot": final_snapshot})
     );
 }

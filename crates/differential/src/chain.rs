@@ -8,9 +8,9 @@ use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
 use mesa_types::state::{Account, Asset, Global, Market, MarketTables, StateTables, Wallet};
 use mesa_types::transaction::Authorization;
 use mesa_types::{
-    AccountId, AssetId, Block, BlockHeader, BlockId, BlockResult, ChainId, Envelope, ExecutedBlock,
-    GenesisValidators, Hash, Instruction, Member, PayloadBuilder, PublicKey, ShortList, Signature, Slot,
-    TransactionBody, ValidatorInfo, WalletId,
+    AccountId, AssetId, Block, BlockHeader, BlockId, BlockResult, ChainId, ChangeApproval, Envelope,
+    ExecutedBlock, GenesisValidators, Hash, Instruction, Member, PayloadBuilder, PublicKey, ShortList,
+    Signature, SigningDomain, Slot, TransactionBody, ValidatorChange, ValidatorId, ValidatorInfo, WalletId,
 };
 
 /// The id of every test chain.
@@ -34,6 +34,22 @@ pub fn build_member(key_index: usize, stake: u64) -> Member {
         info: ValidatorInfo { stake, key: get_key(key_index), bls: None },
         address: ShortList::default(),
     }
+}
+
+/// Returns the secret of `public_key`, or the first one if it is unknown.
+fn find_signing_key(public_key: PublicKey) -> &'static SigningKey {
+    KEYS.iter().find(|key| key.get_public_key() == public_key).unwrap_or(&KEYS[0])
+}
+
+/// Builds the `approve_change` of `validator`, signed with `key`.
+pub fn build_approval(change: ValidatorChange, validator: u16, key: PublicKey) -> Instruction {
+    let signature =
+        find_signing_key(key).sign_digest(SigningDomain::Change, &change.compute_digest(&CHAIN_ID));
+    Instruction::ApproveChange(Box::new(ChangeApproval {
+        change,
+        validator: ValidatorId(validator),
+        signature,
+    }))
 }
 
 /// Returns the genesis account of `wallet` in `asset`.
@@ -65,11 +81,7 @@ impl Signing {
             return bytes;
         }
         let (_, bytes) = body.encode_signed(&CHAIN_ID, |wallet, id| {
-            let public_key = get_signer_key(wallet);
-            KEYS.iter()
-                .find(|key| key.get_public_key() == public_key)
-                .unwrap_or(&KEYS[0])
-                .authorize_transaction(id)
+            find_signing_key(get_signer_key(wallet)).authorize_transaction(id)
         });
         bytes
     }
@@ -270,10 +282,21 @@ pub fn maximize_balances(tables: &mut StateTables) {
     tables.assets.iter_mut().for_each(|asset| asset.supply = balance * tables.wallets.len() as u64);
 }
 
+/// Gives the issuer of every asset but the first the power to freeze.
+pub fn make_assets_freezable(tables: &mut StateTables) {
+    tables.assets[1..].iter_mut().for_each(|asset| asset.is_freezable = 1);
+}
+
 /// The number of wallets in the genesis of the specification's vectors.
 pub const VECTOR_WALLET_COUNT: u32 = 4;
 
-/// Completes that genesis with a cost limit that a block of three entries can reach.
-pub fn configure_vector_genesis(tables: &mut StateTables) {
-    tables.global.block_cost_limit = 2_500;
+/// Builds that genesis for `rules_version`, with a cost limit that a block of three entries can reach.
+pub fn build_vector_genesis(rules_version: u8) -> Chain {
+    let chain = Chain::new(VECTOR_WALLET_COUNT, |tables| {
+        tables.global.block_cost_limit = 2_500;
+        if rules_version >= 3 {
+            make_assets_freezable(tables);
+        }
+    });
+    Chain { rules_version, ..chain }
 }

@@ -5,15 +5,17 @@
 //! [`ExecutorPair`] runs them on both executors and panics on any difference.
 
 mod chain;
+mod coverage;
 mod generator;
 mod pair;
 mod properties;
 mod scenario;
 
 pub use chain::{
-    CHAIN_ID, Chain, INITIAL_BALANCE, Signing, VECTOR_WALLET_COUNT, configure_vector_genesis, get_account,
-    get_key, maximize_balances,
+    CHAIN_ID, Chain, INITIAL_BALANCE, Signing, VECTOR_WALLET_COUNT, build_approval, build_member,
+    build_vector_genesis, get_account, get_key, make_assets_freezable, maximize_balances,
 };
+pub use coverage::Coverage;
 pub use generator::{Generator, Profile};
 pub use pair::ExecutorPair;
 pub use scenario::{CodeCounts, Scenario};

@@ -16,6 +16,12 @@ pub(crate) fn assert_minimal_delta(parent: &StateTables, delta: &StateDelta) {
     assert_all_changed(&parent.accounts, &delta.accounts);
     assert_all_changed(&parent.assets, &delta.assets);
     assert_all_changed(&parent.holds, &delta.holds);
+    assert_all_changed(&parent.policies, &delta.policies);
+    assert!(
+        delta.governance.is_none() || delta.governance != parent.governance,
+        "the delta lists an unchanged governance record"
+    );
+    assert_ne!(delta.min_fee, Some(parent.global.min_fee), "the delta lists an unchanged min_fee");
     for changes in &delta.markets {
         let Some(prior) = parent.markets.get(changes.id.to_index()) else { continue };
         assert_all_changed(&prior.seats, &changes.seats);
@@ -39,6 +45,7 @@ pub(crate) fn assert_cost_bounds(executed: &ExecutedBlock) {
         let event_counts = receipt.iter_events().map(|event| match event {
             Event::OrderPlaced(_) => 2,
             Event::OrderCancelled(order) => u64::from(order.is_skipped_quote()),
+            Event::OrderExpired(_) => 0,
             Event::Fill { remaining, .. } => u64::from(remaining > 0),
             _ => 1,
         });

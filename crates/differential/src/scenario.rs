@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 
 use mesa_executor::Strategy;
-use mesa_types::Code;
 use mesa_types::block::{FIRST_RULES_VERSION, LATEST_RULES_VERSION};
 use mesa_types::state::StateTables;
+use mesa_types::{Code, ExecutedBlock};
 use rand::RngCore;
 
-use crate::{Chain, ExecutorPair, Generator, Profile};
+use crate::{Chain, ExecutorPair, Generator, Profile, make_assets_freezable};
 
 /// How many entries ended with each code.
 pub type CodeCounts = HashMap<Code, u64>;
@@ -29,9 +29,19 @@ pub struct Scenario {
 impl Scenario {
     /// Runs the history on both executors, and panics on any difference.
     pub fn run_history(self, random: &mut impl RngCore) -> CodeCounts {
+        self.run_observed_history(random, |_| {})
+    }
+
+    /// Like [`Self::run_history`], and passes each block to `observe_block`.
+    pub fn run_observed_history(
+        self,
+        random: &mut impl RngCore,
+        mut observe_block: impl FnMut(&ExecutedBlock),
+    ) -> CodeCounts {
         let Self { profile, block_count, activation_height, configure_genesis } = self;
         let genesis = Chain::new(profile.wallet_count, |tables| {
             tables.global.block_cost_limit = profile.block_cost_limit;
+            make_assets_freezable(tables);
             configure_genesis(tables);
         });
         let mut pair = ExecutorPair::new(genesis.clone(), profile.signing);
@@ -49,6 +59,7 @@ impl Scenario {
             let strategy = [Strategy::Parallel, Strategy::Serial, Strategy::Parallel, Strategy::Auto];
             let executed = pair
                 .execute_block(pair.chain.build_block(&entries), strategy[random.next_u32() as usize % 4]);
+            observe_block(&executed);
             for receipt in executed.receipts.iter().take(entry_count) {
                 *code_counts.entry(receipt.get_code()).or_default() += 1;
             }
@@ -67,6 +78,13 @@ impl Scenario {
                 42 => {
                     pair.restart_executors();
                     ancestors = vec![pair.chain.clone()];
+                }
+                // Skips to just before the start of a pending validator set.
+                43..49 => {
+                    if let Some(governance) = &pair.chain.tables.governance {
+                        pair.chain.slot.0 =
+                            pair.chain.slot.0.max(governance.set.start_slot.0.saturating_sub(2));
+                    }
                 }
                 _ => {}
             }

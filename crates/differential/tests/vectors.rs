@@ -2,9 +2,7 @@
 
 use std::collections::HashSet;
 
-use mesa_differential::{
-    CHAIN_ID, Chain, ExecutorPair, Signing, VECTOR_WALLET_COUNT, configure_vector_genesis,
-};
+use mesa_differential::{CHAIN_ID, ExecutorPair, Signing, build_vector_genesis};
 use mesa_executor::Strategy;
 use mesa_types::{Block, BlockHeader, Code};
 use serde_json::Value;
@@ -15,25 +13,30 @@ fn decode_hex(value: &Value) -> Vec<u8> {
 
 #[test]
 fn both_executors_reproduce_the_vectors_of_version_1() {
-    let missing = replay_vectors(include_str!("../../../docs/execution-vectors.json"));
+    let missing = replay_vectors(1, include_str!("../../../docs/execution-vectors.json"));
     assert_eq!(missing, [Code::LimitExceeded, Code::SeatSuspended]);
 }
 
 #[test]
 fn both_executors_reproduce_the_vectors_of_version_2() {
-    assert_eq!(replay_vectors(include_str!("../../../docs/execution-vectors-2.json")), [Code::LimitExceeded]);
+    assert_eq!(
+        replay_vectors(2, include_str!("../../../docs/execution-vectors-2.json")),
+        [Code::LimitExceeded]
+    );
 }
 
 #[test]
 fn both_executors_reproduce_the_vectors_of_version_3() {
-    assert_eq!(replay_vectors(include_str!("../../../docs/execution-vectors-3.json")), [Code::LimitExceeded]);
+    assert_eq!(
+        replay_vectors(3, include_str!("../../../docs/execution-vectors-3.json")),
+        [Code::LimitExceeded]
+    );
 }
 
-/// Returns the codes that no receipt has.
-fn replay_vectors(json: &str) -> Vec<Code> {
+/// Returns the codes of `rules_version` that no receipt has.
+fn replay_vectors(rules_version: u8, json: &str) -> Vec<Code> {
     let vectors: Value = serde_json::from_str(json).unwrap();
-    let mut pair =
-        ExecutorPair::new(Chain::new(VECTOR_WALLET_COUNT, configure_vector_genesis), Signing::Real);
+    let mut pair = ExecutorPair::new(build_vector_genesis(rules_version), Signing::Real);
     assert_eq!(pair.chain.encode_snapshot(), decode_hex(&vectors["snapshot"]));
     let mut codes = HashSet::new();
     for vector in vectors["blocks"].as_array().unwrap() {
@@ -50,8 +53,6 @@ fn replay_vectors(json: &str) -> Vec<Code> {
         codes.extend(executed.receipts.iter().map(|receipt| receipt.get_code()));
     }
     assert_eq!(pair.chain.encode_snapshot(), decode_hex(&vectors["final_snapshot"]));
-    (0..=Code::SeatSuspended as u16)
-        .filter_map(Code::from_number)
-        .filter(|code| !codes.contains(code))
-        .collect()
+    let last_code = if rules_version < 3 { Code::SeatSuspended as u16 } else { 255 };
+    (0..=last_code).filter_map(Code::from_number).filter(|code| !codes.contains(code)).collect()
 }

@@ -15,6 +15,8 @@ pub struct VerifiedTransaction {
     pub(crate) is_declared: bool,
     /// The required fee as a multiple of `min_fee`.
     pub(crate) fee_units: u8,
+    /// Stored here, it occupies padding.
+    static_cost: u32,
 }
 
 impl VerifiedTransaction {
@@ -35,37 +37,42 @@ impl VerifiedTransaction {
 pub struct Entry {
     /// The transaction id, or `ZERO` if the entry is malformed.
     pub id: TransactionId,
-    pub(crate) static_cost: u64,
-    /// The error is the rejection code.
-    pub(crate) transaction: Result<VerifiedTransaction, Code>,
+    /// The error is the rejection code and the static cost.
+    pub(crate) transaction: Result<VerifiedTransaction, (Code, u64)>,
 }
 
 impl Entry {
     /// Builds the entry for `byte_count` malformed bytes.
     pub fn new_malformed(byte_count: usize) -> Self {
         let static_cost = byte_count as u64 + SIGNATURE_COST;
-        Self { id: TransactionId::ZERO, static_cost, transaction: Err(Code::Malformed) }
+        Self { id: TransactionId::ZERO, transaction: Err((Code::Malformed, static_cost)) }
     }
 
     /// Builds the entry for `transaction`, which is well-formed in `rules_version`.
     /// The caller verifies its signatures, and calls
     /// [`Self::reject_signature`] if one is invalid.
     pub fn new(id: TransactionId, transaction: Transaction<'_>, rules_version: u8) -> Self {
-        let static_cost = transaction.compute_static_cost();
+        let static_cost = transaction.compute_static_cost() as u32;
         let Transaction { body, authorizations, .. } = transaction;
         let transaction = VerifiedTransaction {
             is_declared: body.declares_required_resources(),
             fee_units: body.count_fee_units(rules_version),
+            static_cost,
             body,
             sender_key: authorizations[0].public_key,
             cosigner_keys: authorizations[1..].iter().map(|authorization| authorization.public_key).collect(),
         };
-        Self { id, static_cost, transaction: Ok(transaction) }
+        Self { id, transaction: Ok(transaction) }
     }
 
     /// Marks the entry as having an invalid signature.
     pub fn reject_signature(&mut self) {
-        self.transaction = Err(Code::InvalidSignature);
+        self.transaction = Err((Code::InvalidSignature, self.get_static_cost()));
+    }
+
+    #[inline]
+    pub(crate) fn get_static_cost(&self) -> u64 {
+        self.transaction.as_ref().map_or_else(|(_, cost)| *cost, |transaction| transaction.static_cost.into())
     }
 
     /// Returns the transaction, unless the entry is rejected whatever the state.

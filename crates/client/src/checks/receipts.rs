@@ -304,6 +304,7 @@ mod tests {
         for vectors in [
             include_str!("../../../../docs/execution-vectors.json"),
             include_str!("../../../../docs/execution-vectors-2.json"),
+            include_str!("../../../../docs/execution-vectors-3.json"),
         ] {
             let mut alteration_count = 0;
             for record in list_records(vectors) {

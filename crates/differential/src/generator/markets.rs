@@ -1,14 +1,14 @@
 //! Random market instructions.
 
 use mesa_types::instruction::MAX_QUOTES;
-use mesa_types::state::Market;
+use mesa_types::state::{Market, Order};
 use mesa_types::{Funding, Instruction, MarketId, Quote, SelfTrade, ShortList, Side, Slot, TimeInForce};
 use rand::RngCore;
 
 use super::Generator;
 
 impl<R: RngCore> Generator<'_, R> {
-    fn draw_market(&mut self) -> (MarketId, Market) {
+    pub(super) fn draw_market(&mut self) -> (MarketId, Market) {
         let bound = self.draw_item([2, 2, 2, self.tables.markets.len()]);
         let id = self.draw_below(bound);
         (MarketId(self.perturb_id(id as u32, self.tables.markets.len())), self.tables.markets[id].market)
@@ -51,19 +51,41 @@ impl<R: RngCore> Generator<'_, R> {
             0..4 => Instruction::Deposit { market, account, amount: self.draw_amount(100_000) },
             4 => Instruction::Withdraw { market, account, amount: self.draw_amount(200_000) },
             5..14 => {
-                let time_in_force =
-                    self.draw_item([TimeInForce::Gtc, TimeInForce::Ioc, TimeInForce::PostOnly]);
-                let funding =
-                    match time_in_force == TimeInForce::Ioc && self.draw_below(2) == 0 || self.draw_error() {
-                        true => Funding::Accounts {
-                            base_account: self.find_account(self.sender, record.base_asset),
-                            quote_account: self.find_account(self.sender, record.quote_asset),
-                        },
-                        false => Funding::Seat,
-                    };
+                let time_in_force = match self.draw_version_3(6) {
+                    true => TimeInForce::Fok,
+                    false => self.draw_item([TimeInForce::Gtc, TimeInForce::Ioc, TimeInForce::PostOnly]),
+                };
+                let funding = match !time_in_force.can_rest() && self.draw_below(2) == 0 || self.draw_error()
+                {
+                    true => Funding::Accounts {
+                        base_account: self.find_account(self.sender, record.base_asset),
+                        quote_account: self.find_account(self.sender, record.quote_asset),
+                    },
+                    false => Funding::Seat,
+                };
                 let self_trade = self.draw_item([SelfTrade::CancelResting, SelfTrade::CancelTaking]);
                 let quote = self.draw_quote(&record, client_order_id, 5);
+                if (time_in_force.can_rest() || self.draw_error()) && self.draw_version_3(3) {
+                    let choices = [
+                        self.draw_slot(),
+                        self.draw_slot(),
+                        Slot(self.perturb_value(Order::MAX_EXPIRY_SLOT.0)),
+                    ];
+                    let expiry_slot = self.draw_item(choices);
+                    return Instruction::PlaceExpiringOrder {
+                        market,
+                        quote,
+                        time_in_force,
+                        self_trade,
+                        expiry_slot,
+                    };
+                }
                 Instruction::PlaceOrder { market, quote, time_in_force, self_trade, funding }
+            }
+            14..16 if self.draw_version_3(2) => {
+                let order = self.draw_resting_quotes(market).pop();
+                let client_order_id = order.map_or(client_order_id, |order| order.client_order_id);
+                Instruction::ReduceOrder { market, client_order_id, quantity: self.draw_amount(12) }
             }
             14..16 => Instruction::CancelOrder { market, client_order_id },
             16..19 => {

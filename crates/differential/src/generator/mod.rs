@@ -1,5 +1,6 @@
 //! Random transactions that are mostly valid for a given state, with each field wrong at a set rate.
 
+mod controls;
 mod markets;
 
 use std::collections::HashMap;
@@ -8,8 +9,8 @@ use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
 use mesa_types::state::{Hold, StateTables, Wallet};
 use mesa_types::{
-    AccountId, AssetId, Envelope, Instruction, Leg, PublicKey, Reference, Resource, ShortList, Slot,
-    TransactionBody, WalletId,
+    AccountId, AssetId, Envelope, GenesisValidators, Instruction, Leg, PublicKey, Reference, Resource,
+    ShortList, Slot, TransactionBody, WalletId,
 };
 use rand::RngCore;
 
@@ -38,6 +39,7 @@ pub struct Generator<'a, R> {
     random: &'a mut R,
     profile: Profile,
     tables: &'a StateTables,
+    genesis: &'a GenesisValidators,
     slot: u64,
     rules_version: u8,
     /// The factor of every drawn amount and quantity.
@@ -56,6 +58,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
             random,
             profile,
             tables,
+            genesis: &chain.genesis,
             slot,
             rules_version: chain.rules_version,
             amount_scale: if tables.assets.iter().take(3).all(|asset| asset.supply > 1 << 63) {
@@ -84,6 +87,11 @@ impl<'a, R: RngCore> Generator<'a, R> {
 
     fn draw_error(&mut self) -> bool {
         self.draw_below(256) >= 256 - usize::from(self.profile.error_rate)
+    }
+
+    /// Whether to use a feature of rules version 3: once in `period` draws, and rarely where it is malformed.
+    fn draw_version_3(&mut self, period: usize) -> bool {
+        self.draw_below(period) == 0 && (self.rules_version >= 3 || self.draw_error())
     }
 
     fn draw_item<T: Copy, const N: usize>(&mut self, items: [T; N]) -> T {
@@ -190,7 +198,9 @@ impl<'a, R: RngCore> Generator<'a, R> {
     }
 
     fn draw_reference(&mut self) -> Reference {
-        Reference::try_from_iter(0..self.draw_item([0, 0, 8, 35])).expect("at most 35 bytes")
+        let length =
+            if self.draw_version_3(8) { self.draw_item([36, 64]) } else { self.draw_item([0, 0, 8, 35]) };
+        Reference::try_from_iter(0..length).expect("at most 64 bytes")
     }
 
     /// Returns a live hold if there is one, and adds its payee as a signer.
@@ -213,7 +223,11 @@ impl<'a, R: RngCore> Generator<'a, R> {
             10 => {
                 let symbol =
                     u128::from(self.perturb_value(u64::from_le_bytes(*b"AZ09\0\0\0\0"))).to_le_bytes();
-                Instruction::CreateAsset { issuer: wallet, decimals: self.perturb_value(18) as u8, symbol }
+                let decimals = self.perturb_value(18) as u8;
+                match self.draw_version_3(2) {
+                    true => Instruction::CreateFreezableAsset { issuer: wallet, decimals, symbol },
+                    false => Instruction::CreateAsset { issuer: wallet, decimals, symbol },
+                }
             }
             _ => Instruction::CreateMarket {
                 base_asset: self.draw_asset(),
@@ -225,6 +239,9 @@ impl<'a, R: RngCore> Generator<'a, R> {
     }
 
     fn draw_instruction(&mut self) -> Instruction {
+        if self.draw_version_3(12) {
+            return self.draw_control_instruction();
+        }
         match self.draw_below(100) {
             0..28 => {
                 Instruction::Transfer { leg: self.draw_leg(self.sender), reference: self.draw_reference() }
@@ -262,7 +279,11 @@ impl<'a, R: RngCore> Generator<'a, R> {
             89..92 => {
                 let Hold { from, to, hold_id, amount, .. } = self.draw_hold();
                 let amount = self.draw_item([amount, amount / 2]);
-                Instruction::CaptureHold { from, to, hold_id, amount: self.perturb_value(amount) }
+                let (amount, reference) = (self.perturb_value(amount), self.draw_reference());
+                match self.draw_version_3(2) {
+                    true => Instruction::CaptureHoldWithReference { from, to, hold_id, amount, reference },
+                    false => Instruction::CaptureHold { from, to, hold_id, amount },
+                }
             }
             92..94 => {
                 let Hold { from, to, hold_id, .. } = self.draw_hold();
@@ -275,18 +296,34 @@ impl<'a, R: RngCore> Generator<'a, R> {
         }
     }
 
+    /// Adds the guardians that the signers require, and then those that these require.
+    fn add_required_guardians(&mut self, sponsor: Option<WalletId>) {
+        for index in 0.. {
+            let signer = [self.sender].iter().chain(&sponsor).chain(&self.cosigners).nth(index).copied();
+            let Some(policy) = signer.map(|wallet| self.get_policy(wallet)) else { break };
+            if policy.requires_approval() && self.draw_below(16) > 0 {
+                self.add_guardians(policy);
+            }
+        }
+    }
+
     fn draw_body(&mut self) -> TransactionBody {
         self.sender = self.draw_wallet();
         let instruction = self.draw_instruction();
+        let sponsor = self.draw_version_3(10).then(|| self.draw_wallet());
+        self.add_required_guardians(sponsor);
         let envelope = Envelope {
             wallet: self.sender,
             nonce: self.get_wallet(self.sender).nonce,
             expiry_slot: Slot(self.slot + self.draw_item([0, 100])),
             fee: 0,
-            fee_account: self.find_account(self.sender, AssetId::FEE),
+            fee_account: self.find_account(sponsor.unwrap_or(self.sender), AssetId::FEE),
         };
         let cosigners = ShortList::try_from_iter(self.cosigners.drain(..)).expect("at most 31 cosigners");
         let mut body = TransactionBody::new(envelope, cosigners, instruction);
+        if let Some(sponsor) = sponsor.filter(|_| body.cosigners.len() < 31) {
+            body.add_sponsor(sponsor).expect("at most 31 cosigners");
+        }
         if self.draw_error() {
             // Drop one declared write, demote it to a read, or replace it with a needless one.
             let mut writes = body.writes.to_vec();
@@ -316,8 +353,9 @@ impl<'a, R: RngCore> Generator<'a, R> {
         match rejection {
             Some(0) => body.envelope.expiry_slot = Slot(self.slot - 1),
             Some(1) => {
-                body.envelope.fee =
-                    body.compute_required_fee(self.rules_version, self.tables.global.min_fee) - 1
+                body.envelope.fee = body
+                    .compute_required_fee(self.rules_version, self.tables.global.min_fee)
+                    .saturating_sub(1)
             }
             Some(2) => body.envelope.wallet = WalletId(u32::MAX),
             Some(3) if !can_use_trade_key => sender_key = sender.trade_key,
@@ -333,9 +371,12 @@ impl<'a, R: RngCore> Generator<'a, R> {
             Some(7) => *entry.last_mut().expect("an entry has a signature") ^= 1,
             Some(6) => entry.truncate(position),
             Some(8) => entry[position] ^= 1 << self.draw_below(8),
-            None | Some(5) => {
+            None | Some(5) if body.get_min_rules_version() <= self.rules_version => {
                 sender.nonce = sender.nonce.saturating_add(1);
+                let is_approved =
+                    body.find_unapproved_signer(false, |wallet| Some(self.get_policy(wallet))).is_none();
                 match body.instruction {
+                    _ if !is_approved => {}
                     Instruction::RotateKey { key } if !mesa_crypto::is_weak_key(&key) => {
                         (sender.key, sender.trade_key) = (key, PublicKey::ZERO);
                     }
@@ -345,6 +386,16 @@ impl<'a, R: RngCore> Generator<'a, R> {
                     _ => {}
                 }
                 self.wallets.insert(self.sender, sender);
+                if let Instruction::RecoverWallet { wallet, key } = body.instruction
+                    && is_approved
+                    && self.get_policy(wallet).is_approved_in(&body)
+                    && !mesa_crypto::is_weak_key(&key)
+                {
+                    self.wallets.insert(
+                        wallet,
+                        Wallet { key, trade_key: PublicKey::ZERO, ..self.get_wallet(wallet) },
+                    );
+                }
             }
             _ => {}
         }

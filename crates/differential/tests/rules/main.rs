@@ -1,8 +1,12 @@
 //! Single rules of the specification with their expected results, on both executors.
 
 mod fees;
+mod freezing;
+mod guardians;
 mod holds;
 mod limits;
 mod markets;
+mod orders;
 mod support;
+mod validator_changes;
 mod version_1;

@@ -1,11 +1,12 @@
 //! States and instructions for the tests of single rules.
 
 use mesa_differential::{Chain, ExecutorPair, Signing, get_account};
+use mesa_executor::Strategy;
 use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::state::{Hold, Order, Seat, StateTables};
 use mesa_types::{
     Code, Event, ExecutedBlock, Funding, Instruction, Leg, MarketId, Quote, Reference, SelfTrade, ShortList,
-    Side, Slot, TimeInForce, WalletId,
+    Side, Slot, TimeInForce, TransactionBody, WalletId,
 };
 
 pub const MARKET: MarketId = MarketId(0);
@@ -51,6 +52,45 @@ pub fn add_holds(tables: &mut StateTables, count: u64, expiry_slot: Slot) {
     tables.wallets[1].nonce = count;
 }
 
+pub fn build_transfer(payer: u32, payee: u32, asset: u32) -> Instruction {
+    let leg = Leg { from: get_account(payer, asset), to: get_account(payee, asset), amount: 1 };
+    Instruction::Transfer { leg, reference: Reference::default() }
+}
+
+/// Executes a block of one transaction that `signers` sign, the sender first, and returns its code.
+pub fn execute_signed(
+    pair: &mut ExecutorPair,
+    signers: &[u32],
+    sponsor: Option<u32>,
+    instruction: Instruction,
+) -> Code {
+    let (chain, wallets) = (&pair.chain, &pair.chain.tables.wallets);
+    let mut envelope =
+        chain.build_body(signers[0], wallets[signers[0] as usize].nonce, Instruction::Noop).envelope;
+    envelope.fee_account = get_account(sponsor.unwrap_or(signers[0]), 0);
+    let cosigners = ShortList::try_from_iter(signers[1..].iter().copied().map(WalletId)).unwrap();
+    let mut body = TransactionBody::new(envelope, cosigners, instruction);
+    sponsor.inspect(|sponsor| body.add_sponsor(WalletId(*sponsor)).unwrap());
+    let entry = Signing::Simulated.sign_transaction(&body, |wallet| wallets[wallet.to_index()].key);
+    list_codes(&pair.execute_block(chain.build_block(&[entry]), Strategy::Serial))[0]
+}
+
+/// Executes (sender, instruction, expected code) triples as one block.
+#[track_caller]
+pub fn assert_codes<const N: usize>(
+    pair: &mut ExecutorPair,
+    cases: [(u32, Instruction, Code); N],
+) -> ExecutedBlock {
+    let executed =
+        pair.execute_instructions(cases.clone().map(|(sender, instruction, _)| (sender, instruction)));
+    assert_eq!(list_codes(&executed), cases.map(|(.., code)| code));
+    executed
+}
+
+pub fn get_balance(pair: &ExecutorPair, wallet: u32, asset: u32) -> u64 {
+    pair.chain.tables.accounts[get_account(wallet, asset).to_index()].balance
+}
+
 pub fn build_hold(wallet: u32, expiry_slot: u64) -> (u32, Instruction) {
     let leg = Leg { from: get_account(wallet, 1), to: get_account(0, 1), amount: 1 };
     (wallet, Instruction::PlaceHold { leg, expiry_slot: Slot(expiry_slot), reference: Reference::default() })
@@ -88,6 +128,8 @@ pub fn describe_order_events(executed: &ExecutedBlock, index: usize) -> Vec<Stri
         Event::OrderPlaced(order) => Some(("placed", order)),
         Event::OrderCancelled(order) => Some(("cancelled", order)),
         Event::Fill { maker, .. } => Some(("filled", maker)),
+        Event::OrderReduced { order, .. } => Some(("reduced", order)),
+        Event::OrderExpired(order) => Some(("expired", order)),
         _ => None,
     });
     Vec::from_iter(events.map(|(name, order)| {

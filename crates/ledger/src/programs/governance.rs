@@ -21,7 +21,8 @@ impl State {
     ) -> Result<Option<Event>, Code> {
         let (set, change, index) =
             (self.get_validator_set(), &approval.change, approval.validator.to_index());
-        require_condition(slot >= set.start_slot, Code::ChangePending)?;
+        let has_min_fee = set.number == 0 || self.global.min_fee == set.min_fee;
+        require_condition(slot >= set.start_slot && has_min_fee, Code::ChangePending)?;
         change.check_schedule(set).map_err(|_| Code::InvalidParameter)?;
         let approver =
             set.members.get(index).filter(|member| member.info.stake > 0).ok_or(Code::NotAuthorized)?;

@@ -61,7 +61,7 @@ impl ExecutionOutput {
     fn push_receipt(&mut self, entry: &Entry, outcome: Outcome) {
         let index = self.first_skip_code.take().map_or(0, |code| code as u16);
         let Failure { code, index } = outcome.err().unwrap_or(Failure { code: Code::Applied, index });
-        self.cost += entry.static_cost + EVENT_COST * self.events.len() as u64;
+        self.cost += entry.get_static_cost() + EVENT_COST * self.events.len() as u64;
         let upcoming = self.receipts.as_bytes().as_ptr_range().end.wrapping_add(16 * TYPICAL_RECEIPT_BYTES);
         prefetch_for_write(upcoming, 2 * TYPICAL_RECEIPT_BYTES);
         self.receipts.push(entry.id, code, index, &self.events);
@@ -125,7 +125,7 @@ impl State {
         entry: &'a Entry,
         output: &mut ExecutionOutput,
     ) -> Result<Option<&'a VerifiedTransaction>, Failure> {
-        let transaction = entry.transaction.as_ref().map_err(|code| *code)?;
+        let transaction = entry.transaction.as_ref().map_err(|(code, _)| *code)?;
         let BlockHeader { slot, rules_version, .. } = *header;
         let mut context = Context { state: self, slot, rules_version, transaction, output };
         let sender = context.check_rejection()?;

@@ -93,6 +93,7 @@ impl TestChain {
             max_block_bytes: 4 << 20,
             validators: vec![derive_keys().to_validator_info(1, SignatureScheme::Ed25519)],
         };
+        chain.genesis = mesa_types::GenesisValidators::new(&genesis);
         let (chain_id, temporary_directory) = (genesis.compute_chain_id(), tempfile::tempdir().unwrap());
         chain.result = genesis.compute_result();
         let mut snapshot_bytes = chain.encode_snapshot();
@@ -121,8 +122,9 @@ impl TestChain {
             barrier_count: barrier_count.clone(),
         });
         let config = RpcConfig { stall_timeout: Duration::from_secs(600), ..RpcConfig::default() };
-        let (genesis_json, auditor) =
+        let (genesis_json, mut auditor) =
             (serde_json::to_vec(&genesis).unwrap(), Auditor::load_snapshot(&snapshot_bytes[..]).unwrap());
+        auditor.set_genesis(&mesa_auditor::GenesisValidators::parse_json(&genesis_json).unwrap());
         let (has_refused, is_stopping) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
         let flag = has_refused.clone();
         let reference = Reference::new(&auditor, Box::new(move |_| flag.store(true, Ordering::Relaxed)));

@@ -1,0 +1,104 @@
+//! Which cases of rules version 3 a history has reached.
+
+use std::collections::{BTreeSet, HashSet};
+use std::fmt::Debug;
+use std::mem::{Discriminant, discriminant};
+
+use mesa_types::{Code, Event, ExecutedBlock, Instruction, TimeInForce, Transaction, TransactionBody};
+
+/// Each instruction or flag, with the codes and events that version 3 gives it.
+const CASES: [(&str, &str); 24] = [
+    (
+        "ApproveChange",
+        "Malformed Applied ChangePending InvalidParameter NotAuthorized InvalidKey SetScheduled",
+    ),
+    ("CaptureHoldWithReference", "Malformed UnknownHold NotAuthorized InvalidAmount Frozen HoldClosed"),
+    ("CreateFreezableAsset", "NotAuthorized UnknownWallet InvalidParameter AssetCreated"),
+    (
+        "FreezeAccount",
+        "Malformed UndeclaredResource UnknownAsset NotAuthorized UnknownAccount AssetMismatch AccountFrozen",
+    ),
+    (
+        "FreezeSeat",
+        "Malformed UnknownAsset NotAuthorized UnknownMarket AssetMismatch NoSeat SeatFrozen OrderCancelled",
+    ),
+    ("SetGuardians", "Malformed Applied UnknownWallet InvalidParameter NotAuthorized ApprovalRequired"),
+    ("RecoverWallet", "Malformed UndeclaredResource UnknownWallet NotAuthorized InvalidKey WalletRecovered"),
+    ("ReduceOrder", "Malformed UnknownMarket InvalidAmount UnknownOrder OrderReduced"),
+    ("PlaceExpiringOrder", "Malformed InvalidParameter OrderExpired Frozen WouldCross Fill OrderPlaced"),
+    ("Sponsored", "Malformed Applied InvalidFeeAccount InsufficientFeeFunds NotAuthorized ApprovalRequired"),
+    ("FillOrKill", "Malformed NotFilled Fill Debit OrderCancelled"),
+    ("LongReference", "Malformed Applied"),
+    ("Transfer", "Frozen ApprovalRequired"),
+    ("Settle", "Frozen"),
+    ("Mint", "Frozen ApprovalRequired"),
+    ("Burn", "Frozen"),
+    ("PlaceHold", "Frozen"),
+    ("CaptureHold", "Frozen"),
+    ("Deposit", "Frozen"),
+    ("Withdraw", "Frozen"),
+    ("PlaceOrder", "Frozen OrderExpired"),
+    ("ReplaceQuotes", "Frozen"),
+    ("RotateKey", "ApprovalRequired"),
+    ("BlockEnd", "OrderExpired"),
+];
+const FLAG_NAMES: [&str; 3] = ["Sponsored", "FillOrKill", "LongReference"];
+
+/// An instruction, its flags, a code and an event.
+type CaseKey = (Option<Discriminant<Instruction>>, [bool; 3], Code, Option<Discriminant<Event>>);
+
+/// The cases that some blocks have reached.
+#[derive(Clone, Default)]
+pub struct Coverage {
+    /// Avoids formatting the names of a known case again.
+    keys: HashSet<CaseKey>,
+    names: BTreeSet<String>,
+}
+
+fn format_variant(value: &dyn Debug) -> String {
+    format!("{value:?}").chars().take_while(char::is_ascii_alphabetic).collect()
+}
+
+fn list_flags(body: &TransactionBody) -> [bool; 3] {
+    let is_fill_or_kill =
+        matches!(body.instruction, Instruction::PlaceOrder { time_in_force: TimeInForce::Fok, .. });
+    [body.is_sponsored, is_fill_or_kill, body.instruction.get_reference().len() > 35]
+}
+
+impl Coverage {
+    /// Adds the cases of `executed`.
+    pub fn record_block(&mut self, executed: &ExecutedBlock) {
+        let mut entries = executed.block.iter_entries();
+        for receipt in executed.receipts.iter() {
+            let Ok(transaction) = entries.next().map(Transaction::decode).transpose() else { continue };
+            let (body, code) =
+                (transaction.as_ref().map(|transaction| &transaction.body), receipt.get_code());
+            let (instruction, flags) =
+                (body.map(|body| &body.instruction), body.map_or([false; 3], list_flags));
+            for event in receipt.iter_events().map(Some).chain([None]) {
+                if self.keys.insert((
+                    instruction.map(discriminant),
+                    flags,
+                    code,
+                    event.as_ref().map(discriminant),
+                )) {
+                    let name =
+                        instruction.map_or("BlockEnd".into(), |instruction| format_variant(instruction));
+                    let outcome = event.map_or(format_variant(&code), |event| format_variant(&event));
+                    let flag_names =
+                        FLAG_NAMES.into_iter().zip(flags).filter_map(|(name, is_set)| is_set.then_some(name));
+                    self.names
+                        .extend(flag_names.chain([&*name]).map(|subject| format!("{subject} {outcome}")));
+                }
+            }
+        }
+    }
+
+    /// Lists the cases of version 3 that no recorded block has reached.
+    pub fn list_missing_cases(&self) -> Vec<String> {
+        let cases = CASES.iter().flat_map(|(subject, outcomes)| {
+            outcomes.split(' ').map(move |outcome| format!("{subject} {outcome}"))
+        });
+        cases.filter(|case| !self.names.contains(case)).collect()
+    }
+}
