@@ -146,8 +146,7 @@ impl FaultPlan {
             std::thread::sleep(POLL_INTERVAL);
         }
         sleep_until(context.start_time + offset);
-        let status = (0..cluster.get_validator_count()).find_map(|index| cluster.fetch_status(index).ok());
-        let slot = Slot(status.context("no validator answers")?.node.current_slot.0 + INJECTION_LEAD_SLOTS);
+        let slot = Slot(fetch_current_slot(cluster)?.0 + INJECTION_LEAD_SLOTS);
         let get_time_ms = || context.start_time.elapsed().as_micros() as f64 / 1e3;
         let build_report = |fault, effect, injected_at_ms| FaultReport {
             fault,
@@ -254,6 +253,11 @@ impl Fault {
     fn list_indexes(&self, cluster_size: usize) -> Range<usize> {
         cluster_size - self.validator_count.unwrap_or(cluster_size)..cluster_size
     }
+}
+
+fn fetch_current_slot(cluster: &LocalCluster) -> anyhow::Result<Slot> {
+    let status = (0..cluster.get_validator_count()).find_map(|index| cluster.fetch_status(index).ok());
+    Ok(status.context("no validator answers")?.node.current_slot)
 }
 
 /// Re-enables parallel mode where a tie-break disabled it, and returns each answering validator's readiness.

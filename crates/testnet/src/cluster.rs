@@ -99,6 +99,7 @@ impl LocalCluster {
         let ports = PortReservation::reserve_ports(PORTS_PER_VALIDATOR)?;
         let get_address = |offset| SocketAddr::from((Ipv4Addr::LOCALHOST, ports.base_port + offset));
         let joining = JoiningValidator {
+            key: mesa_crypto::SigningKey::generate(),
             address: get_address(2).to_string(),
             bootstrap_peers: self.validators.iter().map(|peer| peer.config.peer_listen.to_string()).collect(),
             rpc_address: get_address(0),

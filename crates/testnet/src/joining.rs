@@ -12,6 +12,8 @@ use crate::directory::Listeners;
 
 /// The settings of a validator that is to join a running network.
 pub struct JoiningValidator {
+    /// Its key.
+    pub key: SigningKey,
     /// The `host:port` at which peers reach it.
     pub address: String,
     /// The peers that it asks for the current validator set, besides those of the genesis.
@@ -23,7 +25,7 @@ pub struct JoiningValidator {
 }
 
 impl JoiningValidator {
-    /// Writes a new key and a configuration into the first unused validator directory after the genesis validators'.
+    /// Writes the key and a configuration into the first unused validator directory after the genesis validators'.
     /// Returns that directory's index, which is not the validator's id, and the configuration.
     pub fn write(&self, directory: &NetworkDirectory) -> anyhow::Result<(usize, Config)> {
         self.bootstrap_peers.iter().try_for_each(|address| parse_address(address).map(drop))?;
@@ -33,7 +35,7 @@ impl JoiningValidator {
         let genesis_count = directory.read_genesis()?.validators.len();
         let index = directory.list_validators()?.last().map_or(0, |index| index + 1).max(genesis_count);
         let config = directory.write_config(index, listeners, &self.bootstrap_peers, &self.tuning)?;
-        KeyFile { key: SigningKey::generate(), wallet: None }.write(&config.key_file)?;
+        KeyFile { key: self.key.clone(), wallet: None }.write(&config.key_file)?;
         Ok((index, config))
     }
 }

@@ -96,7 +96,7 @@ impl Identity {
     }
 
     /// The caller sets `validator`.
-    fn read_files(config: &Config) -> anyhow::Result<Self> {
+    pub fn read_files(config: &Config) -> anyhow::Result<Self> {
         let genesis = read_genesis(&config.genesis_file)?;
         let sets = SetHistory::new(Arc::new(build_genesis_committee(&genesis, &config.data_directory)?));
         for proof in mesa_storage::read_set_proofs(&config.data_directory)? {

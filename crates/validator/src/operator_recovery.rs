@@ -7,12 +7,14 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, bail, ensure};
 use mesa_consensus::{CommitteeAuthenticator, Proposal, RestartError, RestartPlan, RestartPoint};
+use mesa_crypto::Committee;
 use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner, LogRecord, RecoveredLog};
-use mesa_types::{ChainId, Slot, ValidatorId};
+use mesa_types::{ChainId, SetProof, Slot, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::identity::Identity;
+use crate::membership::list_members;
 use crate::restore::decode_safety_state;
 
 /// What one surviving validator contributes to a restart.
@@ -28,6 +30,9 @@ pub struct RestartExport {
     /// Its encoded restart point, which carries the format version.
     #[serde(with = "hex")]
     point: Vec<u8>,
+    /// The encoded proofs of the validator sets, in hex. A validator that lost its disk has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    set_proofs: Vec<String>,
 }
 
 /// Opens the log of a stopped validator. It reads only the blocks above `above_height`.
@@ -76,6 +81,7 @@ pub fn export_restart_point(config: &Config) -> anyhow::Result<RestartExport> {
         validator,
         certified_slot: point.certificate.get_slot(),
         point: point.encode(),
+        set_proofs: identity.sets.list_proofs(1).iter().map(|proof| hex::encode(proof.encode())).collect(),
     })
 }
 
@@ -87,6 +93,7 @@ pub fn apply_restart_points(
     lost_validators: &[ValidatorId],
     approved_version: Option<u8>,
 ) -> anyhow::Result<Slot> {
+    import_set_proofs(config, exports)?;
     let identity = Identity::load(config)?;
     let plan = merge_exports(&identity, exports, lost_validators, approved_version)?;
     let slot = plan.get_certified_slot();
@@ -108,14 +115,39 @@ pub fn apply_restart_points(
     Ok(slot)
 }
 
+/// Stores the verified set proofs of `exports` that the data directory lacks.
+fn import_set_proofs(config: &Config, exports: &[RestartExport]) -> anyhow::Result<()> {
+    let Identity { sets, chain_id, .. } = Identity::read_files(config)?;
+    let mut has_new_set = false;
+    for export in exports {
+        for text in &export.set_proofs {
+            let append_proof =
+                || anyhow::Ok(sets.append_proof(SetProof::decode(&hex::decode(text)?)?.into())?);
+            has_new_set |= append_proof().with_context(|| describe_export(export))?;
+        }
+    }
+    if has_new_set {
+        let directory =
+            DataDirectory::open(&config.data_directory, chain_id).context("stop the validator first")?;
+        mesa_storage::write_set_proofs(directory.get_path(), &sets.list_proofs(1))?;
+    }
+    Ok(())
+}
+
+fn describe_export(export: &RestartExport) -> String {
+    format!("the export of validator {} is invalid; export it again, or list it as lost", export.validator)
+}
+
 fn merge_exports(
     identity: &Identity,
     exports: &[RestartExport],
     lost_validators: &[ValidatorId],
     approved_version: Option<u8>,
 ) -> anyhow::Result<RestartPlan> {
-    let committee = &identity.sets.get_latest();
-    let mut unlisted: BTreeSet<_> = crate::membership::list_members(committee).into_iter().collect();
+    // While a change is pending, the members of both sets may hold the highest certificate.
+    let certified_slot = exports.iter().map(|export| export.certified_slot).max().unwrap_or_default();
+    let (committee, latest) = (identity.sets.get_committee(certified_slot), identity.sets.get_latest());
+    let mut unlisted = BTreeSet::from_iter([list_members(&committee), list_members(&latest)].concat());
     for validator in exports.iter().map(|export| &export.validator).chain(lost_validators) {
         ensure!(
             unlisted.remove(validator),
@@ -127,18 +159,15 @@ fn merge_exports(
             "validator {validator} has no export and is not listed as lost; its disk may hold the highest certificate"
         );
     }
-    let surviving_stake: u64 = exports.iter().map(|export| committee.get_stake(export.validator)).sum();
+    let has_quorum = |committee: &Committee| {
+        exports.iter().map(|export| committee.get_stake(export.validator)).sum::<u64>()
+            >= committee.get_quorum_stake()
+    };
     ensure!(
-        surviving_stake < committee.get_quorum_stake(),
+        !(has_quorum(&committee) && has_quorum(&latest)),
         "the survivors are a quorum; start every validator normally"
     );
     ensure!(!exports.is_empty(), "no validator survives");
-    let describe_export = |export: &RestartExport| {
-        format!(
-            "the export of validator {} is invalid; export it again, or list it as lost",
-            export.validator
-        )
-    };
     let decode_point = |export: &RestartExport| {
         let expected = identity.chain_id;
         ensure!(export.chain_id == expected, "its chain is {}, expected {expected}", export.chain_id);
@@ -146,7 +175,7 @@ fn merge_exports(
     };
     let points = exports.iter().map(|export| decode_point(export).with_context(|| describe_export(export)));
     let points = points.collect::<anyhow::Result<Vec<_>>>()?;
-    let authenticator = CommitteeAuthenticator::new(committee.clone(), identity.keys.clone());
+    let authenticator = CommitteeAuthenticator::new(latest, identity.keys.clone());
     match RestartPlan::new(&identity.build_protocol(), &authenticator, &points, approved_version) {
         Err((_, error @ RestartError::UnprovenRulesVersion { .. })) => {
             bail!(

@@ -16,6 +16,8 @@ use tokio::runtime::Handle;
 const MAX_JOINING_COUNT: usize = 16;
 /// The delay of a change gives a joining validator this long per million accounts to load and to sync the state.
 const SYNC_MS_PER_MILLION_ACCOUNTS: u64 = 4_000;
+/// It adds a quarter of the chain's age up to this many slots, for the replay of the blocks above a snapshot.
+const MAX_REPLAYED_SLOTS: u64 = 4_096;
 /// A change fails if it has not completed this long after its set was due.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -98,7 +100,9 @@ impl Replacement {
         }
         let window_ms = self.genesis.slot_duration_ms * Slot::PER_WINDOW;
         let sync_ms = self.layout.account_count * SYNC_MS_PER_MILLION_ACCOUNTS / 1_000_000;
-        let delay_windows = MIN_DELAY_WINDOWS + (sync_ms / window_ms) as u32;
+        let replay_windows =
+            super::fetch_current_slot(cluster)?.0.min(MAX_REPLAYED_SLOTS) / Slot::PER_WINDOW / 4;
+        let delay_windows = MIN_DELAY_WINDOWS + (sync_ms / window_ms + replay_windows) as u32;
         let start_slot =
             self.runtime.block_on(self.approve_change(cluster, indexes.clone(), members, delay_windows))?;
         eprintln!("validators {indexes:?} are replaced from slot {start_slot}");

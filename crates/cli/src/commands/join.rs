@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use mesa_crypto::{KeyFile, ValidatorKeys};
+use mesa_crypto::{KeyFile, SigningKey, ValidatorKeys};
 use mesa_testnet::{JoiningValidator, NetworkDirectory};
 use serde_json::json;
 
@@ -19,6 +19,9 @@ pub struct Arguments {
     /// Where the other validators will reach this one.
     #[arg(long, value_name = "HOST:PORT")]
     address: String,
+    /// A key file to copy [default: a new key].
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
     /// The stake that member.toml requests.
     #[arg(long)]
     stake: NonZeroU64,
@@ -38,14 +41,16 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let directory = NetworkDirectory::new(&arguments.directory);
+    let key_file = arguments.key.as_deref().map(KeyFile::read).transpose()?;
     let validator = JoiningValidator {
+        key: key_file.map_or_else(SigningKey::generate, |file| file.key),
         address: arguments.address,
         bootstrap_peers: arguments.bootstrap_peers,
         rpc_address: SocketAddr::new(arguments.rpc_bind, arguments.base_port),
         tuning: mesa_testnet::parse_tuning(&arguments.tuning)?,
     };
-    let (index, config) = validator.write(&directory)?;
-    let keys = ValidatorKeys::new(KeyFile::read(&config.key_file)?.key);
+    let (index, _) = validator.write(&directory)?;
+    let keys = ValidatorKeys::new(validator.key);
     let mut member = toml::Table::try_from(
         keys.to_validator_info(arguments.stake.get(), directory.read_genesis()?.scheme),
     )?;

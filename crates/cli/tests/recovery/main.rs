@@ -4,6 +4,7 @@ mod archive;
 #[cfg(feature = "fault-injection")]
 mod guard;
 mod history;
+mod replacement;
 mod support;
 mod upgrade;
 

@@ -1,7 +1,7 @@
 //! The JSON file that holds one proof.
 
 use anyhow::{Context, ensure};
-use mesa_crypto::Committee;
+use mesa_crypto::SetHistory;
 use mesa_replica::{Accusation, Evidence};
 use mesa_types::{ChainId, Slot, ValidatorId};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ pub struct EvidenceFile {
     version: u32,
     chain_id: ChainId,
     offense: String,
-    slot: Slot,
+    pub(super) slot: Slot,
     validators: Vec<ValidatorId>,
     /// The Borsh encoding of [`Evidence`].
     #[serde(with = "hex")]
@@ -39,15 +39,16 @@ impl EvidenceFile {
         }
     }
 
-    /// Returns what the file with the content `json` proves on the chain of `committee`.
-    pub fn verify_json(json: &[u8], committee: &Committee) -> anyhow::Result<Accusation> {
+    /// Returns what the file with the content `json` proves on the chain of `sets`.
+    pub fn verify_json(json: &[u8], sets: &SetHistory) -> anyhow::Result<Accusation> {
         let VersionField { version } = serde_json::from_slice(json)?;
         ensure!(version == FORMAT_VERSION, "version is {version}, expected {FORMAT_VERSION}");
         let file: Self = serde_json::from_slice(json)?;
+        let committee = sets.get_committee(file.slot);
         let chain_id = committee.get_chain_id();
         ensure!(file.chain_id == chain_id, "chainId is {}, expected {chain_id}", file.chain_id);
         let evidence: Evidence = borsh::from_slice(&file.proof).context("proof is malformed")?;
-        let accusation = evidence.verify(committee)?;
+        let accusation = evidence.verify(&*committee)?;
         let expected = Self::new(chain_id, &evidence, &accusation);
         ensure!(
             file == expected,

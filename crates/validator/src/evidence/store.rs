@@ -53,6 +53,20 @@ impl EvidenceStore {
         fs::read(self.path.join(format_file_name(validator, offense))).ok()
     }
 
+    /// Renames the proofs against validators whose ids now belong to other keys, so that those are not accused.
+    pub fn rename_former_proofs(&self, sets: &SetHistory) -> io::Result<()> {
+        for (validator, _, name) in self.list_proofs() {
+            let file =
+                self.read_proof(&name).and_then(|json| serde_json::from_slice::<EvidenceFile>(&json).ok());
+            if let Some(EvidenceFile { slot, .. }) = file
+                && sets.get_committee(slot).get_key(validator) != sets.get_latest().get_key(validator)
+            {
+                fs::rename(self.path.join(&name), self.path.join(format!("former-{slot}-{name}")))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Verifies and stores conflicts until the consensus thread ends. A failed write does not stop the validator.
     pub fn record_conflicts(&self, sets: &SetHistory, conflicts: Receiver<Evidence>) {
         for evidence in conflicts {

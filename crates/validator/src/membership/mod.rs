@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::discovery::{Discovery, SetServer};
 pub(crate) use self::peers::{build_peer_table, list_members};
+use crate::evidence::EvidenceStore;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::mempool_service::MempoolHandle;
@@ -121,7 +122,14 @@ impl Membership {
     ) -> anyhow::Result<()> {
         let window_timeout = Duration::from_millis(self.identity.genesis.window_timeout_ms);
         let (mut last_slot, mut progress_time) = (Slot(0), Instant::now());
+        let (evidence, mut checked_number) = (EvidenceStore::new(&self.data_directory), 0);
         loop {
+            let set_number = self.identity.sets.get_latest().get_set().number;
+            if std::mem::replace(&mut checked_number, set_number) != set_number
+                && let Err(error) = evidence.rename_former_proofs(&self.identity.sets)
+            {
+                tracing::warn!(%error, "cannot rename a proof against a former validator");
+            }
             std::thread::sleep(window_timeout);
             let mut confirmations = Vec::new();
             let slot = store.get_position(ReadLevel::Confirmed).slot;

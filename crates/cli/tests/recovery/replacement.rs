@@ -1,0 +1,77 @@
+//! Replaces validators through the operators' commands.
+
+use std::process::Command;
+
+use mesa_crypto::KeyFile;
+use mesa_testnet::{ChainParameters, LocalCluster, TestNetwork};
+
+use crate::support::*;
+
+fn run_admin(cluster: &LocalCluster, arguments: &str) {
+    let directory = cluster.get_directory().get_path();
+    let mut command = Command::new(PROGRAM);
+    command.arg("admin").args(arguments.split(' ')).args(["--rpc", &cluster.list_rpc_addresses().join(",")]);
+    let output =
+        command.current_dir(directory).env("MESA_STATE_DIR", directory.join("state")).output().unwrap();
+    assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Schedules the change that `options` describe, with the approvals of the validators at `indexes`.
+fn schedule_change(cluster: &LocalCluster, name: &str, options: &str, indexes: &[usize]) {
+    run_admin(cluster, &format!("propose-change {name} --delay 1s {options}"));
+    for index in indexes {
+        run_admin(
+            cluster,
+            &format!("approve-change {name} {name}-{index} --validator-key validator-{index}/key.json"),
+        );
+        run_admin(cluster, &format!("submit-approvals {name}-{index} --key wallets/carol.json"));
+    }
+}
+
+#[test]
+fn a_network_outlives_its_only_genesis_validator() {
+    let parameters =
+        ChainParameters { slot_duration_ms: Some(4), epoch_length_windows: Some(16), ..Default::default() };
+    let network = TestNetwork { parameters, tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    let mut network = PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
+    network.confirm_payments(0);
+
+    let cluster = &mut network.cluster;
+    let index = cluster.add_validator().unwrap();
+    cluster.start_stopped().unwrap();
+    let config = cluster.get_config(index);
+    let key = KeyFile::read(&config.key_file).unwrap().key.get_public_key();
+    let member = format!("address = '{}'\nstake = 400\nkey = '{key}'", config.peer_listen);
+    std::fs::write(cluster.get_directory().get_path().join("member.toml"), member).unwrap();
+    schedule_change(cluster, "addition", "--add member.toml", &[0]);
+    let start_slot = wait_for_set(cluster, 1);
+    cluster
+        .wait_until_status(index, |status| status.finalized_slot > start_slot && !status.is_repairing)
+        .unwrap();
+    cluster.wait_until_ready().unwrap();
+
+    schedule_change(cluster, "removal", "--remove 0 --min-fee 3", &[0]);
+    assert_retires(cluster);
+    network.confirm_payments(index);
+
+    network.cluster.kill_all().unwrap();
+    network.cluster.start_stopped().unwrap();
+    network.cluster.restart_validator(0).unwrap();
+    assert_retires(&mut network.cluster);
+    network.confirm_payments(index);
+    network.assert_has_payments(index);
+}
+
+/// Waits until validator 0 has stored the proof of set `number`, and returns that set's first slot.
+fn wait_for_set(cluster: &mut LocalCluster, number: usize) -> mesa_types::Slot {
+    let path = cluster.get_config(0).data_directory.clone();
+    let read_proofs = || mesa_storage::read_set_proofs(&path).unwrap();
+    cluster.wait_until_status(0, |_| read_proofs().len() >= number).unwrap();
+    read_proofs()[number - 1].set.start_slot
+}
+
+fn assert_retires(cluster: &mut LocalCluster) {
+    let error = cluster.wait_until_status(0, |_| false).unwrap_err();
+    assert!(cluster.is_retired(0), "{error}");
+    assert!(cluster.read_log_tail(0).contains("validator set 2 runs without its key"));
+}
