@@ -1,5 +1,7 @@
 //! Archive processes that follow clusters of real validators.
 
+mod changes;
+
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::PathBuf;
@@ -349,6 +351,7 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
     network.confirm_payments(0);
     archive.assert_has_payments(&network);
     let old_holds = read_holds(&network);
+    let old_chain_id = archive.wait_until_status(&network, |_| true).chain_id;
     let restore_command = format!(
         "recover from-archive --output json --config {} --name second restored",
         archive.get_path("config.toml").display()
@@ -400,6 +403,10 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
         let status = connection.call(&method).await.unwrap().value.remove(0).status;
         assert!(matches!(&status, TransactionStatus::Refused { error } if error.get_name() == ErrorCode::InvalidSignature), "{status:?}");
     });
+    let [kept_address, lost_address] =
+        [2, 4].map(|id| mesa_api::WalletAddress::new(&old_chain_id, WalletId(id)));
+    run_command(&format!("balance {kept_address}")).unwrap();
+    assert!(run_command(&format!("balance {lost_address}")).unwrap_err().contains("another chain"));
     run_command(&format!("statement --key {key_path}")).unwrap();
     for period in ["--from 2020-01-01", "--to 2020-01-01"] {
         let message = run_command(&format!("statement --key {key_path} {period}")).unwrap_err();

@@ -1,0 +1,59 @@
+"""A client follows validator changes that `mesa admin` makes on a real cluster."""
+
+import asyncio
+import os
+import subprocess
+
+import pytest
+from conftest import REPOSITORY, run_cluster
+from test_cluster import require_applied
+
+from mesa_client import Client, ClientOptions, InvalidProofError, Wallet, instructions
+from mesa_client.models import Response, SlotsTopic
+from mesa_client.proofs import Committee
+
+PROGRAM = os.path.abspath(os.environ.get("MESA_BINARY", REPOSITORY / "target/debug/mesa"))
+
+
+async def apply_change(cluster, client, name, proposal):
+    for arguments in [
+        f"propose-change {name} --delay 1ms {proposal}",
+        f"approve-change {name} {name}-0 --validator-key validator-0/key.json",
+        f"submit-approvals {name}-0 --key wallets/carol.json --state-dir state",
+    ]:
+        command = [PROGRAM, "admin", *arguments.split(), "--rpc", cluster.addresses[0]]
+        await asyncio.to_thread(subprocess.run, command, cwd=cluster.directory, check=True)
+    latest = await client.refresh_sets()
+    async with await client.subscribe(SlotsTopic()) as subscription:
+        async for notification in subscription:
+            if notification.context.slot > latest.start_slot:
+                return latest.hash.hex()
+
+
+@pytest.mark.parametrize("scheme", ["ed25519", "bls"])
+async def test_proofs_and_fees_follow_validator_changes(tmp_path, scheme):
+    settings = [f"scheme={scheme}", "slot_duration_ms=1", "epoch_length_windows=8"]
+    with run_cluster(tmp_path / "mesa-data", 1, *settings) as cluster:
+        async with await cluster.connect() as client, await cluster.connect() as idle_client:
+            alice = await Wallet.open(client, cluster.read_key("alice"))
+            await apply_change(cluster, client, "first", "--min-fee 7")
+            record = require_applied(await alice.execute_instruction(instructions.noop()))
+            set_hash = await apply_change(cluster, client, "second", "--stake 0=5")
+            assert (await idle_client.get_verified_balance(3)).value.balance == 100_000_000 - 7
+            assert (await idle_client.get_verified_receipt(record.receipt.id)).value == record.receipt
+            proofs = (
+                await client.call_method("getSetProofs", {"firstNumber": 1}, Response[list[bytes]])
+            ).value
+
+        async with await Client.connect(cluster.addresses, ClientOptions(trusted_set=set_hash)) as client:
+            await client.get_verified_balance(3)
+            with pytest.raises(InvalidProofError, match="set 1 is neither the trusted set"):
+                await client.get_verified_receipt(record.receipt.id)
+
+    proof = proofs[0]
+    altered = [
+        proof[:index] + bytes([proof[index] ^ 1]) + proof[index + 1 :] for index in range(0, len(proof), 7)
+    ]
+    for invalid_proof in [proofs[1], proof[:-1], proof + b"\0", *altered]:
+        with pytest.raises(InvalidProofError):
+            Committee(client.genesis.genesis).add_set_proofs(1, [invalid_proof])
