@@ -65,3 +65,10 @@ Even behind a correct fence, new blocks would reuse the lost heights. Two valid 
 
 The costs are a new genesis for every client, and a history that is split over two chains. The genesis slot is fixed, so hold expiries and scheduled cancels are shifted. Nonces are kept, because hold ids derive from them.
 The server took a consumed nonce without a record for a contradiction; it now compares it with the genesis state first.
+
+## Addresses and validators after a restore
+
+A successor has a new chain id, so it refused every address that customers held. Accepting any address with the old prefix would pay strangers: a wallet that was opened in a lost block gives its id to the next new customer.
+The genesis `name` therefore lists each predecessor's prefix with its wallet count, and only lower ids are accepted. A new genesis field would have changed the chain id's encoding in three implementations.
+
+The successor's validators are the latest scheduled set, even if it had not started: over 2/3 approved it, and the state does not have the earlier one.

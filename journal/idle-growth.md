@@ -1,6 +1,6 @@
 # The disk growth of an idle validator
 
-**Status: a sixth to a seventh of the former growth, and the target is missed.** At 10 ms slots an idle validator grows by 6.6 to 7.7 GB a day. The target is 2 GB, or 231 bytes per block.
+**Status: the target of 2 GB a day, or 231 bytes per block at 10 ms slots, is met:** 1.66 GB measured with 4 validators, and 1.86 GB computed for 40. [The last step](#thinning-and-derivation) has those figures.
 The sections up to [What was built](#what-was-built) are the first study, at 16 ms slots.
 
 ## What an empty block costs
@@ -86,9 +86,29 @@ Both clusters were written by 772eec4, and three validators of each were upgrade
 Afterwards `mesa audit` of both builds passed, the proofs of old payments verified, and the scrub found nothing. A validator without snapshots replayed its compacted log from genesis, and a 772eec4 validator with an empty disk caught up from the others.
 A flipped bit lost one group, 277 or 370 blocks, which peers supplied. After a downgrade, 772eec4 fetched the compacted heights from peers.
 
-## What remains
+## Thinning and derivation
 
-No lossless change reaches 231 bytes while every proposal keeps its proofs: the leader's signature, one BLS certificate, the block id and the result hash are 224 bytes. The rest needs both of these:
+No lossless change reaches 231 bytes while every proposal keeps its proofs: the leader's signature, one BLS certificate, the block id and the result hash are 224 bytes. These options were computed for 40 Ed25519 validators:
 
-1. Drop the proofs and confirmations of most empty blocks from the log. Storage treats proposals as opaque, and catch-up of older builds must be shown to work without them.
-2. A history version that stores runs of empty blocks in groups, without a row each (E). Rows and `data` are now 460 of the bytes.
+| Option | Bytes per block | Verdict |
+| --- | --- | --- |
+| One block per window when idle | A quarter of 2,500 | Misses the target, and changes rule P1 |
+| Delete the proposals of old empty blocks, and derive their data | About 135 | A network without snapshots could no longer replay its log from the genesis |
+| G. Strip an empty block's proofs, keep one confirmation per 128 heights, and omit its hashes | Log: 82 | Built |
+| H. Derive an unchanged block from its row, with data once per 32 heights and a confirmation once per 128 | Row and data: 134 | Built |
+
+G alone leaves about 640 bytes, and H alone about 2,100. The fear that replay needs every proof was wrong: proofs are outside the leader's signature, so consensus already had to accept proposals without them.
+H needed no new volume format. A row has the slot, time and block id, and its three lengths are free in a block without data. A read hashes up to 31 results with their 16-level receipt roots, which is why anchors are not 128 apart.
+
+`mesa cluster --tuning core_count=1`, 4 validators on loopback at a load average near 50, one run. The log figure is one segment of 26,507 blocks, and `data` covers about 33,000.
+
+| Bytes per block | Log | Row | `data` | Total | GB a day |
+| --- | --- | --- | --- | --- | --- |
+| 4 validators, measured | 69.7 | 109 | 13.1 | 192 | 1.66 |
+| 40, computed: 24 more signatures per 128 heights, in both files | 81.7 | 109 | 25.1 | 216 | 1.86 |
+
+A unit test compacts blocks with 27-signature confirmations into under 90 bytes each. 40 processes were not run.
+Then every snapshot was deleted, with one validator's history and another's whole directory. The three with a log replayed its 41,000 blocks from the genesis in about 5 s, the fourth synced and backfilled, and `mesa audit` of it passed.
+
+The costs: on a quiet chain a finalized receipt proof has up to about 160 results (20 KB) instead of 50, and one damaged row makes up to 32 more blocks unreadable until they are repaired.
+The voting path is unchanged. A downgrade to 772eec4, which must fetch the derived blocks from peers, was not tried again.

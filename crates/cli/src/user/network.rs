@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use mesa_api::{Commitment, DEFAULT_RPC_ADDRESS};
 use mesa_client::{Client, ClientError, ClientOptions};
-use mesa_types::{ChainId, Genesis};
+use mesa_types::{ChainId, Genesis, Hash};
 
 use super::journal::StateDirectory;
 
@@ -24,6 +24,9 @@ pub struct NetworkArguments {
     /// Like --chain-id, from a genesis.json.
     #[arg(long, global = true, value_name = "FILE")]
     genesis: Option<PathBuf>,
+    /// Accept proofs only from the validator set with this hash and from its successors.
+    #[arg(long, global = true, env = "MESA_TRUSTED_SET", value_name = "HEX")]
+    trusted_set: Option<Hash>,
     /// Where transactions and payouts are journaled [default: ~/.local/state/mesa].
     #[arg(long = "state-dir", global = true, env = "MESA_STATE_DIR", value_name = "DIR")]
     state_directory: Option<PathBuf>,
@@ -83,7 +86,12 @@ impl NetworkArguments {
     }
 
     async fn connect_to_chain(&self, chain_id: Option<ChainId>) -> anyhow::Result<Client> {
-        match Client::connect(&self.rpc, ClientOptions { chain_id, ..ClientOptions::default() }).await {
+        match Client::connect(
+            &self.rpc,
+            ClientOptions { chain_id, trusted_set: self.trusted_set, ..ClientOptions::default() },
+        )
+        .await
+        {
             Err(error @ ClientError::Transport { .. }) => {
                 Err(anyhow::Error::new(error)
                     .context("no validator answers; start `mesa cluster` or set --rpc"))

@@ -84,6 +84,8 @@ async fn every_method_and_notification_conforms_to_the_openrpc_document() {
         ("getBalances", json!({ "accounts": [7, 99] })),
         ("getBalancesAtHeight", json!({ "wallets": [1, 99], "height": 1 })),
         ("getGenesisBalance", json!({ "account": 7 })),
+        ("getSetProofs", json!({ "firstNumber": 1 })),
+        ("getValidators", json!({})),
         ("lookUpTransaction", json!({ "key": key })),
         ("getWallet", json!({ "wallet": 1 })),
         ("getNonces", json!({ "wallets": [1, 99] })),
