@@ -105,3 +105,13 @@ A shorter interval lowers only the reads' median and slows writes, so the defaul
 - **Leases** would remove the round, but make freshness depend on clocks.
 
 The keys `shared_read_interval_us` and `finalizes_early` existed for these comparisons, until commit cac4a66. Their defaults are now constants.
+
+## With lanes
+
+40 machines gave a read p50 of 28 and a p99 of 48. The mean barrier took 19 to 22: `read_queue` 8, `read_round` 14 to 16, and `read_root` under 0.1.
+So the finalized height does not delay a read. The time beyond the hops is the two waits for a broadcast, of up to 12 each, one for the request and one for the replies.
+
+Each validator writes a batch of its lane to every peer about every 8 ms. While read messages wait, the mempool now passes that frame through the consensus thread, which queues them with it.
+One frame of their own follows 4 ms later. With idle lanes nothing changes. The simulated p99 of 20 validators is 19.7 with busy lanes, against 26.8 with idle ones.
+
+Queuing the read messages as deferred broadcasts would avoid the extra thread, but they would be built on a timer, and so be older when the batch leaves. That was not built.

@@ -113,3 +113,48 @@ Every transaction was confirmed and finalized, and the promise checker passed. A
 
 In a further run of 130 s at 3,000 validators, a scheduler race on all of them was vetoed, 30% of the machines were partitioned off for 15 s, and 10% were then killed. The longest
 gap in confirmations was 7.9 s and the history check was clean. The promise checker's 18 safety checks passed there, and its final audit did not finish. 1.1% of the transactions took over 41 s, and memory rose to 208 MiB.
+
+## Page faults in a load's first seconds
+
+With lanes, 300 validators on 30 machines had a p99 of 466 ms against 234 on `772eec4`, only in the first 9 s. We first suspected the mempool's allowance for a busy wallet, but all wallets were slow,
+and `perf record -e page-faults` pointed at the caches. Every signature was looked up in two verdict caches that an overlay never fills, and the key caches were mapped by the first large block.
+Blocks now skip the verdict caches until a batch has been verified, and a start maps the key caches unless the state is a demo's.
+
+66 local validators at 1,000 tx/s for 8 s, optimized dev builds, three alternated runs at load averages of 22 to 79. The two changes were measured together.
+
+| Build | One validator's page faults under load | First second's p99, ms | Later seconds' median p99 |
+| --- | --- | --- | --- |
+| Before | 18,200; 18,000; 19,000 | 274; 294; 909 | 216; 290; 1,236 |
+| After | 5,700; 5,600; 6,000 | 228; 235; 311 | 224; 258; 344 |
+
+The latencies mostly follow the machine's other load. An earlier run before the change fell from 802 to about 300 within 4 s, while `772eec4` stayed between 241 and 311.
+
+## 5,000 tx/s
+
+A block then has 240 kB at 3,000 validators, and each host in the leader's row sent 162 copies per slot. A relay now divides its column into groups of up to its square root.
+`mesa-simulator measure N --rate 5000 --slots 12 --loss-percent 10`, as blocks and p50 / p99 in ms from the proposal to the confirmation:
+
+| Validators | Relays | No faults | 10% silent | 10% known down |
+| --- | --- | --- | --- | --- |
+| 300 | Whole columns | 12; 118 / 126 | 9; 195 / 535 | 16; 123 / 617 |
+| 300 | **Groups** | 11; 101 / 106 | 9; 196 / 543 | 17; 105 / 649 |
+| 3,000 | Whole columns | 9; 435 / 642 | 7; 502 / 834 | 7; 449 / 1,075 |
+| 3,000 | **Groups** | 11; 219 / 225 | 5; 496 / 803 | 19; 222 / 240 |
+
+A dead leader costs 10 slots, so the block counts with faults vary widely. With silent relays the gain is lost, because a block now depends on two of them.
+For that reason the leader's row has no groups. Announcing each block to the whole column might restore it, but under overload the resulting requests would multiply the relay's copies; it was not built.
+The default block limit rose to 512 KiB, because 256 left no capacity above this rate.
+
+## Restarts
+
+After a power loss, 300 validators took 24 to 27 s to confirm again. Twelve processes that hold nearly all stake of a genesis of 3,000 showed two further costs.
+
+| Cause | Before | Change |
+| --- | --- | --- |
+| The first snapshot came after 1M transactions | 21 s of replay | A small state is snapshotted in every period |
+| The current and the next leader have forfeited their windows, and only a mesh shows that | 32 slots after the last start, simulated, and 47 in two of eight runs | Those windows get a quarter of the timeout: 15 and 31 slots |
+| A replaying validator asked all validators for R2 replies although it had enough | Not measured | It asks only neighbors |
+| The validator verified 3,000 proofs of possession | 1.8 s of CPU per start | Once per data directory: 0.2 s |
+| The check of served answers verified them again | 3.5 s of CPU per start | It relies on the validator's check: 0.3 s |
+
+Skipping the signatures of confirmed blocks in a replay was not built, because it would weaken the auditor. At 3,000 validators an integer division also made every snapshot phase 0.
