@@ -3,7 +3,7 @@
 use mesa_types::{AccountId, MarketId, Side, Slot, TransactionId, WalletId};
 
 use crate::encoding::{Decimal, IdPrefix};
-use crate::{BlockSummary, Book, Context, RpcError, TransactionRecord};
+use crate::{BlockSummary, Book, Context, MarketSeat, OrderUpdate, RpcError, TransactionRecord};
 
 define_objects! {
     /// The streamed transactions that one confirmed block ended.
@@ -130,6 +130,8 @@ define_unions! {
         Trades { market: MarketId },
         /// Every fill in which `wallet` is the maker or the taker.
         Fills { wallet: WalletId },
+        /// A snapshot of the seats of `wallet`, unless the subscription resumes, and then every event of its orders.
+        Orders { wallet: WalletId },
     }
 
     /// The content of a notification.
@@ -147,6 +149,24 @@ define_unions! {
         BookDelta { changes: Vec<LevelChange> },
         /// For `trades` and `fills`.
         Trades { trades: Vec<Trade> },
+        /// For `orders`: every seat, by ascending market.
+        OrdersSnapshot { seats: Vec<MarketSeat> },
+        /// For `orders`: the events in execution order.
+        Orders { events: Vec<OrderUpdate> },
+    }
+}
+
+impl Topic {
+    /// Whether a subscription without `afterHeight` starts with a snapshot.
+    pub fn has_snapshot(&self) -> bool {
+        matches!(self, Self::Book { .. } | Self::Orders { .. })
+    }
+}
+
+impl Update {
+    /// Whether it holds a state, and not a block's changes.
+    pub fn is_snapshot(&self) -> bool {
+        matches!(self, Self::BookSnapshot(_) | Self::OrdersSnapshot { .. })
     }
 }
 

@@ -95,6 +95,8 @@ define_objects! {
         #[serde(with = "Decimal")]
         pub quantity: u64,
         pub sequence: u64,
+        /// The last slot in which it can be filled, or null if it does not expire.
+        pub expiry_slot: Option<Slot>,
     }
 
     /// A wallet's deposit and resting orders in one market.
@@ -162,7 +164,14 @@ impl MarketInfo {
 impl From<&Order> for OrderInfo {
     fn from(record: &Order) -> Self {
         let Order { client_order_id, price, quantity, sequence, .. } = *record;
-        Self { client_order_id, side: record.get_side(), price, quantity, sequence }
+        Self {
+            client_order_id,
+            side: record.get_side(),
+            price,
+            quantity,
+            sequence,
+            expiry_slot: record.get_expiry_slot(),
+        }
     }
 }
 

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use mesa_client::api::methods::{GetOrders, GetWallet};
-use mesa_client::api::{Commitment, DEFAULT_RPC_ADDRESS, EventInfo, OrderEvent, Topic, Update};
+use mesa_client::api::{Commitment, DEFAULT_RPC_ADDRESS, OrderUpdate, OrderUpdateKind, Topic, Update};
 use mesa_client::{Client, ClientOptions, Wallet};
 use mesa_crypto::KeyFile;
 use mesa_types::{AssetId, Instruction, MarketId, Quote, ShortList, Side};
+use tokio::time::{Instant, timeout_at};
 
 const MARKET: MarketId = MarketId(0);
 /// 1,000 ACME and 100,000.00 USD.
@@ -48,8 +49,8 @@ async fn main() -> anyhow::Result<()> {
         }
     }
 
-    let mut fills =
-        client.subscribe(Topic::Fills { wallet: wallet.get_id() }, Commitment::Confirmed, None).await?;
+    let mut subscription =
+        client.subscribe(Topic::Orders { wallet: wallet.get_id() }, Commitment::Confirmed, None).await?;
     let mut middle_price: u64 = 10_000;
     loop {
         let quotes = ShortList::try_from_iter([
@@ -69,20 +70,17 @@ async fn main() -> anyhow::Result<()> {
         let transactions = wallet.sign_instructions(instructions).await?;
         let outcomes = wallet.submit_transactions(&transactions, Commitment::Confirmed).await?;
         println!("Quotes around {middle_price}: {}", outcomes[1]);
-        for event in outcomes[1].get_applied().iter().flat_map(|record| &record.receipt.events) {
-            if let EventInfo::OrderCancelled(quote @ OrderEvent { quantity: 0, .. }) = event {
-                println!("Skipped the quote at {}", quote.price);
-            }
-        }
 
-        // A notification arrives for each block with a fill, and about once a second otherwise.
-        if let Update::Trades { trades } = fills.receive_notification().await?.update {
-            for trade in trades {
-                println!(
-                    "Filled {} at {} against wallet {}",
-                    trade.quantity, trade.price, trade.taker_wallet
-                );
-                middle_price = trade.price;
+        let (quoted_price, refresh_time) = (middle_price, Instant::now() + CANCEL_DELAY / 5);
+        while middle_price == quoted_price
+            && let Ok(notification) = timeout_at(refresh_time, subscription.receive_notification()).await
+        {
+            let Update::Orders { events } = notification?.update else { continue };
+            for OrderUpdate { kind, cause, side, price, quantity, .. } in events {
+                println!("{kind:?} {side:?} {quantity} at {price} {}", cause.unwrap_or_default());
+                if kind == OrderUpdateKind::MakerFill {
+                    middle_price = price;
+                }
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use futures_util::SinkExt;
 use mesa_api::methods::{GetGenesis, Subscribe};
-use mesa_api::{Commitment, Method, Notification, Response, ServerMessage, Topic, Update};
+use mesa_api::{Commitment, Method, Notification, Response, ServerMessage, Topic};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 use tokio_tungstenite::tungstenite::Message;
@@ -65,8 +65,8 @@ impl Client {
                 result => break result?,
             }
         };
-        // A book has no cursor until its snapshot arrives.
-        if !matches!(subscription.request.topic, Topic::Book { .. }) {
+        // A topic with a snapshot has no cursor until that arrives.
+        if !subscription.request.topic.has_snapshot() {
             subscription.request.after_height.get_or_insert(start_height);
         }
         (subscription.endpoint_index, *subscription.sockets[index].get_mut()) = (index, Some(socket));
@@ -145,10 +145,9 @@ impl Subscription {
         let Subscribe { topic, commitment, after_height, .. } = &self.request;
         match after_height {
             Some(cursor) => require_equal("previousHeight", notification.previous_height, *cursor)?,
-            None => require!(
-                matches!(notification.update, Update::BookSnapshot(_)),
-                "the first update of {topic:?} is not a snapshot"
-            ),
+            None => {
+                require!(notification.update.is_snapshot(), "the first update of {topic:?} is not a snapshot")
+            }
         }
         check_notification(&self.client.get_genesis().chain_id, topic, *commitment, &notification)?;
         Ok(notification)

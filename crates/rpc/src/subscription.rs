@@ -9,12 +9,15 @@ use mesa_api::methods::{Method, Subscribe};
 use mesa_api::{Context, Notification, Response, ServerMessage, Termination, Topic, Update};
 use tokio::time::Instant;
 
-use crate::backend::{Backend, RpcResult, build_not_found_error, check_limit, to_context, to_level};
+use crate::backend::{
+    Backend, RpcResult, build_not_found_error, check_limit, retry_outdated, to_context, to_level,
+};
 use crate::outbox::Outbox;
 use crate::peer::Peer;
 use crate::responder::encode_notification;
 use crate::state::read_book;
 use crate::topics::IndexedBlock;
+use crate::topics::orders::read_seats;
 
 /// A topic without changes reports its cursor this often.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -46,6 +49,12 @@ impl Subscription {
                 };
                 return backend.run_read(peer, read_snapshot).await;
             }
+            Topic::Orders { wallet } if request.after_height.is_none() => {
+                let read_snapshot =
+                    move |backend: &Backend| retry_outdated(|| read_seats(backend, wallet, commitment));
+                let (start, snapshot) = backend.run_read(peer, read_snapshot).await?;
+                return Ok(Self { request, start, snapshot: Some(snapshot) });
+            }
             Topic::Book { market } | Topic::Trades { market } => {
                 backend
                     .store
@@ -56,7 +65,7 @@ impl Subscription {
             Topic::Accounts { ref accounts } => {
                 check_limit("the account count", accounts.len(), MAX_PAGE_ITEMS)?
             }
-            Topic::Slots | Topic::Blocks | Topic::Fills { .. } => {}
+            Topic::Slots | Topic::Blocks | Topic::Fills { .. } | Topic::Orders { .. } => {}
         }
         Ok(Self { request, start: backend.get_context(commitment), snapshot: None })
     }

@@ -1,5 +1,7 @@
 //! Derives a topic's update from a block and its receipts. No state is needed, so any stored height can be replayed.
 
+pub(crate) mod orders;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
@@ -7,8 +9,8 @@ use mesa_api::{BlockSummary, Commitment, LevelChange, Topic, Trade, Update, list
 use mesa_served_check::Execution;
 use mesa_storage::{ChainStore, StoredBlock};
 use mesa_types::{
-    AccountId, Block, BlockHeader, BlockResult, Event, ExecutedBlock, Instruction, MarketId, ReceiptList,
-    Side, Transaction,
+    AccountId, Block, BlockHeader, BlockResult, Envelope, Event, ExecutedBlock, Instruction, MarketId,
+    ReceiptList, Side, Transaction, WalletId,
 };
 use parking_lot::Mutex;
 
@@ -27,6 +29,8 @@ pub(crate) struct IndexedBlock {
     source: BlockSource,
     /// Pairs of an account and a receipt that concerns it, sorted.
     account_receipts: OnceLock<Vec<(AccountId, u32)>>,
+    /// Pairs of a wallet and a receipt that it sent or that names its order, sorted and distinct.
+    wallet_receipts: OnceLock<Vec<(WalletId, u32)>>,
     trades: OnceLock<Vec<Trade>>,
     level_changes: OnceLock<BTreeMap<MarketId, Vec<LevelChange>>>,
 }
@@ -60,6 +64,7 @@ impl IndexedBlock {
         Self {
             source,
             account_receipts: OnceLock::new(),
+            wallet_receipts: OnceLock::new(),
             trades: OnceLock::new(),
             level_changes: OnceLock::new(),
         }
@@ -107,7 +112,33 @@ impl IndexedBlock {
             Topic::Fills { wallet } => {
                 select_trades(&|trade| [trade.maker_wallet, trade.taker_wallet].contains(wallet))
             }
+            Topic::Orders { wallet } => self.select_order_updates(*wallet),
         })
+    }
+
+    fn select_order_updates(&self, wallet: WalletId) -> Option<Update> {
+        let (block, receipts, _) = self.get_parts();
+        let pairs = self.wallet_receipts.get_or_init(|| {
+            let (mut pairs, mut entries) = (Vec::new(), block.iter_entries());
+            for (index, receipt) in (0..).zip(receipts.iter()) {
+                let envelope =
+                    entries.next().and_then(Envelope::peek).filter(|_| !receipt.get_code().is_rejection());
+                let owners = receipt.iter_events().filter_map(orders::get_order).map(|order| order.wallet);
+                pairs.extend(
+                    owners.chain(envelope.map(|envelope| envelope.wallet)).map(|wallet| (wallet, index)),
+                );
+            }
+            pairs.sort_unstable();
+            pairs.dedup();
+            pairs
+        });
+        let (mut events, start) = (Vec::new(), pairs.partition_point(|pair| pair.0 < wallet));
+        for &(_, index) in pairs[start..].iter().take_while(|pair| pair.0 == wallet) {
+            let entry = block.iter_entries_from(index as usize).next().unwrap_or_default();
+            let receipt = receipts.get(index as usize).expect("the index is a receipt's");
+            orders::append_updates(&mut events, wallet, entry, receipt);
+        }
+        (!events.is_empty()).then_some(Update::Orders { events })
     }
 
     fn select_transactions(
@@ -163,7 +194,11 @@ impl IndexedBlock {
                 continue;
             }
             let Ok(Transaction { body, .. }) = Transaction::decode(entry) else { continue };
-            let Instruction::PlaceOrder { quote, .. } = body.instruction else { continue };
+            let (Instruction::PlaceOrder { quote, .. } | Instruction::PlaceExpiringOrder { quote, .. }) =
+                body.instruction
+            else {
+                continue;
+            };
             trades.extend(receipt.iter_events().filter_map(|event| {
                 let Event::Fill { maker, remaining } = event else { return None };
                 Some(Trade {
@@ -186,11 +221,8 @@ impl IndexedBlock {
     fn collect_level_changes(&self) -> BTreeMap<MarketId, Vec<LevelChange>> {
         let mut net_lots: BTreeMap<(MarketId, bool, u64), i128> = BTreeMap::new();
         for event in self.get_parts().1.iter().flat_map(|receipt| receipt.iter_events()) {
-            let (order, sign) = match event {
-                Event::OrderPlaced(order) => (order, 1),
-                Event::OrderCancelled(order) | Event::Fill { maker: order, .. } => (order, -1),
-                _ => continue,
-            };
+            let Some(order) = orders::get_order(event) else { continue };
+            let sign = if matches!(event, Event::OrderPlaced(_)) { 1 } else { -1 };
             *net_lots.entry((order.market, order.side == Side::Sell, order.price)).or_default() +=
                 sign * i128::from(order.quantity);
         }

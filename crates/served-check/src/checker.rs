@@ -283,7 +283,7 @@ impl Checker {
         let view = if self.round_count.is_multiple_of(2) { View::FINALIZED } else { View::CONFIRMED };
         let targets = Targets::draw_random(&self.session.window);
         let active_seats = Targets::draw_seats_and_holds(&self.session.window).seats;
-        let market = active_seats.first().map_or(0, |&(market, _)| market);
+        let (market, wallet) = active_seats.first().copied().unwrap_or_default();
         targets.into_iter().for_each(|targets| self.delay_state_check(targets, draw_view()));
         let (finalized_height, session) = (self.get_finalized_height(), &mut self.session);
         if session.feed.source == Source::Local {
@@ -297,6 +297,7 @@ impl Checker {
         state::check_targets(session, view, &written)?;
         allow_inconclusive(blocks::check_summary(session, view, None))?;
         allow_inconclusive(subscriptions::check_start(session, view, &Topic::Book(market)))?;
+        allow_inconclusive(subscriptions::check_start(session, view, &Topic::Orders(wallet)))?;
         let topic = if self.round_count % 4 < 2 { Topic::Slots } else { Topic::Blocks };
         allow_inconclusive(subscriptions::check_start(session, view, &topic))?;
         if let Some(snapshot) = &self.genesis_snapshot {

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 
 use mesa_auditor::records::{Account, Asset, BUY, Hold, Market, Order, Seat};
-use mesa_auditor::transaction::{Instruction, TransactionView};
+use mesa_auditor::transaction::TransactionView;
 use mesa_auditor::{Event, OrderEvent, Posting, Receipt, get_code_name};
 use serde_json::{Value, json};
 
 use crate::block::{AuditedBlock, Position};
+use crate::order_updates::{get_new_order, get_order, list_order_updates};
 use crate::verdict::encode_base64;
 
-fn encode_side(side: u8) -> &'static str {
+pub(crate) fn encode_side(side: u8) -> &'static str {
     if side == BUY { "buy" } else { "sell" }
 }
 
@@ -43,7 +44,8 @@ pub(crate) fn encode_seat(seat: &Seat) -> Value {
 
 pub(crate) fn encode_order(order: &Order) -> Value {
     json!({"clientOrderId": order.client_order_id.to_string(), "side": encode_side(order.side),
-        "price": order.price.to_string(), "quantity": order.quantity.to_string(), "sequence": order.sequence})
+        "price": order.price.to_string(), "quantity": order.quantity.to_string(), "sequence": order.sequence,
+        "expirySlot": Some(order.get_expiry_slot()).filter(|slot| *slot != 0)})
 }
 
 /// Returns the best `depth` levels of each side of a market's order table.
@@ -162,6 +164,7 @@ pub(crate) enum Topic {
     Book(u32),
     Trades(u32),
     Fills(u32),
+    Orders(u32),
 }
 
 impl Topic {
@@ -173,6 +176,7 @@ impl Topic {
             Self::Book(market) => json!({"type": "book", "market": market}),
             Self::Trades(market) => json!({"type": "trades", "market": market}),
             Self::Fills(wallet) => json!({"type": "fills", "wallet": wallet}),
+            Self::Orders(wallet) => json!({"type": "orders", "wallet": wallet}),
         }
     }
 
@@ -194,6 +198,7 @@ impl Topic {
                     receipts.map(|(index, _)| json!({"height": block.head.height, "entryIndex": index}));
                 ("transactions", "transactions", records.collect())
             }
+            Self::Orders(wallet) => ("orders", "events", list_order_updates(block, *wallet)),
             Self::Book(market) => ("book_delta", "changes", list_level_changes(block, *market)),
             Self::Trades(market) => {
                 ("trades", "trades", list_trades(block, |maker, _| maker.market == *market))
@@ -212,7 +217,7 @@ impl Topic {
 fn list_level_changes(block: &AuditedBlock, market: u32) -> Vec<Value> {
     let mut levels: BTreeMap<(u8, u64), [u128; 2]> = BTreeMap::new();
     for event in block.iter_receipts().flat_map(|(_, receipt)| receipt.iter_events()) {
-        if let Event::OrderPlaced(order) | Event::OrderCancelled(order) | Event::Fill { order, .. } = event
+        if let Some(order) = get_order(&event)
             && order.market == market
         {
             let is_removal = !matches!(event, Event::OrderPlaced(_));
@@ -235,7 +240,7 @@ fn list_trades(block: &AuditedBlock, is_selected: impl Fn(&OrderEvent, u32) -> b
         for event in receipt.iter_events() {
             if let Event::Fill { order: maker, remaining } = event
                 && let Some(view) = block.get_transaction(index)
-                && let Instruction::PlaceOrder(order) = &view.transaction.instruction
+                && let Some(order) = get_new_order(&view.transaction.instruction)
                 && is_selected(&maker, view.transaction.sender.wallet)
             {
                 trades.push(json!({"market": maker.market, "transactionId": hex::encode(receipt.id),

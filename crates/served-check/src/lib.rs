@@ -18,6 +18,7 @@ mod expected;
 mod feed;
 mod kinds;
 mod messages;
+mod order_updates;
 mod reference;
 mod session;
 mod targets;

@@ -161,6 +161,13 @@ impl Session {
         Failure::Inconclusive
     }
 
+    /// Sends a request whose answer is ignored, so that a mismatch still names the preceding one.
+    pub fn send_unchecked_request<M: Method>(&mut self, params: Value) {
+        let checked_request = self.last_request.take();
+        _ = self.send_request::<M>(params);
+        self.last_request = checked_request;
+    }
+
     /// Sends a request, and returns its id.
     pub fn send_request<M: Method>(&mut self, params: Value) -> CheckResult<u64> {
         let id = self.take_numbers(1);

@@ -14,6 +14,7 @@ from .errors import (
     WrongChainError,
 )
 from .keys import SigningKey
+from .orders import LocalOrders
 from .submission import Outcome, is_applied
 from .subscription import Subscription
 from .transactions import SignedTransaction, TransactionBody, generate_salt
@@ -25,6 +26,7 @@ __all__ = [
     "InvalidProofError",
     "InvalidResponseError",
     "LocalBook",
+    "LocalOrders",
     "MesaError",
     "Outcome",
     "OutcomeUnknownError",

@@ -153,12 +153,12 @@ def check_notification(
             is_valid = block_count == 1
         case models.BlocksTopic(), models.BlockUpdate():
             is_valid = block_count == 1 and update.height == context.height
-        case _, models.SlotUpdate():
+        case (_, models.SlotUpdate()) | (models.OrdersTopic(), models.OrdersSnapshot()):
             is_valid = block_count >= 0
         case models.BookTopic(), models.BookSnapshot():
             check_book(update)
             is_valid = block_count >= 0
-        case models.BookTopic(), models.BookDelta():
+        case (models.BookTopic(), models.BookDelta()) | (models.OrdersTopic(), models.OrdersUpdate()):
             is_valid = block_count > 0
         case models.AccountsTopic(), models.TransactionsUpdate(records):
             check_records(chain_id, context, records, lambda item: item.height == context.height)

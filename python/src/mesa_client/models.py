@@ -406,7 +406,11 @@ class FillsTopic(_TypedModel, tag="fills"):
     wallet: int
 
 
-Topic = SlotsTopic | BlocksTopic | AccountsTopic | BookTopic | TradesTopic | FillsTopic
+class OrdersTopic(_TypedModel, tag="orders"):
+    wallet: int
+
+
+Topic = SlotsTopic | BlocksTopic | AccountsTopic | BookTopic | TradesTopic | FillsTopic | OrdersTopic
 
 
 class LevelChange(_Model):
@@ -453,7 +457,42 @@ class TradesUpdate(_TypedModel, tag="trades"):
     trades: list[Trade]
 
 
-Update = SlotUpdate | BlockUpdate | TransactionsUpdate | BookSnapshot | BookDelta | TradesUpdate
+class MarketSeat(Seat, kw_only=True):
+    market: int
+
+
+class OrdersSnapshot(_TypedModel, tag="orders_snapshot"):
+    seats: list[MarketSeat]
+
+
+class OrderEvent(_Model):
+    """What happened to `quantity` lots of the wallet's own order, of which `remaining` stay open."""
+
+    kind: Literal["placed", "maker_fill", "reduced", "cancelled", "taker_fill", "discarded"]
+    cause: str | None
+    market: int
+    client_order_id: int
+    side: Side
+    price: int
+    quantity: int
+    remaining: int
+    transaction_id: str
+
+
+class OrdersUpdate(_TypedModel, tag="orders"):
+    events: list[OrderEvent]
+
+
+Update = (
+    SlotUpdate
+    | BlockUpdate
+    | TransactionsUpdate
+    | BookSnapshot
+    | BookDelta
+    | TradesUpdate
+    | OrdersSnapshot
+    | OrdersUpdate
+)
 
 
 class Notification(_Model):

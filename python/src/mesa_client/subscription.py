@@ -7,7 +7,16 @@ from .checks import check_notification
 from .connection import Socket, decode_json
 from .errors import MesaError
 from .failover import Endpoints
-from .models import BookSnapshot, BookTopic, Commitment, Notification, Response, Topic
+from .models import (
+    BookSnapshot,
+    BookTopic,
+    Commitment,
+    Notification,
+    OrdersSnapshot,
+    OrdersTopic,
+    Response,
+    Topic,
+)
 from .record_checks import require, require_equal
 
 
@@ -43,8 +52,8 @@ class Subscription:
             self._subscribe_at, self._endpoints.options.retry_timeout
         )
         self._keep_socket(index)
-        # A book has no cursor until its snapshot arrives.
-        if self.cursor is None and not isinstance(self._topic, BookTopic):
+        # A topic with a snapshot has no cursor until that arrives.
+        if self.cursor is None and not isinstance(self._topic, BookTopic | OrdersTopic):
             self.cursor = start_height
         return self
 
@@ -99,7 +108,10 @@ class Subscription:
                 (await socket.receive_message(self._silence_timeout)).params, Notification
             )
             if self.cursor is None:
-                require(isinstance(notification.update, BookSnapshot), "the first update is not a snapshot")
+                require(
+                    isinstance(notification.update, BookSnapshot | OrdersSnapshot),
+                    "the first update is not a snapshot",
+                )
             else:
                 require_equal("previousHeight", notification.previous_height, self.cursor)
             check_notification(socket.genesis.chain_id, self._topic, self._commitment, notification)

@@ -190,7 +190,8 @@ fn describe_block(
             trades.retain(|trade| trade.maker_wallet == *wallet || trade.taker_wallet == *wallet);
             Content::from_trades(trades)
         }
-        Topic::Slots | Topic::Blocks => None,
+        // The recorder does not subscribe to `orders`, so its updates are unexpected.
+        Topic::Slots | Topic::Blocks | Topic::Orders { .. } => None,
     }
 }
 

@@ -49,7 +49,7 @@ impl OrderBook {
             *self.seats.get(&wallet)?;
         let orders = self.orders.iter().filter(|order| order.wallet == wallet).map(|order| {
             let Quote { client_order_id, side, price, quantity } = order.quote;
-            OrderInfo { client_order_id, side, price, quantity, sequence: order.sequence }
+            OrderInfo { client_order_id, side, price, quantity, sequence: order.sequence, expiry_slot: None }
         });
         Some(SeatInfo {
             base_free,

@@ -1,5 +1,7 @@
 //! `mesa order`: trades on an order book. Quantities count lots, and a price is the quote asset per lot.
 
+mod events;
+
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -44,6 +46,8 @@ enum Command {
     Withdraw(Signed<FundsArguments>),
     /// Place a limit order.
     Place(Signed<PlaceArguments>),
+    /// Lower the quantity of a resting order. It keeps its time priority.
+    Reduce(Signed<ReduceArguments>),
     /// Cancel one order, or all.
     Cancel(Signed<CancelArguments>),
     /// Atomically replace all of the sender's orders with post-only quotes.
@@ -58,6 +62,8 @@ enum Command {
     },
     /// Show a wallet's deposit and resting orders.
     List(OwnerArguments),
+    /// Print the events of a wallet's orders, in all markets unless --market is given.
+    Events(events::EventArguments),
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -77,13 +83,19 @@ struct PlaceArguments {
     #[arg(long)]
     price: String,
     /// Fill what is possible now and discard the rest. It is paid from the wallet's accounts and needs no deposit.
-    #[arg(long)]
+    #[arg(long, group = "immediate")]
     ioc: bool,
-    /// Pay an --ioc order from the deposit instead, as a trade key must.
-    #[arg(long, requires = "ioc")]
+    /// Like --ioc, but fail unless the whole quantity is filled.
+    #[arg(long, group = "immediate")]
+    fok: bool,
+    /// Cancel what still rests after about this long, such as 30s.
+    #[arg(long, value_parser = parse_duration, conflicts_with = "immediate")]
+    expires_in: Option<Duration>,
+    /// Pay an --ioc or --fok order from the deposit instead, as a trade key must.
+    #[arg(long, requires = "immediate")]
     from_deposit: bool,
     /// Fail instead of taking liquidity.
-    #[arg(long, conflicts_with = "ioc")]
+    #[arg(long, conflicts_with = "immediate")]
     post_only: bool,
     /// On meeting the sender's own order, discard this one instead of cancelling that one.
     #[arg(long)]
@@ -91,6 +103,16 @@ struct PlaceArguments {
     /// The id by which to cancel the order. The default is the Unix time in microseconds.
     #[arg(long)]
     id: Option<u64>,
+}
+
+#[derive(clap::Args)]
+struct ReduceArguments {
+    /// The order's id.
+    #[arg(long)]
+    id: u64,
+    /// The most lots that remain. An order with no more than these is unchanged.
+    #[arg(long)]
+    remaining: u64,
 }
 
 #[derive(clap::Args)]
@@ -146,11 +168,13 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
                     .await
             }
             Command::Place(signed) => arguments.execute_order(signed, output, build_order).await,
+            Command::Reduce(signed) => arguments.execute_order(signed, output, build_reduction).await,
             Command::Cancel(signed) => arguments.execute_order(signed, output, build_cancellation).await,
             Command::Replace(signed) => arguments.execute_order(signed, output, build_replacement).await,
             Command::ScheduleCancel(signed) => arguments.execute_order(signed, output, build_schedule).await,
             Command::Book { depth } => arguments.show_book(*depth, output).await,
             Command::List(owner) => arguments.show_orders(owner, output).await,
+            Command::Events(events) => arguments.print_events(events, output).await,
         }
     })
 }
@@ -230,6 +254,7 @@ impl Arguments {
                     format_name(&order.side),
                     format_amount(order.price, decimals),
                     order.quantity.to_string(),
+                    order.expiry_slot.map_or(String::new(), |slot| slot.to_string()),
                 ]
             });
             format!(
@@ -239,7 +264,7 @@ impl Arguments {
                 seat.cancel_at_slot.map_or(String::new(), |slot| format!(
                     "From slot {slot}, all orders are cancelled until the schedule is renewed or cleared\n"
                 )),
-                format_table([">ID", "SIDE", ">PRICE", ">LOTS"], rows)
+                format_table([">ID", "SIDE", ">PRICE", ">LOTS", ">EXPIRY SLOT"], rows)
             )
         })
     }
@@ -287,7 +312,7 @@ async fn build_order(
         price: parse_price(&order.price, &sender.catalog, market)?,
         quantity: order.quantity,
     };
-    let funding = if order.ioc && !order.from_deposit {
+    let funding = if (order.ioc || order.fok) && !order.from_deposit {
         let find_account = async |asset| sender.find_own_account(sender.catalog.get_asset(asset)?).await;
         Funding::Accounts {
             base_account: find_account(market.base_asset).await?,
@@ -296,13 +321,30 @@ async fn build_order(
     } else {
         Funding::Seat
     };
-    let time_in_force = match (order.ioc, order.post_only) {
-        (true, _) => TimeInForce::Ioc,
-        (_, true) => TimeInForce::PostOnly,
+    let time_in_force = match (order.ioc, order.fok, order.post_only) {
+        (true, ..) => TimeInForce::Ioc,
+        (_, true, _) => TimeInForce::Fok,
+        (.., true) => TimeInForce::PostOnly,
         _ => TimeInForce::Gtc,
     };
     let self_trade = if order.cancel_taking { SelfTrade::CancelTaking } else { SelfTrade::CancelResting };
-    Ok(Instruction::PlaceOrder { market: market.id, quote, time_in_force, self_trade, funding })
+    let Some(lifetime) = order.expires_in else {
+        return Ok(Instruction::PlaceOrder { market: market.id, quote, time_in_force, self_trade, funding });
+    };
+    let expiry_slot = sender.get_client().estimate_slot_after(lifetime).await?;
+    Ok(Instruction::PlaceExpiringOrder { market: market.id, quote, time_in_force, self_trade, expiry_slot })
+}
+
+async fn build_reduction(
+    reduce: &ReduceArguments,
+    _: &Sender,
+    market: &MarketInfo,
+) -> anyhow::Result<Instruction> {
+    ensure!(
+        reduce.remaining > 0,
+        "--remaining is 0, expected at least 1; `mesa order cancel` removes an order"
+    );
+    Ok(Instruction::ReduceOrder { market: market.id, client_order_id: reduce.id, quantity: reduce.remaining })
 }
 
 async fn build_cancellation(
@@ -332,9 +374,9 @@ async fn build_replacement(
             fields.with_context(|| format!("quote is {text:?}, expected QUANTITY@PRICE"))?;
         let price = parse_price(price, &sender.catalog, market)?;
         // A quote keeps its time priority only under the id of the resting order.
-        let index = orders
-            .iter()
-            .position(|order| (order.side, order.price, order.quantity) == (side, price, quantity));
+        let index = orders.iter().position(|order| {
+            (order.side, order.price, order.quantity, order.expiry_slot) == (side, price, quantity, None)
+        });
         let client_order_id = index.map_or(new_id, |index| orders.remove(index).client_order_id);
         Ok(Quote { client_order_id, side, price, quantity })
     });

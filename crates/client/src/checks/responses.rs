@@ -193,7 +193,7 @@ pub(crate) fn check_notification(
     let height = context.height;
     require!(
         height > *previous_height
-            || matches!(update, Update::BookSnapshot(_) | Update::Slot) && height == *previous_height,
+            || (update.is_snapshot() || *update == Update::Slot) && height == *previous_height,
         "context.height is {height}, expected more than previousHeight {previous_height}"
     );
     match (topic, update) {
@@ -203,6 +203,7 @@ pub(crate) fn check_notification(
         }
         (_, Update::Slot) | (Topic::Book { .. }, Update::BookDelta { .. }) => Ok(()),
         (Topic::Book { .. }, Update::BookSnapshot(book)) => check_book(&book.bids, &book.asks),
+        (Topic::Orders { .. }, Update::OrdersSnapshot { .. } | Update::Orders { .. }) => Ok(()),
         (Topic::Accounts { .. }, Update::Transactions { transactions }) => {
             check_records(chain_id, *context, transactions, true, |record| record.height == height)
         }

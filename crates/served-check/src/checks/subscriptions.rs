@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::block::AuditedBlock;
 use crate::expected::{Topic, encode_book, get_concerned_accounts};
+use crate::order_updates::{encode_snapshot, get_new_order, get_order};
 use crate::session::{Session, View};
 use crate::targets::select_events;
 use crate::verdict::{
@@ -31,12 +32,14 @@ pub(crate) fn check_topics(
         let accounts = if rand::random() { vec![id] } else { vec![u32::MAX - 1, id, u32::MAX - 2] };
         topics.push(Topic::Accounts(accounts));
     }
-    topics.extend(events.iter().find_map(|event| match event {
-        Event::OrderPlaced(order) | Event::OrderCancelled(order) | Event::Fill { order, .. } => {
-            Some(Topic::Book(order.market))
-        }
-        _ => None,
-    }));
+    let order = events.iter().find_map(get_order);
+    topics.extend(order.map(|order| Topic::Book(order.market)));
+    let placement =
+        block.get_transaction(index).filter(|view| get_new_order(&view.transaction.instruction).is_some());
+    let mut wallets = Vec::from_iter(order.map(|order| order.wallet));
+    wallets.extend(placement.map(|view| view.transaction.sender.wallet));
+    wallets.dedup();
+    topics.extend(wallets.into_iter().map(Topic::Orders));
     if let Some(Event::Fill { order, .. }) = events.iter().find(|event| matches!(event, Event::Fill { .. })) {
         topics.extend([Topic::Trades(order.market), Topic::Fills(order.wallet)]);
         topics
@@ -68,18 +71,21 @@ pub(crate) fn check_replay(
     })
 }
 
-/// Subscribes without `afterHeight`, and checks the first notification: a book's snapshot, or the next block.
+/// Subscribes without `afterHeight`, and checks the first notification: a snapshot, or the next block.
 pub(crate) fn check_start(session: &mut Session, view: View, topic: &Topic) -> CheckResult {
     run_subscription(session, view, topic, None, |session, number, start_height| {
         let (height, update) = receive_update(session, view, number, start_height)?;
-        let Topic::Book(market) = *topic else {
-            return compare_updates(session, topic, start_height, height, &update);
+        let expected = match *topic {
+            Topic::Book(market) => session.window.read_table(Table::Orders(market), height).map(|orders| {
+                let mut book = encode_book(&orders, usize::MAX);
+                book["type"] = "book_snapshot".into();
+                book
+            }),
+            Topic::Orders(wallet) => encode_snapshot(&session.window, wallet, height),
+            _ => return compare_updates(session, topic, start_height, height, &update),
         };
         ensure_correct!(height == start_height, "the snapshot has height {height}, expected {start_height}");
-        let orders = require_known(session.window.read_table(Table::Orders(market), height))?;
-        let mut expected = encode_book(&orders, usize::MAX);
-        expected["type"] = "book_snapshot".into();
-        compare_json("update", &update, &expected)
+        compare_json("update", &update, &require_known(expected)?)
     })
 }
 
@@ -95,8 +101,10 @@ fn run_subscription(
     let params = json!({"subscription": number, "topic": topic.encode_topic(), "commitment": view.get_commitment(), "afterHeight": after_height});
     let result = (session.call_method::<Subscribe>(params).and_then(require_known))
         .and_then(|response| follow(session, number, read_number(&response["context"], "height")?));
-    allow_inconclusive(result)?;
-    session.call_method::<Unsubscribe>(json!({"subscription": number})).map(drop)
+    let params = json!({"subscription": number});
+    allow_inconclusive(result)
+        .inspect_err(|_| session.send_unchecked_request::<Unsubscribe>(params.clone()))?;
+    session.call_method::<Unsubscribe>(params).map(drop)
 }
 
 /// Returns the height and the update of the next notification.

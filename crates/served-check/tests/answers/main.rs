@@ -25,7 +25,7 @@ const ROUND_COUNT: u64 = 8;
 const SUBJECTS: &str = "getSlot getBalance getBalances getWallet getNonces getAssets getMarkets getBook getOrders getHolds \
     getTransaction getTransactionByNonce lookUpTransaction getHistory findTransactions getBlock \
     findHeight getRawBlocks getAccountProof getReceiptProof getStatus getGenesis getGenesisBalance \
-    getBalancesAtHeight slot block transactions book_snapshot book_delta trades";
+    getBalancesAtHeight slot block transactions book_snapshot book_delta trades orders_snapshot orders";
 const EVENTS: &str = "fee debit credit wallet_opened account_opened asset_created market_created order_placed \
     order_cancelled fill hold_placed hold_closed";
 /// Fields that state no fact about the ledger, or that only route a message.
@@ -114,6 +114,8 @@ fn change_value(value: &Value) -> Option<Value> {
         Value::String(text) => match (text.as_str(), text.parse::<u64>()) {
             ("buy", _) => "sell".into(),
             ("applied", _) => "overflow".into(),
+            ("maker_fill", _) => "taker_fill".into(),
+            ("requested", _) => "evicted".into(),
             ("captured", _) => "voided".into(),
             ("executed" | "expired", _) => "superseded".into(),
             ("superseded", _) => "expired".into(),

@@ -35,6 +35,9 @@ fn clear_generated_fields(mut instruction: Instruction) -> Instruction {
     match &mut instruction {
         Instruction::PlaceHold { expiry_slot, .. } => *expiry_slot = Slot(0),
         Instruction::PlaceOrder { quote, .. } => quote.client_order_id = 0,
+        Instruction::PlaceExpiringOrder { quote, expiry_slot, .. } => {
+            (quote.client_order_id, *expiry_slot) = (0, Slot(0))
+        }
         _ => {}
     }
     instruction

@@ -1,0 +1,116 @@
+//! `mesa order events`: prints a wallet's order events.
+
+use mesa_api::methods::GetWallet;
+use mesa_api::{Commitment, MarketSeat, Notification, Topic, Update};
+use mesa_types::MarketId;
+
+use crate::output::OutputFormat;
+use crate::user::catalog::Catalog;
+use crate::user::format::{escape_for_terminal, format_name};
+use crate::user::keys::OwnerArguments;
+use crate::user::network::CommitmentArgument;
+
+#[derive(clap::Args)]
+pub struct EventArguments {
+    #[command(flatten)]
+    owner: OwnerArguments,
+    /// Print the events of the blocks above this height. Without it, --follow starts with the resting orders.
+    #[arg(long, required_unless_present = "follow")]
+    after_height: Option<u64>,
+    /// Wait for new events instead of ending at the latest block.
+    #[arg(long)]
+    follow: bool,
+    /// The commitment of the printed blocks.
+    #[arg(long, value_enum, default_value = "confirmed")]
+    commitment: CommitmentArgument,
+}
+
+impl super::Arguments {
+    pub(super) async fn print_events(
+        &self,
+        arguments: &EventArguments,
+        output: OutputFormat,
+    ) -> anyhow::Result<()> {
+        let client = self.network.connect_client().await?;
+        let wallet = arguments.owner.resolve_wallet(&client).await?;
+        let mut catalog = Catalog::read(&client).await?;
+        let market =
+            self.market.as_ref().map(|name| catalog.find_market(name).map(|market| market.id)).transpose()?;
+        let commitment = Commitment::from(arguments.commitment);
+        let last_height = client.read(&GetWallet { wallet }, commitment.into()).await?.context.height;
+        let mut subscription =
+            client.subscribe(Topic::Orders { wallet }, commitment, arguments.after_height).await?;
+        let mut height = arguments.after_height.unwrap_or(0);
+        while arguments.follow || height < last_height {
+            let mut notification = subscription.receive_notification().await?;
+            height = notification.context.height;
+            if let Some(highest_market) = retain_market(&mut notification.update, market) {
+                if highest_market.to_index() >= catalog.markets.len() {
+                    catalog = Catalog::read(&client).await?;
+                }
+                output.print_result(&notification, || format_notification(&catalog, &notification))?;
+            }
+        }
+        eprintln!("To continue, pass --after-height {height}");
+        Ok(())
+    }
+}
+
+/// Removes the items outside `market`, if that is given. Returns the highest market of the remaining ones.
+fn retain_market(update: &mut Update, market: Option<MarketId>) -> Option<MarketId> {
+    let is_selected = |id| market.is_none_or(|market| market == id);
+    match update {
+        Update::OrdersSnapshot { seats } => {
+            seats.retain(|item| is_selected(item.market) && !item.seat.orders.is_empty());
+            seats.iter().map(|item| item.market).max()
+        }
+        Update::Orders { events } => {
+            events.retain(|event| is_selected(event.market));
+            events.iter().map(|event| event.market).max()
+        }
+        _ => None,
+    }
+}
+
+fn format_notification(catalog: &Catalog, notification: &Notification) -> String {
+    let format_line = |market: MarketId, id: u64, kind: &str, side, quantity: u64, price: u64| {
+        let (market, price) = match catalog.markets.get(market.to_index()) {
+            Some(info) => (catalog.format_market_name(info), catalog.format_funds(info.quote_asset, price)),
+            None => (format!("market {market}"), format!("{price} minor units")),
+        };
+        let (height, side) = (notification.context.height, format_name(&side));
+        format!("{height}  {market}  order {id}  {kind}: {side} {quantity} at {price}")
+    };
+    let mut lines = Vec::new();
+    match &notification.update {
+        Update::OrdersSnapshot { seats } => {
+            for MarketSeat { market, seat } in seats {
+                lines.extend(seat.orders.iter().map(|order| {
+                    format_line(
+                        *market,
+                        order.client_order_id,
+                        "resting",
+                        order.side,
+                        order.quantity,
+                        order.price,
+                    )
+                }));
+            }
+        }
+        Update::Orders { events } => lines.extend(events.iter().map(|event| {
+            let cause = event.cause.as_ref().map_or(String::new(), |cause| format!(" ({cause})"));
+            let kind = format_name(&event.kind) + &escape_for_terminal(&cause);
+            let line = format_line(
+                event.market,
+                event.client_order_id,
+                &kind,
+                event.side,
+                event.quantity,
+                event.price,
+            );
+            format!("{line}, {} remaining", event.remaining)
+        })),
+        _ => {}
+    }
+    lines.join("\n")
+}
