@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::{Query, State};
 use axum::routing::get;
 use axum::{Json, Router};
-use mesa_api::{WalletAddress, WalletName};
+use mesa_api::{InheritedAddresses, WalletAddress, WalletName};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -25,8 +25,8 @@ async fn resolve_wallet(
     State(monitor): State<Arc<Monitor>>,
     Query(query): Query<WalletQuery>,
 ) -> Json<Value> {
-    let chain_id = &monitor.node.chain_id;
-    Json(match query.wallet.parse().and_then(|name: WalletName| name.resolve_wallet(chain_id)) {
+    let (chain_id, inherited) = (&monitor.node.chain_id, InheritedAddresses::from_name(&monitor.chain_name));
+    Json(match query.wallet.parse().and_then(|name: WalletName| inherited.resolve_wallet(chain_id, name)) {
         Ok(wallet) => json!({"wallet": wallet, "address": WalletAddress::new(chain_id, wallet)}),
         Err(error) => json!({"error": error.to_string()}),
     })
