@@ -1,5 +1,7 @@
 //! The stateless first stage: block id, decoding, transaction ids and signature verdicts.
 
+use std::sync::Arc;
+
 use crate::assignment::SignatureAssignment;
 use crate::cursor::Cursor;
 use crate::message_hash::hash_messages;
@@ -142,6 +144,7 @@ impl Entry {
 }
 
 /// A valid block, ready for [`Auditor::execute_block`](crate::Auditor::execute_block).
+#[derive(Clone)]
 pub struct CheckedBlock {
     /// `K(0xB1 || header)`.
     pub block_id: Hash,
@@ -150,13 +153,20 @@ pub struct CheckedBlock {
     /// The number of entries in the payload.
     pub entry_count: usize,
     /// The entries that static costs alone do not put beyond the block's cost limit.
-    pub(crate) entries: Vec<Entry>,
+    pub(crate) entries: Arc<Vec<Entry>>,
+    has_only_valid_signatures: bool,
 }
 
 impl CheckedBlock {
     /// Whether every signature that was verified is valid.
     pub fn has_only_valid_signatures(&self) -> bool {
-        self.entries.iter().all(|entry| entry.transaction.is_none() || entry.has_valid_signatures)
+        self.has_only_valid_signatures
+    }
+
+    fn with_entries(self, entries: Vec<Entry>) -> Self {
+        let has_only_valid_signatures =
+            entries.iter().all(|entry| entry.has_valid_signatures || entry.transaction.is_none());
+        Self { entries: Arc::new(entries), has_only_valid_signatures, ..self }
     }
 }
 
@@ -224,9 +234,9 @@ impl BlockChecker {
         assignment: Option<&SignatureAssignment>,
         cache: Option<&VerdictCache>,
     ) -> Result<CheckedBlock, BlockError> {
-        let (mut block, entry_bytes) = self.split_block(header, payload)?;
+        let (block, entry_bytes) = self.split_block(header, payload)?;
         let (mut signatures, mut unverified_counts) = (Vec::new(), vec![0u8; entry_bytes.len()]);
-        block.entries = self.decode_entries(
+        let mut entries = self.decode_entries(
             &entry_bytes,
             block.header.version,
             self.block_cost_limit,
@@ -246,9 +256,9 @@ impl BlockChecker {
         for entry_index in select_valid_signatures(self.verifier, &signatures, thread_count, ends_at_invalid)
         {
             unverified_counts[entry_index] -= 1;
-            block.entries[entry_index].has_valid_signatures = unverified_counts[entry_index] == 0;
+            entries[entry_index].has_valid_signatures = unverified_counts[entry_index] == 0;
         }
-        Ok(block)
+        Ok(block.with_entries(entries))
     }
 
     /// Like [`check_block`](Self::check_block), but takes `verdicts[i]` as whether all signatures of entry `i` are
@@ -259,11 +269,11 @@ impl BlockChecker {
         payload: &[u8],
         verdicts: &[bool],
     ) -> Result<CheckedBlock, BlockError> {
-        let (mut block, entry_bytes) = self.split_block(header, payload)?;
+        let (block, entry_bytes) = self.split_block(header, payload)?;
         if verdicts.len() != block.entry_count {
             return Err(BlockError::VerdictCount { expected: block.entry_count, actual: verdicts.len() });
         }
-        block.entries = self.decode_entries(
+        let entries = self.decode_entries(
             &entry_bytes,
             block.header.version,
             self.block_cost_limit,
@@ -273,7 +283,7 @@ impl BlockChecker {
                 }
             },
         );
-        Ok(block)
+        Ok(block.with_entries(entries))
     }
 
     /// Returns the block without its entries, and their bytes.
@@ -294,7 +304,13 @@ impl BlockChecker {
         let block_id =
             blake3::Hasher::new_keyed(&self.chain_id).update(&[0xB1]).update(header_bytes).finalize().into();
         Ok((
-            CheckedBlock { block_id, header, entry_count: entry_bytes.len(), entries: Vec::new() },
+            CheckedBlock {
+                block_id,
+                header,
+                entry_count: entry_bytes.len(),
+                entries: Arc::default(),
+                has_only_valid_signatures: true,
+            },
             entry_bytes,
         ))
     }

@@ -1,9 +1,10 @@
 //! The state hash, maintained at a cost proportional to what changed.
 
 use bytemuck::Pod;
+use parking_lot::Mutex;
 
 use crate::column::Column;
-use crate::merkle::{Tree, build_column, hash_records};
+use crate::merkle::{StalePaths, Tree, build_column, hash_records};
 use crate::records::{Global, Market, Record};
 use crate::state::{Book, MinorChanges, State, StateChanges};
 use crate::validators::Governance;
@@ -74,15 +75,25 @@ impl TableTree {
         Self { tree: Tree::from_leaves(&leaves, max_count), leaves, length }
     }
 
-    pub fn update_records<T: Pod>(&mut self, records: &[T], changed_indexes: &[u32]) {
+    fn update_records<T: Pod>(&mut self, records: &[T], changed_indexes: &[u32]) {
+        let paths = self.start_update(records, changed_indexes);
+        self.finish_update(paths);
+    }
+
+    pub fn finish_update(&mut self, paths: StalePaths) {
+        self.tree.finish_update(paths);
+    }
+
+    /// Runs the part of an update that reads `records`.
+    pub fn start_update<T: Pod>(&mut self, records: &[T], changed_indexes: &[u32]) -> StalePaths {
         self.length = records.len();
         if is_leaf::<T>() {
-            return self.tree.update_paths(bytemuck::cast_slice(records), changed_indexes);
+            return self.tree.start_update(bytemuck::cast_slice(records), changed_indexes);
         }
         let stored_count = changed_indexes.partition_point(|index| (*index as usize) < records.len());
         self.leaves.resize(records.len());
         hash_records(&mut self.leaves, records, stored_count, |position| changed_indexes[position] as usize);
-        self.tree.update_paths(&self.leaves, changed_indexes);
+        self.tree.start_update(&self.leaves, changed_indexes)
     }
 
     fn get_commit(&self) -> Commit {
@@ -142,9 +153,9 @@ impl MinorTrees {
 
 /// The three fields can be updated concurrently.
 pub struct Commitment {
-    pub wallets: TableTree,
-    pub accounts: TableTree,
-    pub minor: MinorTrees,
+    pub wallets: Mutex<TableTree>,
+    pub accounts: Mutex<TableTree>,
+    pub minor: Mutex<MinorTrees>,
 }
 
 impl Commitment {
@@ -165,28 +176,22 @@ impl Commitment {
             market_leaves,
         };
         Self {
-            wallets: TableTree::from_table(&state.wallets),
-            accounts: TableTree::from_table(&state.accounts),
-            minor,
+            wallets: TableTree::from_table(&state.wallets).into(),
+            accounts: TableTree::from_table(&state.accounts).into(),
+            minor: minor.into(),
         }
     }
 
     /// Follows `state` after `changes` were either applied or reverted.
-    pub fn update_tables(&mut self, state: &State, changes: &StateChanges) {
-        self.wallets.update_records(&state.wallets, &changes.wallets.indexes);
-        self.accounts.update_records(&state.accounts, &changes.accounts.indexes);
-        self.minor.update_tables(state, &changes.minor);
+    pub fn update_tables(&self, state: &State, changes: &StateChanges) {
+        self.wallets.lock().update_records(&state.wallets, &changes.wallets.indexes);
+        self.accounts.lock().update_records(&state.accounts, &changes.accounts.indexes);
+        self.minor.lock().update_tables(state, &changes.minor);
     }
 
     pub fn compute_state_hash(&self, global: &Global) -> Hash {
-        let tables = [
-            &self.wallets,
-            &self.accounts,
-            &self.minor.assets,
-            &self.minor.holds,
-            &self.minor.markets,
-            &self.minor.policies,
-        ];
-        hash_state(global, tables.map(TableTree::get_commit), self.minor.governance_hashes)
+        let (wallets, accounts, minor) = (self.wallets.lock(), self.accounts.lock(), self.minor.lock());
+        let tables = [&*wallets, &accounts, &minor.assets, &minor.holds, &minor.markets, &minor.policies];
+        hash_state(global, tables.map(TableTree::get_commit), minor.governance_hashes)
     }
 }

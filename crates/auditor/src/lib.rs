@@ -17,6 +17,7 @@ mod auditor;
 mod block;
 mod column;
 mod commitment;
+mod completion;
 mod cpu;
 mod cursor;
 mod events;
@@ -51,6 +52,7 @@ mod test_support;
 pub use assignment::SignatureAssignment;
 pub use auditor::{Auditor, BlockResult, ExecuteError, Head, UnknownBlock};
 pub use block::{BlockChecker, BlockError, BlockHeader, CheckedBlock, LATEST_RULES_VERSION};
+pub use completion::PendingBlock;
 pub use events::{Event, Events, OrderEvent, Posting, Receipt};
 #[cfg(feature = "fault-injection")]
 pub use fault::Fault;

@@ -141,6 +141,21 @@ fn replace_with_parents(indexes: &mut Vec<u32>) {
     indexes.truncate(parent_count);
 }
 
+/// Rehashes the parents of the `children` at `indexes`, and replaces `indexes` with those of the parents.
+fn update_level(level: &mut Column<Hash>, children: &[Hash], indexes: &mut Vec<u32>) {
+    if indexes.is_empty() {
+        return;
+    }
+    level.resize(children.len().div_ceil(4));
+    replace_with_parents(indexes);
+    let stored_count = indexes.partition_point(|index| (*index as usize) < level.len());
+    hash_nodes(level, children, stored_count, |position| indexes[position] as usize);
+}
+
+/// The indexes of the lowest nodes whose ancestors are yet to be rehashed.
+#[must_use]
+pub struct StalePaths(Vec<u32>);
+
 /// The interior nodes over leaves that the caller stores.
 pub struct Tree {
     /// From the leaves' parents to the root. A level omits the nodes that have no stored child.
@@ -163,19 +178,18 @@ impl Tree {
         Self { levels }
     }
 
-    /// Rehashes the paths above `changed_indexes`: the ascending indexes of all written, appended and removed leaves.
-    pub fn update_paths(&mut self, leaves: &[Hash], changed_indexes: &[u32]) {
-        if changed_indexes.is_empty() {
-            return;
-        }
-        let mut indexes = changed_indexes.to_vec();
-        let mut children = leaves;
-        for level in &mut self.levels {
-            level.resize(children.len().div_ceil(4));
-            replace_with_parents(&mut indexes);
-            let stored_count = indexes.partition_point(|index| (*index as usize) < level.len());
-            hash_nodes(level, children, stored_count, |position| indexes[position] as usize);
-            children = level;
+    /// Rehashes the parents of `indexes`: the ascending indexes of all written, appended and removed leaves. The tree is
+    /// consistent again after `finish_update`, which reads no leaf.
+    pub fn start_update(&mut self, leaves: &[Hash], indexes: &[u32]) -> StalePaths {
+        let mut indexes = indexes.to_vec();
+        update_level(&mut self.levels[0], leaves, &mut indexes);
+        StalePaths(indexes)
+    }
+
+    pub fn finish_update(&mut self, StalePaths(mut indexes): StalePaths) {
+        for height in 1..DEPTH {
+            let (lower_levels, upper_levels) = self.levels.split_at_mut(height);
+            update_level(&mut upper_levels[0], &lower_levels[height - 1], &mut indexes);
         }
     }
 
@@ -213,7 +227,8 @@ mod tests {
                 leaves[index as usize] =
                     if is_zero { ZERO } else { [(index as usize + round) as u8 | 1; 32] };
             }
-            tree.update_paths(&leaves, &changed);
+            let paths = tree.start_update(&leaves, &changed);
+            tree.finish_update(paths);
             let expected = compute_reference_root(&leaves, DEPTH as u32);
             assert_eq!(tree.get_root(), expected, "length {length}");
             assert_eq!(Tree::from_leaves(&leaves, 1025).get_root(), expected);

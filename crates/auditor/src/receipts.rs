@@ -105,6 +105,7 @@ pub struct Savepoint {
 }
 
 /// The receipts of one block. Events are added to the open receipt.
+#[derive(Default)]
 pub struct Receipts {
     pub bytes: Vec<u8>,
     /// The offset of each receipt in `bytes`, followed by the end of the last one.

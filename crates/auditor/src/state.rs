@@ -124,7 +124,7 @@ impl Book {
 
 pub struct State {
     pub chain_id: Hash,
-    pub genesis: Option<GenesisValidators>,
+    pub genesis: Option<Arc<GenesisValidators>>,
     pub global: Global,
     pub governance: Option<Arc<Governance>>,
     /// The values at the start of the block.
@@ -149,11 +149,11 @@ pub struct BookChanges {
     pub orders: Changes<Order>,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StateChanges {
-    pub wallets: Changes<Wallet>,
-    pub accounts: Changes<Account>,
-    pub minor: MinorChanges,
+    pub wallets: Arc<Changes<Wallet>>,
+    pub accounts: Arc<Changes<Account>>,
+    pub minor: Arc<MinorChanges>,
 }
 
 /// The changes to everything but wallets and accounts.

@@ -54,7 +54,7 @@ pub(crate) struct PrimaryOutcome {
 }
 
 pub(crate) struct AuditOutcome {
-    /// The error says why the auditor refused the block; it is then still at the parent.
+    /// The error says why the auditor refused the block.
     pub(crate) result: Result<Audit, String>,
     /// Whether the auditor's library rejected a signature.
     pub(crate) has_invalid_signature: bool,
@@ -200,19 +200,28 @@ impl Executors {
             #[cfg(feature = "fault-injection")]
             auditor.lock().set_fault(options.faults.auditor_fault);
             let (checked, verify_duration) = checked.recv().expect("every block is checked once");
-            let (result, execute_duration) = measure_duration(|| {
-                let mut auditor = auditor.lock();
-                let checked = checked.as_ref().map_err(ToString::to_string)?;
-                let result = Arc::new(auditor.execute_block(checked).map_err(|error| error.to_string())?);
-                if let Some(observe_audit) = observe_audit {
-                    observe_audit(&auditor, &audited_block, &result);
+            let (start_time, has_invalid_signature) = (Instant::now(), has_invalid_signature(&checked));
+            let send_outcome = move |result| {
+                let execute_duration = start_time.elapsed();
+                audit_sender
+                    .send(AuditOutcome { result, has_invalid_signature, verify_duration, execute_duration })
+                    .ok();
+            };
+            let mut auditor = auditor.lock();
+            let pending = match checked.map(|checked| auditor.start_block(&checked)) {
+                Ok(Ok(pending)) => pending,
+                Ok(Err(error)) => return send_outcome(Err(error.to_string())),
+                Err(error) => return send_outcome(Err(error.to_string())),
+            };
+            let observe_result = observe_audit.map(|observe_audit| observe_audit(&auditor, &audited_block));
+            let markets = auditor.get_table_bytes(Table::Markets).to_vec();
+            pending.deliver_result(move |result| {
+                let result = result.map(Arc::new).map_err(|violation| violation.to_string());
+                if let (Some(observe_result), Ok(result)) = (observe_result, &result) {
+                    observe_result(result.clone());
                 }
-                Ok(Audit { result, markets: auditor.get_table_bytes(Table::Markets).to_vec() })
+                send_outcome(result.map(|result| Audit { result, markets }))
             });
-            let has_invalid_signature = has_invalid_signature(&checked);
-            audit_sender
-                .send(AuditOutcome { result, has_invalid_signature, verify_duration, execute_duration })
-                .ok();
         };
         if is_inline {
             run_auditor();

@@ -9,8 +9,10 @@ use mesa_types::state::StateTables;
 use mesa_types::{Block, BlockId, BlockResult, ExecutedBlock, GenesisValidators, Hash};
 
 /// Runs on the auditor's thread after each block that it executes, on any fork and before the comparison. The auditor
-/// is at that block. It delays the vote, so it must be quick.
-pub type AuditObserver = Arc<dyn Fn(&Auditor, &Block, &Arc<AuditResult>) + Send + Sync>;
+/// has that block's records, but its head must not be requested. The returned function receives the result on any
+/// thread, unless an invariant fails. Both delay the vote, so they must be quick.
+pub type AuditObserver =
+    Arc<dyn Fn(&Auditor, &Block) -> Box<dyn FnOnce(Arc<AuditResult>) + Send> + Send + Sync>;
 
 /// The guard's settings.
 #[derive(Clone, Debug)]

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, bounded};
+use mesa_auditor::records::{Account, Global, Wallet};
 use mesa_auditor::{Auditor, BlockHeader, BlockResult, Hash, Table, ValidatorSet};
 use parking_lot::Mutex;
 
@@ -80,6 +81,16 @@ struct Progress {
     confirmed_slot: u64,
 }
 
+/// What [`Feed::sample_state`] read from the auditor after a block.
+pub struct StateSample {
+    global: Global,
+    wallet_count: u32,
+    account_count: u32,
+    sampled_wallets: Vec<(u32, Wallet)>,
+    sampled_accounts: Vec<(u32, Account)>,
+    tables: Option<SmallTables>,
+}
+
 /// Collects what the checker compares.
 pub struct Feed {
     pub(crate) source: Source,
@@ -135,14 +146,18 @@ impl Feed {
         payload: Bytes,
         result: Arc<BlockResult>,
     ) {
-        let header = BlockHeader::decode(header_bytes).expect("the auditor has executed the block");
-        let mut state = BlockState {
-            result,
+        self.record_block(self.sample_state(auditor), header_bytes, payload, result);
+    }
+
+    /// The first half of [`Self::observe_block`], which needs the block's records but not its result.
+    pub fn sample_state(&self, auditor: &Auditor) -> StateSample {
+        let mut state = StateSample {
             global: *auditor.get_global(),
             wallet_count: auditor.get_table_length(Table::Wallets),
             account_count: auditor.get_table_length(Table::Accounts),
             sampled_wallets: Vec::new(),
             sampled_accounts: Vec::new(),
+            tables: None,
         };
         let requests = std::mem::take(&mut *self.sample_requests.lock());
         for request in requests {
@@ -158,9 +173,25 @@ impl Feed {
                 }
             }
         }
-        let tables = self.needs_tables.swap(false, Ordering::Relaxed).then(|| copy_small_tables(auditor));
+        state.tables = self.needs_tables.swap(false, Ordering::Relaxed).then(|| copy_small_tables(auditor));
+        state
+    }
+
+    /// The second half of [`Self::observe_block`].
+    pub fn record_block(
+        &self,
+        sample: StateSample,
+        header_bytes: &[u8],
+        payload: Bytes,
+        result: Arc<BlockResult>,
+    ) {
+        let header = BlockHeader::decode(header_bytes).expect("the auditor has executed the block");
+        let StateSample { global, wallet_count, account_count, sampled_wallets, sampled_accounts, tables } =
+            sample;
+        let state =
+            BlockState { result, global, wallet_count, account_count, sampled_wallets, sampled_accounts };
         let block = AuditedBlock::new(
-            auditor.get_head(),
+            state.result.head,
             header,
             header_bytes.to_vec(),
             payload,

@@ -47,13 +47,12 @@ impl ServedCheck {
         let reference = guard.inspect_auditor(|auditor| Reference::new(auditor, handle_mismatch));
         let feed = Feed::from_reference(reference.clone(), settings.tuning.served_check_cpu_percent > 0.0);
         let observer_feed = feed.clone();
-        guard.set_audit_observer(Arc::new(move |auditor, block, result| {
-            observer_feed.observe_block(
-                auditor,
-                &block.get_header().encode(),
-                block.get_payload().clone(),
-                result.clone(),
-            )
+        guard.set_audit_observer(Arc::new(move |auditor, block| {
+            let (feed, block, sample) =
+                (observer_feed.clone(), block.clone(), observer_feed.sample_state(auditor));
+            Box::new(move |result| {
+                feed.record_block(sample, &block.get_header().encode(), block.get_payload().clone(), result)
+            })
         }))?;
         Ok(Self {
             feed,

@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, RandomState};
 
 use bytemuck::Pod;
 
+use super::excerpt::TableExcerpt;
 use super::{Verdict, ensure_invariant, violate_invariant};
 use crate::prefetch::{prefetch_item, prefetch_value};
 use crate::table::Changes;
@@ -13,7 +14,7 @@ use crate::table::Changes;
 pub struct ExpectedRecords<'a, T> {
     record_name: &'static str,
     /// The table after the block.
-    table: &'a [T],
+    table: &'a TableExcerpt<T>,
     changes: &'a Changes<T>,
     values: Vec<T>,
     /// The table's length so far.
@@ -26,7 +27,7 @@ pub struct ExpectedRecords<'a, T> {
 }
 
 impl<'a, T: Pod + Debug> ExpectedRecords<'a, T> {
-    pub fn new(record_name: &'static str, table: &'a [T], changes: &'a Changes<T>) -> Self {
+    pub fn new(record_name: &'static str, table: &'a TableExcerpt<T>, changes: &'a Changes<T>) -> Self {
         let bucket_count = (2 * changes.indexes.len()).next_power_of_two().max(2);
         let mut records = Self {
             record_name,
@@ -78,13 +79,15 @@ impl<'a, T: Pod + Debug> ExpectedRecords<'a, T> {
         prefetch_item(&self.values, (self.buckets[self.hash_index(index)][1] as usize).wrapping_sub(1));
     }
 
-    /// Returns the current value of a record, written or not.
+    /// Returns the current value of a record that is written or in the excerpt.
     #[inline]
     pub fn find_record(&self, index: u32) -> Option<&T> {
         if index >= self.length {
             return None;
         }
-        self.find_position(index).map(|position| &self.values[position]).or(self.table.get(index as usize))
+        self.find_position(index)
+            .map(|position| &self.values[position])
+            .or_else(|| self.table.records.get(&index))
     }
 
     /// Returns a record that exists so far and that the block wrote.
@@ -115,7 +118,7 @@ impl<'a, T: Pod + Debug> ExpectedRecords<'a, T> {
                 );
             }
         }
-        let (actual, expected) = (self.table.len(), self.length as usize);
+        let (actual, expected) = (self.table.length, self.length as usize);
         ensure_invariant!(
             8,
             actual == expected,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Execution, Verdict, ensure_invariant, expect_event, violate_invariant};
+use super::{Execution, StateExcerpt, Verdict, ensure_invariant, expect_event, violate_invariant};
 use crate::events::{Event, Events};
 use crate::signatures::{SignedDigest, verify_signatures};
 use crate::validators::{ChangeApproval, Governance, Member, ValidatorChange, ValidatorSet};
@@ -10,7 +10,7 @@ use crate::validators::{ChangeApproval, Governance, Member, ValidatorChange, Val
 /// Follows an applied `approve_change`. `expected` is the record that the earlier entries imply.
 #[cold]
 pub fn follow_approval(
-    execution: Execution,
+    execution: Execution<&StateExcerpt>,
     expected: &mut Option<Arc<Governance>>,
     ChangeApproval { change, change_bytes, validator, signature }: &ChangeApproval,
     events: &mut Events,
@@ -38,7 +38,7 @@ pub fn follow_approval(
         return Ok(());
     }
     // A scheduled set is pending for the rest of its block, so it is the one in the state.
-    let next_set = state.governance.as_ref().map(|governance| &*governance.set);
+    let next_set = execution.changes.settings[1].governance.as_ref().map(|governance| &*governance.set);
     let Some(next_set) = next_set.filter(|next_set| is_signed_successor(set, next_set, change, slot)) else {
         violate_invariant!(8, "the scheduled set differs from the approved change {}", change.number);
     };
@@ -70,7 +70,7 @@ fn is_signed_successor(
 }
 
 /// Ends the block.
-pub fn compare_settings(execution: Execution, expected: &Option<Arc<Governance>>) -> Verdict {
+pub fn compare_settings(execution: Execution<&StateExcerpt>, expected: &Option<Arc<Governance>>) -> Verdict {
     let [before, after] = &execution.changes.settings;
     ensure_invariant!(
         8,

@@ -6,6 +6,7 @@
 
 mod book;
 mod conservation;
+mod excerpt;
 mod expected_records;
 mod governance;
 mod markets;
@@ -21,6 +22,7 @@ use crate::receipts::Receipts;
 use crate::records::{Account, Wallet};
 use crate::state::{MinorChanges, State};
 use crate::table::Changes;
+pub use excerpt::StateExcerpt;
 pub use summaries::Summaries;
 
 /// A broken invariant.
@@ -62,21 +64,23 @@ pub(crate) use {ensure_invariant, violate_invariant};
 
 /// A block that the programs have run. Its three checks are independent and may run concurrently.
 #[derive(Clone, Copy)]
-pub struct Execution<'a> {
-    /// The state after the block.
-    pub state: &'a State,
+pub struct Execution<'a, S = &'a State> {
+    /// The state after the block, or an excerpt of it.
+    pub state: S,
     pub changes: &'a MinorChanges,
     pub block: &'a CheckedBlock,
     pub receipts: &'a Receipts,
     pub fault: Option<Fault>,
 }
 
-impl<'a> Execution<'a> {
+impl Execution<'_, &StateExcerpt> {
     /// Checks signers, nonces, fees, postings, holds and the registry against the signed transactions.
     pub fn check_payments(self, wallets: &Changes<Wallet>, accounts: &Changes<Account>) -> Verdict {
         payments::check_payments(self, wallets, accounts)
     }
+}
 
+impl Execution<'_> {
     /// Checks supplies and held amounts.
     pub fn check_totals(self, accounts: &Changes<Account>) -> Verdict {
         conservation::check_supplies(self.state, accounts, self.changes)?;
@@ -93,7 +97,9 @@ impl<'a> Execution<'a> {
         markets::check_markets(self, summaries)?;
         summaries.check_deadlines(self.state, &self.block.header, self.get_block_receipt()?)
     }
+}
 
+impl<'a, S: Copy> Execution<'a, S> {
     fn get_receipt(self, index: usize) -> Verdict<Receipt<'a>> {
         match self.receipts.find_receipt(index).and_then(Receipt::decode) {
             Some(receipt) => Ok(receipt),

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use super::expected_records::ExpectedRecords;
 use super::governance::{compare_settings, follow_approval};
 use super::signers::{compare_wallets, follow_signers, has_guardian_quorum};
-use super::{Execution, Verdict, ensure_invariant, expect_event, expect_no_event, violate_invariant};
+use super::{
+    Execution, StateExcerpt, Verdict, ensure_invariant, expect_event, expect_no_event, violate_invariant,
+};
 use crate::ZERO;
 use crate::block::Entry;
 use crate::events::{Event, Events, Posting, Receipt};
@@ -22,7 +24,7 @@ use crate::validators::Governance;
 const PREFETCH_DISTANCE: usize = 4;
 
 struct PaymentCheck<'a> {
-    execution: Execution<'a>,
+    execution: Execution<'a, &'a StateExcerpt>,
     wallets: ExpectedRecords<'a, Wallet>,
     accounts: ExpectedRecords<'a, Account>,
     assets: ExpectedRecords<'a, Asset>,
@@ -40,7 +42,7 @@ fn collect_live_holds(holds: &[Hold]) -> HashMap<(u32, u32, u64), Hold> {
 }
 
 pub fn check_payments(
-    execution: Execution,
+    execution: Execution<&StateExcerpt>,
     wallets: &Changes<Wallet>,
     accounts: &Changes<Account>,
 ) -> Verdict {
@@ -208,7 +210,7 @@ impl PaymentCheck<'_> {
                     self.market_count,
                     Market { base_asset, quote_asset, tick_size, lot_size, next_sequence: 0 },
                 );
-                let record = self.execution.state.markets.find_record(market);
+                let record = self.execution.state.markets.get(market as usize);
                 let has_terms = record.is_some_and(|record| Market { next_sequence: 0, ..*record } == terms);
                 ensure_invariant!(8, has_terms, "market {market} is {record:?}, expected {terms:?}");
                 self.market_count += 1;

@@ -105,7 +105,9 @@ impl Case {
     #[track_caller]
     fn assert_transaction_bug_violates(&self, invariant: u8, plant_bug: impl FnOnce(&mut Transaction)) {
         self.assert_bug_violates(invariant, |_, block| {
-            plant_bug(block.entries.last_mut().unwrap().transaction.as_mut().unwrap())
+            plant_bug(
+                Arc::get_mut(&mut block.entries).unwrap().last_mut().unwrap().transaction.as_mut().unwrap(),
+            )
         });
     }
 

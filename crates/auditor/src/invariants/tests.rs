@@ -2,7 +2,7 @@
 
 use bytemuck::Zeroable;
 
-use super::{Execution, Summaries, merge_verdicts};
+use super::{Execution, StateExcerpt, Summaries, merge_verdicts};
 use crate::block::CheckedBlock;
 use crate::programs::run_block;
 use crate::receipts::Receipts;
@@ -51,11 +51,14 @@ pub(super) fn check_block(
     let (wallets, accounts) = (&state.wallets.list_changes(), &state.accounts.list_changes());
     let changes = &state.list_minor_changes();
     state.clear_logs();
-    let execution = Execution { state, changes, block, receipts, fault: None };
+    let execution = Execution { state: &*state, changes, block, receipts, fault: None };
+    let mut excerpt = StateExcerpt::new(state, block, receipts);
+    excerpt.add_policies(state, &wallets.before);
     let verdicts = [
         execution.check_totals(accounts),
         execution.check_markets(summaries),
-        execution.check_payments(wallets, accounts),
+        Execution { state: &excerpt, changes, block, receipts, fault: None }
+            .check_payments(wallets, accounts),
     ];
     merge_verdicts(verdicts).err().map(|violation| violation.invariant)
 }

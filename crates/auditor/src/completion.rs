@@ -1,0 +1,167 @@
+//! The part of a block's checks and hashing that reads no state, and so may overlap the next block's programs.
+
+use std::sync::{Arc, LazyLock, OnceLock};
+
+use parking_lot::Mutex;
+use rayon::{Scope, ThreadPool, ThreadPoolBuilder};
+
+use crate::Hash;
+use crate::auditor::{BlockResult, Head};
+use crate::block::CheckedBlock;
+use crate::commitment::Commitment;
+use crate::fault::Fault;
+use crate::invariants::{Execution, StateExcerpt, Summaries, Verdict, Violation, merge_verdicts};
+use crate::receipts::Receipts;
+use crate::records::Global;
+use crate::state::{State, StateChanges};
+
+/// Smaller blocks, of up to about 300 transactions, stay on the calling thread, because waking `HASH_POOL` would take
+/// about as long as its share of the work.
+const MIN_PARALLEL_RECEIPT_BYTES: usize = 48 << 10;
+
+/// Hashes and checks the payments. On the global pool these tasks would wait behind signature batches.
+static HASH_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let builder =
+        ThreadPoolBuilder::new().num_threads(3).thread_name(|index| format!("auditor-hash-{index}"));
+    builder.build().expect("cannot start the auditor's hashing threads")
+});
+
+type ResultHandler = Box<dyn FnOnce(Result<BlockResult, Violation>) + Send>;
+
+/// What the tasks of one block have computed so far.
+#[derive(Default)]
+struct Outputs {
+    changes: Option<StateChanges>,
+    receipts_hash: Option<Hash>,
+    market_verdict: Option<Verdict>,
+    payment_verdict: Option<Verdict>,
+    handle_result: Option<ResultHandler>,
+}
+
+/// The inputs of a block's checks and hashing, after its programs have run.
+pub(crate) struct AppliedBlock {
+    pub block: CheckedBlock,
+    pub receipts: Receipts,
+    pub global: Global,
+    pub parent: Head,
+    /// At the parent. No other block uses it until `head` is set.
+    pub commitment: Arc<Commitment>,
+    pub head: Arc<OnceLock<Head>>,
+    pub fault: Option<Fault>,
+}
+
+/// Shared by the tasks of one block. The last one to drop it assembles the result.
+struct Completion {
+    applied: AppliedBlock,
+    outputs: Mutex<Outputs>,
+}
+
+/// A block that [`Auditor::start_block`](crate::Auditor::start_block) has applied. It cannot complete while this exists.
+pub struct PendingBlock(Arc<Completion>);
+
+impl PendingBlock {
+    /// Returns once `state` has been read. The commitment and `summaries` are updated whatever the verdict.
+    pub(crate) fn start_tasks(
+        applied: AppliedBlock,
+        state: &State,
+        summaries: &mut Summaries,
+    ) -> (Self, StateChanges) {
+        let completion = Arc::new(Completion { applied, outputs: Mutex::default() });
+        let AppliedBlock { ref block, ref receipts, ref commitment, fault, .. } = completion.applied;
+        // The first task that needs one of these computes it.
+        let account_writes = LazyLock::new(|| state.accounts.list_writes());
+        let accounts = LazyLock::new(|| Arc::new(state.accounts.collect_changes(&account_writes)));
+        let wallets = LazyLock::new(|| Arc::new(state.wallets.list_changes()));
+        let minor = LazyLock::new(|| Arc::new(state.list_minor_changes()));
+        let get_changes =
+            || StateChanges { accounts: accounts.clone(), wallets: wallets.clone(), minor: minor.clone() };
+        HASH_POOL.in_place_scope(|scope| {
+            completion.start_task(scope, || {
+                let paths = commitment.accounts.lock().start_update(&state.accounts, &account_writes.indexes);
+                |completion| completion.applied.commitment.accounts.lock().finish_update(paths)
+            });
+            completion.start_task(scope, || {
+                let mut excerpt = StateExcerpt::new(state, block, receipts);
+                let StateChanges { wallets, accounts, minor } = get_changes();
+                excerpt.add_policies(state, &wallets.before);
+                move |completion| {
+                    let AppliedBlock { block, receipts, .. } = &completion.applied;
+                    let execution = Execution { state: &excerpt, changes: &minor, block, receipts, fault };
+                    let verdict = execution.check_payments(&wallets, &accounts);
+                    completion.outputs.lock().payment_verdict = Some(verdict);
+                }
+            });
+            completion.start_task(scope, || {
+                let paths = commitment.wallets.lock().start_update(&state.wallets, &wallets.indexes);
+                |completion| {
+                    completion.applied.commitment.wallets.lock().finish_update(paths);
+                    let hash = completion.applied.receipts.compute_hash();
+                    completion.outputs.lock().receipts_hash = Some(hash);
+                }
+            });
+            // These read what the programs have left in this core's cache.
+            let execution = Execution { state, changes: &minor, block, receipts, fault };
+            commitment.minor.lock().update_tables(state, &minor);
+            let market_verdict = execution.check_markets(summaries);
+            let verdict = merge_verdicts([execution.check_totals(&accounts), market_verdict]);
+            completion.outputs.lock().market_verdict = Some(verdict);
+        });
+        completion.outputs.lock().changes = Some(get_changes());
+        (Self(completion), get_changes())
+    }
+
+    /// Passes the result to `handle_result`, on any thread and before the result of the next block. That function must
+    /// not wait for the auditor.
+    pub fn deliver_result(self, handle_result: impl FnOnce(Result<BlockResult, Violation>) + Send + 'static) {
+        self.0.outputs.lock().handle_result = Some(Box::new(handle_result));
+    }
+}
+
+impl Completion {
+    /// Runs `read_state` within `scope`, and then the function that it returns, for which `scope` does not wait.
+    fn start_task<'scope, F: FnOnce(&Self) + Send + 'static>(
+        self: &Arc<Self>,
+        scope: &Scope<'scope>,
+        read_state: impl FnOnce() -> F + Send + 'scope,
+    ) {
+        if self.applied.receipts.bytes.len() < MIN_PARALLEL_RECEIPT_BYTES {
+            return read_state()(self);
+        }
+        let completion = self.clone();
+        scope.spawn(|_| {
+            let finish_task = read_state();
+            HASH_POOL.spawn(move || finish_task(&completion));
+        });
+    }
+}
+
+impl Drop for Completion {
+    fn drop(&mut self) {
+        let Outputs {
+            changes: Some(changes),
+            receipts_hash: Some(receipts_hash),
+            market_verdict: Some(market_verdict),
+            payment_verdict: Some(payment_verdict),
+            handle_result,
+        } = std::mem::take(self.outputs.get_mut())
+        else {
+            // A task has panicked.
+            return;
+        };
+        let AppliedBlock { block, receipts, global, parent, commitment, .. } = &mut self.applied;
+        let head = Head {
+            chain_id: parent.chain_id,
+            slot: block.header.slot,
+            height: block.header.height,
+            block_id: block.block_id,
+            parent_result_hash: parent.compute_result_hash(),
+            state_hash: commitment.compute_state_hash(global),
+            receipts_hash,
+        };
+        if let Some(handle_result) = handle_result {
+            let verdict = merge_verdicts([market_verdict, payment_verdict]).map_err(|violation| *violation);
+            handle_result(verdict.map(|()| BlockResult::new(head, std::mem::take(receipts), changes)));
+        }
+        self.applied.head.get_or_init(|| head);
+    }
+}

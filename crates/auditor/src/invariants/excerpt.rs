@@ -1,0 +1,85 @@
+//! A copy of what the payments' check reads from the state besides the block's changes.
+
+use std::sync::Arc;
+
+use bytemuck::Pod;
+use foldhash::HashMap;
+
+use crate::Hash;
+use crate::block::CheckedBlock;
+use crate::events::{Event, Receipt};
+use crate::genesis::GenesisValidators;
+use crate::receipts::Receipts;
+use crate::records::{Account, Asset, Global, Market, Policy, Wallet};
+use crate::state::State;
+use crate::transaction::Instruction;
+
+/// The length and some records of a table.
+pub struct TableExcerpt<T> {
+    pub length: usize,
+    pub records: HashMap<u32, T>,
+}
+
+impl<T: Pod> TableExcerpt<T> {
+    fn new(table: &[T]) -> Self {
+        Self { length: table.len(), records: HashMap::default() }
+    }
+
+    fn add_record(&mut self, table: &[T], index: u32) {
+        self.records.extend(table.get(index as usize).map(|record| (index, *record)));
+    }
+}
+
+/// Holds, as of the end of a block, each record that a transaction may have used without writing it.
+pub struct StateExcerpt {
+    pub chain_id: Hash,
+    pub genesis: Option<Arc<GenesisValidators>>,
+    pub global: Global,
+    pub wallets: TableExcerpt<Wallet>,
+    pub policies: TableExcerpt<Policy>,
+    pub accounts: TableExcerpt<Account>,
+    pub assets: TableExcerpt<Asset>,
+    pub markets: Vec<Market>,
+}
+
+impl StateExcerpt {
+    /// Copies everything but the policies.
+    pub fn new(state: &State, block: &CheckedBlock, receipts: &Receipts) -> Self {
+        let mut excerpt = Self {
+            chain_id: state.chain_id,
+            genesis: state.genesis.clone(),
+            global: state.global,
+            wallets: TableExcerpt::new(&state.wallets),
+            policies: TableExcerpt::new(&state.policies),
+            accounts: TableExcerpt::new(&state.accounts),
+            assets: TableExcerpt::new(&state.assets),
+            markets: state.markets.to_vec(),
+        };
+        for (index, entry) in block.entries.iter().enumerate() {
+            let Some(transaction) = &entry.transaction else { continue };
+            let receipt = receipts.find_receipt(index).and_then(Receipt::decode);
+            if !matches!(receipt.and_then(|receipt| receipt.iter_events().next()), Some(Event::Fee(_))) {
+                excerpt.accounts.add_record(&state.accounts, transaction.fee_account);
+            }
+            for cosigner in &transaction.cosigners {
+                excerpt.wallets.add_record(&state.wallets, cosigner.wallet);
+            }
+            match transaction.instruction {
+                Instruction::VoidHold { hold } => excerpt.accounts.add_record(&state.accounts, hold.to),
+                Instruction::FreezeAccount { asset, .. } | Instruction::FreezeSeat { asset, .. } => {
+                    excerpt.assets.add_record(&state.assets, asset)
+                }
+                _ => {}
+            }
+        }
+        excerpt
+    }
+
+    /// Copies the policies of `written_wallets` and of the copied wallets.
+    pub fn add_policies(&mut self, state: &State, written_wallets: &[Wallet]) {
+        let wallets = written_wallets.iter().chain(self.wallets.records.values());
+        for index in wallets.filter_map(|wallet| wallet.policy.checked_sub(1)) {
+            self.policies.add_record(&state.policies, index);
+        }
+    }
+}
