@@ -122,7 +122,7 @@ impl Entry {
 
     /// Returns the sender's wallet, the fee account and the accounts of a transfer, for prefetching. Others are 0.
     #[inline]
-    pub fn list_likely_records(&self) -> [u32; 4] {
+    fn list_likely_records(&self) -> [u32; 4] {
         self.transaction.as_ref().map_or([0; 4], |transaction| {
             let (from, to) = match transaction.instruction {
                 Instruction::Transfer(leg) => (leg.from, leg.to),
@@ -154,6 +154,10 @@ pub struct CheckedBlock {
     pub entry_count: usize,
     /// The entries that static costs alone do not put beyond the block's cost limit.
     pub(crate) entries: Arc<Vec<Entry>>,
+    /// `Entry::list_likely_records` of each entry. This and the next list spare the later stages a pass over `entries`.
+    pub(crate) likely_records: Arc<[[u32; 4]]>,
+    /// The indexes of the well-formed entries whose instruction is not `transfer`.
+    pub(crate) non_transfer_indexes: Arc<[usize]>,
     has_only_valid_signatures: bool,
 }
 
@@ -164,9 +168,18 @@ impl CheckedBlock {
     }
 
     fn with_entries(self, entries: Vec<Entry>) -> Self {
-        let has_only_valid_signatures =
-            entries.iter().all(|entry| entry.has_valid_signatures || entry.transaction.is_none());
-        Self { entries: Arc::new(entries), has_only_valid_signatures, ..self }
+        let (mut non_transfer_indexes, mut has_only_valid_signatures) = (Vec::new(), true);
+        let likely_records = Arc::from_iter(entries.iter().enumerate().map(|(index, entry)| {
+            if let Some(transaction) = &entry.transaction {
+                has_only_valid_signatures &= entry.has_valid_signatures;
+                if !matches!(transaction.instruction, Instruction::Transfer(_)) {
+                    non_transfer_indexes.push(index);
+                }
+            }
+            entry.list_likely_records()
+        }));
+        let (entries, non_transfer_indexes) = (entries.into(), non_transfer_indexes.into());
+        Self { entries, likely_records, non_transfer_indexes, has_only_valid_signatures, ..self }
     }
 }
 
@@ -309,6 +322,8 @@ impl BlockChecker {
                 header,
                 entry_count: entry_bytes.len(),
                 entries: Arc::default(),
+                likely_records: Arc::default(),
+                non_transfer_indexes: Arc::default(),
                 has_only_valid_signatures: true,
             },
             entry_bytes,

@@ -81,6 +81,7 @@ impl PendingBlock {
                 |completion| completion.applied.commitment.accounts.lock().finish_update(paths)
             });
             completion.start_task(scope, || {
+                commitment.minor.lock().update_tables(state, &minor);
                 let mut excerpt = StateExcerpt::new(state, block, receipts);
                 let StateChanges { wallets, accounts, minor } = get_changes();
                 excerpt.add_policies(state, &wallets.before);
@@ -101,7 +102,6 @@ impl PendingBlock {
             });
             // These read what the programs have left in this core's cache.
             let execution = Execution { state, changes: &minor, block, receipts, fault };
-            commitment.minor.lock().update_tables(state, &minor);
             let market_verdict = execution.check_markets(summaries);
             let verdict = merge_verdicts([execution.check_totals(&accounts), market_verdict]);
             completion.outputs.lock().market_verdict = Some(verdict);

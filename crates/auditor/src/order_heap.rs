@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
+use crate::prefetch::{prefetch_item, prefetch_value};
 use crate::records::MAX_MARKET_ORDERS;
 
 /// Children per node. With more children, more nodes are leaves, whose removal moves the fewest others.
@@ -85,6 +86,15 @@ impl OrderHeap {
         let node = Node { priority, index };
         self.nodes.push(node);
         self.sift_up(self.nodes.len() - 1, node);
+    }
+
+    pub fn prefetch_position(&self, index: u32) {
+        prefetch_item(&self.positions, index as usize);
+    }
+
+    /// The heap must hold `index`.
+    pub fn prefetch_node(&self, index: u32) {
+        prefetch_value(&self.nodes[self.positions[index as usize] as usize]);
     }
 
     /// Removes `index`, which the heap must hold.

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::block::Entry;
 use crate::events::{Event, Events, OrderEvent, Receipt};
-use crate::prefetch::prefetch_slice;
+use crate::prefetch::{prefetch_item, prefetch_slice};
 use crate::receipts::Code;
 use crate::records::{BUY, MAX_MARKET_ORDERS, Order, SELL};
 use crate::transaction::{Instruction, NewOrder, Quote, TimeInForce, Transaction};
@@ -48,8 +48,9 @@ fn find_market(entry: &Entry) -> Option<(u32, &Transaction)> {
 pub fn check_markets(execution: Execution, summaries: &Summaries) -> Verdict {
     let mut activities: BTreeMap<u32, Activity> =
         execution.changes.books.iter().map(|changes| (changes.market, Activity::default())).collect();
-    for (index, entry) in execution.block.entries.iter().enumerate() {
-        if let Some((market, transaction)) = find_market(entry) {
+    for &index in execution.block.non_transfer_indexes.iter() {
+        if let Some((market, transaction)) = find_market(&execution.block.entries[index]) {
+            prefetch_item(&execution.receipts.offsets, index);
             activities.entry(market).or_default().transactions.push((index, transaction));
         }
     }

@@ -58,17 +58,13 @@ pub fn check_payments(
         holds: collect_live_holds(&changes.holds.before),
         fee_total: 0,
     };
-    let entries = &execution.block.entries;
+    let (entries, likely_records) = (&execution.block.entries, &execution.block.likely_records);
     for (index, entry) in entries.iter().enumerate() {
-        if let Some([wallet, accounts @ ..]) =
-            entries.get(index + 2 * PREFETCH_DISTANCE).map(Entry::list_likely_records)
-        {
+        if let Some([wallet, accounts @ ..]) = likely_records.get(index + 2 * PREFETCH_DISTANCE).copied() {
             check.wallets.prefetch_bucket(wallet);
             accounts.into_iter().for_each(|account| check.accounts.prefetch_bucket(account));
         }
-        if let Some([wallet, accounts @ ..]) =
-            entries.get(index + PREFETCH_DISTANCE).map(Entry::list_likely_records)
-        {
+        if let Some([wallet, accounts @ ..]) = likely_records.get(index + PREFETCH_DISTANCE).copied() {
             check.wallets.prefetch_record(wallet);
             accounts.into_iter().for_each(|account| check.accounts.prefetch_record(account));
         }

@@ -5,7 +5,7 @@ use bytemuck::Zeroable;
 use super::{Outcome, require_condition};
 use crate::prefetch::prefetch_item;
 use crate::receipts::{Code, EventTag, Receipts};
-use crate::records::{BUY, MAX_MARKET_ORDERS, Market, Order, Seat};
+use crate::records::{BUY, MAX_MARKET_ORDERS, Market, Order, SELL, Seat};
 use crate::state::Book;
 use crate::table::LoggedTable;
 use crate::transaction::{NewOrder, Quote};
@@ -178,10 +178,14 @@ impl MarketContext<'_> {
         let mut queue = Vec::with_capacity(self.book.seats[seat as usize].order_count as usize);
         for index in orders.get_lookup().iter_seat(seat) {
             prefetch_item(orders, index as usize);
+            [BUY, SELL]
+                .into_iter()
+                .for_each(|side| orders.get_lookup().get_side(side).prefetch_position(index));
             queue.push((0, index));
         }
         queue.retain_mut(|(sequence, index)| {
             let order = &orders[*index as usize];
+            orders.get_lookup().get_side(order.side).prefetch_node(*index);
             *sequence = order.sequence;
             is_selected(order)
         });

@@ -67,11 +67,20 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
         is_ended: false,
         receipt_index: 0,
     };
-    for entries in block.entries.chunks(PREFETCH_ENTRY_COUNT) {
-        interpreter.prefetch_records(entries);
-        for entry in entries {
-            interpreter.run_entry(entry);
+    let mut non_transfer_indexes = block.non_transfer_indexes.iter().peekable();
+    for (index, entry) in block.entries.iter().enumerate() {
+        if index.is_multiple_of(PREFETCH_ENTRY_COUNT) {
+            let end = block.entries.len().min(index + PREFETCH_ENTRY_COUNT);
+            interpreter.prefetch_records(&block.likely_records[index..end]);
+            while let Some(&index) = non_transfer_indexes.next_if(|index| **index < end) {
+                if let Some(Transaction { instruction: Instruction::ReplaceQuotes { quotes, .. }, .. }) =
+                    &block.entries[index].transaction
+                {
+                    prefetch_slice(quotes);
+                }
+            }
         }
+        interpreter.run_entry(entry);
     }
     for _ in block.entries.len()..block.entry_count {
         interpreter.reject_excess_entry();
@@ -89,19 +98,9 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
 }
 
 impl Interpreter<'_> {
-    fn prefetch_records(&self, entries: &[Entry]) {
-        // Collecting the indexes first keeps the prefetches adjacent, within the CPU's reorder window.
-        let mut indexes = [[0; 4]; PREFETCH_ENTRY_COUNT];
-        for (indexes, entry) in indexes.iter_mut().zip(entries) {
-            *indexes = entry.list_likely_records();
-            if let Some(Transaction { instruction: Instruction::ReplaceQuotes { quotes, .. }, .. }) =
-                &entry.transaction
-            {
-                prefetch_slice(quotes);
-            }
-        }
+    fn prefetch_records(&self, indexes: &[[u32; 4]]) {
         let (wallets, accounts) = (&self.state.wallets[..], &self.state.accounts[..]);
-        for [wallet, account_ids @ ..] in indexes {
+        for &[wallet, account_ids @ ..] in indexes {
             prefetch_item(wallets, wallet as usize);
             account_ids.into_iter().for_each(|id| prefetch_item(accounts, id as usize));
         }
