@@ -238,3 +238,27 @@ call. Their figures are `perf` samples of the affected function, from one run.
 The wrong guess was that a node's second access costs as much as its first. Presumably only the first misses the cache on the host's page table.
 
 Rejected on paper: 9-bit windows need under 5% fewer multiplications at 3,000 points and more at 1,000, and do not fill eight lanes. A key cache of 128 MiB would save about 0.03 us.
+
+## Overlapping consecutive blocks
+
+At 500,000 tx/s the serial thread of the slowest machines was occupied for 90% of the time. Timers in a block of 8,000 showed that less than half of that is the programs, which ended
+after 3.4 ms. The markets' check, the account tree and the payments' check ended after 6.4 to 7.3 ms, and the join after 7.4 to 8.3.
+
+`start_block` now returns once the state has been read. The trees above their lowest level, the receipts' hash and the payments' check run beside the next block's programs.
+The lowest level is hashed before that, so no sibling is copied. The payments' check gets a copy of the few records that a transaction can use without writing them.
+
+The old and the new crate ran in one process, in random order on the same 101 blocks of `benchmark_auditor execute 8000`, on the shared VM at a load average of 28 to 77.
+Figures are the medians of the paired ratios, in three runs. The old call took 6.4 to 9.0 ms, and about 1.55 us of CPU per transaction.
+
+| Option | Serial thread occupied | Time to the result | CPU | Kept |
+| --- | --- | --- | --- | --- |
+| Rules version 3, against the build before it | 0.98, 0.97, 0.99 | The same | 0.97, 1.00, 1.00 | Yes |
+| No overlap, but four threads that also sort, and the account tree in halves (commit 04228b4) | 1.12, 0.96, 0.99 | The same | 1.08, 1.08, 1.06 | No |
+| The overlap | 0.80, 0.87, 0.78 | 0.98, 0.94, 0.99 | 1.02, 1.05, 1.03 | Yes |
+| That, with the small trees on the pool, prefetched heap nodes, and the indexes to prefetch listed while decoding | SERIAL | RESULT | CPU | Yes |
+
+SMALL The last row's changes were not timed singly.
+
+The wrong guess was that shorter tasks on more threads would shorten the call. The caller's CPU time fell by 10 to 15%, but it still waited for the slowest thread.
+
+Not built: overlapping the markets' check, a third of what remains on the serial thread. It needs a second copy of every book and its indexes.

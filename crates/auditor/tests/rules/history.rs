@@ -139,3 +139,34 @@ fn injected_faults_are_caught_or_change_the_result() {
         assert_eq!(chain.auditor.execute_block(&block).unwrap(), expected);
     }
 }
+
+#[cfg(feature = "fault-injection")]
+#[test]
+fn overlapping_blocks_deliver_their_results_and_violations_in_order() {
+    let (mut chain, mut auditor) = (Chain::new(), Chain::new().auditor);
+    // Each block is large enough for the hashing threads. Its last transfer lacks the payer's signature.
+    let blocks = Vec::from_iter((0..4).map(|height| {
+        let entries = Vec::from_iter((0..600).map(|index| {
+            let instruction = encode_transfer(if index == 599 { 10 } else { 4 }, 7, 1);
+            let draft = Draft { nonce: 600 * height + index, ..chain.draft_transaction(1, instruction) };
+            [draft.encode_body(), encode![derive_key(1), ZERO, ZERO]].concat()
+        }));
+        let (header, payload) = build_block(&chain.auditor.get_head(), 10 + height, &entries);
+        let block = auditor.get_checker().check_block_with_verdicts(&header, &payload, &[true; 600]).unwrap();
+        (chain.auditor.execute_block(&block).unwrap(), block)
+    }));
+    for faulty_index in [Some(2), None] {
+        let (sender, results) = std::sync::mpsc::channel();
+        for (index, (_, block)) in blocks.iter().enumerate() {
+            auditor.set_fault((Some(index) == faulty_index).then_some(mesa_auditor::Fault::SkipOwnerCheck));
+            let sender = sender.clone();
+            auditor.start_block(block).unwrap().deliver_result(move |result| sender.send(result).unwrap());
+        }
+        auditor.rollback_to(&blocks[0].1.header.parent_id).unwrap();
+        for (expected, _) in &blocks[..faulty_index.unwrap_or(blocks.len())] {
+            assert!(results.try_recv().unwrap().as_ref() == Ok(expected));
+        }
+        let invariant = results.try_recv().ok().map(|result| result.unwrap_err().invariant);
+        assert_eq!(invariant, faulty_index.map(|_| 5));
+    }
+}
