@@ -255,9 +255,10 @@ Figures are the medians of the paired ratios, in three runs. The old call took 6
 | Rules version 3, against the build before it | 0.98, 0.97, 0.99 | The same | 0.97, 1.00, 1.00 | Yes |
 | No overlap, but four threads that also sort, and the account tree in halves (commit 04228b4) | 1.12, 0.96, 0.99 | The same | 1.08, 1.08, 1.06 | No |
 | The overlap | 0.80, 0.87, 0.78 | 0.98, 0.94, 0.99 | 1.02, 1.05, 1.03 | Yes |
-| That, with the small trees on the pool, prefetched heap nodes, and the indexes to prefetch listed while decoding | SERIAL | RESULT | CPU | Yes |
+| That, with the small trees on the pool, prefetched heap nodes, and the indexes to prefetch listed while decoding | 0.75, 0.73, 0.77 | 0.90, 0.95, 0.93 | 1.02, 1.00, 1.00 | Yes |
+| The same with the small trees on the payments' thread, at a load average of 100 | 0.84, 0.91, 0.83 | 0.93, 0.93, 0.93 | 1.01, 1.03, 1.01 | No |
 
-SMALL The last row's changes were not timed singly.
+**The cost:** the result of a block of 800 comes about 0.1 ms later (1.09), for 4 to 6% more CPU. The fourth row's changes were not timed singly.
 
 The wrong guess was that shorter tasks on more threads would shorten the call. The caller's CPU time fell by 10 to 15%, but it still waited for the slowest thread.
 

@@ -81,7 +81,6 @@ impl PendingBlock {
                 |completion| completion.applied.commitment.accounts.lock().finish_update(paths)
             });
             completion.start_task(scope, || {
-                commitment.minor.lock().update_tables(state, &minor);
                 let mut excerpt = StateExcerpt::new(state, block, receipts);
                 let StateChanges { wallets, accounts, minor } = get_changes();
                 excerpt.add_policies(state, &wallets.before);
@@ -94,6 +93,7 @@ impl PendingBlock {
             });
             completion.start_task(scope, || {
                 let paths = commitment.wallets.lock().start_update(&state.wallets, &wallets.indexes);
+                commitment.minor.lock().update_tables(state, &minor);
                 |completion| {
                     completion.applied.commitment.wallets.lock().finish_update(paths);
                     let hash = completion.applied.receipts.compute_hash();
