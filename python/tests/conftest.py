@@ -16,6 +16,7 @@ import pytest
 from mesa_client import Client, ClientOptions, SigningKey, Wallet
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+PROGRAM = os.environ.get("MESA_BINARY", str(REPOSITORY / "target/debug/mesa"))
 PORT_BLOCK_LENGTH = 32
 
 
@@ -54,12 +55,11 @@ def reserve_ports() -> Iterator[int]:
 
 @contextlib.contextmanager
 def run_cluster(directory: Path, validator_count: int, *chain_settings: str) -> Iterator[Cluster]:
-    program = os.environ.get("MESA_BINARY", REPOSITORY / "target/debug/mesa")
     with reserve_ports() as base_port:
         arguments = [f"--data-dir={directory}", f"--validators={validator_count}", f"--base-port={base_port}"]
         arguments += ["--tuning=core_count=2", *(f"--chain={setting}" for setting in chain_settings)]
         with subprocess.Popen(
-            [program, "cluster", "--output=json", *arguments], stdout=subprocess.PIPE
+            [PROGRAM, "cluster", "--output=json", *arguments], stdout=subprocess.PIPE
         ) as process:
             try:
                 assert process.stdout is not None

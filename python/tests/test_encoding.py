@@ -40,9 +40,15 @@ def test_vector_is_reproduced(vector: dict[str, Any]) -> None:
     instruction: Instruction = getattr(instructions, fields.pop("name"))(**fields)
     envelope = [int(vector[name]) for name in ("wallet", "nonce", "expiry_slot", "fee", "fee_account")]
     wallet, nonce, expiry_slot, fee, fee_account = envelope
-    body = TransactionBody(wallet, nonce, expiry_slot, fee, fee_account, instruction, vector["cosigners"])
+    cosigners = [*vector["cosigners"]]
+    sponsor = cosigners.pop(0) if vector["is_sponsored"] else None
+    body = TransactionBody(
+        wallet, nonce, expiry_slot, fee, fee_account, instruction, cosigners, sponsor=sponsor
+    )
     assert (body.encode().hex(), body.compute_id(chain_id)) == (vector["body"], vector["id"])
-    transaction = body.attach_authorizations(chain_id, [KEYS[signer] for signer in (wallet, *body.cosigners)])
+    transaction = body.attach_authorizations(
+        chain_id, [KEYS[signer] for signer in (wallet, *body.list_cosigners())]
+    )
     assert transaction == SignedTransaction.decode(chain_id, base64.b64decode(vector["transaction"]))
 
 
@@ -58,8 +64,8 @@ def test_invalid_fields_are_named() -> None:
         instructions.transfer(1, 2, -1)
     with pytest.raises(TypeError, match=r"amount is 12\.5, expected an int"):
         instructions.transfer(1, 2, 12.5)  # type: ignore[arg-type]
-    with pytest.raises(ValueError, match="reference has 36 bytes"):
-        instructions.transfer(1, 2, 1, "é" * 18)
+    with pytest.raises(ValueError, match="reference has 66 bytes"):
+        instructions.transfer(1, 2, 1, "é" * 33)
     with pytest.raises(ValueError, match="legs has 65 items"):
         instructions.settle([Leg(1, 2, 3)] * 65)
 

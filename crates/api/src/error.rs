@@ -37,7 +37,7 @@ define_error_codes! {
     Expired = 1002,
     /// The fee is below the minimum.
     FeeTooLow = 1004,
-    /// The fee account is not the sender's account in asset 0, or cannot pay the fee.
+    /// The fee account is not the fee payer's account in asset 0, or cannot pay the fee.
     FeeUnaffordable = 1005,
     /// A signer's wallet does not exist.
     UnknownSigner = 1006,
@@ -49,6 +49,8 @@ define_error_codes! {
     NonceTooFarAhead = 1009,
     /// Another pending transaction has this nonce.
     NonceConflict = 1010,
+    /// A signer's policy requires the signatures of more guardians.
+    ApprovalRequired = 1011,
     /// A queue is full. Retry after `retryAfterMs`.
     Overloaded = 2000,
     /// The validator stopped voting because two results differ.

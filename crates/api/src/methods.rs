@@ -1,6 +1,6 @@
 //! One parameter type per method, with the method's name and output type.
 
-use mesa_types::{AccountId, AssetId, MarketId, Slot, TransactionId, WalletId};
+use mesa_types::{AccountId, AssetId, MarketId, PublicKey, Slot, TransactionId, WalletId};
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -8,8 +8,8 @@ use serde::de::DeserializeOwned;
 use crate::encoding::Base64;
 use crate::{
     AccountBalance, AccountInfo, AccountProofInfo, Amount, AssetInfo, BlockSummary, Book, Commitment,
-    GenesisInfo, HoldInfo, MarketInfo, Page, RawBlock, ReceiptProofInfo, SeatInfo, Status, SubmitResult,
-    Topic, TransactionKey, TransactionRecord, TransactionStatus, WalletInfo,
+    GenesisInfo, HoldInfo, HoldState, MarketInfo, Page, RawBlock, ReceiptProofInfo, SeatInfo, Status,
+    SubmitResult, Topic, TransactionKey, TransactionRecord, TransactionStatus, WalletInfo,
 };
 
 /// The parameters of a method.
@@ -192,6 +192,32 @@ define_read_methods! {
         pub cursor: Option<String>,
     } -> Page<HoldInfo>;
 
+    /// Returns a live hold, or the receipt that closed it under rules version 3 or later.
+    "getHold": GetHold {
+        /// The account that placed the hold.
+        pub from: AccountId,
+        /// The nonce of the transaction that placed it.
+        pub hold_id: u64,
+    } -> HoldState;
+
+    /// Returns the transactions under rules version 3 or later in which a wallet traded, newest first.
+    "getFills": GetFills {
+        /// The maker or the taker.
+        pub wallet: WalletId,
+        /// The `nextCursor` of the previous page.
+        pub cursor: Option<String>,
+        /// The page size. The default is 100 and the maximum 1,000.
+        pub limit: Option<u32>,
+    } -> Page<TransactionRecord>;
+
+    /// Returns the wallets that have a key, by ascending id. A page may be empty although another follows.
+    "findWallets": FindWallets {
+        /// The wallet's key, not its trade key.
+        pub key: PublicKey,
+        /// The `nextCursor` of the previous page.
+        pub cursor: Option<String>,
+    } -> Page<WalletId>;
+
     /// Returns the transaction with this id that consumed a nonce, or null.
     "getTransaction": GetTransaction {
         /// The transaction id.
@@ -239,7 +265,7 @@ define_read_methods! {
 
     /// Returns the transactions that carry a payment reference, newest first.
     "findTransactions": FindTransactions {
-        /// The reference, as 1 to 35 bytes of UTF-8.
+        /// The reference, as 1 to 64 bytes of UTF-8.
         pub reference: String,
         /// The `nextCursor` of the previous page.
         pub cursor: Option<String>,

@@ -1,7 +1,7 @@
 //! State records as the API returns them. Section 2 of the specification defines the fields.
 #![allow(missing_docs, reason = "the specification defines each field under the same name")]
 
-use mesa_types::state::{Account, Asset, Hold, Market, Order, Seat};
+use mesa_types::state::{Account, Asset, Hold, Market, Order, Policy, Seat};
 use mesa_types::{AccountId, AssetId, MarketId, PublicKey, Side, Slot, WalletId};
 
 use crate::encoding::{Decimal, decode_symbol};
@@ -18,6 +18,8 @@ define_objects! {
         /// The part of `balance` that holds reserve.
         #[serde(with = "Decimal")]
         pub held: u64,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub is_frozen: bool,
     }
 
     /// An account's balance at a past height, which is 0 if it was opened later.
@@ -43,6 +45,17 @@ define_objects! {
         pub nonce: u64,
         /// Ordered by asset.
         pub accounts: Vec<AccountInfo>,
+        /// Present if the wallet has guardians.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub policy: Option<PolicyInfo>,
+    }
+
+    /// The wallets of which `threshold` can replace a wallet's key.
+    pub struct PolicyInfo {
+        pub guardians: Vec<WalletId>,
+        pub threshold: u8,
+        /// Whether they must also sign whatever the wallet signs.
+        pub requires_approval: bool,
     }
 
     /// A currency or security.
@@ -53,6 +66,8 @@ define_objects! {
         pub issuer: WalletId,
         #[serde(with = "Decimal")]
         pub supply: u64,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub is_freezable: bool,
     }
 
     /// The parameters of an order book.
@@ -110,6 +125,10 @@ define_objects! {
         #[serde(with = "Decimal")]
         pub quote_locked: u64,
         pub cancel_at_slot: Option<Slot>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub is_base_frozen: bool,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub is_quote_frozen: bool,
         /// Ordered by `sequence`.
         pub orders: Vec<OrderInfo>,
     }
@@ -136,7 +155,8 @@ define_objects! {
 
 impl AccountInfo {
     pub fn new(id: AccountId, record: &Account) -> Self {
-        Self { id, wallet: record.wallet, asset: record.asset, balance: record.balance, held: record.held }
+        let Account { wallet, asset, balance, held, .. } = *record;
+        Self { id, wallet, asset, balance, held, is_frozen: record.is_frozen() }
     }
 }
 
@@ -147,10 +167,24 @@ impl WalletInfo {
     }
 }
 
+impl From<Policy> for PolicyInfo {
+    fn from(record: Policy) -> Self {
+        let (guardians, requires_approval) = (record.get_guardians().to_vec(), record.requires_approval());
+        Self { guardians, threshold: record.threshold, requires_approval }
+    }
+}
+
 impl AssetInfo {
     pub fn new(id: AssetId, record: &Asset) -> Self {
         let Asset { issuer, decimals, supply, .. } = *record;
-        Self { id, symbol: decode_symbol(&record.symbol).into_owned(), decimals, issuer, supply }
+        Self {
+            id,
+            symbol: decode_symbol(&record.symbol).into_owned(),
+            decimals,
+            issuer,
+            supply,
+            is_freezable: record.is_freezable != 0,
+        }
     }
 }
 
@@ -179,7 +213,17 @@ impl SeatInfo {
     pub fn new(record: &Seat, orders: Vec<OrderInfo>) -> Self {
         let Seat { base_free, base_locked, quote_free, quote_locked, cancel_at_slot, .. } = *record;
         let cancel_at_slot = (cancel_at_slot.0 != 0).then_some(cancel_at_slot);
-        Self { base_free, base_locked, quote_free, quote_locked, cancel_at_slot, orders }
+        let (is_base_frozen, is_quote_frozen) = (record.is_base_frozen != 0, record.is_quote_frozen != 0);
+        Self {
+            base_free,
+            base_locked,
+            quote_free,
+            quote_locked,
+            cancel_at_slot,
+            is_base_frozen,
+            is_quote_frozen,
+            orders,
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use mesa_types::{Slot, TransactionId, WalletId};
 
 use crate::encoding::Base64;
-use crate::{Commitment, Receipt, RpcError};
+use crate::{Commitment, HoldInfo, Receipt, RpcError};
 
 define_objects! {
     /// A receipt with its position in the chain.
@@ -22,12 +22,23 @@ define_objects! {
         pub wallet: Option<WalletId>,
         /// The consumed nonce, or null for the block receipt.
         pub nonce: Option<u64>,
+        /// The wallet that paid the fee of a sponsored transaction.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub sponsor: Option<WalletId>,
         /// The payment reference. Bytes that are not UTF-8 become U+FFFD.
         pub reference: String,
         /// The signed transaction. It is empty for the block receipt.
         pub transaction: Base64,
         /// The result.
         pub receipt: Receipt,
+    }
+
+    /// A hold's state. Both fields are null if it was never placed, or ended before rules version 3.
+    pub struct HoldState {
+        /// The hold while it is live.
+        pub hold: Option<HoldInfo>,
+        /// The record with its `hold_closed` event.
+        pub ending: Option<TransactionRecord>,
     }
 
     /// The fields of a transaction that determine its status.

@@ -153,7 +153,7 @@ fn list_instructions() -> Vec<(Instruction, Value)> {
             json!({ "name": "schedule_cancel", "market": 5, "cancel_at_slot": 600 }),
         ),
         (
-            Instruction::PlaceHold { leg, expiry_slot: Slot(700), reference },
+            Instruction::PlaceHold { leg, expiry_slot: Slot(700), reference: reference.clone() },
             json!({ "name": "place_hold", "from": 4, "to": 7, "amount": "1250", "expiry_slot": 700, "reference": "Café 42" }),
         ),
         (
@@ -166,6 +166,38 @@ fn list_instructions() -> Vec<(Instruction, Value)> {
         ),
         (Instruction::RotateKey { key }, json!({ "name": "rotate_key", "key": key })),
         (Instruction::SetTradeKey { key }, json!({ "name": "set_trade_key", "key": key })),
+        (
+            Instruction::CaptureHoldWithReference { from: to, to: from, hold_id: 8, amount: 5, reference },
+            json!({ "name": "capture_hold_with_reference", "from": 7, "to": 4, "hold_id": 8, "amount": "5", "reference": "Café 42" }),
+        ),
+        (
+            Instruction::CreateFreezableAsset {
+                issuer: WalletId(2),
+                decimals: 2,
+                symbol: *b"CHF\0\0\0\0\0\0\0\0\0\0\0\0\0",
+            },
+            json!({ "name": "create_freezable_asset", "issuer": 2, "decimals": 2, "symbol": "CHF" }),
+        ),
+        (
+            Instruction::FreezeAccount { asset, account: to, is_frozen: true },
+            json!({ "name": "freeze_account", "asset": 2, "account": 7, "is_frozen": true }),
+        ),
+        (
+            Instruction::FreezeSeat { asset, market, wallet: WalletId(3), is_frozen: false },
+            json!({ "name": "freeze_seat", "asset": 2, "market": 5, "wallet": 3, "is_frozen": false }),
+        ),
+        (
+            Instruction::SetGuardians {
+                guardians: ShortList::try_from_iter([4, 2, 3].map(WalletId)).unwrap(),
+                threshold: 2,
+                requires_approval: true,
+            },
+            json!({ "name": "set_guardians", "guardians": [4, 2, 3], "threshold": 2, "requires_approval": true }),
+        ),
+        (
+            Instruction::RecoverWallet { wallet: WalletId(3), key },
+            json!({ "name": "recover_wallet", "wallet": 3, "key": key }),
+        ),
     ]
 }
 
@@ -176,10 +208,15 @@ fn signing_vectors_match_the_encoder() {
     let vectors = (0..).zip(list_instructions()).map(|(nonce, (instruction, fields))| {
         let envelope = Envelope { wallet: WalletId(1), nonce, expiry_slot: Slot(1500), fee: 1, fee_account: AccountId(3) };
         let cosigners = matches!(instruction, Instruction::Settle { .. }).then_some(WalletId(2));
-        let body = TransactionBody::new(envelope, ShortList::try_from_iter(cosigners).unwrap(), instruction);
+        let mut body = TransactionBody::new(envelope, ShortList::try_from_iter(cosigners).unwrap(), instruction);
+        if matches!(body.instruction, Instruction::RecoverWallet { .. }) {
+            body.envelope.fee_account = AccountId(6);
+            body.add_sponsor(WalletId(2)).unwrap();
+        }
         let (id, bytes) = body.encode_signed(&chain_id, |signer, id| derive_key(signer).authorize_transaction(id));
         json!({
-            "wallet": 1, "nonce": nonce, "expiry_slot": 1500, "fee": "1", "fee_account": 3, "cosigners": body.cosigners.to_vec(),
+            "wallet": 1, "nonce": nonce, "expiry_slot": 1500, "fee": "1", "fee_account": body.envelope.fee_account,
+            "cosigners": body.cosigners.to_vec(), "is_sponsored": body.is_sponsored,
             "instruction": fields,
             "body": hex::encode(body.encode()),
             "id": id,

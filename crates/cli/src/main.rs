@@ -77,6 +77,8 @@ enum Command {
     Hold(commands::hold::Arguments),
     /// Settle several payments atomically, signed by each payer.
     Settle(commands::settle::Arguments),
+    /// Sign and submit a transaction that another command wrote with --draft.
+    Draft(commands::draft::Arguments),
     /// Pay the rows of a CSV file, each at most once.
     Payout(commands::payout::Arguments),
     /// Show the latest changes of a balance.
@@ -127,6 +129,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Order(arguments) => commands::order::run(arguments, output),
         Command::Hold(arguments) => commands::hold::run(arguments, output),
         Command::Settle(arguments) => commands::settle::run(arguments, output),
+        Command::Draft(arguments) => commands::draft::run(arguments, output),
         Command::Payout(arguments) => commands::payout::run(arguments, output),
         Command::History(arguments) => commands::history::run(arguments, output),
         Command::Statement(arguments) => commands::statement::run(arguments, output),

@@ -2,6 +2,7 @@
 //!
 //! - [`Wallet`] signs instructions, manages nonces and gives every transaction a final [`Outcome`].
 //! - [`Client`] calls whichever of several validators answers, checks proofs and opens [`Subscription`]s.
+//! - [`Draft`] collects the signatures of a sponsor, guardians or other payers from several machines.
 //! - [`Connection`] makes typed calls to one validator, without retries.
 //! - [`open_stream`] submits pre-signed transactions at high rates.
 //! - [`open_read_pipeline`] reads at high rates.
@@ -12,6 +13,7 @@ mod book;
 mod checks;
 mod client;
 mod connection;
+mod draft;
 mod error;
 mod failover;
 mod lookup;
@@ -20,6 +22,7 @@ mod orders;
 mod past_balances;
 mod proof;
 mod read_pipeline;
+mod searches;
 mod socket;
 mod stream;
 mod submission;
@@ -31,6 +34,7 @@ mod wallet;
 pub use book::LocalBook;
 pub use client::{Client, ClientOptions};
 pub use connection::Connection;
+pub use draft::Draft;
 pub use error::ClientError;
 pub use mesa_api as api;
 pub use orders::LocalOrders;

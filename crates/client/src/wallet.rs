@@ -1,6 +1,7 @@
 //! Signs and submits one wallet's transactions.
 
 mod reservation;
+mod signing;
 
 use std::time::Duration;
 
@@ -8,16 +9,14 @@ use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::encoding::Base64;
 use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 use mesa_api::methods::{GetWallet, Submit};
-use mesa_api::{Commitment, ErrorCode, ReadOptions, Receipt, Response, RpcError};
+use mesa_api::{Commitment, ErrorCode, ReadOptions, Receipt, Response, RpcError, WalletInfo};
 use mesa_crypto::SigningKey;
-use mesa_types::block::LATEST_RULES_VERSION;
-use mesa_types::{
-    AccountId, AssetId, Envelope, Instruction, Resource, ShortList, Slot, TransactionBody, WalletId,
-};
+use mesa_types::{AccountId, AssetId, Instruction, Resource, ShortList, Slot, TransactionBody, WalletId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::reservation::{BATCH_LIFETIME, build_marker};
+use self::signing::Cosigner;
 use crate::failover::RETRY_DELAY;
 use crate::nonces::NonceTracker;
 use crate::submission::Submission;
@@ -36,6 +35,12 @@ pub fn add_salt(body: &mut TransactionBody) {
 fn add_read(body: &mut TransactionBody, resource: Resource) {
     body.reads = ShortList::try_from_iter(body.reads.iter().copied().chain([resource]))
         .expect("an instruction requires at most one read");
+}
+
+fn find_fee_account(wallet: &WalletInfo) -> Result<AccountId, ClientError> {
+    wallet.find_account(AssetId::FEE).map(|account| account.id).ok_or_else(|| {
+        ClientError::InvalidInput(format!("wallet {} has no account in asset 0, which pays fees", wallet.id))
+    })
 }
 
 /// How a transaction ended, proven by the signatures of over 2/3 of the stake.
@@ -57,6 +62,9 @@ pub struct Wallet {
     key: SigningKey,
     fee_account: AccountId,
     hold_fee: u64,
+    /// With its fee account.
+    sponsor: Option<(Cosigner, AccountId)>,
+    cosigners: Vec<Cosigner>,
     nonces: Mutex<NonceTracker>,
 }
 
@@ -91,10 +99,17 @@ impl Wallet {
             )
             .into());
         }
-        let fee_account = info.find_account(AssetId::FEE).map(|account| account.id).ok_or_else(|| {
-            ClientError::InvalidInput(format!("wallet {id} has no account in asset 0, which pays fees"))
-        })?;
-        Ok(Self { client, id, key, fee_account, hold_fee: 0, nonces: NonceTracker::new(info.nonce).into() })
+        let fee_account = find_fee_account(&info)?;
+        Ok(Self {
+            client,
+            id,
+            key,
+            fee_account,
+            hold_fee: 0,
+            sponsor: None,
+            cosigners: Vec::new(),
+            nonces: NonceTracker::new(info.nonce).into(),
+        })
     }
 
     /// Makes each later `place_hold` pay at least `fee`. A wallet with many long holds needs more than the required fee.
@@ -153,6 +168,7 @@ impl Wallet {
         lifetime: Duration,
         mut first_marker: Option<Resource>,
     ) -> Result<Vec<SignedTransaction>, ClientError> {
+        self.check_keys()?;
         let expiry_slot = self.client.estimate_slot_after(lifetime).await?;
         let nonces: Vec<_> = {
             let mut tracker = self.nonces.lock();
@@ -363,31 +379,5 @@ impl Wallet {
 
     async fn estimate_expiry_slot(&self) -> Result<Slot, ClientError> {
         self.client.estimate_slot_after(self.client.get_options().transaction_lifetime).await
-    }
-
-    fn sign_instruction(
-        &self,
-        nonce: u64,
-        expiry_slot: Slot,
-        instruction: Instruction,
-        marker: Option<Resource>,
-    ) -> SignedTransaction {
-        let (genesis, min_fee) = (self.client.get_genesis(), self.client.get_min_fee(expiry_slot));
-        let envelope =
-            Envelope { wallet: self.id, nonce, expiry_slot, fee: min_fee, fee_account: self.fee_account };
-        // Equal noops must have one id, or a repeated gap repair would conflict with the previous one.
-        let needs_salt = instruction != Instruction::Noop;
-        let hold_fee = if matches!(instruction, Instruction::PlaceHold { .. }) { self.hold_fee } else { 0 };
-        let mut body = TransactionBody::new(envelope, ShortList::default(), instruction);
-        if needs_salt {
-            add_salt(&mut body);
-        }
-        if let Some(marker) = marker {
-            add_read(&mut body, marker);
-        }
-        body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, min_fee).max(hold_fee);
-        let envelope = body.envelope;
-        let (id, bytes) = body.encode_signed(&genesis.chain_id, |_, id| self.key.authorize_transaction(id));
-        SignedTransaction { id, envelope, bytes: bytes.into() }
     }
 }

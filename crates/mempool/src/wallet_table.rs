@@ -6,10 +6,14 @@ use bytemuck::Zeroable;
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use mesa_memory::MappedVec;
+use mesa_types::receipt::RECEIPT_HEADER_BYTES;
 use mesa_types::state::Wallet;
 use mesa_types::{Code, Envelope, Event, ExecutedBlock, PublicKey, ReceiptView, Slot, Transaction, WalletId};
 
 use crate::ENTRIES_PER_PAID_FEE;
+
+/// A header, a `fee` and a `wallet_recovered`. Longer receipts, such as a transfer's, need no decoding.
+const MAX_RECOVERY_RECEIPT_BYTES: usize = RECEIPT_HEADER_BYTES + 21 + 5;
 
 #[derive(Clone, Copy, Zeroable)]
 struct Row {
@@ -85,7 +89,14 @@ impl WalletTable {
             {
                 self.revoke_allowance(envelope.wallet);
             }
+            // Leaders do not wait for a recovery, because anyone could then stall a wallet with failing ones.
+            if receipt.as_bytes().len() <= MAX_RECOVERY_RECEIPT_BYTES
+                && let Some(Event::WalletRecovered { wallet }) = receipt.iter_events().last()
+            {
+                self.revoke_allowance(wallet);
+            }
         }
+        self.min_fee = executed.delta.min_fee.unwrap_or(self.min_fee);
     }
 
     /// A rejection does not count, because any leader can put another wallet's transaction into a block twice.
@@ -162,6 +173,7 @@ impl WalletTable {
     ) -> Validity {
         let Transaction { body, authorizations, .. } = transaction;
         if body.envelope.expiry_slot < slot
+            || body.get_min_rules_version() > rules_version
             || body.envelope.fee < body.compute_required_fee(rules_version, self.min_fee)
         {
             return Validity::Rejected;

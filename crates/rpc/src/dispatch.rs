@@ -17,7 +17,7 @@ use crate::request::{Call, MAX_MESSAGE_CHARACTERS, Message, parse_read_params};
 use crate::responder::{Reply, Responder};
 use crate::state::{self, StateRead, read_state};
 use crate::statuses::UncheckedResult;
-use crate::{proofs, submission};
+use crate::{lookups, proofs, submission};
 
 /// A read with longer parameters, such as a list of over 50 ids, is parsed and answered on a read thread.
 const MAX_INLINE_PARAMS_BYTES: usize = 512;
@@ -183,6 +183,9 @@ impl Route<'_> {
             GetBook::NAME => self.read_on_thread::<GetBook>(read_state).await,
             GetOrders::NAME => self.read_on_thread::<GetOrders>(read_state).await,
             GetHolds::NAME => self.read_on_thread::<GetHolds>(read_state).await,
+            GetHold::NAME => self.read_on_thread(lookups::read_hold).await,
+            FindWallets::NAME => self.read_on_thread::<FindWallets>(read_state).await,
+            GetFills::NAME => self.read_on_thread::<GetFills>(read_history).await,
             GetTransactionStatuses::NAME => self.read_on_thread(Backend::read_statuses).await,
             LookUpTransaction::NAME => self.read_on_thread(Backend::look_up_transaction).await,
             GetBalancesAtHeight::NAME => self.read_on_thread::<GetBalancesAtHeight>(read_history).await,

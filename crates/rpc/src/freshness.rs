@@ -111,7 +111,8 @@ define_semantics! {
     GetBalances, GetBalancesAtHeight, GetNonces: immutable false, absent |items| items.iter().any(Option::is_none);
     GetValidators: immutable false;
     GetOrders: immutable false, absent Option::is_none;
-    FindTransactions: immutable false, absent |page| page.items.is_empty();
+    GetHold: immutable false, absent |state| state.hold.is_none() && state.ending.is_none();
+    FindTransactions, FindWallets, GetFills: immutable false, absent |page| page.items.is_empty();
     GetTransaction, GetTransactionByNonce, FindHeight: immutable true, absent Option::is_none;
     // An open status says only that the transaction has not ended at the context.
     GetTransactionStatuses, LookUpTransaction: immutable true;

@@ -39,7 +39,11 @@ pub(crate) fn read_history<M: HistoryRead>(
     })
 }
 
-fn build_page_request(context: Context, cursor: Option<&str>, limit: Option<u32>) -> RpcResult<PageRequest> {
+pub(crate) fn build_page_request(
+    context: Context,
+    cursor: Option<&str>,
+    limit: Option<u32>,
+) -> RpcResult<PageRequest> {
     Ok(PageRequest {
         level: to_level(context.commitment),
         heights: 0..=context.height,
@@ -49,7 +53,7 @@ fn build_page_request(context: Context, cursor: Option<&str>, limit: Option<u32>
     })
 }
 
-fn convert_page(
+pub(crate) fn convert_page(
     backend: &Backend,
     page: mesa_storage::Result<mesa_storage::Page>,
 ) -> RpcResult<Page<TransactionRecord>> {

@@ -15,6 +15,7 @@ mod history;
 mod internal_session;
 mod large_messages;
 mod listener;
+mod lookups;
 mod node;
 mod origin;
 mod outbox;

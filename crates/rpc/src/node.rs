@@ -92,7 +92,7 @@ pub enum Refusal {
         fee: u64,
         min_fee: u64,
     },
-    /// `available` is 0 if the fee account is not the sender's account in asset 0.
+    /// `available` is 0 if the fee account is not the fee payer's account in asset 0.
     FeeUnaffordable {
         fee: u64,
         available: u64,
@@ -104,6 +104,9 @@ pub enum Refusal {
         wallet: WalletId,
         expected: PublicKey,
         actual: PublicKey,
+    },
+    ApprovalRequired {
+        wallet: WalletId,
     },
     NonceConsumed {
         nonce: u64,
@@ -175,6 +178,10 @@ impl From<Refusal> for RpcError {
                 actual,
                 "",
                 expected,
+            ),
+            Refusal::ApprovalRequired { wallet } => Self::new(
+                Name::ApprovalRequired,
+                format!("wallet {wallet} requires more of its guardians as cosigners"),
             ),
             Refusal::NonceConsumed { nonce, next_nonce } => {
                 Self::from_values(Name::NonceConsumed, "nonce", nonce, "at least", next_nonce)

@@ -60,6 +60,7 @@ impl RecordPosition {
             commitment,
             wallet: body.as_ref().map(|body| body.envelope.wallet),
             nonce: body.as_ref().map(|body| body.envelope.nonce),
+            sponsor: body.as_ref().filter(|body| body.is_sponsored).map(|body| body.get_fee_payer()),
             reference: String::from_utf8_lossy(reference).into_owned(),
             transaction: Base64(Bytes::copy_from_slice(entry)),
             receipt: receipt.into(),

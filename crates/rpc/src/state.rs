@@ -172,7 +172,8 @@ impl StateRead for GetWallet {
             view.list_accounts(id).iter().map(|(id, record)| AccountInfo::new(*id, record)).collect();
         accounts.sort_by_key(|account| account.asset);
         let trade_key = (record.trade_key != PublicKey::ZERO).then_some(record.trade_key);
-        Ok(WalletInfo { id, key: record.key, trade_key, nonce: record.nonce, accounts })
+        let policy = view.get_policy(&record).filter(|policy| policy.threshold > 0).map(Into::into);
+        Ok(WalletInfo { id, key: record.key, trade_key, nonce: record.nonce, accounts, policy })
     }
 
     fn check_value(&self, reference: &Reference, height: u64, value: Option<&Self::Output>) -> RpcResult<()> {

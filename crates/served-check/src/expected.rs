@@ -15,15 +15,22 @@ pub(crate) fn encode_side(side: u8) -> &'static str {
     if side == BUY { "buy" } else { "sell" }
 }
 
+/// A flag that is not set is absent.
+fn encode_flag(is_set: bool) -> Option<bool> {
+    is_set.then_some(true)
+}
+
 pub(crate) fn encode_account(id: u32, account: &Account) -> Value {
     json!({"id": id, "wallet": account.wallet, "asset": account.asset,
-        "balance": account.balance.to_string(), "held": account.held.to_string()})
+        "balance": account.balance.to_string(), "held": account.held.to_string(),
+        "isFrozen": encode_flag(account.is_frozen())})
 }
 
 pub(crate) fn encode_asset(id: usize, asset: &Asset) -> Value {
     let symbol =
         String::from_iter(asset.symbol.iter().filter(|byte| **byte != 0).map(|byte| char::from(*byte)));
-    json!({"id": id, "symbol": symbol, "decimals": asset.decimals, "issuer": asset.issuer, "supply": asset.supply.to_string()})
+    json!({"id": id, "symbol": symbol, "decimals": asset.decimals, "issuer": asset.issuer, "supply": asset.supply.to_string(),
+        "isFreezable": encode_flag(asset.is_freezable != 0)})
 }
 
 pub(crate) fn encode_market(id: usize, market: &Market) -> Value {
@@ -39,6 +46,7 @@ pub(crate) fn encode_hold(hold: &Hold) -> Value {
 pub(crate) fn encode_seat(seat: &Seat) -> Value {
     json!({"baseFree": seat.base.free.to_string(), "baseLocked": seat.base.locked.to_string(),
         "quoteFree": seat.quote.free.to_string(), "quoteLocked": seat.quote.locked.to_string(),
+        "isBaseFrozen": encode_flag(seat.is_base_frozen != 0), "isQuoteFrozen": encode_flag(seat.is_quote_frozen != 0),
         "cancelAtSlot": Some(seat.cancel_at_slot).filter(|slot| *slot != 0)})
 }
 
@@ -120,6 +128,7 @@ pub(crate) fn encode_record(slot: u64, (height, index): Position, entry: &[u8], 
         "slot": slot, "height": height, "entryIndex": index,
         "wallet": transaction.map(|transaction| transaction.sender.wallet),
         "nonce": transaction.map(|transaction| transaction.nonce),
+        "sponsor": transaction.filter(|transaction| transaction.is_sponsored).map(|transaction| transaction.cosigners[0].wallet),
         "reference": String::from_utf8_lossy(view.as_ref().map_or(&[], |view| view.reference)),
         "transaction": encode_base64(entry),
         "receipt": {"id": hex::encode(receipt.id), "code": get_code_name(receipt.code), "index": receipt.index},

@@ -110,7 +110,8 @@ fn update_column<R: Pod, T: Pod>(column: &mut Vec<T>, changes: TableChanges, con
 }
 
 fn hash_account(hasher: &RandomState, account: &Account) -> u32 {
-    hasher.hash_one((account.wallet, account.asset, account.balance, account.held)) as u32
+    hasher.hash_one((account.wallet, account.asset, account.balance, account.held, account.is_frozen()))
+        as u32
 }
 
 /// Returns the id and the hash of `account` as a client reads them from its JSON.
@@ -122,12 +123,15 @@ fn hash_served_account(hasher: &RandomState, account: &AccountInfo) -> Option<(u
         asset: u32,
         balance: &'a str,
         held: &'a str,
+        #[serde(default, rename = "isFrozen")]
+        is_frozen: bool,
     }
     let text = serde_json::to_string(account).ok()?;
-    let Fields { id, wallet, asset, balance, held } = serde_json::from_str(&text).ok()?;
+    let Fields { id, wallet, asset, balance, held, is_frozen } = serde_json::from_str(&text).ok()?;
     Some((
         id,
-        hasher.hash_one((wallet, asset, balance.parse::<u64>().ok()?, held.parse::<u64>().ok()?)) as u32,
+        hasher.hash_one((wallet, asset, balance.parse::<u64>().ok()?, held.parse::<u64>().ok()?, is_frozen))
+            as u32,
     ))
 }
 

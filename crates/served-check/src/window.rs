@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytemuck::Pod;
 use mesa_auditor::Table;
-use mesa_auditor::records::{Account, NONE, Wallet};
+use mesa_auditor::records::{Account, NONE, Policy, Wallet};
 
 use crate::block::{AuditedBlock, BlockState};
 use crate::feed::{ObservedBlock, SmallTables};
@@ -59,7 +59,8 @@ impl Window {
                 && let Some(state) = self.get_state(height + 1)
             {
                 let changed_tables = state.result.iter_changes().map(|changes| changes.table);
-                for table in changed_tables.filter(|table| !matches!(table, Table::Wallets | Table::Accounts))
+                for table in changed_tables
+                    .filter(|table| !matches!(table, Table::Wallets | Table::Accounts | Table::Policies))
                 {
                     apply_changes(tables.entry(table).or_default(), table, state);
                 }
@@ -122,7 +123,7 @@ impl Window {
     ) -> Option<R> {
         self.blocks.range(..=self.find_position(height)?).rev().find_map(|block| {
             let state = block.get_state()?;
-            let changes = state.result.iter_changes().take(2).find(|changes| changes.table == table);
+            let changes = state.result.iter_changes().find(|changes| changes.table == table);
             match changes.and_then(|changes| changes.find_record(id)) {
                 Some((_, after)) => Some(bytemuck::pod_read_unaligned(after)),
                 None => get_samples(state).iter().find(|sample| sample.0 == id).map(|sample| sample.1),
@@ -144,6 +145,11 @@ impl Window {
             return Some(None);
         }
         self.find_record(Table::Accounts, id, height, |state| &state.sampled_accounts).map(Some)
+    }
+
+    /// Returns `None` unless a retained block wrote the policy.
+    pub fn find_policy(&self, index: u32, height: u64) -> Option<Policy> {
+        self.find_record(Table::Policies, index, height, |_| &[])
     }
 
     /// Returns all accounts of `wallet`, or `None` if one is unknown.

@@ -19,6 +19,8 @@ pub const SPONSORED_TRANSACTION_VERSION: u8 = 2;
 pub const MAX_SIGNERS: usize = 32;
 /// The maximum length of a well-formed transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 8192;
+/// The offset of the list of cosigners.
+const ENVELOPE_END: usize = 33;
 
 /// The fixed-offset start of a transaction, which is all that ordering needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -260,7 +262,6 @@ impl<'a> Transaction<'a> {
     /// Returns the bytes of `entry` from its instruction's tag on. It validates nothing.
     #[inline]
     pub fn peek_instruction(entry: &[u8]) -> Option<&[u8]> {
-        const ENVELOPE_END: usize = 33;
         /// The length of an element of `cosigners`, `writes` and `reads`.
         const ELEMENT_LENGTHS: [usize; 3] = [4, 5, 5];
         let skip_list =
@@ -275,6 +276,14 @@ impl<'a> Transaction<'a> {
         const KEY_CHANGE_TAGS: [u8; 2] = [18, 19];
         let tag = Self::peek_instruction(entry)?.first()?;
         KEY_CHANGE_TAGS.contains(tag).then(|| Some(Envelope::peek(entry)?.wallet))?
+    }
+
+    /// Returns the sponsor of the well-formed `entry` without decoding it.
+    #[inline]
+    pub fn peek_sponsor(entry: &[u8]) -> Option<WalletId> {
+        let cosigners =
+            entry.get(ENVELOPE_END + 1..).filter(|_| entry[0] == SPONSORED_TRANSACTION_VERSION)?;
+        Some(WalletId(u32::from_le_bytes(*cosigners.first_chunk()?)))
     }
 
     /// Computes the transaction id.

@@ -43,6 +43,13 @@ class Cluster:
         arguments = ["--key", key_path, "--to", "2", "--amount", "12.34", "--reference", reference]
         return [PROGRAM, "transfer", "--output", "json", "--rpc", address, *arguments]
 
+    def run_command(self, wallet: str, arguments: str) -> dict[str, Any]:
+        """Returns the result of a command that sends a transaction, which may fail."""
+        options = ["--key", self.directory / f"wallets/{wallet}.json", "--state-dir", self.directory / "state"]
+        options += ["--rpc", self.validators[0]["rpc"], "--commitment", "confirmed", "--output", "json"]
+        process = subprocess.run([PROGRAM, *arguments.split(), *options], stdout=subprocess.PIPE, check=False)
+        return json.loads(process.stdout)
+
     def inject_fault(self, index: int, kind: str) -> None:
         config_path = self.directory / f"validator-{index}/config.toml"
         subprocess.run([PROGRAM, "admin", "--config", config_path, "inject-fault", kind, "--slot", "0"], check=True)
@@ -118,6 +125,7 @@ def test_page_follows_the_chain_and_its_validators(cluster: Cluster, page: Page)
     expect(page.get_by_role("alert")).to_contain_text("stalled: no block was confirmed")
     os.kill(cluster.validators[0]["pid"], signal.SIGKILL)
     expect(page.locator("#state")).to_have_text("unreachable")
+    expect(page).to_have_title("Mesa validator 0: unreachable")
 
 
 def test_lookups_show_users_text_as_text(cluster: Cluster, page: Page) -> None:
@@ -171,13 +179,65 @@ def test_lists_are_paged_and_results_become_final(cluster: Cluster, page: Page) 
         route.fulfill(response=response, body=response.text().replace('"finalized"', '"confirmed"'))
 
     page.route("**/lookup/findTransactions*", withhold_finality)
-    result = submit_lookup(page, "reference", "rent")
+    result = submit_lookup(page, "reference", "rent ")
     expect(result.locator("bdi")).to_have_count(10)
-    page.get_by_role("button", name="Show older").click()
+    page.get_by_role("button", name="Show more").click()
     expect(result.locator(".finalized")).to_have_count(11)
     expect(result.get_by_role("button")).to_have_count(0)
-    result.get_by_role("link").last.click()
+    result.locator("code").last.click()
     expect(result).to_contain_text("nonce 0")
+    shared_url = page.url
+    page.go_back()
+    expect(result.locator("bdi")).to_have_count(11)
+    expect(result.locator("code").last).to_be_in_viewport()
+
+    page.goto(cluster.validators[1]["monitoring"])
+    page.goto(shared_url)
+    expect(result.locator("dl")).to_be_in_viewport()
+    unanswered_routes: list[Route] = []
+    page.route("**/lookup/getTransaction*", lambda route: unanswered_routes.append(route))
+    assert submit_lookup(page, "transaction", "ab" * 32).inner_text() == "Looking up…"
+
+
+def test_funds_are_traced_through_holds_markets_and_failures(cluster: Cluster, page: Page) -> None:
+    for amount, lifetime in [(80, "1h"), (70, "1h"), (60, "1h"), (50, "4s")]:
+        cluster.run_command("alice", f"hold place --to 2 --amount {amount} --expires-in {lifetime}")
+    cluster.run_command("bob", "hold capture --from 1 --id 1 --amount 65")
+    cluster.run_command("bob", "hold void --from 1 --id 2")
+    cluster.run_command("alice", "transfer --to 3 --amount 40 --asset EUR")
+    failure = cluster.run_command("alice", "transfer --to 3 --amount 2000000")
+    cluster.run_command("alice", "order deposit --amount 500 --asset USD")
+    cluster.run_command("alice", "order place --side buy --quantity 4 --price 100.50")
+    trade = cluster.run_command("bob", "order place --side sell --quantity 3 --price 100 --ioc")
+
+    result = submit_lookup(page, "transaction", failure["id"])
+    expect(result).to_contain_text(f"Payeewallet 3 ({cluster.addresses[3]}), account 9: 2,000,000.00 USD (not moved)")
+    expect(submit_lookup(page, "transaction", trade["id"])).to_contain_text("sold 3 ACME for 301.50 USD (100.50 USD")
+    key = json.loads((cluster.directory / "wallets/alice.json").read_bytes())["public_key"]
+    submit_lookup(page, "key", key).get_by_role("link").click()
+    for text in ["In orders3 ACME0 ACME98.00 USD100.50 USD", "buy 1 ACME for", "bought 3 ACME for 301.50 USD"]:
+        expect(result).to_contain_text(text)
+    expect(result).to_contain_text(f"2 ({cluster.addresses[2]})80.00 USD")
+
+    result = submit_lookup(page, "account", "3")
+    hold_row = result.locator("tr", has_text="50.00 USD (held)")
+    if expiry := re.search(r"open until slot ([\d,]+)", hold_row.inner_text()):
+        script = "(slot) => document.getElementById('confirmed-slot').textContent.replaceAll(',', '') > slot"
+        page.wait_for_function(script, arg=int(expiry[1].replace(",", "")), timeout=90_000)
+        page.reload()
+    for amount, text in [
+        ("80.00 USD (held)", "open until slot"),
+        ("70.00 USD (held)", "captured 65.00 USD at"),
+        ("60.00 USD (held)", "voided at"),
+        ("50.00 USD (held)", "expired at"),
+        ("\N{MINUS SIGN}65.00 USD", f"2 ({cluster.addresses[2]})\N{MINUS SIGN}65.00 USD999,934.96 USD"),
+        ("40.00 EUR (other account)", "\N{MINUS SIGN}0.01 USD999,934.95 USD"),
+        ("2,000,000.00 USD (not moved)", "failed: insufficient_funds"),
+        ("\N{MINUS SIGN}500.00 USD", "market depositmarket ACME/USD"),
+    ]:
+        expect(result.locator("tr", has_text=amount)).to_contain_text(text)
+    page.set_viewport_size({"width": 360, "height": 740})
+    assert page.evaluate(OVERFLOW_SCRIPT) == [0, 0]
 
 
 def test_halted_validator_is_marked_and_denies_no_payment(cluster: Cluster, page: Page) -> None:
@@ -191,6 +251,18 @@ def test_halted_validator_is_marked_and_denies_no_payment(cluster: Cluster, page
     expect(submit_lookup(page, "reference", "after the halt")).to_contain_text("the validator is halted, so it cannot")
     expect(submit_lookup(page, "account", "6")).to_contain_text("1,000,000.00 USD")
     expect(page.locator("#lookup-warning")).to_contain_text("This validator is halted. It shows slot")
+
+    os.kill(cluster.validators[3]["pid"], signal.SIGKILL)
+    expect(page.locator("#state")).to_have_text("unreachable")
+    with subprocess.Popen([PROGRAM, "validator", "--config", cluster.directory / "validator-3/config.toml"]) as process:
+        try:
+            expect(page.locator("#lookup-result")).to_contain_text("1,000,012.34 USD")
+            expect(page.locator("#lookup-warning")).to_be_hidden()
+            page.goto(cluster.validators[0]["monitoring"])
+            # It is no longer halted, but the proof of its wrong veto remains.
+            expect(page.locator("#peers li").last).to_have_text("3dissenting")
+        finally:
+            process.kill()
 
 
 def test_page_names_a_dissenting_validator(cluster: Cluster, page: Page) -> None:

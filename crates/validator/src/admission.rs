@@ -52,21 +52,23 @@ fn insert_transaction(
     Ok(admission)
 }
 
-/// Returns the amount from which the sender of `body`, whose nonce is `next_nonce`, can pay fees.
+/// Returns the amount from which the fee of `body` can be paid. `next_nonce` is the sender's.
 fn read_fee_funds(
     body: &TransactionBody,
     next_nonce: u64,
     state: &StateView<'_>,
     rules_version: u8,
 ) -> Result<u64, Refusal> {
-    let Envelope { wallet, nonce, fee, fee_account, .. } = body.envelope;
+    let Envelope { nonce, fee, fee_account, .. } = body.envelope;
     let account = state
         .get_account(fee_account)
-        .filter(|account| account.wallet == wallet && account.asset == AssetId::FEE);
+        .filter(|account| account.wallet == body.get_fee_payer() && account.asset == AssetId::FEE);
     let available = account.ok_or(Refusal::FeeUnaffordable { fee, available: 0 })?.get_available();
     // Funds for exactly one fee admit one unpaid exit at a time.
-    let is_unpaid_exit =
-        available < fee && nonce == next_nonce && is_admissible_exit(body, state, rules_version);
+    let is_unpaid_exit = available < fee
+        && !body.is_sponsored
+        && nonce == next_nonce
+        && is_admissible_exit(body, state, rules_version);
     Ok(if is_unpaid_exit { fee } else { available })
 }
 
@@ -78,8 +80,14 @@ fn is_admissible_exit(body: &TransactionBody, state: &StateView<'_>, rules_versi
         return false;
     };
     let has_order = |client_order_id| matches!(state.find_order(id, wallet, client_order_id), Ok(Some(_)));
-    let get_own_asset =
-        |account| Some(state.get_account(account).filter(|account| account.wallet == wallet)?.asset);
+    let get_own_asset = |account| {
+        Some(
+            state
+                .get_account(account)
+                .filter(|account| account.wallet == wallet && !account.is_frozen())?
+                .asset,
+        )
+    };
     body.is_admissible_unpaid_exit(&market, &seat, has_order, get_own_asset)
 }
 
@@ -143,6 +151,7 @@ fn check_against_state(
     rules_version: u8,
 ) -> Result<u64, Refusal> {
     let (envelope, mut next_nonce) = (transaction.body.envelope, 0);
+    let (mut uses_trade_key, mut has_policy) = (false, false);
     let (min_fee, current_slot) = (state.get_global().min_fee, Slot(state.get_position().slot.0 + 1));
     for (signer_index, (wallet, authorization)) in
         transaction.body.iter_signers().zip(transaction.authorizations).enumerate()
@@ -153,8 +162,9 @@ fn check_against_state(
             return Err(Refusal::NonceConsumed { nonce: envelope.nonce, next_nonce: record.nonce });
         }
         if is_sender {
-            next_nonce = record.nonce;
+            (next_nonce, uses_trade_key) = (record.nonce, authorization.public_key != record.key);
         }
+        has_policy |= record.get_policy_index().is_some();
         let actual = authorization.public_key;
         let is_authorized = match is_sender {
             true => transaction.body.accepts_sender_key(&actual, &record, min_fee),
@@ -166,6 +176,18 @@ fn check_against_state(
     }
     if envelope.expiry_slot < current_slot {
         return Err(Refusal::Expired { expiry_slot: envelope.expiry_slot, current_slot });
+    }
+    let min_version = transaction.body.get_min_rules_version();
+    if rules_version < min_version {
+        let reason = format!(
+            "the transaction needs rules version {min_version}, but the network runs {rules_version}"
+        );
+        return Err(Refusal::Malformed { reason });
+    }
+    // Such a transaction would consume its nonce without paying a fee.
+    let get_policy = |wallet| state.get_policy(&state.get_wallet(wallet)?);
+    if has_policy && let Some(wallet) = transaction.body.find_unapproved_signer(uses_trade_key, get_policy) {
+        return Err(Refusal::ApprovalRequired { wallet });
     }
     let required_fee = transaction.body.compute_required_fee(rules_version, min_fee);
     if envelope.fee < required_fee {

@@ -4,6 +4,7 @@ from . import instructions, models
 from .addresses import encode_address, parse_wallet
 from .book import LocalBook
 from .client import Client, ClientOptions
+from .drafts import Draft
 from .errors import (
     InvalidProofError,
     InvalidResponseError,
@@ -23,6 +24,7 @@ from .wallet import Resolution, Wallet
 __all__ = [
     "Client",
     "ClientOptions",
+    "Draft",
     "InvalidProofError",
     "InvalidResponseError",
     "LocalBook",

@@ -59,6 +59,11 @@ def check_records(
         check_record(chain_id, record)
 
 
+def _has_fill(record: TransactionRecord, wallet: int) -> bool:
+    fills = (event for event in record.receipt.events if isinstance(event, models.Fill))
+    return any(wallet in (record.wallet, fill.maker.wallet) for fill in fills)
+
+
 class RunningBalance:
     """Checks that the consecutive postings of one account leave no gap."""
 
@@ -121,6 +126,18 @@ def check_response(
         case "getHolds", models.Page([models.Hold(), *_]):
             is_own = all(params["account"] in (hold.from_account, hold.to_account) for hold in items)
             require(is_own, f"a hold does not concern account {params['account']}")
+        case "getHold", models.HoldState(hold, ending):
+            key = params["from"], params["holdId"]
+            events = (
+                [event for event in ending.receipt.events if isinstance(event, models.HoldClosed)]
+                if ending
+                else []
+            )
+            is_closed = any((event.from_account, event.hold_id) == key for event in events)
+            require(hold is None or (hold.from_account, hold.hold_id) == key, "the answer is another hold")
+            check_records(chain_id, context, [ending] if ending else [], lambda _: is_closed)
+        case "getFills", _:
+            check_records(chain_id, context, records, lambda item: _has_fill(item, params["wallet"]), False)
         case "getTransaction", _:
             check_records(chain_id, context, records, lambda item: item.receipt.id == params["id"].lower())
         case "getTransactionByNonce", _:

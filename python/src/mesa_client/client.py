@@ -7,7 +7,7 @@ import time
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Any, Self, TypedDict, TypeVar, Unpack
 
-from . import models
+from . import instructions, models
 from .addresses import encode_address, parse_wallet
 from .checks import RunningBalance, check_response
 from .errors import InvalidProofError, RpcError
@@ -284,6 +284,42 @@ class Client:
     def iter_holds(self, account: int, **options: Unpack[ReadOptions]) -> AsyncIterator[models.Hold]:
         """Yields the live holds from or to `account`."""
         return self._iter_pages("getHolds", Response[Page[models.Hold]], options, account=account)
+
+    async def get_hold(
+        self, from_account: int, hold_id: int, **options: Unpack[ReadOptions]
+    ) -> Response[models.HoldState]:
+        params = _add_options({"from": from_account, "holdId": hold_id}, options)
+        return await self.call_method("getHold", params, Response[models.HoldState])
+
+    async def build_capture(self, hold: models.Hold, amount: int) -> instructions.Instruction:
+        """Builds the capture of `amount`, with the reference of the transaction that placed `hold`."""
+        payer = await self.get_balance(hold.from_account, commitment="confirmed")
+        response = await self._read(
+            "getTransactionByNonce",
+            Response[TransactionRecord | None],
+            {"commitment": "confirmed", "min_context_slot": payer.context.slot},
+            wallet=payer.value.wallet,
+            nonce=hold.hold_id,
+        )
+        if response.value is None:
+            raise LookupError(f"account {hold.from_account} has placed no hold {hold.hold_id}")
+        fields = hold.from_account, hold.to_account, hold.hold_id, amount
+        if reference := response.value.reference:
+            return instructions.capture_hold_with_reference(*fields, reference)
+        return instructions.capture_hold(*fields)
+
+    def iter_fills(
+        self, wallet: int | str, **options: Unpack[ReadOptions]
+    ) -> AsyncIterator[TransactionRecord]:
+        """Yields the transactions in which `wallet` traded as maker or taker, newest first."""
+        return self._iter_pages(
+            "getFills", Response[Page[TransactionRecord]], options, wallet=self.parse_wallet(wallet)
+        )
+
+    async def find_wallets(self, public_key: str, **options: Unpack[ReadOptions]) -> list[int]:
+        """Returns the wallets with this key. Anyone can give a wallet any key, and remain its guardian."""
+        pages = self._iter_pages("findWallets", Response[Page[int]], options, key=public_key)
+        return [wallet async for wallet in pages]
 
     async def iter_history(
         self,

@@ -8,7 +8,7 @@ from typing import Literal
 from .encoding import decode_hex, encode_choice, encode_integer, encode_list
 from .models import Side
 
-MAX_REFERENCE_BYTES = 35
+MAX_REFERENCE_BYTES = 64
 
 
 class ResourceKind(IntEnum):
@@ -151,6 +151,23 @@ def create_asset(issuer: int, decimals: int, symbol: str) -> Instruction:
     return Instruction(bytes([7]) + fields, [_REGISTRY])
 
 
+def create_freezable_asset(issuer: int, decimals: int, symbol: str) -> Instruction:
+    """Like `create_asset`, and lets the issuer freeze accounts and seats."""
+    return Instruction(bytes([22]) + create_asset(issuer, decimals, symbol).encoding[1:], [_REGISTRY])
+
+
+def freeze_account(asset: int, account: int, is_frozen: bool = True) -> Instruction:
+    """Stops or resumes all debits and credits of an account. The issuer must sign."""
+    fields = _encode_ids(asset=asset, account=account) + bytes([is_frozen])
+    return Instruction(bytes([23]) + fields, _list_accounts(account), [(ResourceKind.ASSET, asset)])
+
+
+def freeze_seat(asset: int, market: int, wallet: int, is_frozen: bool = True) -> Instruction:
+    """Like `freeze_account` for a wallet's deposit in a market. A freeze cancels its orders there."""
+    fields = _encode_ids(asset=asset, market=market, wallet=wallet) + bytes([is_frozen])
+    return Instruction(bytes([24]) + fields, [(ResourceKind.MARKET, market)], [(ResourceKind.ASSET, asset)])
+
+
 def create_market(base_asset: int, quote_asset: int, tick_size: int, lot_size: int) -> Instruction:
     """Creates a market. The operator must sign."""
     assets = _encode_ids(base_asset=base_asset, quote_asset=quote_asset)
@@ -226,12 +243,36 @@ def capture_hold(from_account: int, to_account: int, hold_id: int, amount: int) 
     return Instruction(bytes([16]) + fields, [_HOLDS, *_list_accounts(from_account, to_account)])
 
 
+def capture_hold_with_reference(
+    from_account: int, to_account: int, hold_id: int, amount: int, reference: str
+) -> Instruction:
+    """Like `capture_hold`. `Client.build_capture` looks up the hold's reference."""
+    capture = capture_hold(from_account, to_account, hold_id, amount)
+    return Instruction(bytes([21]) + capture.encoding[1:] + _encode_reference(reference), capture.writes)
+
+
 def void_hold(from_account: int, to_account: int, hold_id: int) -> Instruction:
     """Releases a hold. The recipient must sign."""
     fields = _encode_ids(from_account=from_account, to_account=to_account) + _encode_values(hold_id=hold_id)
     return Instruction(
         bytes([17]) + fields, [_HOLDS, *_list_accounts(from_account)], _list_accounts(to_account)
     )
+
+
+def set_guardians(guardians: Sequence[int], threshold: int, requires_approval: bool = False) -> Instruction:
+    """Lets `threshold` of up to 7 wallets replace the sender's key. `[], 0` removes them.
+
+    With `requires_approval`, they must also cosign each transaction of the sender, starting with this one.
+    """
+    fields = encode_list("guardians", [_encode_ids(guardian=wallet) for wallet in guardians], 7)
+    fields += encode_integer("threshold", threshold, 1) + bytes([requires_approval])
+    return Instruction(bytes([25]) + fields, [_REGISTRY])
+
+
+def recover_wallet(wallet: int, key: str) -> Instruction:
+    """Replaces the key of `wallet` and revokes its trade key. Its guardians must sign."""
+    fields = _encode_ids(wallet=wallet) + decode_hex("key", key, 32)
+    return Instruction(bytes([26]) + fields, [(ResourceKind.WALLET, wallet)])
 
 
 def rotate_key(key: str) -> Instruction:

@@ -124,6 +124,7 @@ class Account(_Model):
     asset: int
     balance: int
     held: int
+    is_frozen: bool = False
 
 
 class AccountBalance(_Model):
@@ -135,12 +136,19 @@ class AccountBalance(_Model):
     balance: int
 
 
+class Policy(_Model):
+    guardians: list[int]
+    threshold: int
+    requires_approval: bool
+
+
 class WalletInfo(_Model):
     id: int
     key: str
     trade_key: str | None
     nonce: int
     accounts: list[Account]
+    policy: Policy | None = None
 
     def get_account(self, asset: int) -> Account:
         """Returns the wallet's account in `asset`."""
@@ -156,6 +164,7 @@ class Asset(_Model):
     decimals: int
     issuer: int
     supply: int
+    is_freezable: bool = False
 
 
 class Market(_Model):
@@ -191,6 +200,8 @@ class Seat(_Model):
     quote_locked: int
     cancel_at_slot: int | None
     orders: list[Order]
+    is_base_frozen: bool = False
+    is_quote_frozen: bool = False
 
 
 class Hold(_Model):
@@ -290,6 +301,22 @@ class HoldClosed(_TypedModel, tag="hold_closed"):
     reason: str
 
 
+class AccountFrozen(_TypedModel, tag="account_frozen"):
+    account: int
+    is_frozen: bool
+
+
+class SeatFrozen(_TypedModel, tag="seat_frozen"):
+    market: int
+    wallet: int
+    asset: int
+    is_frozen: bool
+
+
+class WalletRecovered(_TypedModel, tag="wallet_recovered"):
+    wallet: int
+
+
 Event = (
     Fee
     | Debit
@@ -303,6 +330,9 @@ Event = (
     | Fill
     | HoldPlaced
     | HoldClosed
+    | AccountFrozen
+    | SeatFrozen
+    | WalletRecovered
 )
 
 
@@ -330,6 +360,14 @@ class TransactionRecord(_Model):
     reference: str
     transaction: bytes
     receipt: Receipt
+    sponsor: int | None = None
+
+
+class HoldState(_Model):
+    """The hold while it is live, or else the record that closed it."""
+
+    hold: Hold | None
+    ending: TransactionRecord | None
 
 
 class Executed(TransactionRecord, tag_field="status", tag="executed"):

@@ -139,7 +139,8 @@ def verify_account_proof(
     account_count, root = _STATE.unpack(proof.state)
     is_included = account < account_count and _compute_root(proof.path, account, proof.record) == root
     require_proof(is_included, "the account is not part of the block's state")
-    return Response(context, Account(account, *_ACCOUNT.unpack(proof.record)[:4]))
+    wallet, asset, balance, held, _, status = _ACCOUNT.unpack(proof.record)
+    return Response(context, Account(account, wallet, asset, balance, held, is_frozen=status == 2))
 
 
 def verify_receipt_proof(

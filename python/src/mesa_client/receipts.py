@@ -32,6 +32,11 @@ _FAILURE_NAMES = (
     "unknown_hold",
     "hold_expired",
     "seat_suspended",
+    "frozen",
+    "approval_required",
+    "not_filled",
+    "order_expired",
+    "change_pending",
 )
 FINAL_CODE_NAMES = {0: "applied", **dict(enumerate(_FAILURE_NAMES, _FIRST_FAILURE_CODE))}
 """The codes with which a transaction consumes its nonce."""
@@ -45,25 +50,28 @@ def _name_side(fields: tuple[int, ...]) -> tuple[int, int, int, models.Side, int
 
 
 # The field layout and the constructor of each event, by tag.
-_EVENTS: list[tuple[str, Callable[..., models.Event]]] = [
-    ("<IQQ", models.Fee),
-    ("<IQQ", models.Debit),
-    ("<IQQ", models.Credit),
-    ("<I", models.WalletOpened),
-    ("<III", models.AccountOpened),
-    ("<I", models.AssetCreated),
-    ("<I", models.MarketCreated),
-    ("<IIQBQQ", lambda *fields: models.OrderPlaced(*_name_side(fields))),
-    ("<IIQBQQ", lambda *fields: models.OrderCancelled(*_name_side(fields))),
-    ("<IIQBQQQ", lambda *fields: models.Fill(models.OrderChange(*_name_side(fields)), fields[6])),
-    ("<IIQQQ", models.HoldPlaced),
-    (
+_EVENTS: dict[int, tuple[str, Callable[..., models.Event]]] = {
+    0: ("<IQQ", models.Fee),
+    1: ("<IQQ", models.Debit),
+    2: ("<IQQ", models.Credit),
+    3: ("<I", models.WalletOpened),
+    4: ("<III", models.AccountOpened),
+    5: ("<I", models.AssetCreated),
+    6: ("<I", models.MarketCreated),
+    7: ("<IIQBQQ", lambda *fields: models.OrderPlaced(*_name_side(fields))),
+    8: ("<IIQBQQ", lambda *fields: models.OrderCancelled(*_name_side(fields))),
+    9: ("<IIQBQQQ", lambda *fields: models.Fill(models.OrderChange(*_name_side(fields)), fields[6])),
+    10: ("<IIQQQ", models.HoldPlaced),
+    11: (
         "<IIQQB",
         lambda *fields: models.HoldClosed(
             fields[0], fields[1], fields[2], fields[3], _HOLD_CLOSE_REASONS[fields[4]]
         ),
     ),
-]
+    13: ("<I?", models.AccountFrozen),
+    14: ("<III?", models.SeatFrozen),
+    15: ("<I", models.WalletRecovered),
+}
 
 
 def decode_receipt(encoding: bytes) -> models.Receipt:
@@ -111,6 +119,12 @@ def _encode_event(event: models.Event) -> bytes:
             return struct.pack("<BI", 5, event.asset)
         case models.MarketCreated():
             return struct.pack("<BI", 6, event.market)
+        case models.AccountFrozen():
+            return struct.pack("<BI?", 13, event.account, event.is_frozen)
+        case models.SeatFrozen():
+            return struct.pack("<BIII?", 14, event.market, event.wallet, event.asset, event.is_frozen)
+        case models.WalletRecovered():
+            return struct.pack("<BI", 15, event.wallet)
         case models.OrderChange():
             return _encode_order(7 if isinstance(event, models.OrderPlaced) else 8, event)
         case models.Fill():

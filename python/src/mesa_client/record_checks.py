@@ -7,7 +7,7 @@ from . import models
 from .errors import InvalidResponseError
 from .models import Credit, Debit, Event, Fill, OrderCancelled, OrderPlaced
 from .receipts import FINAL_CODE_NAMES
-from .transactions import SignedTransaction
+from .transactions import SPONSORED_VERSION, SignedTransaction
 
 _LEG = struct.Struct("<IIQ")
 _QUOTE = struct.Struct("<Q?QQ")
@@ -46,7 +46,7 @@ def read_instruction(encoding: bytes) -> tuple[int, bytes, str]:
     for item_bytes in (4, 5, 5):
         offset += 1 + item_bytes * encoding[offset]
     tag, fields = encoding[offset], encoding[offset + 1 :]
-    start = {1: _LEG.size, 2: 1 + _LEG.size * fields[0], 15: _LEG.size + 8}.get(tag)
+    start = {1: _LEG.size, 2: 1 + _LEG.size * fields[0], 15: _LEG.size + 8, 21: _LEG.size + 8}.get(tag)
     reference = fields[start + 1 : start + 1 + fields[start]] if start else b""
     return tag, fields, reference.decode(errors="replace")
 
@@ -62,13 +62,23 @@ def _check_transaction_record(signed: SignedTransaction, record: models.Transact
     require(record.slot <= signed.expiry_slot, "a record's slot is above its transaction's expiry slot")
     tag, fields, reference = read_instruction(encoding)
     require_equal("reference", record.reference, reference)
+    is_sponsored = encoding[0] == SPONSORED_VERSION
+    require_equal(
+        "sponsor",
+        record.sponsor,
+        struct.unpack_from("<xI", encoding, _LISTS_OFFSET)[0] if is_sponsored else None,
+    )
 
     signed_fee, fee_account = struct.unpack_from("<QI", encoding, _FEE_OFFSET)
     fee, effects = 0, receipt.events
     if effects and isinstance(first := effects[0], models.Fee) and first.account == fee_account:
         fee, effects = first.amount, effects[1:]
     is_exit = tag in (10, 12) or (tag == 13 and fields[4] == 0)
-    may_pay_less = is_exit or receipt.code in ("invalid_fee_account", "insufficient_fee_funds")
+    may_pay_less = is_exit or receipt.code in (
+        "invalid_fee_account",
+        "insufficient_fee_funds",
+        "approval_required",
+    )
     if not (may_pay_less and fee < signed_fee):
         require_equal("the fee", fee, signed_fee)
     if receipt.code == "applied":
@@ -136,13 +146,24 @@ def _matches_instruction(signed: SignedTransaction, tag: int, fields: bytes, eve
             return hold_id == signed.nonce and (source, target, amount, expiry_slot) == struct.unpack_from(
                 "<IIQQ", fields
             )
-        case 16, [models.HoldClosed(source, target, hold_id, held, "captured"), *payment]:
+        case 16 | 21, [models.HoldClosed(source, target, hold_id, held, "captured"), *payment]:
             (amount,) = struct.unpack_from("<Q", fields, _LEG.size)
             is_own_hold = (source, target, hold_id) == _LEG.unpack_from(fields)
             return is_own_hold and amount <= held and _matches_legs(payment, [(source, target, amount)])
         case 17, [models.HoldClosed(source, target, hold_id, _, "voided")]:
             return (source, target, hold_id) == _LEG.unpack_from(fields)
-        case (7, [models.AssetCreated()]) | (8, [models.MarketCreated()]) | (0 | 14 | 18 | 19, []):
+        case 23, [models.AccountFrozen(account, is_frozen)]:
+            return (account, is_frozen) == struct.unpack_from("<4xI?", fields)
+        case 24, [models.SeatFrozen(market, wallet, asset, is_frozen), *cancellations]:
+            return (asset, market, wallet, is_frozen) == struct.unpack_from("<III?", fields) and all(
+                is_frozen
+                and isinstance(event, OrderCancelled)
+                and (event.market, event.wallet) == (market, wallet)
+                for event in cancellations
+            )
+        case 26, [models.WalletRecovered(wallet)]:
+            return (wallet,) == struct.unpack_from("<I", fields)
+        case (7 | 22, [models.AssetCreated()]) | (8, [models.MarketCreated()]) | (0 | 14 | 18 | 19 | 25, []):
             return True
     return False
 

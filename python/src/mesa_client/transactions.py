@@ -12,7 +12,7 @@ from .encoding import decode_hex, encode_integer, encode_list
 from .instructions import Instruction, Resource, ResourceKind
 from .keys import SigningKey
 
-_TRANSACTION_VERSION = 1
+_TRANSACTION_VERSION, SPONSORED_VERSION = 1, 2
 _AUTHORIZATION_BYTES = 96
 _MAX_TRANSACTION_BYTES = 8192
 _FIRST_SALT = 1 << 16
@@ -73,11 +73,18 @@ class TransactionBody:
     cosigners: Sequence[int] = ()
     salt: int | None = None
     """An asset id that does not exist, declared as a read. It gives equal payments different ids."""
+    sponsor: int | None = None
+    """The owner of `fee_account`, if that is not the sender. Its signature authorizes only the fee."""
+
+    def list_cosigners(self) -> Sequence[int]:
+        """Returns the signers after the sender, with the sponsor first."""
+        return self.cosigners if self.sponsor is None else [self.sponsor, *self.cosigners]
 
     def compute_required_fee(self, min_fee: int) -> int:
         """Returns the lowest `fee` that every rules version accepts."""
-        length = len(self.encode()) + _AUTHORIZATION_BYTES * (1 + len(self.cosigners))
-        return min_fee * (1 + length // 1024 + len(self.cosigners) // 4)
+        cosigner_count = len(self.list_cosigners())
+        length = len(self.encode()) + _AUTHORIZATION_BYTES * (1 + cosigner_count)
+        return min_fee * (1 + length // 1024 + cosigner_count // 4)
 
     def encode(self) -> bytes:
         instruction = self.instruction
@@ -85,14 +92,16 @@ class TransactionBody:
         reads = [*instruction.reads, *([] if self.salt is None else [(ResourceKind.ASSET, self.salt)])]
         return b"".join(
             [
-                bytes([_TRANSACTION_VERSION]),
+                bytes([_TRANSACTION_VERSION if self.sponsor is None else SPONSORED_VERSION]),
                 encode_integer("wallet", self.wallet, 4),
                 encode_integer("nonce", self.nonce, 8),
                 encode_integer("expiry_slot", self.expiry_slot, 8),
                 encode_integer("fee", self.fee, 8),
                 encode_integer("fee_account", self.fee_account, 4),
                 encode_list(
-                    "cosigners", [encode_integer("cosigner", wallet, 4) for wallet in self.cosigners], 31
+                    "cosigners",
+                    [encode_integer("cosigner", wallet, 4) for wallet in self.list_cosigners()],
+                    31,
                 ),
                 _encode_resources("writes", instruction.writes, implicit_writes),
                 _encode_resources("reads", reads, [*implicit_writes, *instruction.writes]),
@@ -107,13 +116,30 @@ class TransactionBody:
     def attach_authorizations(
         self, chain_id: str, authorizations: Sequence[bytes | SigningKey]
     ) -> SignedTransaction:
-        """Appends a key's authorization for the sender, then for each cosigner."""
-        if len(authorizations) != 1 + len(self.cosigners):
-            raise ValueError(
-                f"authorizations has {len(authorizations)} items, expected {1 + len(self.cosigners)}"
-            )
+        """Appends a key's authorization for the sender, then for each of `list_cosigners`."""
+        if len(authorizations) != (signer_count := 1 + len(self.list_cosigners())):
+            raise ValueError(f"authorizations has {len(authorizations)} items, expected {signer_count}")
         encoding = self.encode()
         transaction_id = hash_keyed(chain_id, encoding).hex()
         for item in authorizations:
             encoding += item.authorize_transaction(transaction_id) if isinstance(item, SigningKey) else item
         return SignedTransaction(transaction_id, self.wallet, self.nonce, self.expiry_slot, encoding)
+
+
+def decode_body(encoding: bytes) -> TransactionBody:
+    """Decodes a body without its declared resources. The validator checks its instruction."""
+    try:
+        version, wallet, nonce, expiry_slot, fee, fee_account, count = _ENVELOPE.unpack_from(encoding)
+        cosigners = list(struct.unpack_from(f"<{count}I", encoding, _ENVELOPE.size))
+        sponsor = cosigners.pop(0) if version == SPONSORED_VERSION else None
+        offset = _ENVELOPE.size + 4 * count
+        for _ in ("writes", "reads"):
+            offset += 1 + 5 * encoding[offset]
+    except (IndexError, struct.error):
+        raise ValueError("the body is malformed") from None
+    if version not in (_TRANSACTION_VERSION, SPONSORED_VERSION):
+        raise ValueError(f"the body has version {version}, expected 1 or 2")
+    instruction = Instruction(encoding[offset:])
+    return TransactionBody(
+        wallet, nonce, expiry_slot, fee, fee_account, instruction, cosigners, None, sponsor
+    )

@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 from typing import Self
 
 from .client import Client
+from .drafts import Draft
 from .errors import MesaError, OutcomeUnknownError, RpcError
 from .failover import RETRY_DELAY_SECONDS
 from .instructions import PLACE_HOLD_TAG, Instruction, noop
@@ -48,7 +49,10 @@ class Wallet:
         self.address = client.get_wallet_address(info.id)
         self.hold_fee = 0
         """Each `place_hold` pays at least this. Many long holds need more than the required fee."""
-        self._key = key
+        self._keys = {info.id: key}
+        self._sponsor: tuple[int, int] | None = None
+        """The sponsor and its fee account."""
+        self._cosigners: list[int] = []
         self._fee_account = info.get_account(_FEE_ASSET).id
         self._first_unconsumed_nonce = self._next_nonce = info.nonce
         self._active_nonces: set[int] = set()
@@ -62,6 +66,33 @@ class Wallet:
         if key.public_key not in (info.key, info.trade_key):
             raise ValueError(f"the key for wallet {info.id} is {key.public_key}, expected {info.key}")
         return cls(client, key, info)
+
+    async def set_sponsor(self, sponsor: SigningKey | int | str) -> None:
+        """Makes a wallet pay each later fee. With its address instead of its key, use `prepare_draft`."""
+        info = (await self.client.get_wallet(self._register_signer(sponsor), commitment="confirmed")).value
+        self._sponsor = info.id, info.get_account(_FEE_ASSET).id
+
+    def add_cosigner(self, cosigner: SigningKey | int | str) -> None:
+        """Makes a wallet, such as a guardian, authorize each later transaction. See `set_sponsor`."""
+        self._cosigners.append(self._register_signer(cosigner))
+
+    def _register_signer(self, signer: SigningKey | int | str) -> int:
+        if not isinstance(signer, SigningKey):
+            return self.client.parse_wallet(signer)
+        if signer.wallet is None:
+            raise ValueError("key.wallet is None, expected a wallet id")
+        self._keys[signer.wallet] = signer
+        return signer.wallet
+
+    async def prepare_draft(self, instruction: Instruction, lifetime: float = 3600) -> Draft:
+        """Signs with the known keys and the chain's next nonce, so the wallet's next transaction voids it."""
+        expiry_slot = await self.client.estimate_slot_after(lifetime)
+        nonce = (await self._refresh_nonce()).value.nonce
+        body = self._build_body(nonce, expiry_slot, instruction, omits_remote_signers=False)
+        draft = Draft(self.client.genesis.chain_id, body.encode())
+        for wallet in self._keys.keys() & draft.list_missing_signers():
+            draft.add_signature(self._keys[wallet])
+        return draft
 
     async def execute_instruction(
         self, instruction: Instruction, commitment: Commitment = "finalized"
@@ -213,13 +244,27 @@ class Wallet:
         return await self.client.estimate_slot_after(self.client.endpoints.options.transaction_lifetime)
 
     def _sign_instruction(self, nonce: int, expiry_slot: int, instruction: Instruction) -> SignedTransaction:
-        genesis, min_fee = self.client.genesis, self.client.get_min_fee(expiry_slot)
+        # A noop must not wait for another machine.
+        body = self._build_body(nonce, expiry_slot, instruction, omits_remote_signers=instruction == _NOOP)
+        try:
+            keys = [self._keys[wallet] for wallet in (self.id, *body.list_cosigners())]
+        except KeyError as error:
+            raise ValueError(f"wallet {error} must sign too; pass its key, or use prepare_draft") from None
+        return body.attach_authorizations(self.client.genesis.chain_id, keys)
+
+    def _build_body(
+        self, nonce: int, expiry_slot: int, instruction: Instruction, *, omits_remote_signers: bool
+    ) -> TransactionBody:
+        min_fee, sponsor, fee_account = self.client.get_min_fee(expiry_slot), None, self._fee_account
+        if self._sponsor and (self._sponsor[0] in self._keys or not omits_remote_signers):
+            sponsor, fee_account = self._sponsor
+        cosigners = [wallet for wallet in self._cosigners if wallet in self._keys or not omits_remote_signers]
         # Equal noops must have one id, or a repeated gap repair would conflict with the previous one.
         salt = None if instruction == _NOOP else generate_salt()
         body = TransactionBody(
-            self.id, nonce, expiry_slot, min_fee, self._fee_account, instruction, salt=salt
+            self.id, nonce, expiry_slot, min_fee, fee_account, instruction, cosigners, salt, sponsor
         )
         hold_fee = self.hold_fee if instruction.encoding[0] == PLACE_HOLD_TAG else 0
         if (fee := max(body.compute_required_fee(min_fee), hold_fee)) != body.fee:
             body = replace(body, fee=fee)
-        return body.attach_authorizations(genesis.chain_id, [self._key])
+        return body

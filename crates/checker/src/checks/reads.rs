@@ -116,7 +116,7 @@ pub fn check_snapshot_reads(observations: &Observations, replay: &Replay<'_>, re
                         .filter(|account| account.wallet == initial.id)
                         .copied()
                         .collect(),
-                    ..*initial
+                    ..initial.clone()
                 });
                 report.require_equal(source, "wallet", &Some(&**wallet), &expected.as_ref());
             }

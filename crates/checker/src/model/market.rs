@@ -52,6 +52,8 @@ impl OrderBook {
             OrderInfo { client_order_id, side, price, quantity, sequence: order.sequence, expiry_slot: None }
         });
         Some(SeatInfo {
+            is_base_frozen: false,
+            is_quote_frozen: false,
             base_free,
             base_locked,
             quote_free,

@@ -144,7 +144,14 @@ fn append_accounts(wallets: &mut [WalletInfo], events: &[EventInfo], balance: u6
         if let EventInfo::AccountOpened { account, wallet, asset } = *event {
             let owners = wallets.iter_mut().filter(|owner| owner.id == wallet);
             owners.for_each(|owner| {
-                owner.accounts.push(AccountInfo { id: account, wallet, asset, balance, held: 0 })
+                owner.accounts.push(AccountInfo {
+                    id: account,
+                    wallet,
+                    asset,
+                    balance,
+                    held: 0,
+                    is_frozen: false,
+                })
             });
         }
     }
@@ -184,7 +191,14 @@ pub async fn run_setup(
         match (*event, keys.get(wallets.len())) {
             (EventInfo::WalletOpened { wallet: id }, Some(key)) => {
                 let key = key.get_public_key();
-                wallets.push(WalletInfo { id, key, trade_key: None, nonce: 0, accounts: Vec::new() });
+                wallets.push(WalletInfo {
+                    id,
+                    key,
+                    trade_key: None,
+                    nonce: 0,
+                    accounts: Vec::new(),
+                    policy: None,
+                });
             }
             (EventInfo::AssetCreated { asset }, _) => assets.push(asset),
             _ => {}

@@ -1,6 +1,8 @@
-//! `mesa asset`: lists, creates, mints and burns assets.
+//! `mesa asset`: lists, creates, mints, burns and freezes assets.
 
 use anyhow::ensure;
+use mesa_api::ReadOptions;
+use mesa_api::methods::GetOrders;
 use mesa_types::Instruction;
 
 use crate::output::OutputFormat;
@@ -35,6 +37,9 @@ enum Command {
         /// The wallet that may mint and burn. The default is the sender.
         #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
         issuer: Option<WalletArgument>,
+        /// Let the issuer freeze accounts. This cannot be changed later.
+        #[arg(long)]
+        freezable: bool,
         #[command(flatten)]
         signer: SignerArguments,
     },
@@ -55,6 +60,67 @@ enum Command {
         #[command(flatten)]
         signer: SignerArguments,
     },
+    /// Stop all payments from and to a wallet's account. The sender must be the issuer of a freezable asset.
+    Freeze(FreezeArguments),
+    /// End a freeze.
+    Unfreeze(FreezeArguments),
+}
+
+#[derive(clap::Args)]
+struct FreezeArguments {
+    /// The account's owner.
+    #[arg(value_parser = parse_wallet)]
+    wallet: WalletArgument,
+    /// A symbol or an id.
+    #[arg(long)]
+    asset: String,
+    /// Act on the wallet's deposit in this market instead of its account. A freeze cancels its orders there.
+    #[arg(long)]
+    market: Option<String>,
+    #[command(flatten)]
+    signer: SignerArguments,
+}
+
+impl FreezeArguments {
+    async fn set_frozen(
+        &self,
+        is_frozen: bool,
+        network: &NetworkArguments,
+        output: OutputFormat,
+    ) -> anyhow::Result<()> {
+        let sender = self.signer.open_sender(network).await?;
+        let (client, catalog) = (sender.get_client(), &sender.catalog);
+        let (wallet, info) =
+            (self.wallet.resolve_wallet(client).await?, catalog.find_asset(Some(&self.asset))?);
+        ensure!(info.is_freezable, "asset {} was created without --freezable", info.symbol);
+        let asset = info.id;
+        if let Some(name) = &self.market {
+            let market = catalog.find_market(name)?.id;
+            return sender
+                .execute_instruction(Instruction::FreezeSeat { asset, market, wallet, is_frozen }, output)
+                .await;
+        }
+        let account = find_account(client, wallet, info).await?.id;
+        sender.execute_instruction(Instruction::FreezeAccount { asset, account, is_frozen }, output).await?;
+        // Afterwards, because until then the wallet can deposit more.
+        for market in
+            catalog.markets.iter().filter(|market| [market.base_asset, market.quote_asset].contains(&asset))
+        {
+            let seat =
+                client.read(&GetOrders { market: market.id, wallet }, ReadOptions::CONFIRMED).await?.value;
+            let is_seat_frozen =
+                seat.map(
+                    |seat| {
+                        if asset == market.base_asset { seat.is_base_frozen } else { seat.is_quote_frozen }
+                    },
+                );
+            if is_seat_frozen == Some(!is_frozen) {
+                let name = catalog.format_market_name(market);
+                eprintln!("warning: the wallet's deposit is unchanged; repeat this with --market {name}");
+            }
+        }
+        Ok(())
+    }
 }
 
 fn parse_symbol(text: &str) -> Result<[u8; 16], &'static str> {
@@ -78,7 +144,7 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                     let supply = format_amount(asset.supply, asset.decimals);
                     [
                         asset.id.to_string(),
-                        asset.symbol.clone(),
+                        format!("{}{}", asset.symbol, if asset.is_freezable { " (freezable)" } else { "" }),
                         asset.decimals.to_string(),
                         catalog.format_wallet(asset.issuer),
                         supply,
@@ -88,7 +154,7 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                     format_table([">ID", "SYMBOL", ">DECIMALS", ">ISSUER", ">SUPPLY"], rows)
                 })
             }
-            Command::Create { symbol, decimals, issuer, signer } => {
+            Command::Create { symbol, decimals, issuer, freezable, signer } => {
                 let sender = signer.open_sender(&network).await?;
                 let name = mesa_api::encoding::decode_symbol(&symbol);
                 ensure!(
@@ -96,10 +162,14 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                     "asset {name} already exists"
                 );
                 let issuer = sender.select_wallet(issuer).await?;
-                sender
-                    .execute_instruction(Instruction::CreateAsset { issuer, decimals, symbol }, output)
-                    .await
+                let instruction = match freezable {
+                    true => Instruction::CreateFreezableAsset { issuer, decimals, symbol },
+                    false => Instruction::CreateAsset { issuer, decimals, symbol },
+                };
+                sender.execute_instruction(instruction, output).await
             }
+            Command::Freeze(arguments) => arguments.set_frozen(true, &network, output).await,
+            Command::Unfreeze(arguments) => arguments.set_frozen(false, &network, output).await,
             Command::Mint { to, funds, signer } => {
                 let sender = signer.open_sender(&network).await?;
                 let (asset, amount) = funds.resolve_funds(&sender.catalog)?;

@@ -96,8 +96,9 @@ async fn show_balances(arguments: Arguments, output: OutputFormat) -> anyhow::Re
         let asset = catalog.get_asset(account.asset)?;
         let [balance, held] =
             [account.balance, account.held].map(|amount| format_amount(amount, asset.decimals));
-        objects.push(json!({ "account": account.id, "asset": asset.symbol, "balance": balance, "held": held, "slot": context.slot }));
-        rows.push([asset.symbol.clone(), balance, held, account.id.to_string(), context.slot.to_string()]);
+        objects.push(json!({ "account": account.id, "asset": asset.symbol, "balance": balance, "held": held, "frozen": account.is_frozen, "slot": context.slot }));
+        let name = format!("{}{}", asset.symbol, if account.is_frozen { " (frozen)" } else { "" });
+        rows.push([name, balance, held, account.id.to_string(), context.slot.to_string()]);
     }
     let (commitment, verified) = (context.commitment, arguments.verify);
     let result = json!({ "wallet": wallet, "address": catalog.get_address(wallet), "nonce": info.nonce, "commitment": commitment, "verified": verified, "accounts": objects });

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use mesa_api::methods::{GetHolds, GetWallet};
-use mesa_api::{AssetInfo, HoldInfo, ReadOptions};
+use mesa_api::methods::{GetHolds, GetStatus, GetWallet};
+use mesa_api::{AssetInfo, ErrorCode, HoldInfo, ReadOptions};
 use mesa_client::Client;
 use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
 use mesa_types::{AccountId, AssetId, Instruction, Slot, WalletId};
@@ -43,7 +43,7 @@ enum Command {
         #[command(flatten)]
         signer: SignerArguments,
     },
-    /// As the recipient, take the held funds or part of them. The rest is released.
+    /// As the recipient, take the held funds or part of them. The rest is released. The capture has the hold's reference.
     Capture {
         #[command(flatten)]
         hold: HoldArguments,
@@ -127,6 +127,20 @@ impl HoldArguments {
     }
 }
 
+/// Omits the hold's reference if the network cannot carry it or has pruned it, because a hold expires.
+async fn build_capture(client: &Client, hold: &HoldInfo, amount: u64) -> anyhow::Result<Instruction> {
+    let rules_version = client.call(&GetStatus {}).await?.value.rules_version;
+    match client.build_capture(hold, amount).await {
+        Ok(instruction) if instruction.get_min_rules_version() <= rules_version => return Ok(instruction),
+        Ok(_) => {}
+        Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
+            eprintln!("warning: the capture lacks the hold's reference: {error}");
+        }
+        Err(error) => return Err(error.into()),
+    }
+    Ok(Instruction::CaptureHold { from: hold.from, to: hold.to, hold_id: hold.hold_id, amount })
+}
+
 pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
         match command {
@@ -157,9 +171,8 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                 let sender = signer.open_sender(&network).await?;
                 let ResolvedHold { hold, asset, .. } = hold.find_hold(&sender).await?;
                 let amount = amount.map_or(Ok(hold.amount), |text| parse_positive_amount(&text, asset))?;
-                let HoldInfo { from, to, hold_id, .. } = hold;
                 sender
-                    .execute_instruction(Instruction::CaptureHold { from, to, hold_id, amount }, output)
+                    .execute_instruction(build_capture(sender.get_client(), &hold, amount).await?, output)
                     .await
             }
             Command::Void { hold, signer } => {

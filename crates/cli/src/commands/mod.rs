@@ -12,6 +12,7 @@ pub mod bench_merge;
 pub mod check_promises;
 pub mod cluster;
 pub mod demo;
+pub mod draft;
 pub mod evidence;
 pub mod genesis;
 pub mod history;

@@ -18,7 +18,7 @@ use crate::payout::results::{Summary, count_rows, format_summary, has_unresolved
 use crate::payout::sheet::{Payment, Row, SheetOptions, parse_sheet, report_line_errors};
 use crate::user::account_history::parse_time;
 use crate::user::catalog::describe_missing_account;
-use crate::user::execution::{Sender, SignerArguments, parse_reference};
+use crate::user::execution::{KeyArguments, Sender, parse_reference};
 use crate::user::journal::{Action, Contents, DuplicateOptions, Ending, Entry, Journal, Record, RowKey};
 use crate::user::network::NetworkArguments;
 use crate::user::run_future;
@@ -56,7 +56,7 @@ pub struct Arguments {
     #[command(flatten)]
     encoding: EncodingArguments,
     #[command(flatten)]
-    signer: SignerArguments,
+    signer: KeyArguments,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -256,7 +256,7 @@ impl<'a> Payout<'a> {
         summary: &mut Summary,
     ) -> anyhow::Result<Plan<'_>> {
         let (catalog, payer) = (&self.sender.catalog, self.sender.wallet.get_id());
-        let attempts = contents.index_rows();
+        let (attempts, fee_payer) = (contents.index_rows(), self.sender.wallet.get_fee_payer());
         let is_unpaid = |row: &RowKey| !attempts.get(row).is_some_and(|attempt| attempt.may_have_applied());
         // A confirmed row keeps its earlier payment after it is paid, so that a resumed run matches as the first did.
         let rows: Vec<_> = self
@@ -265,7 +265,7 @@ impl<'a> Payout<'a> {
             .filter(|(_, row)| is_unpaid(row) || options.confirmed_rows.contains(row))
             .collect();
         let wallets = self
-            .read_wallets(rows.iter().map(|(_, row)| row.payment.wallet).chain([payer]).collect())
+            .read_wallets(rows.iter().map(|(_, row)| row.payment.wallet).chain([payer, fee_payer]).collect())
             .await?;
         let find_account = |wallet, asset| {
             let info =
@@ -285,15 +285,15 @@ impl<'a> Payout<'a> {
         }
         report_line_errors(&errors)?;
         let plan = self.check_ledger(transfers, is_unpaid, contents, options).await?;
-        let (transfers, mut totals) = (&plan.transfers, BTreeMap::<AssetId, i128>::new());
+        let (transfers, mut totals) = (&plan.transfers, BTreeMap::<_, i128>::new());
         for Transfer { row, leg, .. } in transfers {
-            *totals.entry(row.payment.asset).or_default() += i128::from(leg.amount);
+            *totals.entry((payer, row.payment.asset)).or_default() += i128::from(leg.amount);
         }
         let fees = i128::from(self.sender.get_client().get_genesis().min_fee) * transfers.len() as i128;
         let formatted_totals =
-            totals.iter().map(|(asset, total)| catalog.format_funds(*asset, *total)).collect();
-        *totals.entry(AssetId::FEE).or_default() += fees;
-        for (asset, total) in totals {
+            totals.iter().map(|((_, asset), total)| catalog.format_funds(*asset, *total)).collect();
+        *totals.entry((fee_payer, AssetId::FEE)).or_default() += fees;
+        for ((payer, asset), total) in totals {
             let account = find_account(payer, asset)?;
             let available = i128::from(account.balance.saturating_sub(account.held));
             let [actual, expected] = [available, total].map(|amount| catalog.format_funds(asset, amount));

@@ -7,7 +7,7 @@ use mesa_client::{Client, ClientOptions, Resolution};
 use mesa_types::{ChainId, Code, Slot, TransactionId};
 
 use crate::output::OutputFormat;
-use crate::user::execution::{Sender, SignerArguments};
+use crate::user::execution::{KeyArguments, Sender};
 use crate::user::format::format_name;
 use crate::user::journal::{Action, Attempt, Journal};
 use crate::user::network::NetworkArguments;
@@ -24,7 +24,7 @@ pub struct Arguments {
     #[arg(long, value_name = "HOST:PORT")]
     old_archive: Option<String>,
     #[command(flatten)]
-    signer: SignerArguments,
+    signer: KeyArguments,
     #[command(flatten)]
     network: NetworkArguments,
 }

@@ -27,7 +27,7 @@ pub struct PaymentArguments {
     to: WalletArgument,
     #[command(flatten)]
     funds: FundsArguments,
-    /// Up to 35 bytes, such as an invoice number. It is public.
+    /// Up to 64 bytes, such as an invoice number or a UUID. It is public.
     #[arg(long, value_parser = parse_reference, default_value = "", hide_default_value = true)]
     pub reference: Reference,
 }

@@ -3,13 +3,16 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use futures_util::future::try_join_all;
 use mesa_api::methods::GetWallet;
 use mesa_api::{EventInfo, ReadOptions, WalletAddress, WalletInfo, WalletName};
 use mesa_crypto::KeyFile;
-use mesa_types::{Instruction, PublicKey, WalletId};
+use mesa_types::{Instruction, PublicKey, ShortList, WalletId};
 
 use crate::output::OutputFormat;
+use crate::user::catalog::Catalog;
 use crate::user::execution::{Sender, SignerArguments};
+use crate::user::format::format_table;
 use crate::user::keys::{OwnerArguments, WalletArgument, parse_wallet, read_unlinked_key};
 use crate::user::network::NetworkArguments;
 use crate::user::run_future;
@@ -38,8 +41,13 @@ enum Command {
         /// The wallet's address or id.
         wallet: WalletName,
     },
-    /// Show a wallet's address, keys and nonce.
+    /// Show a wallet's address, keys, guardians and nonce.
     Show(OwnerArguments),
+    /// List the wallets that have a key. Anyone can give a wallet any key, and remain its guardian.
+    Find {
+        /// The key in hexadecimal.
+        public_key: PublicKey,
+    },
     /// Open an account in an asset.
     OpenAccount {
         /// A symbol or an id.
@@ -67,6 +75,33 @@ enum Command {
     },
     /// Revoke the sender's trade key.
     RevokeTradeKey(SignerArguments),
+    /// Name the wallets that can replace the sender's key. One guardian is a recovery key.
+    SetGuardians {
+        /// Up to 7 wallets.
+        #[arg(value_parser = parse_wallet, required = true)]
+        guardians: Vec<WalletArgument>,
+        /// How many of them must sign. The default is all.
+        #[arg(long)]
+        threshold: Option<u8>,
+        /// They must also cosign every transaction of the sender, starting with this one.
+        #[arg(long)]
+        require_approval: bool,
+        #[command(flatten)]
+        signer: SignerArguments,
+    },
+    /// Remove the sender's guardians.
+    RemoveGuardians(SignerArguments),
+    /// As a guardian, replace a wallet's key. Name further guardians with --cosigner.
+    Recover {
+        /// The wallet's address or id.
+        wallet: WalletName,
+        #[command(flatten)]
+        new_key: NewKeyArguments,
+        #[command(flatten)]
+        signer: SignerArguments,
+    },
+    /// Consume the sender's next nonce, which voids a draft.
+    SkipNonce(SignerArguments),
 }
 
 #[derive(clap::Args)]
@@ -120,6 +155,10 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                     "wallet {wallet} has key {}, expected {key}",
                     info.key
                 );
+                if info.policy.is_some() {
+                    let guardians = Catalog::read(&client).await?.format_policy(info.policy.as_ref());
+                    eprintln!("warning: wallet {wallet} has guardians: {guardians}");
+                }
                 KeyFile::record_wallet(&file, wallet)?;
                 let address = client.get_wallet_address(wallet);
                 output.print_result(&WalletReport { info: &info, address }, || {
@@ -131,13 +170,51 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                 let wallet = owner.resolve_wallet(&client).await?;
                 let address = client.get_wallet_address(wallet);
                 let info = client.call(&GetWallet { wallet }).await?.value;
+                let guardians = Catalog::read(&client).await?.format_policy(info.policy.as_ref());
                 let trade_key = info.trade_key.map_or("none".to_owned(), |key| key.to_string());
                 output.print_result(&WalletReport { info: &info, address }, || {
                     format!(
-                        "Wallet     {wallet}\nAddress    {address}\nKey        {}\nTrade key  {trade_key}\nNonce      {}",
+                        "Wallet     {wallet}\nAddress    {address}\nKey        {}\nTrade key  {trade_key}\nNonce      {}\nGuardians  {guardians}",
                         info.key, info.nonce
                     )
                 })
+            }
+            Command::Find { public_key } => show_wallets(public_key, &network, output).await,
+            Command::SetGuardians {
+                guardians: names,
+                threshold,
+                require_approval: requires_approval,
+                signer,
+            } => {
+                let sender = signer.open_sender(&network).await?;
+                let wallets =
+                    try_join_all(names.iter().map(|name| name.resolve_wallet(sender.get_client()))).await?;
+                let guardians = ShortList::try_from_iter(wallets).context("too many guardians")?;
+                let (count, threshold) = (guardians.len() as u8, threshold.unwrap_or(guardians.len() as u8));
+                ensure!(
+                    (1..=count).contains(&threshold),
+                    "--threshold is {threshold}, expected 1 to {count}"
+                );
+                sender
+                    .execute_instruction(
+                        Instruction::SetGuardians { guardians, threshold, requires_approval },
+                        output,
+                    )
+                    .await
+            }
+            Command::RemoveGuardians(signer) => {
+                let (guardians, threshold, requires_approval) = Default::default();
+                let instruction = Instruction::SetGuardians { guardians, threshold, requires_approval };
+                signer.open_sender(&network).await?.execute_instruction(instruction, output).await
+            }
+            Command::Recover { wallet, new_key, signer } => {
+                let sender = signer.open_sender(&network).await?;
+                let wallet = sender.get_client().resolve_wallet(wallet)?;
+                let key = new_key.get_key(|path| link_new_key(path, wallet))?;
+                sender.execute_instruction(Instruction::RecoverWallet { wallet, key }, output).await
+            }
+            Command::SkipNonce(signer) => {
+                signer.open_sender(&network).await?.execute_instruction(Instruction::Noop, output).await
             }
             Command::OpenAccount { asset, owner, signer } => {
                 let sender = signer.open_sender(&network).await?;
@@ -166,8 +243,34 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
     })
 }
 
+async fn show_wallets(
+    key: PublicKey,
+    network: &NetworkArguments,
+    output: OutputFormat,
+) -> anyhow::Result<()> {
+    let client = network.connect_client().await?;
+    let (catalog, mut infos) = (Catalog::read(&client).await?, Vec::new());
+    for wallet in client.find_wallets(key, ReadOptions::FINALIZED).await? {
+        infos.push(client.call(&GetWallet { wallet }).await?.value);
+    }
+    infos.retain(|info| info.key == key);
+    ensure!(!infos.is_empty(), "no wallet has key {key}");
+    let reports =
+        Vec::from_iter(infos.iter().map(|info| WalletReport { info, address: catalog.get_address(info.id) }));
+    let rows = infos
+        .iter()
+        .map(|info| [catalog.format_wallet(info.id), catalog.format_policy(info.policy.as_ref())]);
+    output.print_result(&reports, || format_table(["WALLET", "GUARDIANS"], rows))
+}
+
 async fn open_wallet(sender: &Sender, new_key: &NewKeyArguments, output: OutputFormat) -> anyhow::Result<()> {
     let key = new_key.get_key(|path| Ok(read_unlinked_key(path, None)?.get_public_key()))?;
+    if sender.draft.is_some() {
+        eprintln!(
+            "Once the draft has applied, record the new wallet in its key file with `mesa wallet link`"
+        );
+        return sender.execute_instruction(Instruction::OpenWallet { key }, output).await;
+    }
     let report = sender.submit_instruction(Instruction::OpenWallet { key }).await?;
     let events = report.get_applied().map_or(&[][..], |record| &record.receipt.events);
     for event in events {

@@ -103,6 +103,7 @@ mod tests {
             decimals: 2,
             issuer: Default::default(),
             supply: 0,
+            is_freezable: false,
         };
         parse_cell_amount(text, &asset, separator).map_err(|error| error.to_string())
     }

@@ -323,6 +323,7 @@ mod tests {
             decimals: 2,
             issuer: WalletId(0),
             supply: 0,
+            is_freezable: false,
         };
         let catalog = Catalog {
             chain_id: mesa_types::ChainId::ZERO,

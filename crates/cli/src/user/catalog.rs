@@ -6,8 +6,8 @@ use anyhow::{Context, bail};
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{GetAssets, GetBalances, GetMarkets, GetWallet};
 use mesa_api::{
-    AccountInfo, AddressError, AssetInfo, InheritedAddresses, MarketInfo, ReadOptions, WalletAddress,
-    WalletName,
+    AccountInfo, AddressError, AssetInfo, InheritedAddresses, MarketInfo, PolicyInfo, ReadOptions,
+    WalletAddress, WalletName,
 };
 use mesa_client::Client;
 use mesa_types::{AccountId, AssetId, ChainId, Slot, WalletId};
@@ -84,6 +84,28 @@ impl Catalog {
     /// Formats the id of `wallet` with its address.
     pub fn format_wallet(&self, wallet: WalletId) -> String {
         format!("{wallet} ({})", self.get_address(wallet))
+    }
+
+    pub fn format_wallets(&self, wallets: &[WalletId]) -> String {
+        let names =
+            Vec::from_iter(wallets.iter().map(|wallet| format!("wallet {}", self.format_wallet(*wallet))));
+        if names.is_empty() { "none".to_owned() } else { names.join(", ") }
+    }
+
+    pub fn format_guardians(&self, guardians: &[WalletId], threshold: u8, requires_approval: bool) -> String {
+        let (names, duty) =
+            (self.format_wallets(guardians), if requires_approval { " and must cosign" } else { "" });
+        if guardians.is_empty() {
+            names
+        } else {
+            format!("{names}; any {threshold} can replace the key{duty}")
+        }
+    }
+
+    pub fn format_policy(&self, policy: Option<&PolicyInfo>) -> String {
+        policy.map_or("none".into(), |policy| {
+            self.format_guardians(&policy.guardians, policy.threshold, policy.requires_approval)
+        })
     }
 
     /// Formats minor units of `asset` with its symbol.

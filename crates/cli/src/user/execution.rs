@@ -12,8 +12,9 @@ use mesa_types::{AccountId, Code, Instruction, Reference, TransactionId, WalletI
 use super::catalog::{Catalog, find_account};
 use super::format::format_events;
 use super::journal::{Journal, StateDirectory};
-use super::keys::{WalletArgument, read_wallet_key};
+use super::keys::{WalletArgument, read_cosigner, read_wallet_key};
 use super::network::{CommitmentArgument, NetworkArguments};
+use super::terms::create_draft_file;
 use crate::output::OutputFormat;
 
 /// The longest wait for the proof against which a reported receipt is checked.
@@ -23,9 +24,28 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct SignerArguments {
+    #[command(flatten)]
+    keys: KeyArguments,
+    /// Send nothing, and write the transaction to this file for `mesa draft sign`.
+    #[arg(long, value_name = "FILE")]
+    draft: Option<PathBuf>,
+    /// The approximate time for which the draft's signatures are valid.
+    #[arg(long, value_parser = parse_duration, default_value = "1h", value_name = "DURATION", requires = "draft")]
+    draft_expires_in: Duration,
+}
+
+/// The signers of a command that cannot write a draft.
+#[derive(clap::Args)]
+pub struct KeyArguments {
     /// The sender's key file, or the name of a demo wallet.
     #[arg(long, env = "MESA_KEY", value_name = "FILE")]
     key: PathBuf,
+    /// The wallet that pays the fee: its key file or, in a draft, its address.
+    #[arg(long, value_name = "WALLET")]
+    sponsor: Option<String>,
+    /// A guardian that approves: its key file or, in a draft, its address. Repeat it for several.
+    #[arg(long, value_name = "WALLET")]
+    cosigner: Vec<String>,
     /// The commitment to wait for.
     #[arg(long, value_enum, default_value = "finalized")]
     commitment: CommitmentArgument,
@@ -37,9 +57,18 @@ pub struct Sender {
     pub catalog: Catalog,
     pub commitment: Commitment,
     pub state: StateDirectory,
+    /// The file that receives the transaction instead of a validator, and the transaction's lifetime.
+    pub draft: Option<(PathBuf, Duration)>,
 }
 
 impl SignerArguments {
+    pub async fn open_sender(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
+        let draft = self.draft.clone().map(|path| (path, self.draft_expires_in));
+        Ok(Sender { draft, ..self.keys.open_sender(network).await? })
+    }
+}
+
+impl KeyArguments {
     pub async fn open_sender(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
         let (id, key) = read_wallet_key(&self.key)?;
         let client = network.connect_client().await?;
@@ -50,12 +79,16 @@ impl SignerArguments {
             let options = ReadOptions::CONFIRMED.with_min_slot(slot);
             tokio::time::timeout(CATCH_UP_TIMEOUT, client.read(&GetSlot {}, options)).await.ok();
         }
-        Ok(Sender {
-            state,
-            wallet: Wallet::open(client, id, key).await?,
-            catalog,
-            commitment: self.commitment.into(),
-        })
+        let mut wallet = Wallet::open(client.clone(), id, key).await?;
+        if let Some(text) = &self.sponsor {
+            let (sponsor, key) = read_cosigner(text, &client).await?;
+            wallet.set_sponsor(sponsor, key).await?;
+        }
+        for text in &self.cosigner {
+            let (cosigner, key) = read_cosigner(text, &client).await?;
+            wallet.add_cosigner(cosigner, key)?;
+        }
+        Ok(Sender { state, wallet, catalog, commitment: self.commitment.into(), draft: None })
     }
 }
 
@@ -104,6 +137,7 @@ fn get_failure_hint(code: Code) -> &'static str {
     match code {
         Code::NoSeat => "; fund the market with `mesa order deposit` first",
         Code::InsufficientFunds => "; `mesa balance` and `mesa order list` show the available funds",
+        Code::Frozen => "; the issuer has frozen an account or a deposit, as `mesa balance` shows",
         Code::InvalidPrice => "; `mesa market list` shows the tick size",
         Code::SeatSuspended => {
             "; the scheduled cancel is due, so renew or clear it with `mesa order schedule-cancel`"
@@ -279,12 +313,17 @@ impl Sender {
             .await
     }
 
-    /// Submits `instruction`, prints the report, and fails unless it applied.
+    /// Submits `instruction`, prints the report, and fails unless it applied. With a draft, it only writes that.
     pub async fn execute_instruction(
         &self,
         instruction: Instruction,
         output: OutputFormat,
     ) -> anyhow::Result<()> {
+        if let Some((path, lifetime)) = &self.draft {
+            self.state.check_repetition(self.wallet.get_id(), &instruction, None)?;
+            let draft = self.wallet.prepare_draft(instruction, *lifetime).await?;
+            return create_draft_file(self.get_client(), &draft, path, output).await;
+        }
         self.submit_instruction(instruction)
             .await?
             .print_outcome(self.get_client(), &self.catalog, &self.state, output)

@@ -94,12 +94,12 @@ pub fn get_instruction_name(record: &TransactionRecord) -> &'static str {
         Instruction::ReplaceQuotes { .. } => "replace_quotes",
         Instruction::ScheduleCancel { .. } => "schedule_cancel",
         Instruction::PlaceHold { .. } => "place_hold",
-        Instruction::CaptureHold { .. } => "capture_hold",
+        // A statement has one type for both.
+        Instruction::CaptureHold { .. } | Instruction::CaptureHoldWithReference { .. } => "capture_hold",
         Instruction::VoidHold { .. } => "void_hold",
         Instruction::RotateKey { .. } => "rotate_key",
         Instruction::SetTradeKey { .. } => "set_trade_key",
         Instruction::ApproveChange { .. } => "approve_change",
-        Instruction::CaptureHoldWithReference { .. } => "capture_hold_with_reference",
         Instruction::CreateFreezableAsset { .. } => "create_freezable_asset",
         Instruction::FreezeAccount { .. } => "freeze_account",
         Instruction::FreezeSeat { .. } => "freeze_seat",
@@ -120,6 +120,7 @@ pub async fn format_events(
     let account_ids = events.iter().flat_map(|event| match *event {
         EventInfo::Fee(change) | EventInfo::Debit(change) | EventInfo::Credit(change) => vec![change.account],
         EventInfo::HoldPlaced { from, to, .. } | EventInfo::HoldClosed { from, to, .. } => vec![from, to],
+        EventInfo::AccountFrozen { account, .. } => vec![account],
         _ => Vec::new(),
     });
     let accounts = super::catalog::read_accounts(client, account_ids, record.slot).await?;
@@ -168,7 +169,8 @@ pub async fn format_events(
             format!("scheduled validator set {number} for slot {start_slot}")
         }
         EventInfo::AccountFrozen { account, is_frozen } => {
-            format!("{} account {account}", if is_frozen { "froze" } else { "unfroze" })
+            let owner = catalog.format_wallet(accounts[&account].wallet);
+            format!("{} account {account} of wallet {owner}", if is_frozen { "froze" } else { "unfroze" })
         }
         EventInfo::SeatFrozen { market, wallet, asset, is_frozen } => {
             let (verb, wallet) = (if is_frozen { "froze" } else { "unfroze" }, catalog.format_wallet(wallet));

@@ -88,6 +88,16 @@ pub fn parse_wallet(text: &str) -> Result<WalletArgument, String> {
     }
 }
 
+/// Returns the wallet that `text` names, with its key if `text` is a key file.
+pub async fn read_cosigner(text: &str, client: &Client) -> anyhow::Result<(WalletId, Option<SigningKey>)> {
+    let name = parse_wallet(text)
+        .map_err(anyhow::Error::msg)
+        .with_context(|| format!("signer {text:?} is invalid"))?;
+    let key =
+        matches!(name, WalletArgument::KeyFile(..)).then(|| read_wallet_key(Path::new(text))).transpose()?;
+    Ok((name.resolve_wallet(client).await?, key.map(|(_, key)| key)))
+}
+
 /// Selects the wallet of a command that only reads.
 #[derive(clap::Args)]
 pub struct OwnerArguments {

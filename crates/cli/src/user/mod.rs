@@ -11,6 +11,7 @@ pub mod network;
 mod pending_file;
 pub mod postings;
 pub mod reconciliation;
+pub mod terms;
 pub mod text_file;
 
 pub use pending_file::PendingFile;

@@ -2,7 +2,7 @@
 
 use mesa_api::{EventInfo, TransactionRecord, WalletAddress};
 use mesa_client::Client;
-use mesa_types::{AccountId, Instruction, Leg, Slot, Transaction, TransactionId, WalletId};
+use mesa_types::{AccountId, Leg, Slot, Transaction, TransactionId, WalletId};
 
 use super::catalog::read_accounts;
 use super::format::get_instruction_name;
@@ -14,7 +14,7 @@ pub struct Posting<'a> {
     pub kind: &'static str,
     /// The other account of a payment.
     pub other_account: Option<AccountId>,
-    /// The owner of `other_account`, once [`resolve_counterparties`] has run.
+    /// The owner of `other_account`, or the sender of a sponsored fee, once [`resolve_counterparties`] has run.
     pub counterparty: Option<WalletId>,
     pub counterparty_address: Option<WalletAddress>,
     /// Negative for a debit.
@@ -91,12 +91,7 @@ pub fn list_postings(record: &TransactionRecord, account: AccountId) -> Vec<Post
 
 /// Checks that the signed instruction moves the posting's amount from or to `other_account`.
 fn check_other_account(posting: &Posting<'_>, other_account: AccountId) -> anyhow::Result<()> {
-    let legs = match Transaction::decode(&posting.record.transaction.0)?.body.instruction {
-        Instruction::Transfer { leg, .. } => vec![leg],
-        Instruction::Settle { legs, .. } => legs.to_vec(),
-        Instruction::CaptureHold { from, to, amount, .. } => vec![Leg { from, to, amount }],
-        _ => Vec::new(),
-    };
+    let legs = super::terms::list_legs(&Transaction::decode(&posting.record.transaction.0)?.body.instruction);
     let is_match = |leg: &Leg| {
         i128::from(leg.amount) == posting.amount.abs()
             && other_account == if posting.amount < 0 { leg.to } else { leg.from }
@@ -118,7 +113,9 @@ pub async fn resolve_counterparties(client: &Client, postings: &mut [Posting<'_>
         if let Some(other_account) = posting.other_account {
             check_other_account(posting, other_account)?;
         }
-        posting.counterparty = posting.other_account.map(|account| accounts[&account].wallet);
+        let customer =
+            posting.record.wallet.filter(|_| posting.kind == "fee" && posting.record.sponsor.is_some());
+        posting.counterparty = posting.other_account.map(|account| accounts[&account].wallet).or(customer);
         posting.counterparty_address = posting.counterparty.map(|wallet| client.get_wallet_address(wallet));
     }
     Ok(())

@@ -34,6 +34,11 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
         (record.wallet, record.nonce),
         (Some(envelope.wallet), Some(envelope.nonce)),
     )?;
+    require_equal(
+        "sponsor",
+        record.sponsor,
+        transaction.body.is_sponsored.then(|| transaction.body.get_fee_payer()),
+    )?;
     require_equal("reference", &*record.reference, &*String::from_utf8_lossy(instruction.get_reference()))?;
     require!(
         !code.is_rejection() && record.slot <= envelope.expiry_slot,
@@ -289,6 +294,7 @@ mod tests {
                         commitment: Commitment::Finalized,
                         wallet: Some(body.envelope.wallet),
                         nonce: Some(body.envelope.nonce),
+                        sponsor: Transaction::peek_sponsor(&entry),
                         reference: String::from_utf8_lossy(body.instruction.get_reference()).into(),
                         transaction: Base64(entry),
                         receipt,

@@ -151,6 +151,17 @@ pub(crate) fn check_response<M: Method>(
             require!(hold.from == account || hold.to == account, "{hold:?} does not concern account {account}");
             Ok(())
         }),
+        GetHold => |&GetHold { from: account, hold_id: id }, state| {
+            require!(state.hold.is_none_or(|hold| (hold.from, hold.hold_id) == (account, id)), "{state:?} is another hold");
+            check_records(chain_id, context, &state.ending, true, |record| record.receipt.events.iter().any(|event| {
+                matches!(*event, EventInfo::HoldClosed { from, hold_id, .. } if (from, hold_id) == (account, id))
+            }))
+        },
+        GetFills => |request, page| check_records(chain_id, context, &page.items, false, |record| {
+            record.receipt.events.iter().any(|event| {
+                matches!(event, EventInfo::Fill { maker, .. } if [Some(maker.wallet), record.wallet].contains(&Some(request.wallet)))
+            })
+        }),
         GetTransaction => |request, record| {
             check_records(chain_id, context, record, true, |record| record.receipt.id == request.id)
         },

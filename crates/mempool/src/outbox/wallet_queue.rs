@@ -17,6 +17,8 @@ pub(super) struct Totals {
     pub blocked_unit_count: usize,
     /// The dropped transactions whose clients have not been told.
     pub dropped: Vec<PendingTransaction>,
+    /// The pending fees of each sponsor. It has no entry of 0.
+    pub sponsored_fees: HashMap<WalletId, u128>,
 }
 
 pub(super) struct WalletQueue {
@@ -29,6 +31,7 @@ pub(super) struct WalletQueue {
     pub blocked: BTreeMap<u64, PendingTransaction>,
     pub unit_count: usize,
     pub blocked_unit_count: usize,
+    /// Without the sponsored fees.
     pub fee_total: u128,
     /// No pending transaction expires before this slot.
     earliest_expiry_slot: Slot,
@@ -82,7 +85,10 @@ impl WalletQueue {
         totals.ids.insert(transaction.id, (envelope.wallet, envelope.nonce));
         totals.unit_count += unit_count;
         self.unit_count += unit_count;
-        self.fee_total += u128::from(envelope.fee);
+        match transaction.get_sponsor() {
+            Some(sponsor) => *totals.sponsored_fees.entry(sponsor).or_default() += u128::from(envelope.fee),
+            None => self.fee_total += u128::from(envelope.fee),
+        }
         self.unsent_nonce = self.unsent_nonce.min(envelope.nonce);
         self.earliest_expiry_slot = self.earliest_expiry_slot.min(envelope.expiry_slot);
         if envelope.nonce == self.get_missing_nonce() {
@@ -117,7 +123,13 @@ impl WalletQueue {
         totals.ids.remove(&transaction.id);
         totals.unit_count -= transaction.count_units();
         self.unit_count -= transaction.count_units();
-        self.fee_total -= u128::from(transaction.envelope.fee);
+        let fee = u128::from(transaction.envelope.fee);
+        let Some(sponsor) = transaction.get_sponsor() else { return self.fee_total -= fee };
+        let total = totals.sponsored_fees.entry(sponsor).or_default();
+        *total -= fee;
+        if *total == 0 {
+            totals.sponsored_fees.remove(&sponsor);
+        }
     }
 
     /// Removes the transaction with `nonce`, if there is one. Its successors become blocked.

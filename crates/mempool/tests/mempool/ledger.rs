@@ -82,10 +82,11 @@ impl Ledger {
             return code;
         }
         self.wallets[index].nonce += 1;
-        let Some(remainder) = self.fee_funds[index].checked_sub(fee) else {
+        let payer_index = body.get_fee_payer().to_index();
+        let Some(remainder) = self.fee_funds[payer_index].checked_sub(fee) else {
             return Code::InsufficientFeeFunds;
         };
-        self.fee_funds[index] = remainder;
+        self.fee_funds[payer_index] = remainder;
         if let Instruction::RotateKey { key } = body.instruction {
             self.wallets[index].key = key;
         }
@@ -108,7 +109,13 @@ impl Ledger {
                     amount: MIN_FEE,
                     balance: 0,
                 }));
-            receipts.push(TransactionId::ZERO, code, 0, fee_event.as_slice());
+            let mut events = Vec::from_iter(fee_event);
+            if let Instruction::RecoverWallet { wallet, .. } =
+                Transaction::decode(entry).unwrap().body.instruction
+            {
+                events.push(Event::WalletRecovered { wallet });
+            }
+            receipts.push(TransactionId::ZERO, code, 0, &events);
             self.codes.push(code);
         }
         let records = (0..).zip(self.wallets.iter().copied());

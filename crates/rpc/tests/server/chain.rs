@@ -48,6 +48,8 @@ pub struct Controls {
     pub store_fault: Option<fn(&mut ExecutedBlock)>,
     /// Replaces `ROOT_DEPTH`.
     pub root_depth: Option<u64>,
+    /// That of the next blocks. The default is 1.
+    pub rules_version: Option<u8>,
 }
 
 pub struct TestChain {
@@ -219,7 +221,7 @@ impl TestChain {
         entries.iter().for_each(|entry| builder.push(entry));
         let payload = builder.finish();
         let header = BlockHeader {
-            rules_version: 1,
+            rules_version: self.controls.lock().rules_version.unwrap_or(1),
             slot: Slot(parent.slot.0 + 2),
             height: parent.height + 1,
             parent_id: parent.block_id,
@@ -400,7 +402,8 @@ impl Node for TestChain {
     fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
         let mut executor = self.executor.lock();
         let confirmed_id = executor.get_tip().block_id;
-        if let Some(entries) = self.controls.lock().abandoned_entries.take() {
+        let abandoned_entries = self.controls.lock().abandoned_entries.take();
+        if let Some(entries) = abandoned_entries {
             self.execute_block(&mut executor, &entries);
         }
         let proof = executor.as_state().prove_account(account, *executor.get_tip());

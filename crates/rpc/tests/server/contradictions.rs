@@ -95,7 +95,8 @@ async fn assert_refused(fixture: &Fixture, method: &str, params: serde_json::Val
 
 #[tokio::test]
 async fn wrong_balance_in_the_store_is_refused_at_every_age() {
-    let faults: [fn(&mut ExecutedBlock); 2] = [
+    let faults: [fn(&mut ExecutedBlock); 3] = [
+        |block| Arc::make_mut(&mut block.delta).accounts.0.last_mut().unwrap().1.status += 1,
         |block| Arc::make_mut(&mut block.delta).accounts.0.retain(|(id, _)| *id != 7),
         |block| Arc::make_mut(&mut block.delta).accounts.0.last_mut().unwrap().1.balance &= 0xFFFF,
     ];

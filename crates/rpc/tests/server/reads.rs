@@ -8,7 +8,9 @@ use mesa_api::methods::*;
 use mesa_api::{AccountProofInfo, Commitment, ErrorCode, ReadOptions};
 use mesa_client::{ClientError, verify_account_proof, verify_receipt_proof};
 use mesa_rpc::RpcConfig;
-use mesa_types::{AccountId, Block, Code, Instruction, Leg, ReceiptList, Reference, SignerSet, Slot};
+use mesa_types::{
+    AccountId, Block, Code, Instruction, Leg, ReceiptList, Reference, Side, SignerSet, Slot, WalletId,
+};
 
 use crate::chain::{INITIAL_BALANCE, ROOT_DEPTH, TestChain};
 use crate::support::*;
@@ -159,7 +161,7 @@ async fn past_balances_of_many_wallets_equal_those_read_at_each_height() {
         fixture.confirm_empty_blocks(3 * nonce);
     }
     states.push(client.read(&request, ReadOptions::FINALIZED).await.unwrap());
-    let wallets = Vec::from_iter((0..=WALLET_COUNT).map(mesa_types::WalletId));
+    let wallets = Vec::from_iter((0..=WALLET_COUNT).map(WalletId));
     let read_balances =
         |height| client.read_balances_at_height(&wallets, None, height, ReadOptions::FINALIZED);
     for state in &states {
@@ -194,6 +196,68 @@ async fn holds_are_paginated() {
     let first_page = read_page(None).await;
     let second_page = read_page(first_page.next_cursor).await;
     assert!(first_page.items.iter().chain(&second_page.items).map(|hold| hold.hold_id).eq(0..1001));
+    assert_eq!(second_page.next_cursor, None);
+}
+
+#[tokio::test]
+async fn hold_is_live_or_has_its_ending_at_each_commitment() {
+    let fixture = Fixture::start().await;
+    fixture.chain.controls.lock().rules_version = Some(3);
+    let leg @ Leg { from, to, .. } = Leg { from: AccountId(0), to: AccountId(6), amount: 1 };
+    let place_hold = |(nonce, expiry_slot)| {
+        let instruction =
+            Instruction::PlaceHold { leg, expiry_slot: Slot(expiry_slot), reference: Reference::default() };
+        fixture.sign_instruction(0, nonce, instruction)
+    };
+    fixture.chain.confirm_block(&[(0, 1000), (1, 5), (2, 1000)].map(place_hold));
+    fixture.confirm_empty_blocks(2 * ROOT_DEPTH);
+    fixture.chain.confirm_block(&[fixture.sign_instruction(
+        3,
+        0,
+        Instruction::VoidHold { from, to, hold_id: 2 },
+    )]);
+    for (options, hold_id, expected) in [
+        (ReadOptions::CONFIRMED, 0, (Some(0), None)),
+        (ReadOptions::CONFIRMED, 1, (None, Some(None))),
+        (ReadOptions::CONFIRMED, 2, (None, Some(Some(WalletId(3))))),
+        (ReadOptions::FINALIZED, 2, (Some(2), None)),
+        (ReadOptions::CONFIRMED, 3, (None, None)),
+    ] {
+        let state = fixture.connection.read(&GetHold { from, hold_id }, options).await.unwrap().value;
+        assert_eq!((state.hold.map(|hold| hold.hold_id), state.ending.map(|record| record.wallet)), expected);
+    }
+}
+
+#[tokio::test]
+async fn fills_are_listed_for_the_maker_and_the_taker() {
+    let fixture = Fixture::start().await;
+    fixture.chain.controls.lock().rules_version = Some(3);
+    let orders = [(1, Side::Sell, 5), (2, Side::Buy, 2), (3, Side::Buy, 1)];
+    fixture.chain.confirm_block(&orders.map(|(wallet, side, quantity)| {
+        fixture.sign_instruction(wallet, 0, build_order(1, side, 100, quantity))
+    }));
+    fixture.confirm_empty_blocks(ROOT_DEPTH);
+    let build_request = |wallet| GetFills { wallet: WalletId(wallet), cursor: None, limit: None };
+    for (wallet, expected) in [(0, &[][..]), (1, &[2, 1]), (2, &[1])] {
+        let page = fixture.connection.call(&build_request(wallet)).await.unwrap().value;
+        assert_eq!(Vec::from_iter(page.items.iter().map(|record| record.entry_index)), expected);
+    }
+    let error = fixture.connection.call(&build_request(u32::MAX)).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::NotFound));
+}
+
+#[tokio::test]
+async fn wallets_with_one_key_are_paginated() {
+    let (fixture, key) = (Fixture::start().await, crate::chain::derive_key(3).get_public_key());
+    fixture.chain.confirm_block(&Vec::from_iter(
+        (0..1000).map(|nonce| fixture.sign_instruction(1, nonce, Instruction::OpenWallet { key })),
+    ));
+    let read_page = async |cursor| {
+        fixture.connection.read(&FindWallets { key, cursor }, ReadOptions::CONFIRMED).await.unwrap().value
+    };
+    let first_page = read_page(None).await;
+    let second_page = read_page(first_page.next_cursor).await;
+    assert!(first_page.items.iter().chain(&second_page.items).map(|wallet| wallet.0).eq(3..1004));
     assert_eq!(second_page.next_cursor, None);
 }
 

@@ -142,6 +142,14 @@ fn check_wallet(session: &mut Session, view: View, id: u32) -> CheckResult {
     let trade_key = (wallet.trade_key != [0; 32]).then(|| hex::encode(wallet.trade_key));
     let mut expected =
         json!({"id": id, "key": hex::encode(wallet.key), "tradeKey": trade_key, "nonce": wallet.nonce});
+    match wallet.policy.checked_sub(1).map(|index| session.window.find_policy(index, answer.height)) {
+        Some(None) => {}
+        Some(Some(policy)) if policy.threshold > 0 => {
+            expected["policy"] = json!({"guardians": policy.guardians[..policy.guardian_count.into()],
+                "threshold": policy.threshold, "requiresApproval": policy.requires_approval != 0});
+        }
+        _ => expected["policy"] = Value::Null,
+    }
     if let Some(mut accounts) = session.window.list_accounts(&wallet, answer.height) {
         accounts.sort_by_key(|(_, account)| account.asset);
         expected["accounts"] = accounts.iter().map(|(id, account)| encode_account(*id, account)).collect();

@@ -1,7 +1,8 @@
 //! The 32-bit keys of the history index.
 //!
 //! An index entry is `key << 32 | ordinal`, where the ordinal numbers the receipts of a block or a volume. An
-//! account's key is its id. The other keys are 30-bit hashes, so a match is checked against the receipt it names.
+//! account's key is its id. A trader's counts down from the highest account id. The other keys are 30-bit hashes, so a
+//! match is checked against the receipt it names.
 
 use borsh::BorshDeserialize;
 use mesa_types::receipt::RECEIPT_HEADER_BYTES;
@@ -17,6 +18,9 @@ use crate::error::{Result, StorageError};
 const UNIQUE_PREFIX: u32 = 0b10 << 30;
 const REFERENCE_PREFIX: u32 = 0b11 << 30;
 const SEARCHED_KEY_COUNT: usize = 16;
+const MAX_ACCOUNT_KEY: u32 = (1 << 31) - 1;
+/// Builds without this rules version indexed neither fills nor the endings of holds.
+const EXTENDED_INDEX_RULES_VERSION: u8 = 3;
 
 // The parts of the transaction and receipt encodings that indexing reads without decoding.
 const COSIGNERS_OFFSET: usize = 33;
@@ -33,6 +37,10 @@ pub(crate) enum Query<'a> {
     Nonce(WalletId, u64),
     Reference(&'a [u8]),
     Account(AccountId),
+    /// The maker or the taker of a fill.
+    Trader(WalletId),
+    /// The `from` and the id of a closed hold.
+    HoldEnding(AccountId, u64),
 }
 
 /// The finalizer of SplitMix64. Stored keys depend on it.
@@ -46,6 +54,10 @@ impl Query<'_> {
     pub fn compute_key(&self) -> u32 {
         let (prefix, hash) = match *self {
             Self::Account(account) => return account.0,
+            Self::Trader(wallet) => return !wallet.0 & MAX_ACCOUNT_KEY,
+            Self::HoldEnding(from, hold_id) => {
+                (UNIQUE_PREFIX, mix_bits(mix_bits(!u64::from(from.0)) ^ hold_id))
+            }
             Self::Id(id) => (UNIQUE_PREFIX, bytemuck::pod_read_unaligned(&id.0[..8])),
             Self::Nonce(wallet, nonce) => (UNIQUE_PREFIX, mix_bits(mix_bits(wallet.0.into()) ^ nonce)),
             Self::Reference(reference) => (REFERENCE_PREFIX, mix_bits(compute_checksum(reference).into())),
@@ -59,13 +71,9 @@ impl Query<'_> {
         if self.matches_record(&record) {
             return Ok(Some(record));
         }
-        let envelope = Envelope::peek(&record.entry);
-        let hashed_keys = [
-            Some(Query::Id(&record.get_receipt().get_id()).compute_key()),
-            envelope.map(|envelope| Query::Nonce(envelope.wallet, envelope.nonce).compute_key()),
-            compute_reference_key(&record.entry),
-        ];
-        match hashed_keys.contains(&Some(self.compute_key())) {
+        let (expected_key, mut has_key) = (self.compute_key(), false);
+        visit_keys(Some(&record.entry), record.get_receipt(), true, |key| has_key |= key == expected_key);
+        match has_key {
             true => Ok(None),
             false => Err(StorageError::Inconsistent {
                 reason: format!(
@@ -84,6 +92,13 @@ impl Query<'_> {
                 .is_some_and(|envelope| (envelope.wallet, envelope.nonce) == (wallet, nonce)),
             Self::Reference(reference) => Transaction::decode(&record.entry)
                 .is_ok_and(|transaction| transaction.body.instruction.get_reference() == reference),
+            Self::Trader(wallet) => {
+                let is_sender = Envelope::peek(&record.entry).is_some_and(|envelope| envelope.wallet == wallet);
+                receipt.iter_events().any(|event| matches!(event, Event::Fill { maker, .. } if is_sender || maker.wallet == wallet))
+            }
+            Self::HoldEnding(account, id) => receipt
+                .iter_events()
+                .any(|event| matches!(event, Event::HoldClosed { from, hold_id, .. } if (from, hold_id) == (account, id))),
             Self::Account(account) => receipt.iter_events().any(|event| get_account(&event) == Some(account)),
         }
     }
@@ -121,16 +136,35 @@ fn compute_reference_key(entry: &[u8]) -> Option<u32> {
     }
 }
 
-/// Calls `visit` with the account of each balance change in `receipt`. It decodes only the other events.
-fn visit_accounts(receipt: ReceiptView<'_>, mut visit: impl FnMut(AccountId)) {
-    let mut events = &receipt.as_bytes()[RECEIPT_HEADER_BYTES..];
+/// Calls `visit` with each key of `receipt`, perhaps repeatedly. It does not decode balance changes.
+fn visit_keys(entry: Option<&[u8]>, receipt: ReceiptView<'_>, is_extended: bool, mut visit: impl FnMut(u32)) {
+    let (mut events, mut has_fill) = (&receipt.as_bytes()[RECEIPT_HEADER_BYTES..], false);
     while let Some(&tag) = events.first() {
         if tag <= LAST_BALANCE_CHANGE_TAG {
-            visit(AccountId(bytemuck::pod_read_unaligned(&events[1..5])));
+            visit(Query::Account(AccountId(bytemuck::pod_read_unaligned(&events[1..5]))).compute_key());
             events = &events[BALANCE_CHANGE_BYTES..];
-        } else {
-            Event::deserialize(&mut events).expect("the events were validated");
+            continue;
         }
+        match Event::deserialize(&mut events).expect("the events were validated") {
+            Event::Fill { maker, .. } if is_extended => {
+                has_fill = true;
+                visit(Query::Trader(maker.wallet).compute_key());
+            }
+            Event::HoldClosed { from, hold_id, .. } if is_extended => {
+                visit(Query::HoldEnding(from, hold_id).compute_key())
+            }
+            _ => {}
+        }
+    }
+    if let Some(entry) = entry
+        && let Some(envelope) = Envelope::peek(entry)
+    {
+        visit(Query::Id(&receipt.get_id()).compute_key());
+        visit(Query::Nonce(envelope.wallet, envelope.nonce).compute_key());
+        if has_fill {
+            visit(Query::Trader(envelope.wallet).compute_key());
+        }
+        compute_reference_key(entry).map(visit);
     }
 }
 
@@ -138,26 +172,20 @@ fn visit_accounts(receipt: ReceiptView<'_>, mut visit: impl FnMut(AccountId)) {
 pub(crate) fn compute_index_entries(block: &Block, receipts: &ReceiptList) -> Vec<u64> {
     let mut index_entries = Vec::with_capacity(5 * receipts.len());
     let mut entries = block.iter_entries();
+    let is_extended = block.get_header().rules_version >= EXTENDED_INDEX_RULES_VERSION;
     for (ordinal, receipt) in (0..).zip(receipts.iter()) {
         let (entry, start) = (entries.next(), index_entries.len());
         if receipt.get_code().is_rejection() {
             continue;
         }
         // The search covers every key of an ordinary receipt. A sort removes the duplicates of a longer one.
-        let mut push_key = |key| {
+        let push_key = |key| {
             let index_entry = pack_entry(key, ordinal);
             if !index_entries[start..].iter().take(SEARCHED_KEY_COUNT).any(|other| *other == index_entry) {
                 index_entries.push(index_entry);
             }
         };
-        visit_accounts(receipt, |account| push_key(Query::Account(account).compute_key()));
-        if let Some(entry) = entry
-            && let Some(envelope) = Envelope::peek(entry)
-        {
-            push_key(Query::Id(&receipt.get_id()).compute_key());
-            push_key(Query::Nonce(envelope.wallet, envelope.nonce).compute_key());
-            compute_reference_key(entry).map(push_key);
-        }
+        visit_keys(entry, receipt, is_extended, push_key);
         if index_entries.len() - start > SEARCHED_KEY_COUNT {
             let mut receipt_entries = index_entries.split_off(start);
             receipt_entries.sort_unstable();

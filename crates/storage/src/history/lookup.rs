@@ -1,6 +1,6 @@
 //! Batched lookups of transactions by id or nonce. A batch reads each index page and each chunk of receipts once.
 
-use mesa_types::{TransactionId, WalletId};
+use mesa_types::{AccountId, TransactionId, WalletId};
 
 use super::keys::{IndexScan, Query};
 use super::query::{Source, describe_gap};
@@ -18,6 +18,11 @@ impl ChainStore {
     /// Finds the transaction that consumed `nonce` of `wallet`.
     pub fn find_by_nonce(&self, wallet: WalletId, nonce: u64) -> Result<Option<TransactionRecord>> {
         self.find_unique(&[Query::Nonce(wallet, nonce)]).remove(0)
+    }
+
+    /// Finds the receipt from rules version 3 on that closed a hold.
+    pub fn find_hold_ending(&self, from: AccountId, hold_id: u64) -> Result<Option<TransactionRecord>> {
+        self.find_unique(&[Query::HoldEnding(from, hold_id)]).remove(0)
     }
 
     /// Returns the result of [`Self::find_transaction`] for each of `ids`.

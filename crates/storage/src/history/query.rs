@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_types::{AccountId, Confirmation, ReceiptList};
+use mesa_types::{AccountId, Confirmation, ReceiptList, WalletId};
 
 use super::keys::{IndexScan, Query};
 use super::volume::Volume;
@@ -194,6 +194,11 @@ impl ChainStore {
     /// Lists the receipts, block receipts included, with a fee, debit or credit event of `account`.
     pub fn list_by_account(&self, account: AccountId, request: &PageRequest) -> Result<Page> {
         self.read_page(Query::Account(account), request)
+    }
+
+    /// Lists the transactions from rules version 3 on with a fill of which `wallet` is the maker or the taker.
+    pub fn list_by_trader(&self, wallet: WalletId, request: &PageRequest) -> Result<Page> {
+        self.read_page(Query::Trader(wallet), request)
     }
 
     fn read_height<T>(

@@ -22,6 +22,8 @@ pub struct GenesisSnapshot {
     file: NamedFile,
     length: u64,
     page_checksums: Arc<OnceLock<Result<Vec<u32>>>>,
+    /// The lengths of the wallet and account tables. Each would take another page per read.
+    table_lengths: OnceLock<[u32; 2]>,
 }
 
 /// Computes the checksum of each page that is read through it.
@@ -43,6 +45,10 @@ impl Read for ChecksumReader {
     }
 }
 
+fn compute_accounts_offset(wallet_count: u32) -> u64 {
+    FIRST_TABLE_OFFSET + TABLE_LENGTH_BYTES + u64::from(wallet_count) * size_of::<Wallet>() as u64
+}
+
 impl GenesisSnapshot {
     /// Fails unless the file at `path` has the `expected` header and its whole length. `verify` reads and judges all
     /// of it on another thread, and reads of records wait for that.
@@ -59,7 +65,12 @@ impl GenesisSnapshot {
             );
             return Err(StorageError::from_corruption(path, reason));
         }
-        let snapshot = Self { file, length: Snapshot::check_length(path)?, page_checksums: Arc::default() };
+        let snapshot = Self {
+            file,
+            length: Snapshot::check_length(path)?,
+            page_checksums: Arc::default(),
+            table_lengths: OnceLock::new(),
+        };
         let mut reader =
             ChecksumReader { reader: DirectReader::open(path)?, offset: 0, page_checksums: Vec::new() };
         let page_checksums = snapshot.page_checksums.clone();
@@ -78,20 +89,31 @@ impl GenesisSnapshot {
 
     /// Returns `None` if `account` was opened later.
     pub fn read_balance(&self, account: AccountId) -> Result<Option<u64>> {
-        let wallet_bytes =
-            u64::from(self.read_value::<u32>(FIRST_TABLE_OFFSET)?) * size_of::<Wallet>() as u64;
-        let table_offset = FIRST_TABLE_OFFSET + TABLE_LENGTH_BYTES + wallet_bytes;
-        Ok(self.read_record::<Account>(table_offset, account.0)?.map(|record| record.balance))
+        let [wallet_count, account_count] = self.read_table_lengths()?;
+        let record =
+            self.read_record::<Account>(compute_accounts_offset(wallet_count), account_count, account.0)?;
+        Ok(record.map(|record| record.balance))
     }
 
     /// Returns the first nonce of `wallet` on this chain, which is 0 if it was opened later.
     pub fn read_nonce(&self, wallet: WalletId) -> Result<u64> {
-        Ok(self.read_record::<Wallet>(FIRST_TABLE_OFFSET, wallet.0)?.map_or(0, |record| record.nonce))
+        let record =
+            self.read_record::<Wallet>(FIRST_TABLE_OFFSET, self.read_table_lengths()?[0], wallet.0)?;
+        Ok(record.map_or(0, |record| record.nonce))
     }
 
-    fn read_record<R: Pod>(&self, table_offset: u64, index: u32) -> Result<Option<R>> {
+    fn read_table_lengths(&self) -> Result<[u32; 2]> {
+        if let Some(lengths) = self.table_lengths.get() {
+            return Ok(*lengths);
+        }
+        let wallet_count = self.read_value(FIRST_TABLE_OFFSET)?;
+        let account_count = self.read_value(compute_accounts_offset(wallet_count))?;
+        Ok(*self.table_lengths.get_or_init(|| [wallet_count, account_count]))
+    }
+
+    fn read_record<R: Pod>(&self, table_offset: u64, table_length: u32, index: u32) -> Result<Option<R>> {
         let offset = table_offset + TABLE_LENGTH_BYTES + u64::from(index) * size_of::<R>() as u64;
-        (index < self.read_value(table_offset)?).then(|| self.read_value(offset)).transpose()
+        (index < table_length).then(|| self.read_value(offset)).transpose()
     }
 
     fn read_value<R: Pod>(&self, offset: u64) -> Result<R> {

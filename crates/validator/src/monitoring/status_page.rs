@@ -9,7 +9,8 @@ use axum::routing::get;
 use axum::{Json, Router};
 use mesa_api::Method;
 use mesa_api::methods::{
-    FindTransactions, GetAssets, GetBalance, GetBalances, GetHistory, GetTransaction, GetWallet,
+    FindTransactions, FindWallets, GetAssets, GetBalance, GetBalances, GetFills, GetHistory, GetHold,
+    GetHolds, GetMarkets, GetOrders, GetTransaction, GetWallet,
 };
 use mesa_rpc::Node;
 use mesa_storage::ReadLevel;
@@ -21,24 +22,33 @@ use super::Monitor;
 use super::condition::State::Halted;
 
 /// The RPC methods that the page calls. None of them writes.
-const LOOKUP_METHODS: [&str; 7] = [
+const LOOKUP_METHODS: [&str; 13] = [
     GetAssets::NAME,
     GetBalance::NAME,
     GetBalances::NAME,
+    GetFills::NAME,
     GetHistory::NAME,
+    GetHold::NAME,
+    GetHolds::NAME,
+    GetMarkets::NAME,
+    GetOrders::NAME,
     GetTransaction::NAME,
     GetWallet::NAME,
     FindTransactions::NAME,
+    FindWallets::NAME,
 ];
 /// Payment references are users' text, so the page may run no inline script and load nothing from elsewhere.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     connect-src 'self'; img-src data:; frame-ancestors 'none'; require-trusted-types-for 'script'";
-const FILES: [(&str, &str, &str); 6] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/style.css", "text/css", include_str!("page/style.css")),
     ("/dom.js", "text/javascript", include_str!("page/dom.js")),
     ("/status.js", "text/javascript", include_str!("page/status.js")),
     ("/records.js", "text/javascript", include_str!("page/records.js")),
+    ("/instructions.js", "text/javascript", include_str!("page/instructions.js")),
+    ("/catalog.js", "text/javascript", include_str!("page/catalog.js")),
+    ("/queries.js", "text/javascript", include_str!("page/queries.js")),
     ("/lookup.js", "text/javascript", include_str!("page/lookup.js")),
 ];
 

@@ -14,6 +14,10 @@ export function createElement(tag, properties, ...children) {
   return element;
 }
 
+export function createLines(lines) {
+  return createElement("div", {}, ...lines.map((line) => createElement("div", {}, line)));
+}
+
 export function formatInteger(value) {
   return value.toLocaleString("en-US", { maximumFractionDigits: 0 });
 }

@@ -1,55 +1,30 @@
-// Shows records as payments. A catalog has `accounts`, a Map of accounts by id, and `assets`, a list by id.
+// Shows records as payments, holds and trades.
 
-import { createElement, createTable, formatInteger } from "./dom.js";
+import { createLink } from "./catalog.js";
+import { createElement, createLines, createTable, formatInteger } from "./dom.js";
+import { decodeInstruction } from "./instructions.js";
 
 const MAX_LISTED_EVENTS = 100;
-// The first event type that a receipt has names it. Without any, it is a payment if it moves funds.
-const KIND_BY_EVENT = {
-  fill: "trade",
-  order_placed: "order",
-  order_cancelled: "order cancellation",
-  hold_placed: "hold",
-  hold_closed: "end of a hold",
-  wallet_opened: "new wallet",
-  account_opened: "new account",
-  asset_created: "new asset",
-  market_created: "new market",
-};
 
-export function createLink(kind, value, text = `${kind} ${value}`) {
-  return createElement("a", { href: `#${new URLSearchParams({ [kind]: value })}` }, text);
+function listEvents(record, ...types) {
+  return record.receipt.events.filter((event) => types.includes(event.type));
 }
 
-// `addresses` is a Map by wallet id.
-export function createWalletLink(wallet, addresses, prefix = "wallet ") {
-  return createLink("wallet", addresses.get(wallet), `${prefix}${wallet} (${addresses.get(wallet)})`);
-}
-
-// Amounts exceed the range in which a JavaScript number is exact.
-export function formatAmount(minorUnits, { decimals, symbol }) {
-  const [amount, scale] = [BigInt(minorUnits), 10n ** BigInt(decimals)];
-  const fraction = decimals ? `.${(amount % scale).toString().padStart(decimals, "0")}` : "";
-  return `${formatInteger(amount / scale)}${fraction} ${symbol}`;
-}
-
-function listEvents(record, type) {
-  return record.receipt.events.filter((event) => event.type === type).slice(0, MAX_LISTED_EVENTS);
-}
-
-// Returns the accounts that a catalog for `record` needs.
-export function listAccounts(record) {
-  const changes = ["fee", "debit", "credit"].flatMap((type) => listEvents(record, type));
-  return [...changes.map(({ account }) => account), ...listEvents(record, "hold_placed").flatMap(({ from, to }) => [from, to])];
-}
-
-// Returns the wallets whose addresses the details of `record` need.
-export function listWallets(record, { accounts }) {
-  const senders = record.wallet === null ? [] : [record.wallet];
-  return [...senders, ...listAccounts(record).map((account) => accounts.get(account).wallet)];
-}
-
-function formatChange({ account, amount }, { accounts, assets }) {
-  return formatAmount(amount, assets[accounts.get(account).asset]);
+// Returns `records` with their instructions and the present state of the holds that they placed.
+export async function loadRecords(catalog, records) {
+  const loadRecord = async (record) => {
+    const [placed] = listEvents(record, "hold_placed");
+    const request = placed && catalog.callMethod("getHold", { from: placed.from, holdId: placed.holdId });
+    return { ...record, ...decodeInstruction(record), holdState: await request?.catch((error) => ({ error })) };
+  };
+  const loaded = await Promise.all(records.map(loadRecord));
+  const accounts = loaded.flatMap((record) => [
+    ...record.legs.flatMap(({ from, to }) => [from ?? to, to ?? from]),
+    ...listEvents(record, "fee", "debit", "credit", "account_frozen").map(({ account }) => account),
+    ...(record.wallet === null ? [] : listEvents(record, "hold_closed").flatMap(({ from, to }) => [from, to])),
+  ]);
+  await catalog.loadNames(accounts, loaded.flatMap(({ wallet }) => wallet ?? []));
+  return loaded;
 }
 
 function formatTime({ timestampMs }) {
@@ -58,27 +33,44 @@ function formatTime({ timestampMs }) {
 }
 
 function formatFields(object) {
-  const formatField = ([name, value]) => `${name} ${typeof value === "object" ? `(${formatFields(value)})` : value}`;
+  const formatField = ([name, value]) => `${name} ${value instanceof Object ? `(${formatFields(value)})` : value}`;
   return Object.entries(object).map(formatField).join(", ");
 }
 
 function describeKind(record) {
-  if (record.wallet === null) return "end of block";
-  const types = new Set(record.receipt.events.map((event) => event.type));
-  const type = Object.keys(KIND_BY_EVENT).find((candidate) => types.has(candidate));
-  if (type) return KIND_BY_EVENT[type];
-  if (types.has("debit")) return types.has("credit") ? "payment" : "burn or market deposit";
-  return types.has("credit") ? "mint or market withdrawal" : "no funds moved";
+  const [freeze] = listEvents(record, "account_frozen", "seat_frozen");
+  if (freeze) return record.kind.replace("freeze or unfreeze", freeze.isFrozen ? "freeze" : "unfreeze");
+  return listEvents(record, "fill").length ? "trade" : record.kind;
 }
 
-function createResult({ receipt }) {
-  return createElement("span", { className: receipt.code === "applied" ? "good" : "bad" }, receipt.code);
+// A void moves no funds, but its hold has the parties and the amount.
+function listLegs(record) {
+  return record.kind === "hold void" ? listEvents(record, "hold_closed") : record.legs;
+}
+
+function createHoldState(record, catalog) {
+  const { hold, ending, error } = record.holdState;
+  if (!ending) return hold ? `open until slot ${formatInteger(hold.expirySlot)}` : (error?.message ?? "no longer open");
+  const [{ from, holdId }] = listEvents(record, "hold_placed");
+  const { reason } = listEvents(ending, "hold_closed").find((closed) => closed.from === from && closed.holdId === holdId);
+  const amount = reason === "captured" ? ` ${catalog.formatFunds(listEvents(ending, "debit")[0].amount, from)}` : "";
+  const text = `${reason}${amount} at ${formatTime(ending)}`;
+  return ending.wallet === null ? text : createLink("transaction", ending.receipt.id, text);
+}
+
+function createResult({ receipt: { code } }) {
+  return createElement("span", { className: code === "applied" ? "good" : "bad" }, code === "applied" ? code : `failed: ${code}`);
 }
 
 function createFinality({ slot, commitment }) {
   const element = createElement("span", { className: commitment }, commitment);
   element.dataset.slot = slot;
   return element;
+}
+
+function createIdLink({ wallet, receipt: { id } }) {
+  const code = createElement("code", { className: "id", title: id }, id);
+  return wallet === null ? code : createLink("transaction", id, code);
 }
 
 // A confirmed block is never abandoned, so its records are finalized once the finalized slot reaches it.
@@ -88,23 +80,33 @@ export function showFinality(finalizedSlot) {
   }
 }
 
-export function createRecordDetails(record, catalog, addresses) {
-  const createParty = (change) => {
-    const { wallet } = catalog.accounts.get(change.account);
-    return [createWalletLink(wallet, addresses), ", ", createLink("account", change.account), `: ${formatChange(change, catalog)}`];
+// Describes the fills in which `wallet` is the maker or the taker.
+function describeFills(record, catalog, wallet) {
+  const fills = listEvents(record, "fill").filter(({ maker }) => [maker.wallet, record.wallet].includes(wallet));
+  const describeFill = ({ maker }) => `${(maker.side === "buy") === (maker.wallet === wallet) ? "bought" : "sold"} ${catalog.formatLots(maker)}`;
+  const omitted = fills.length > MAX_LISTED_EVENTS ? [`and ${formatInteger(fills.length - MAX_LISTED_EVENTS)} more fills`] : [];
+  return [...fills.slice(0, MAX_LISTED_EVENTS).map(describeFill), ...omitted];
+}
+
+export function createRecordDetails(record, catalog) {
+  const suffix = record.receipt.code === "applied" ? "" : " (not moved)";
+  const createParty = (name, account, amount) => {
+    const funds = `: ${catalog.formatFunds(amount, account)}${suffix}`;
+    return account === undefined ? [] : [[name, [catalog.createOwnerLink(account), ", ", createLink("account", account), funds]]];
   };
-  const holds = listEvents(record, "hold_placed");
+  const createFee = ({ account, amount }) => [catalog.formatFunds(amount, account), ", paid by ", catalog.createOwnerLink(account)];
   const fields = [
     ["Transaction", [createElement("code", {}, record.receipt.id)]],
     ["Type", [describeKind(record)]],
     ["Result", [createResult(record)]],
-    ...listEvents(record, "debit").map((change) => ["Payer", createParty(change)]),
-    ...listEvents(record, "credit").map((change) => ["Payee", createParty(change)]),
-    ...holds.map(({ from, amount }) => ["Held from", createParty({ account: from, amount })]),
-    ...holds.map(({ to, amount }) => ["Held for", createParty({ account: to, amount })]),
-    ...listEvents(record, "fee").map((change) => ["Fee", [formatChange(change, catalog)]]),
+    ...(record.holdState ? [["Hold", [createHoldState(record, catalog)]]] : []),
+    ...listLegs(record).flatMap(({ from, to, amount }) => [...createParty("Payer", from, amount), ...createParty("Payee", to, amount)]),
+    ...(record.market === undefined ? [] : [["Market", [catalog.formatMarket(record.market)]]]),
+    ...describeFills(record, catalog, record.wallet).map((text) => ["Fill", [text]]),
+    ...listEvents(record, "account_frozen").map(({ account }) => ["Account", [createLink("account", account), " of ", catalog.createOwnerLink(account)]]),
+    ...listEvents(record, "fee").map((fee) => ["Fee", createFee(fee)]),
     ...(record.reference ? [["Reference", [createElement("bdi", {}, record.reference)]]] : []),
-    ...(record.wallet === null ? [] : [["Sender", [createWalletLink(record.wallet, addresses), `, nonce ${record.nonce}`]]]),
+    ["Sender", [catalog.createWalletLink(record.wallet), `, nonce ${record.nonce}`]],
     ["Time", [formatTime(record)]],
     ["Finality", [createFinality(record), ` in slot ${formatInteger(record.slot)}`]],
   ];
@@ -116,25 +118,60 @@ export function createRecordDetails(record, catalog, addresses) {
   return [createElement("dl", {}, ...items), createElement("details", {}, summary, createTable(["Event", "Fields"], rows))];
 }
 
-// With `account`, the amount is its net change. Otherwise it is what the payees got.
-function describeAmount(record, catalog, account) {
-  if (account === undefined) return listEvents(record, "credit").map((change) => formatChange(change, catalog)).join(", ");
-  const changes = record.receipt.events.filter((event) => event.account === account && event.balance !== undefined);
+// Returns the change of `account` without the fee. If there is none, returns the instruction's amounts and the cause.
+function createAmount(record, catalog, account) {
+  const changes = listEvents(record, "debit", "credit").filter((event) => event.account === account);
   const net = changes.reduce((sum, { type, amount }) => sum + (type === "credit" ? 1n : -1n) * BigInt(amount), 0n);
-  return `${net < 0n ? "−" : "+"}${formatChange({ account, amount: net < 0n ? -net : net }, catalog)}`;
+  if (changes.length) return `${net < 0n ? "−" : "+"}${catalog.formatFunds(net < 0n ? -net : net, account)}`;
+  const otherNote = account === undefined ? "" : " (other account)";
+  const note = record.receipt.code === "applied" ? ({ hold: " (held)", "hold void": " (released)" }[record.kind] ?? otherNote) : " (not moved)";
+  const amounts = listLegs(record).map(({ from, to, amount }) => catalog.formatFunds(amount, from ?? to) + note);
+  return Object.assign(createLines(amounts), { className: note && "muted" });
 }
 
+function createOwners(catalog, accounts) {
+  const wallets = new Set(accounts.flatMap((account) => catalog.accounts.get(account)?.wallet ?? []));
+  return createLines([...wallets].map((wallet) => catalog.createWalletLink(wallet, "")));
+}
+
+function listAccountCells(record, catalog, account) {
+  const isOwn = (id) => catalog.accounts.get(id)?.wallet === catalog.accounts.get(account).wallet;
+  const others = listLegs(record).flatMap(({ from, to }) => (isOwn(from) ? to : isOwn(to) ? from : []));
+  const postings = listEvents(record, "fee", "debit", "credit").filter((event) => event.account === account);
+  const fee = postings.find(({ type }) => type === "fee");
+  const isSponsor = fee && record.wallet !== catalog.accounts.get(account).wallet;
+  const counterparty = record.market === undefined ? createOwners(catalog, others) : `market ${catalog.formatMarket(record.market)}`;
+  return [
+    isSponsor && !others.length ? catalog.createWalletLink(record.wallet, "sponsored ") : counterparty,
+    createAmount(record, catalog, account),
+    fee ? `−${catalog.formatFunds(fee.amount, account)}` : "",
+    catalog.formatFunds(postings.at(-1).balance, account),
+  ];
+}
+
+// With `account`, the table is its history.
 export function createRecordTable(records, catalog, account) {
-  const rows = records.map((record) => {
-    const id = createElement("code", {}, record.receipt.id);
-    return [
-      formatTime(record),
-      record.wallet === null ? id : createLink("transaction", record.receipt.id, id),
-      describeKind(record),
-      describeAmount(record, catalog, account),
-      createElement("span", {}, createResult(record), ", ", createFinality(record)),
-      createElement("bdi", {}, record.reference),
-    ];
-  });
-  return createTable(["Time", "Transaction", "Type", "Amount", "Result", "Reference"], rows);
+  const listPartyCells = (record) => [
+    ...["from", "to"].map((side) => createOwners(catalog, listLegs(record).map((leg) => leg[side]))),
+    createAmount(record, catalog),
+  ];
+  const rows = records.map((record) => [
+    createLines([formatTime(record), createIdLink(record)]),
+    createLines([describeKind(record), ...(record.holdState ? [createHoldState(record, catalog)] : [])]),
+    ...(account === undefined ? listPartyCells(record) : listAccountCells(record, catalog, account)),
+    createLines([createResult(record), createFinality(record)]),
+    record.reference && createElement("bdi", {}, record.reference),
+  ]);
+  const headings = account === undefined ? ["Payer", "Payee", "Amount"] : ["Counterparty", "Amount", "Fee", "Balance"];
+  return createTable(["Transaction", "Type", ...headings, "Result", "Reference"], rows);
+}
+
+export function createTradeTable(records, catalog, wallet) {
+  const rows = records.map((record) => [
+    createLines([formatTime(record), createIdLink(record)]),
+    createLines(describeFills(record, catalog, wallet)),
+    record.wallet === wallet ? "taker" : "maker",
+    createFinality(record),
+  ]);
+  return createTable(["Transaction", "Fills", "Role", "Finality"], rows);
 }

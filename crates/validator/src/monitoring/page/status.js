@@ -1,7 +1,7 @@
 // Polls status.json and shows it.
 
 import { createElement, fetchJson, formatInteger, getElement, setText } from "./dom.js";
-import { showFinality } from "./records.js";
+import { updateLookup } from "./lookup.js";
 
 const POLL_INTERVAL_MS = 500;
 const STATUS_TIMEOUT_MS = 2_000;
@@ -38,6 +38,7 @@ function listNextSteps({ condition, confirmedSlot, incidentFile }) {
 function showCondition(status) {
   const { state, reason } = status.condition;
   const [label, className] = [state.replace("_", " "), STATE_CLASSES[state] ?? "warning"];
+  document.title = `Mesa ${getElement("validator").textContent || "validator"}: ${label}`;
   Object.assign(getElement("state"), { textContent: label, className: `badge ${className}` });
   const notice = Object.assign(getElement("notice"), { hidden: state === "ready", className });
   const steps = listNextSteps(status);
@@ -50,7 +51,6 @@ function showCondition(status) {
 
 function showProgress(earlier, latest) {
   const { node, guard, confirmedSlot, finalizedSlot } = latest;
-  document.title = `Mesa validator ${node.validator}: ${latest.condition.state}`;
   setText("validator", `validator ${node.validator}`);
   setText("chain", `Chain ${latest.chainName} · ${latest.chainId.slice(0, 16)}`);
   setText("current-slot", formatInteger(node.currentSlot));
@@ -134,9 +134,9 @@ async function pollStatus() {
     const hasRestarted = latest.guard.block_count < samples.at(-1)?.guard.block_count;
     samples = [...(hasRestarted ? [] : samples.slice(-CHART_SAMPLE_COUNT)), latest];
     const earlier = samples.at(-1 - AVERAGED_SAMPLE_COUNT) ?? samples[0];
-    showCondition(latest);
-    showFinality(latest.finalizedSlot);
     showProgress(earlier, latest);
+    showCondition(latest);
+    updateLookup(latest);
     showLatency(earlier, latest);
     showTower(latest.node.tower);
     showValidators(latest);

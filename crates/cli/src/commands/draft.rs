@@ -1,0 +1,156 @@
+//! `mesa draft`: collects the signatures of a transaction from several machines, through a file.
+
+use std::io::{IsTerminal, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use mesa_api::ReadOptions;
+use mesa_api::methods::GetWallet;
+use mesa_client::{Client, Draft};
+use mesa_crypto::SigningKey;
+use mesa_types::block::LATEST_RULES_VERSION;
+use mesa_types::{Instruction, WalletId};
+
+use crate::output::OutputFormat;
+use crate::user::catalog::Catalog;
+use crate::user::execution::ExecutionReport;
+use crate::user::keys::read_wallet_key;
+use crate::user::network::{CommitmentArgument, NetworkArguments};
+use crate::user::terms::{describe_terms, print_terms};
+use crate::user::{PendingFile, run_future};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show the terms and who has signed.
+    Show {
+        /// The draft.
+        file: PathBuf,
+    },
+    /// Show the terms and add a signature to the file.
+    Sign {
+        #[command(flatten)]
+        signer: FileSigner,
+        /// Sign without asking. It is required without a terminal.
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Add the sponsor's signature, unless it would authorize more than the required fee.
+    Sponsor(FileSigner),
+    /// Combine the signatures in one or more copies and submit. Repeating this is safe.
+    Submit {
+        /// The signed copies.
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        /// The commitment to wait for.
+        #[arg(long, value_enum, default_value = "finalized")]
+        commitment: CommitmentArgument,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct FileSigner {
+    /// The draft.
+    file: PathBuf,
+    /// The signer's key file, or the name of a demo wallet.
+    #[arg(long, env = "MESA_KEY", value_name = "FILE")]
+    key: PathBuf,
+}
+
+impl FileSigner {
+    async fn read_current_key(&self, client: &Client) -> anyhow::Result<(WalletId, SigningKey)> {
+        let (wallet, key) = read_wallet_key(&self.key)?;
+        let (actual, expected) = (
+            key.get_public_key(),
+            client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value.key,
+        );
+        ensure!(actual == expected, "the key for wallet {wallet} is {actual}, expected {expected}");
+        Ok((wallet, key))
+    }
+
+    fn replace_file(&self, draft: Draft) -> anyhow::Result<Draft> {
+        let mut file = PendingFile::create(&self.file)?;
+        file.get_writer().write_all(&draft.encode_json())?;
+        file.commit_file().map(|()| draft)
+    }
+}
+
+pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    run_future(run_command(command, &network, false, output))
+}
+
+/// With `requires_settlement`, a draft of any other instruction is refused.
+pub async fn run_command(
+    command: Command,
+    network: &NetworkArguments,
+    requires_settlement: bool,
+    output: OutputFormat,
+) -> anyhow::Result<()> {
+    let client = network.connect_client().await?;
+    let read_draft = |path: &Path| {
+        let read = || {
+            let draft = Draft::decode_json(&client.get_genesis().chain_id, &std::fs::read(path)?)?;
+            ensure!(
+                !requires_settlement || matches!(draft.get_body().instruction, Instruction::Settle { .. }),
+                "the file holds another instruction, expected a settlement"
+            );
+            Ok(draft)
+        };
+        read().with_context(|| format!("cannot read {}", path.display()))
+    };
+    let draft = match command {
+        Command::Show { file } => read_draft(&file)?,
+        Command::Sign { signer, yes } => {
+            let (mut draft, (wallet, key)) =
+                (read_draft(&signer.file)?, signer.read_current_key(&client).await?);
+            let (_, terms) = describe_terms(&client, &draft).await?;
+            draft.add_signature(wallet, &key)?;
+            if !yes {
+                ask_for_approval(&terms, wallet)?;
+            }
+            signer.replace_file(draft)?
+        }
+        Command::Sponsor(signer) => {
+            let (mut draft, (wallet, key)) =
+                (read_draft(&signer.file)?, signer.read_current_key(&client).await?);
+            let min_fee = client.get_min_fee(draft.get_body().envelope.expiry_slot);
+            let max_fee = draft.get_body().compute_required_fee(LATEST_RULES_VERSION, min_fee);
+            draft.sponsor_fee(wallet, &key, max_fee)?;
+            signer.replace_file(draft)?
+        }
+        Command::Submit { files, commitment } => {
+            let mut draft = read_draft(&files[0])?;
+            for path in &files[1..] {
+                draft
+                    .merge_signatures(read_draft(path)?)
+                    .with_context(|| format!("cannot use {}", path.display()))?;
+            }
+            let transaction = draft.build_transaction()?;
+            let (catalog, state) = (Catalog::read(&client).await?, network.open_state_directory(&client)?);
+            state.check_repetition(
+                transaction.envelope.wallet,
+                &draft.get_body().instruction,
+                Some(transaction.id),
+            )?;
+            let report =
+                ExecutionReport::submit_transaction(&client, &state, transaction, commitment.into()).await?;
+            return report.print_outcome(&client, &catalog, &state, output).await;
+        }
+    };
+    print_terms(&client, &draft, output).await
+}
+
+fn ask_for_approval(terms: &str, wallet: WalletId) -> anyhow::Result<()> {
+    ensure!(std::io::stdin().is_terminal(), "check the terms with `mesa draft show`, then pass --yes");
+    eprint!("{terms}\nSign as wallet {wallet}? [y/N] ");
+    let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
+    ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "the file was not signed");
+    Ok(())
+}

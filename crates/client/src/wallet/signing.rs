@@ -1,0 +1,140 @@
+//! Builds a wallet's transactions, with its sponsor and cosigners.
+
+use std::time::Duration;
+
+use mesa_api::ReadOptions;
+use mesa_api::methods::GetWallet;
+use mesa_crypto::SigningKey;
+use mesa_types::block::LATEST_RULES_VERSION;
+use mesa_types::transaction::MAX_SIGNERS;
+use mesa_types::{Envelope, Instruction, Resource, ShortList, Slot, TransactionBody, WalletId};
+
+use super::{Wallet, add_read, add_salt, find_fee_account};
+use crate::{ClientError, Draft, SignedTransaction};
+
+/// Another wallet that signs. Without its key, it signs a [`Draft`] elsewhere.
+pub(super) struct Cosigner {
+    wallet: WalletId,
+    key: Option<SigningKey>,
+}
+
+impl Wallet {
+    /// Makes `wallet` pay the fee of each later transaction. Without its `key`, use [`Self::prepare_draft`].
+    pub async fn set_sponsor(
+        &mut self,
+        wallet: WalletId,
+        key: Option<SigningKey>,
+    ) -> Result<(), ClientError> {
+        let info = self.client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value;
+        self.sponsor = Some((Cosigner { wallet, key }, find_fee_account(&info)?));
+        Ok(())
+    }
+
+    /// Makes `wallet`, such as a guardian, authorize each later transaction. Without its `key`, use
+    /// [`Self::prepare_draft`].
+    pub fn add_cosigner(&mut self, wallet: WalletId, key: Option<SigningKey>) -> Result<(), ClientError> {
+        // The sender and a sponsor also sign.
+        let (count, limit) = (self.cosigners.len() + 1, MAX_SIGNERS - 2);
+        if count > limit {
+            return Err(ClientError::InvalidInput(format!(
+                "the cosigner count is {count}, expected at most {limit}"
+            )));
+        }
+        self.cosigners.push(Cosigner { wallet, key });
+        Ok(())
+    }
+
+    /// Returns the sponsor, or else this wallet.
+    pub fn get_fee_payer(&self) -> WalletId {
+        self.sponsor.as_ref().map_or(self.id, |(sponsor, _)| sponsor.wallet)
+    }
+
+    /// Signs `instruction` with the keys that this wallet has. The draft takes the chain's next nonce, so the wallet's
+    /// next transaction voids it.
+    pub async fn prepare_draft(
+        &self,
+        instruction: Instruction,
+        lifetime: Duration,
+    ) -> Result<Draft, ClientError> {
+        let (expiry_slot, nonce) =
+            (self.client.estimate_slot_after(lifetime).await?, self.refresh_nonce().await?.value);
+        let body = self.build_body(nonce, expiry_slot, instruction, None, |_| true);
+        let mut draft = Draft::new(self.client.get_genesis().chain_id, body);
+        for wallet in draft.list_missing_signers() {
+            if let Some(key) = self.find_key(wallet) {
+                draft.add_signature(wallet, key)?;
+            }
+        }
+        Ok(draft)
+    }
+
+    /// The sponsor is first.
+    fn iter_cosigners(&self) -> impl Iterator<Item = &Cosigner> {
+        self.sponsor.iter().map(|(sponsor, _)| sponsor).chain(&self.cosigners)
+    }
+
+    fn find_key(&self, wallet: WalletId) -> Option<&SigningKey> {
+        if wallet == self.id {
+            return Some(&self.key);
+        }
+        self.iter_cosigners()
+            .filter(|cosigner| cosigner.wallet == wallet)
+            .find_map(|cosigner| cosigner.key.as_ref())
+    }
+
+    pub(super) fn check_keys(&self) -> Result<(), ClientError> {
+        let Some(Cosigner { wallet, .. }) = self.iter_cosigners().find(|cosigner| cosigner.key.is_none())
+        else {
+            return Ok(());
+        };
+        Err(ClientError::InvalidInput(format!(
+            "wallet {wallet} must sign too; pass its key, or prepare a draft"
+        )))
+    }
+
+    /// Omits the cosigners without a key, so that a `noop` needs no other machine.
+    pub(super) fn sign_instruction(
+        &self,
+        nonce: u64,
+        expiry_slot: Slot,
+        instruction: Instruction,
+        marker: Option<Resource>,
+    ) -> SignedTransaction {
+        let body =
+            self.build_body(nonce, expiry_slot, instruction, marker, |cosigner| cosigner.key.is_some());
+        let (id, bytes) = body.encode_signed(&self.client.get_genesis().chain_id, |wallet, id| {
+            self.find_key(wallet).expect("each included signer has a key").authorize_transaction(id)
+        });
+        SignedTransaction { id, envelope: body.envelope, bytes: bytes.into() }
+    }
+
+    fn build_body(
+        &self,
+        nonce: u64,
+        expiry_slot: Slot,
+        instruction: Instruction,
+        marker: Option<Resource>,
+        is_included: impl Fn(&Cosigner) -> bool,
+    ) -> TransactionBody {
+        let min_fee = self.client.get_min_fee(expiry_slot);
+        let sponsor = self.sponsor.as_ref().filter(|(sponsor, _)| is_included(sponsor));
+        let fee_account = sponsor.map_or(self.fee_account, |(_, account)| *account);
+        let envelope = Envelope { wallet: self.id, nonce, expiry_slot, fee: min_fee, fee_account };
+        let cosigners = self.iter_cosigners().filter(|cosigner| is_included(cosigner));
+        let cosigners = ShortList::try_from_iter(cosigners.map(|cosigner| cosigner.wallet))
+            .expect("add_cosigner limits the count");
+        // Equal noops must have one id, or a repeated gap repair would conflict with the previous one.
+        let needs_salt = instruction != Instruction::Noop;
+        let hold_fee = if matches!(instruction, Instruction::PlaceHold { .. }) { self.hold_fee } else { 0 };
+        let mut body = TransactionBody::new(envelope, cosigners, instruction);
+        body.is_sponsored = sponsor.is_some();
+        if needs_salt {
+            add_salt(&mut body);
+        }
+        if let Some(marker) = marker {
+            add_read(&mut body, marker);
+        }
+        body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, min_fee).max(hold_fee);
+        body
+    }
+}

@@ -1,0 +1,61 @@
+//! Sponsors and recoveries buy no unpaid block space.
+
+use mesa_mempool::{Outbox, OutboxError, SenderState};
+use mesa_types::*;
+
+use crate::ledger::*;
+use crate::support::*;
+
+const SPONSOR: u32 = 999;
+
+fn build_sponsored(wallet: u32, nonce: u64) -> mesa_mempool::PendingTransaction {
+    build_edited(wallet, nonce, |body| body.add_sponsor(WalletId(SPONSOR)).unwrap())
+}
+
+#[test]
+fn sponsor_and_its_customers_share_one_reservation() {
+    let (mut outbox, sender) = (Outbox::new(CAPACITY), SenderState { nonce: 0, fee_funds: 3 });
+    for transaction in [build_sponsored(1, 0), build_transaction(SPONSOR, 0), build_sponsored(2, 0)] {
+        outbox.insert(transaction, sender).unwrap();
+    }
+    for transaction in [build_sponsored(3, 0), build_sponsored(1, 1), build_transaction(SPONSOR, 1)] {
+        assert_eq!(
+            outbox.insert(transaction, sender),
+            Err(OutboxError::FeeUnaffordable { fee: 1, available: 0 })
+        );
+    }
+    outbox.insert(build_transaction(2, 1), SenderState { fee_funds: 1, ..sender }).unwrap();
+    // Another transaction consumed the nonce, which releases its fee.
+    outbox.insert(build_transaction(1, 1), SenderState { nonce: 1, fee_funds: 1 }).unwrap();
+    outbox.insert(build_sponsored(3, 0), sender).unwrap();
+}
+
+#[test]
+fn drained_sponsor_gives_its_customers_only_the_allowance_that_their_opening_paid_for() {
+    let mut network = Network::new(4, LANE_VERSION);
+    network.ledger.fee_funds[SPONSOR as usize] = 0;
+    for (wallet, nonce) in (0..10).flat_map(|wallet| (0..100).map(move |nonce| (wallet, nonce))) {
+        network.submit_transaction(0, build_sponsored(wallet, nonce)).unwrap();
+    }
+    network.run_slots(100);
+    assert_eq!(network.ledger.codes, [Code::InsufficientFeeFunds; 160]);
+    assert_eq!(network.take_dropped_keys(0).len(), 840);
+}
+
+#[test]
+fn sponsored_transaction_is_not_packed_before_its_rules_version() {
+    let mut network = Network::new(4, FORWARDING_VERSION);
+    network.submit_transaction(0, build_sponsored(1, 0)).unwrap();
+    network.run_slots(8);
+    assert_eq!((network.ledger.codes.len(), network.take_dropped_keys(0).len()), (0, 1));
+}
+
+#[test]
+fn recovered_wallet_loses_its_allowance() {
+    let mut network = Network::new(4, LANE_VERSION);
+    let recovery = Instruction::RecoverWallet { wallet: WalletId(1), key: PublicKey::ZERO };
+    network.submit_transaction(0, build_edited(2, 0, |body| body.instruction = recovery)).unwrap();
+    network.run_slots(4);
+    network.submit_nonces(0, 1, 0..100);
+    assert_eq!(network.run_slot().get_entry_count(), 1);
+}

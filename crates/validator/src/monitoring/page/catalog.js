@@ -1,0 +1,97 @@
+// Calls this validator's API for one query, and remembers the assets, markets, accounts and addresses that it names.
+
+import { createElement, fetchJson, formatInteger } from "./dom.js";
+
+const LOOKUP_TIMEOUT_MS = 10_000;
+const MAX_IDS_PER_CALL = 1000;
+const STALE_CAUSES = { halted: "is halted", behind: "is catching up", stalled: "has stopped receiving blocks" };
+const STALE_ERRORS = ["halted", "catching_up"];
+
+export function createLink(kind, value, text = `${kind} ${value}`) {
+  return createElement("a", { href: `#${new URLSearchParams({ [kind]: value })}` }, text);
+}
+
+export class Catalog {
+  warning = "";
+  // Whether an answer was stale or missing, so that the query must run again once the validator is ready.
+  isProvisional = false;
+  accounts = new Map();
+  addresses = new Map();
+
+  async fetchResult(path, query) {
+    try {
+      return await fetchJson(`${path}?${new URLSearchParams(query)}`, LOOKUP_TIMEOUT_MS);
+    } catch (error) {
+      this.isProvisional ||= ["TimeoutError", "TypeError"].includes(error.name);
+      throw new Error(`the validator did not answer: ${error.message}`);
+    }
+  }
+
+  // With minContextSlot, a stale validator answers at once and says that it is stale.
+  async callMethod(method, params) {
+    const query = { params: JSON.stringify({ ...params, commitment: "confirmed", minContextSlot: 0 }) };
+    const { result, error } = await this.fetchResult(`lookup/${method}`, query);
+    this.isProvisional ||= Boolean(result?.stale) || STALE_ERRORS.includes(error?.data.name);
+    if (error) throw new Error(error.message);
+    const { context, stale, value } = result;
+    this.slot = formatInteger(context.slot);
+    if (stale) {
+      const age = `${formatInteger(stale.ageMs / 1000)} s`;
+      this.warning = `This validator ${STALE_CAUSES[stale.cause]}. It shows slot ${this.slot}, from ${age} ago, and later payments are missing.`;
+    }
+    return value;
+  }
+
+  // Returns the id of the wallet that `text` names.
+  async resolveWallet(text) {
+    const { wallet, address, error } = await this.fetchResult("address.json", { wallet: text });
+    if (error) throw new Error(error);
+    this.addresses.set(wallet, address);
+    return wallet;
+  }
+
+  // Loads what the methods below need for `accounts` and `wallets`.
+  async loadNames(accounts, wallets = []) {
+    const ids = [...new Set(accounts)].filter((id) => !this.accounts.has(id));
+    for (let start = 0; start < ids.length; start += MAX_IDS_PER_CALL) {
+      const items = await this.callMethod("getBalances", { accounts: ids.slice(start, start + MAX_IDS_PER_CALL) });
+      items.filter(Boolean).forEach((account) => this.accounts.set(account.id, account));
+    }
+    const owners = new Set([...wallets, ...accounts.flatMap((id) => this.accounts.get(id)?.wallet ?? [])]);
+    await Promise.all([...owners].filter((wallet) => !this.addresses.has(wallet)).map((wallet) => this.resolveWallet(wallet)));
+    this.markets = await this.callMethod("getMarkets", {});
+    this.assets = await this.callMethod("getAssets", {});
+  }
+
+  // Amounts exceed the range in which a JavaScript number is exact.
+  formatAmount(minorUnits, asset) {
+    const { decimals, symbol } = this.assets[asset] ?? { decimals: 0, symbol: "minor units" };
+    const [amount, scale] = [BigInt(minorUnits), 10n ** BigInt(decimals)];
+    const fraction = decimals ? `.${(amount % scale).toString().padStart(decimals, "0")}` : "";
+    return `${formatInteger(amount / scale)}${fraction} ${symbol}`;
+  }
+
+  formatFunds(minorUnits, account) {
+    return this.formatAmount(minorUnits, this.accounts.get(account)?.asset);
+  }
+
+  formatMarket(id) {
+    const market = this.markets[id];
+    return market ? `${this.assets[market.baseAsset].symbol}/${this.assets[market.quoteAsset].symbol}` : `${id}`;
+  }
+
+  formatLots({ market, price, quantity }) {
+    const { baseAsset, quoteAsset, lotSize } = this.markets[market];
+    const formatTotal = (perLot, asset) => this.formatAmount(BigInt(quantity) * BigInt(perLot), asset);
+    return `${formatTotal(lotSize, baseAsset)} for ${formatTotal(price, quoteAsset)} (${this.formatAmount(price, quoteAsset)} per lot)`;
+  }
+
+  createWalletLink(wallet, prefix = "wallet ") {
+    return createLink("wallet", this.addresses.get(wallet), `${prefix}${wallet} (${this.addresses.get(wallet)})`);
+  }
+
+  // A failed transaction may name an account that does not exist.
+  createOwnerLink(account, prefix) {
+    return this.accounts.has(account) ? this.createWalletLink(this.accounts.get(account).wallet, prefix) : "no wallet";
+  }
+}

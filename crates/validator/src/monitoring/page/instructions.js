@@ -1,0 +1,70 @@
+// Reads what a signed transaction asked for (specification, section 3). A failed one has no events that tell.
+
+const COSIGNERS_OFFSET = 33;
+const LIST_ITEM_BYTES = [4, 5, 5];
+const LEG_BYTES = 16;
+// By tag.
+const KINDS = [
+  "no operation",
+  "payment",
+  "settlement",
+  "mint",
+  "burn",
+  "new wallet",
+  "new account",
+  "new asset",
+  "new market",
+  "market deposit",
+  "market withdrawal",
+  "order",
+  "order cancellation",
+  "quote replacement",
+  "scheduled cancellation",
+  "hold",
+  "hold capture",
+  "hold void",
+  "key rotation",
+  "trade key change",
+  "validator change",
+  "hold capture",
+  "new asset",
+  "account freeze or unfreeze",
+  "deposit freeze or unfreeze",
+  "guardian change",
+  "key recovery",
+  "order reduction",
+  "order",
+];
+
+// Returns the `kind` of the instruction and its `legs`. A leg lacks `from` or `to` if that side is not an account.
+export function decodeInstruction({ transaction }) {
+  if (!transaction) return { kind: "end of block", legs: [] };
+  const view = new DataView(Uint8Array.from(atob(transaction), (character) => character.charCodeAt(0)).buffer);
+  const tagOffset = LIST_ITEM_BYTES.reduce((offset, itemBytes) => offset + 1 + itemBytes * view.getUint8(offset), COSIGNERS_OFFSET);
+  const [tag, start] = [view.getUint8(tagOffset), tagOffset + 1];
+  const readId = (offset) => view.getUint32(start + offset, true);
+  const readAmount = (offset) => view.getBigUint64(start + offset, true);
+  const readLeg = (offset) => ({ from: readId(offset), to: readId(offset + 4), amount: readAmount(offset + 8) });
+  const kind = KINDS[tag] ?? `instruction ${tag}`;
+  switch (kind) {
+    case "payment":
+    case "hold":
+      return { kind, legs: [readLeg(0)] };
+    case "settlement":
+      return { kind, legs: Array.from({ length: view.getUint8(start) }, (_, index) => readLeg(1 + index * LEG_BYTES)) };
+    case "hold capture":
+      return { kind, legs: [{ ...readLeg(0), amount: readAmount(LEG_BYTES) }] };
+    case "mint":
+      return { kind, legs: [{ to: readId(4), amount: readAmount(8) }] };
+    case "burn":
+      return { kind, legs: [{ from: readId(4), amount: readAmount(8) }] };
+    case "market withdrawal":
+      return { kind, market: readId(0), legs: [{ to: readId(4), amount: readAmount(8) }] };
+    case "market deposit":
+      return { kind, market: readId(0), legs: [{ from: readId(4), amount: readAmount(8) }] };
+    case "order":
+      return { kind, market: readId(0), legs: [] };
+    default:
+      return { kind, legs: [] };
+  }
+}

@@ -1,0 +1,160 @@
+// Answers each kind of lookup from this validator's confirmed state.
+
+import { createLink } from "./catalog.js";
+import { createElement, createLines, createTable, formatInteger } from "./dom.js";
+import { createRecordDetails, createRecordTable, createTradeTable, loadRecords } from "./records.js";
+
+const PAGE_SIZE = 10;
+const MAX_ID = 2 ** 32 - 1;
+
+export function createErrorText(error) {
+  return createElement("p", { className: "bad" }, error.message);
+}
+
+function createAbsenceText(catalog) {
+  return createElement("p", {}, `No such transaction has executed up to slot ${catalog.slot}. One that was sent may still apply.`);
+}
+
+// Returns a titled table with a button that appends rows, or nothing if the list is empty. `readPage` takes a cursor.
+// The browser's history entry remembers the number of pages, so that Back shows them again.
+async function createPagedList(title, readPage, createPageTable) {
+  const list = createElement("div", {}, createElement("h3", {}, title));
+  const button = createElement("button", { type: "button" }, "Show more");
+  let [unshownItems, cursor, pageCount] = [[], undefined, 0];
+  const hasMore = () => unshownItems.length > 0 || cursor !== null;
+  const appendPage = async () => {
+    while (!unshownItems.length && hasMore()) ({ items: unshownItems, nextCursor: cursor } = await readPage(cursor));
+    if (!unshownItems.length) return;
+    const [table, body] = [await createPageTable(unshownItems.splice(0, PAGE_SIZE)), list.querySelector("tbody")];
+    if (body) body.append(...table.tBodies[0].rows);
+    else list.append(table);
+    pageCount += 1;
+  };
+  const showPages = async (count) => {
+    button.disabled = true;
+    try {
+      while (pageCount < count && hasMore()) await appendPage();
+      if (hasMore()) return list.append(Object.assign(button, { disabled: false }));
+    } catch (error) {
+      list.append(createErrorText(error));
+    }
+    button.remove();
+  };
+  button.addEventListener("click", async () => {
+    history.replaceState({ ...history.state, [title]: pageCount + 1 }, "");
+    await showPages(pageCount + 1);
+  });
+  await showPages(history.state?.[title] ?? 1);
+  return list.children.length > 1 ? [list] : [];
+}
+
+function createRecordList(catalog, title, method, params, createPageTable) {
+  const readPage = (cursor) => catalog.callMethod(method, { ...params, cursor, limit: PAGE_SIZE });
+  return createPagedList(title, readPage, async (records) => createPageTable(await loadRecords(catalog, records)));
+}
+
+async function createAccountTable(catalog, accounts) {
+  await catalog.loadNames([], accounts.map(({ wallet }) => wallet));
+  const rows = accounts.map(({ id, wallet, asset, balance, held, isFrozen }) => [
+    createLink("account", id, `${id}`),
+    catalog.createWalletLink(wallet, ""),
+    catalog.formatAmount(balance, asset),
+    catalog.formatAmount(held, asset),
+    isFrozen ? createElement("span", { className: "bad" }, "frozen by the issuer") : catalog.formatAmount(BigInt(balance) - BigInt(held), asset),
+  ]);
+  return createTable(["Account", "Wallet", "Balance", "Held", "Available"], rows);
+}
+
+// Call it directly after the read of `accounts`, whose slot it shows.
+async function createBalances(catalog, accounts) {
+  const elements = [createElement("h3", {}, `Balance at slot ${catalog.slot}`), await createAccountTable(catalog, accounts)];
+  return [...elements, ...(await Promise.all(accounts.map((account) => createHoldList(catalog, account)))).flat()];
+}
+
+function createHoldList(catalog, { id: account, asset }) {
+  const createHoldTable = async (holds) => {
+    await catalog.loadNames(holds.flatMap(({ from, to }) => [from, to]));
+    const rows = holds.map(({ from, to, holdId, amount, expirySlot }) => [
+      `${holdId}`,
+      catalog.createOwnerLink(from, ""),
+      catalog.createOwnerLink(to, ""),
+      catalog.formatAmount(amount, asset),
+      formatInteger(expirySlot),
+    ]);
+    return createTable(["Hold", "Payer", "Payee", "Amount", "Expiry slot"], rows);
+  };
+  const readPage = (cursor) => catalog.callMethod("getHolds", { account, cursor });
+  return createPagedList(`Open holds in ${catalog.assets[asset].symbol}`, readPage, createHoldTable);
+}
+
+async function createSeatDetails(catalog, { id: market, baseAsset, quoteAsset }, wallet) {
+  const [name, seat] = [catalog.formatMarket(market), await catalog.callMethod("getOrders", { market, wallet }).catch((error) => error)];
+  const title = createElement("h3", {}, `Funds in market ${name}`);
+  if (seat instanceof Error) return [title, createErrorText(seat)];
+  if (!seat) return [];
+  const rows = [
+    [baseAsset, seat.baseFree, seat.baseLocked, seat.isBaseFrozen],
+    [quoteAsset, seat.quoteFree, seat.quoteLocked, seat.isQuoteFrozen],
+  ].map(([asset, free, locked, isFrozen]) => [catalog.formatAmount(free, asset) + (isFrozen ? ", frozen" : ""), catalog.formatAmount(locked, asset)]);
+  const listOrderCells = (order) => [order.clientOrderId, `${order.side} ${catalog.formatLots({ ...order, market })}`];
+  const createOrderTable = (orders) => createTable(["Order", "Remaining"], orders.map(listOrderCells));
+  const orders = await createPagedList(`Resting orders in ${name}`, () => ({ items: seat.orders, nextCursor: null }), createOrderTable);
+  return [title, createTable(["Free", "In orders"], rows), ...orders];
+}
+
+function parseId(text) {
+  if (!/^\s*\d+\s*$/.test(text) || Number(text) > MAX_ID) {
+    throw new Error(`the value is "${text}", expected a whole number up to ${MAX_ID}`);
+  }
+  return Number(text);
+}
+
+function parseHexadecimal(subject, text) {
+  const digits = text.trim().toLowerCase();
+  const [character] = digits.match(/[^0-9a-f]/u) ?? [];
+  const defect = character ? `contains "${character}"` : digits.length === 64 ? null : `has ${digits.length} characters`;
+  if (defect) throw new Error(`the ${subject} ${defect}, expected 64 characters from 0 to 9 and a to f`);
+  return digits;
+}
+
+// Each function returns the elements that answer a query.
+export const QUERIES = {
+  async transaction(catalog, text) {
+    const record = await catalog.callMethod("getTransaction", { id: parseHexadecimal("transaction id", text) });
+    return record ? createRecordDetails((await loadRecords(catalog, [record]))[0], catalog) : [createAbsenceText(catalog)];
+  },
+  // Pasted text often has stray spaces, but a reference may also have been sent with them.
+  async reference(catalog, text) {
+    const createList = (reference) =>
+      createRecordList(catalog, `Reference “${reference}”`, "findTransactions", { reference }, (records) => createRecordTable(records, catalog));
+    const lists = (await Promise.all([...new Set([text.trim() || text, text])].map(createList))).flat();
+    return lists.length ? lists : [createAbsenceText(catalog)];
+  },
+  async account(catalog, text) {
+    const account = parseId(text);
+    const balances = await createBalances(catalog, [await catalog.callMethod("getBalance", { account })]);
+    const createHistoryTable = (records) => createRecordTable(records, catalog, account);
+    return [...balances, ...(await createRecordList(catalog, "History", "getHistory", { account }, createHistoryTable))];
+  },
+  async wallet(catalog, text) {
+    const wallet = await catalog.resolveWallet(text);
+    const { accounts, nonce, key, policy } = await catalog.callMethod("getWallet", { wallet });
+    const [balances, guardians] = [await createBalances(catalog, accounts), policy?.guardians ?? []];
+    await catalog.loadNames([], guardians);
+    const rule = policy ? `any ${policy.threshold} can replace the key${policy.requiresApproval ? " and must cosign" : ""}` : "none";
+    const codes = [catalog.addresses.get(wallet), key].map((value) => createElement("code", {}, value));
+    const row = [...codes, `${nonce}`, createLines([...guardians.map((id) => catalog.createWalletLink(id, "")), rule])];
+    const seats = await Promise.all(catalog.markets.map((market) => createSeatDetails(catalog, market, wallet)));
+    const trades = await createRecordList(catalog, "Trades", "getFills", { wallet }, (records) => createTradeTable(records, catalog, wallet));
+    return [createTable(["Address", "Key", "Next nonce", "Guardians"], [row]), ...balances, ...seats.flat(), ...trades];
+  },
+  async key(catalog, text) {
+    const key = parseHexadecimal("public key", text);
+    const createWalletTable = async (wallets) => {
+      await catalog.loadNames([], wallets);
+      return createTable(["Wallet"], wallets.map((wallet) => [catalog.createWalletLink(wallet, "")]));
+    };
+    const lists = await createPagedList("Wallets with this key", (cursor) => catalog.callMethod("findWallets", { key, cursor }), createWalletTable);
+    return lists.length ? lists : [createElement("p", {}, `No wallet has this key at slot ${catalog.slot}.`)];
+  },
+};
