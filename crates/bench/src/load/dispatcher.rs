@@ -153,7 +153,8 @@ impl Dispatcher {
         if !observation.is_in_flight_at(endpoint) {
             return;
         }
-        if !std::mem::replace(&mut observation.was_refused, true) {
+        observation.was_refused = true;
+        if observation.is_first_submission {
             let scheduled_us = self.record.schedule.get_entry(index as usize).time_us;
             self.record.refusal_latency.record_duration(now_us - scheduled_us);
         }

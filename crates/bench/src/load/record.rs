@@ -28,6 +28,8 @@ pub(crate) struct Observation {
     pub status: Status,
     /// Whether it, or an earlier transaction of its wallet that it had to wait for, was refused.
     pub was_refused: bool,
+    /// Whether it was last sent at its scheduled time.
+    pub is_first_submission: bool,
     /// The endpoint that confirmed it, or else the one to which it was last sent.
     pub endpoint: u32,
     outcome: Outcome,
@@ -45,6 +47,7 @@ impl Observation {
     }
 
     pub fn set_in_flight(&mut self, endpoint: usize) {
+        self.is_first_submission = self.status == Status::Scheduled;
         (self.status, self.endpoint) = (Status::InFlight, endpoint as u32);
     }
 

@@ -8,10 +8,12 @@ use mesa_types::{PayloadBuilder, Slot, Transaction, WalletId};
 
 use super::OutboxError;
 use super::wallet_queue::WalletQueue;
+use crate::pool::MIN_ENTRY_BYTES;
 use crate::{BATCH_BYTES, BATCH_LIFETIME_SLOTS, UNPAID_BYTES_PER_SLOT, WalletTable};
 
 /// The length that one wallet adds before the next wallet is served.
 const QUANTUM_BYTES: usize = 1 << 10;
+const QUANTUM_ENTRIES: u64 = (QUANTUM_BYTES / MIN_ENTRY_BYTES) as u64;
 
 /// When a wallet can add its next transaction.
 enum Readiness {
@@ -57,11 +59,14 @@ impl Schedule {
 
     /// Refuses `nonce` while one round takes longer than a batch lives, so that overload causes quick refusals instead
     /// of a long queue. A nonce below one that its wallet has pending is exempt, because that one waits for it.
+    /// A wallet with a backlog would wait for many rounds, so it is refused from half of that delay.
     pub fn check_delay(&self, queue: &WalletQueue, nonce: u64) -> Result<(), OutboxError> {
-        let is_congested = self
-            .ready_wallets
-            .front()
-            .is_some_and(|(_, slot)| slot.0 + BATCH_LIFETIME_SLOTS < self.next_slot.0);
+        let has_backlog = queue
+            .find_from(queue.unsent_nonce.max(queue.confirmed_nonce).saturating_add(QUANTUM_ENTRIES))
+            .is_some();
+        let max_slots = if has_backlog { BATCH_LIFETIME_SLOTS / 2 } else { BATCH_LIFETIME_SLOTS };
+        let is_congested =
+            self.ready_wallets.front().is_some_and(|(_, slot)| slot.0 + max_slots < self.next_slot.0);
         if is_congested && queue.find_from(nonce).is_none() { Err(OutboxError::Overloaded) } else { Ok(()) }
     }
 
