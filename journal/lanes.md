@@ -64,9 +64,27 @@ These were decided by reasoning. The following were built and measured.
 
 One faulty origin at 350,000 tx/s, shortly before commit `52f5ee5`, gave the other validators' clients a p99 of 116 (`withhold-lane`), 125 (`equivocate-lane`), 122 (`flood-lane`) and 150 (killed), against 108 without a fault.
 
-## Not solved
+## Floods
 
-- **A flood from one wallet raises everyone's p99**, mostly in single seconds of 130 to 210 ms. Without `SCHED_IDLE`, `payment-flood` gave 67 instead of 133, and `hold-flood` 171 instead of 92, so one run each does not blame it.
-  Such a lane travels through relays, and a slow relay is the next suspect.
-- **At 500,000 tx/s a busy wallet's backlog may never drain.** The origin's admission and its lane's send limit were not examined.
-- **300 validators had a p99 of 466, against 234 on `772eec4`**, in one pair of runs with medians of 157 and 143. The load began 17 s after the genesis, and the two were equal from its tenth second on. The cause has not been examined.
+A flood from one wallet raised everyone's p99 from 51 to 133. The counters showed why: peers requested 279 batches in 8 s instead of none, and ten windows timed out. A burst of 2,048 transfers is nine batches, each with its own relays.
+The leader had its direct copy at once and named them all, so every block waited for the slowest relay in the network. One flood of 50 s compared these [switches](top-rate.md#fewer-frames-and-longer-slots), as the p99 of four seconds each:
+
+| Variant | Others' p99 | Requested batches |
+| --- | --- | --- |
+| None, twice | 59-266 | 193-272 |
+| **A relayed batch waits until a quorum holds it** | 75-105 | 5 |
+| Relays change per window instead of per batch | 131-198 | 526 |
+| That, and a relayed batch waits 10 ms | 115-251 | 437 |
+| That, and a block takes at most 96 KiB from a lane | 81-156 | 155 |
+| That, and **the origin sends at most 64 KiB per interval** | 73-154 | 58 |
+
+Waiting for a quorum costs the busiest wallets 30 ms at 500,000 tx/s, so only a burst waits. **Wrong guess:** that fewer distinct relays would help. They probably exceeded their budgets for unpaid work.
+
+The first version then stalled the flooding origin's other clients for 200 to 300 ms. After eight slots, a leader's query made the origin send every waiting batch to all 39 peers, which delayed the next batches as long.
+It now sends one per query, and a burst waits for at most a window.
+
+Batches every 8 ms instead of 4 save 0.4 cores at 50,000 tx/s at the same latency, now that ACKs and votes share their writes.
+
+## Overload
+
+Refusals seemed to take 1.9 s at the median. The load generator had also counted a transaction that it resubmitted after a failover, from its original time. First submissions were refused after 78 ms.

@@ -92,11 +92,41 @@ At 400,000 tx/s the fastest executed a block 11 ms after it arrived, the 27th, w
 | Pinning threads, or partitioning the cores | 121 and 159 at the median, against 106 and 121 without |
 | Real-time priorities | Execution fell from 36 ms to 20, and on the slowest machine from 817 to 56. But the tunnel and the disk's kernel threads starved, and p50 rose to 157 |
 | A `sched_yield` that does nothing | Halved the thread pools' time in run queues, and changed no stage |
-| 20 ms slots and 16 ms batches | 0.7 cores less, and 86 / 209 against 93 / 336 at 400,000. 16 ms slots gave no clear gain at 500,000. A slot that follows the load was not built |
+| 20 ms slots and 16 ms batches | 0.7 cores less, and 86 / 209 against 93 / 336 at 400,000. 16 ms slots gave no clear gain at 500,000. |
 
 **Wrong guess:** that the scheduler was the limit, because threads waited about as long as they ran while two vCPUs were idle. Eleven scheduling variants moved the waiting from one thread to another.
 
-Not tried:
+## Fewer frames and longer slots
 
-- Overlapping the auditor's hashing with the next block's execution. On the slowest machines its thread is occupied for 90% of the time.
-- Assigning each signature to about 17 validators per verifier instead of 27, with signed statements that they accepted it. It would save about 0.6 cores, and needs a new coverage proof.
+Restarting 40 validators for each variant cost minutes, and the machines' speed drifted meanwhile. `experiments/top-rate-switches.patch`, on commit `b777fdd`, reads switches from a file instead, so one load of 60 s compares
+twelve variants of 5 s. Each row is the median second's p50 and the range of its seconds' p99, on one set of machines.
+
+The counters had shown what to try: the kernel took 1.5 cores at 50,000 tx/s and at 500,000 alike, and 40% of the frames were consensus messages.
+
+| Change alone, at 450,000 tx/s | p50 | p99 | Busy cores | Packets/s |
+| --- | --- | --- | --- | --- |
+| None, three times | 81-91 | 117-167 | 5.6-5.7 | 7,700-8,100 |
+| **A window's last ACK and vote go to collectors, and their broadcast waits for the next batch** | 74 | 110-118 | 5.7 | 5,800 |
+| **16 ms slots** | 80 | 117-154 | 5.6 | 6,500 |
+| Batches every 28 ms | 109 | 173-627 | 5.5 | 6,900 |
+| The primary hashes on one thread | 87 | 123-138 | 5.8 | 8,000 |
+| One signature batch per block and verifier | 103 | 141-154 | 5.9 | 7,900 |
+| Relays change per window instead of per batch | 86 | 122-134 | 5.8 | 7,800 |
+| Every relayed batch waits for a quorum | 96 | 145-199 | 5.7 | 8,200 |
+
+| At 500,000 tx/s, with the deferred broadcast | p50 | p99 | Busy cores | The slowest machine's lag, ms |
+| --- | --- | --- | --- | --- |
+| 10 ms slots | 79 | 108-124 | 5.7 | 360 |
+| 13 ms | 83 | 118-137 | 5.6 | 197 |
+| **16 ms**, twice | 77-79 | 108-165 | 5.2-5.3 | 84-111 |
+| 20 ms | 82 | 118-137 | 5.3 | 139 |
+| 16 ms, and lagging validators verify confirmed blocks too | 81 | 127-227 | 5.4 | 335 |
+
+Both bold changes were kept (rule P5). A slot length that follows the chain's block lengths needs no clock or message, and every validator derives the same one. At 350,000 tx/s it saves 0.35 cores at equal latency.
+
+Rejected:
+
+- **No signature checks for a block that a quorum has already confirmed.** Except for one control of the first table and the last row of the second, all had this switch on, to keep one variant's lag out of the next. It bounds a slow machine's lag and
+  leaves the proof of coverage intact. But that validator would then take signatures on the quorum's word, and it needs a rollback for blocks with a forgery. Early outcomes already hide most of the lag.
+- Assigning each signature to about 17 validators per verifier instead of 27, with signed statements that they accepted it. By reasoning only: it saves 0.5 cores, but a vote then waits for 14 of each 17, and for another hop.
+- Two collectors instead of three, and an early copy of each batch for the leader: no gain at 50,000 tx/s, and more seconds with a high p99.

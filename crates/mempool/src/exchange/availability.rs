@@ -5,13 +5,13 @@
 //! An origin that sends different batches to different peers withholds each of them, so this covers equivocation too.
 //!
 //! A relayed burst reaches the leader well before the other validators, whose blocks would wait for it. Its long batches
-//! therefore need a quorum too.
+//! therefore wait for a quorum too, for up to a window.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use mesa_crypto::Committee;
 use mesa_types::{Slot, ValidatorId};
 
@@ -61,33 +61,39 @@ pub(crate) struct Availability {
     pub committee: Arc<Committee>,
     named_batches: HashMap<BatchId, NamedBatch>,
     suspect_until: BTreeMap<ValidatorId, Slot>,
-    burst_origins: BTreeSet<ValidatorId>,
+    burst_ids: HashSet<BatchId>,
     holders: HashMap<BatchId, PeerSet>,
     pub withheld_batch_count: u64,
 }
 
 impl Availability {
     pub fn new(committee: Arc<Committee>) -> Self {
-        let (named_batches, suspect_until, burst_origins, holders) = Default::default();
-        Self { committee, named_batches, suspect_until, burst_origins, holders, withheld_batch_count: 0 }
+        let (named_batches, suspect_until, burst_ids, holders) = Default::default();
+        Self { committee, named_batches, suspect_until, burst_ids, holders, withheld_batch_count: 0 }
     }
 
-    pub fn find_bursts(&mut self, pool: &Pool) {
-        let block_bytes = pool.get_mean_block_bytes().max(MIN_BURST_BLOCK_BYTES);
-        let validator_count = self.committee.get_validator_count();
-        let max_bytes = BURST_BLOCK_COUNT * block_bytes / validator_count;
-        let has_relays = validator_count / MIN_RELAY_COUNT > 1;
+    /// Returns the length that one lane may send within a slot without having a burst.
+    pub fn compute_burst_bytes(&self, pool: &Pool) -> usize {
+        BURST_BLOCK_COUNT * pool.get_mean_block_bytes().max(MIN_BURST_BLOCK_BYTES)
+            / self.committee.get_validator_count()
+    }
+
+    pub fn find_bursts(&mut self, pool: &Pool, next_slot: Slot) {
+        let max_bytes = self.compute_burst_bytes(pool);
+        let has_relays = self.committee.get_validator_count() / MIN_RELAY_COUNT > 1;
         let lanes = pool.iter_lanes().filter(|(_, lane)| has_relays && lane.compute_peak_bytes() > max_bytes);
-        self.burst_origins = lanes.map(|(origin, _)| origin).collect();
+        let batches = lanes.flat_map(|(_, lane)| lane.iter_batches()).filter(|batch| {
+            batch.frames.len() >= MIN_RELAYED_BYTES && batch.arrival_slot.0 + Slot::PER_WINDOW > next_slot.0
+        });
+        self.burst_ids = batches.filter_map(|batch| batch.id).collect();
     }
 
-    fn needs_quorum(&self, origin: ValidatorId, byte_count: usize) -> bool {
-        self.suspect_until.contains_key(&origin)
-            || (byte_count >= MIN_RELAYED_BYTES && self.burst_origins.contains(&origin))
+    fn needs_quorum(&self, origin: ValidatorId, id: BatchId) -> bool {
+        self.suspect_until.contains_key(&origin) || self.burst_ids.contains(&id)
     }
 
     pub fn is_available(&self, batch: &Batch) -> bool {
-        !self.needs_quorum(batch.origin, batch.frames.len())
+        !self.needs_quorum(batch.origin, batch.id)
             || self
                 .holders
                 .get(&batch.id)
@@ -130,7 +136,7 @@ impl Availability {
         for (origin, lane) in pool.iter_lanes() {
             let end = queried_ids.len() + MAX_QUERIED_BATCHES;
             for batch in lane.iter_batches() {
-                let Some(id) = batch.id.filter(|_| self.needs_quorum(origin, batch.frames.len())) else {
+                let Some(id) = batch.id.filter(|id| self.needs_quorum(origin, *id)) else {
                     continue;
                 };
                 let holders =

@@ -28,7 +28,8 @@ use crate::{Action, BATCH_LIFETIME_SLOTS, Destination, LaneCounters, MempoolConf
 pub(crate) const BAN_SLOTS: u64 = 100_000;
 /// A longer broadcast batch is dropped, because a leader that names one entry of it may have to serve all of it.
 const MAX_BATCH_BYTES: usize = 128 << 10;
-const _: () = assert!(crate::BATCH_BYTES + mesa_types::transaction::MAX_TRANSACTION_BYTES < MAX_BATCH_BYTES);
+const _: () =
+    assert!(2 * (crate::BATCH_BYTES + mesa_types::transaction::MAX_TRANSACTION_BYTES) < MAX_BATCH_BYTES);
 /// A shorter batch is sent directly, since its frames cost more than its bytes.
 pub(crate) const MIN_RELAYED_BYTES: usize = 8 << 10;
 /// Relays get this long before their origin replaces them. A shorter time adds copies to an uplink that is merely slow.
@@ -157,15 +158,15 @@ impl Exchange {
         self.targets.iter().any(|(_, leader)| *leader == validator)
     }
 
-    /// Sends our batch `id` to every peer if its relays have had time, and `leader` still finds no quorum for it.
-    fn bypass_relays(&mut self, leader: ValidatorId, id: &BatchId) {
-        if let Some(batch) = self
-            .store
-            .get(id)
-            .filter(|batch| batch.slot.0 < self.next_slot.0.saturating_sub(RELAY_TIMEOUT_SLOTS))
+    /// Sends the first of our batches in `ids` to every peer if its relays have had time, and `leader` still finds no
+    /// quorum for it. Sending all of them would saturate our uplink, and make the later batches late too.
+    fn bypass_relays(&mut self, leader: ValidatorId, ids: &[BatchId]) {
+        if let Some(batch) =
+            ids.iter().find(|id| self.relayed_ids.contains(*id)).and_then(|id| self.store.get(id))
+            && batch.slot.0 < self.next_slot.0.saturating_sub(RELAY_TIMEOUT_SLOTS)
             && self.is_target(leader)
-            && self.relayed_ids.remove(id)
         {
+            self.relayed_ids.remove(&batch.id);
             self.actions.push_back(build_direct_send(Destination::AllPeers, &batch.bytes));
         }
     }
@@ -274,7 +275,7 @@ impl Exchange {
             }
             FrameHeader::Query(mut ids) => {
                 ids.retain(|id| self.store.get(id).is_some());
-                ids.iter().for_each(|id| self.bypass_relays(from, id));
+                self.bypass_relays(from, &ids);
                 self.actions
                     .extend((!ids.is_empty()).then(|| reply(FrameHeader::Held(ids).encode_frame(&[]))));
             }

@@ -216,7 +216,7 @@ fn steady_wallet_keeps_sending_while_twelve_blocks_are_late() {
     }
     let previous_bytes = network.verified_ahead_bytes;
     network.submit_nonces(0, 1, 12_000..20_000);
-    network.exchange_frames();
+    (0..12).for_each(|_| network.exchange_frames());
     let sent_count =
         (network.verified_ahead_bytes - previous_bytes) / (build_transaction(1, 0).bytes.len() + 2);
     assert!((12 * 300..16 * 300).contains(&sent_count), "{sent_count} transactions were sent");
@@ -251,4 +251,18 @@ fn burst_waits_for_a_quorum_and_other_wallets_of_its_origin_do_not() {
     assert!(keys.contains(&(2, 0)) && keys.len() < 16, "the block has {} entries", keys.len());
     network.run_slots(12);
     assert_eq!(network.ledger.codes.len(), 8_001);
+}
+
+#[test]
+fn origin_bypasses_its_relays_for_one_batch_per_slot() {
+    let mut network = Network::new(40, LANE_VERSION);
+    (0..1_000).for_each(|wallet| _ = network.submit_nonces(0, wallet, 0..16));
+    network.is_lost = |from, to| from != 0 && to != 0;
+    let lengths = [(); 24].map(|()| {
+        network.sent_frames.clear();
+        network.run_slot();
+        network.count_sent_bytes(0..1)
+    });
+    let max_length = lengths.into_iter().max().unwrap();
+    assert!((1 << 20..4 << 20).contains(&max_length), "the origin sent {lengths:?} bytes per slot");
 }
