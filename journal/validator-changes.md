@@ -40,9 +40,12 @@ Simulator, 16 ms slots, 3 ms round trip, seed 1. The first three rows are tests 
 
 In the second row, execution paused for about 220 ms when the validator with wrong votes gained its stake, which matches H2's one re-run per dissenter.
 
+After the fixes below, `seeds --first 600 --count 2000 --set-changes` passed, and so did 150 seeds on an overlay of 13.
+The model covers the second set on three fixed trees only. Forked trees of three blocks never reach it, and the enumeration of four blocks did not end within 200 s on three busy cores.
+
 ## What failed
 
-- **A lost entry proof.** A removed validator sent nothing in the new set's first window. If only removed validators held that window's entry proof, the new set stalled forever. One of the first 700 random scenarios found it (seed 687).
+- **A lost entry proof.** A removed validator sent nothing in the new set's first window. If only removed validators held that window's entry proof, the new set stalled forever. One of the first 1,040 random scenarios found it (seed 687).
 - The omission detector subtracted stake that it had sampled under one set from the total of the next, and underflowed (seed 318).
 - R3 counted a reply whose certificate failed verification. With a fixed set only a faulty peer sends one; now an honest one does, and the fence would have been too low.
 - Without C4, an executor stall of 400 s before the change is finalized uses up its windows, and the ledger never resumes.
