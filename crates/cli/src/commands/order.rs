@@ -258,9 +258,14 @@ impl Arguments {
                 ]
             });
             format!(
-                "Free: {}\nLocked: {}\n{}{}",
+                "Free: {}\nLocked: {}\n{}{}{}",
                 format_pair(seat.base_free, seat.quote_free),
                 format_pair(seat.base_locked, seat.quote_locked),
+                if seat.is_base_frozen || seat.is_quote_frozen {
+                    "An issuer has frozen this deposit\n"
+                } else {
+                    ""
+                },
                 seat.cancel_at_slot.map_or(String::new(), |slot| format!(
                     "From slot {slot}, all orders are cancelled until the schedule is renewed or cleared\n"
                 )),

@@ -137,7 +137,7 @@ fn get_failure_hint(code: Code) -> &'static str {
     match code {
         Code::NoSeat => "; fund the market with `mesa order deposit` first",
         Code::InsufficientFunds => "; `mesa balance` and `mesa order list` show the available funds",
-        Code::Frozen => "; the issuer has frozen an account or a deposit, as `mesa balance` shows",
+        Code::Frozen => "; `mesa balance` and `mesa order list` show what the issuer has frozen",
         Code::InvalidPrice => "; `mesa market list` shows the tick size",
         Code::SeatSuspended => {
             "; the scheduled cancel is due, so renew or clear it with `mesa order schedule-cancel`"

@@ -86,6 +86,7 @@ fn guardians_approve_freezes_and_replace_a_key() {
     shell.run_text(&format!("asset freeze bob --asset CHF --market CHF/USD {operator}"));
     shell.run_text(&format!("asset unfreeze bob --asset CHF {operator}"));
     shell.assert_failure(&withdraw, "failed with frozen");
+    assert!(shell.run_text("order list bob --market CHF/USD").contains("has frozen this deposit"));
     shell.run_text(&format!("asset unfreeze bob --asset CHF --market CHF/USD {operator}"));
     shell.run_text(&withdraw);
 
