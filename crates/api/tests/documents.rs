@@ -198,6 +198,20 @@ fn list_instructions() -> Vec<(Instruction, Value)> {
             Instruction::RecoverWallet { wallet: WalletId(3), key },
             json!({ "name": "recover_wallet", "wallet": 3, "key": key }),
         ),
+        (
+            Instruction::ReduceOrder { market, client_order_id: 77, quantity: 4 },
+            json!({ "name": "reduce_order", "market": 5, "client_order_id": "77", "quantity": "4" }),
+        ),
+        (
+            Instruction::PlaceExpiringOrder {
+                market,
+                quote: bid,
+                time_in_force: TimeInForce::PostOnly,
+                self_trade: SelfTrade::CancelTaking,
+                expiry_slot: Slot(800),
+            },
+            json!({ "name": "place_expiring_order", "market": 5, "quote": bid_fields, "time_in_force": "post_only", "self_trade": "cancel_taking", "expiry_slot": 800 }),
+        ),
     ]
 }
 

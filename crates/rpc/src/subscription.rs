@@ -91,6 +91,7 @@ impl Subscription {
         let mut cursor = Cursor {
             request,
             peer: peer.clone(),
+            start_height: self.start.height,
             previous_height: height,
             notification_time: Instant::now(),
         };
@@ -141,6 +142,8 @@ fn read_block(backend: &Backend, height: u64) -> RpcResult<Arc<IndexedBlock>> {
 struct Cursor {
     request: Arc<Subscribe>,
     peer: Arc<Peer>,
+    /// The latest height at the time of the request. A replay always reports it, which marks its end.
+    start_height: u64,
     previous_height: u64,
     notification_time: Instant,
 }
@@ -149,7 +152,9 @@ impl Cursor {
     /// Returns the notification for `block`, if it has an update or a heartbeat is due.
     fn encode_block(&self, backend: &Backend, block: &IndexedBlock) -> RpcResult<Option<Bytes>> {
         let (header, commitment) = (block.get_header(), self.request.commitment);
-        let heartbeat = (self.notification_time.elapsed() >= HEARTBEAT_INTERVAL).then_some(Update::Slot);
+        let is_due =
+            header.height == self.start_height || self.notification_time.elapsed() >= HEARTBEAT_INTERVAL;
+        let heartbeat = is_due.then_some(Update::Slot);
         let update = block.build_update(backend, &self.request.topic, commitment)?.or(heartbeat);
         let context = Context { slot: header.slot, height: header.height, commitment };
         Ok(update.map(|update| self.encode_update(context, update)))

@@ -190,21 +190,45 @@ def withdraw(market: int, account: int, amount: int) -> Instruction:
     )
 
 
+def _encode_order(quote: Quote, time_in_force: str, self_trade: str) -> bytes:
+    return (
+        quote.encode()
+        + encode_choice("time_in_force", time_in_force, ("gtc", "ioc", "post_only", "fok"))
+        + encode_choice("self_trade", self_trade, ("cancel_resting", "cancel_taking"))
+    )
+
+
 def place_order(
     market: int,
     quote: Quote,
-    time_in_force: Literal["gtc", "ioc", "post_only"] = "gtc",
+    time_in_force: Literal["gtc", "ioc", "post_only", "fok"] = "gtc",
     self_trade: Literal["cancel_resting", "cancel_taking"] = "cancel_resting",
     funding: tuple[int, int] | None = None,
 ) -> Instruction:
-    """Places an order from the sender's seat or, if `ioc`, from the base and quote accounts in `funding`."""
-    fields = (
-        quote.encode()
-        + encode_choice("time_in_force", time_in_force, ("gtc", "ioc", "post_only"))
-        + encode_choice("self_trade", self_trade, ("cancel_resting", "cancel_taking"))
-        + (b"\1" + _encode_ids(base_account=funding[0], quote_account=funding[1]) if funding else b"\0")
+    """Places an order from the seat or, if `ioc` or `fok`, from the base and quote accounts in `funding`."""
+    fields = _encode_order(quote, time_in_force, self_trade) + (
+        b"\1" + _encode_ids(base_account=funding[0], quote_account=funding[1]) if funding else b"\0"
     )
     return _build_market_instruction(11, market, fields, funding or ())
+
+
+def place_expiring_order(
+    market: int,
+    quote: Quote,
+    expiry_slot: int,
+    time_in_force: Literal["gtc", "post_only"] = "gtc",
+    self_trade: Literal["cancel_resting", "cancel_taking"] = "cancel_resting",
+) -> Instruction:
+    """Places an order from the sender's seat that cannot be filled after `expiry_slot`."""
+    fields = _encode_order(quote, time_in_force, self_trade) + _encode_values(expiry_slot=expiry_slot)
+    return _build_market_instruction(28, market, fields)
+
+
+def reduce_order(market: int, client_order_id: int, quantity: int) -> Instruction:
+    """Lowers a resting order to at most `quantity` lots. It keeps its time priority."""
+    return _build_market_instruction(
+        27, market, _encode_values(client_order_id=client_order_id, quantity=quantity)
+    )
 
 
 def cancel_order(market: int, client_order_id: int) -> Instruction:

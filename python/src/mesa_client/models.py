@@ -191,6 +191,7 @@ class Order(_Model):
     price: int
     quantity: int
     sequence: int
+    expiry_slot: int | None = None
 
 
 class Seat(_Model):
@@ -289,6 +290,17 @@ class Fill(_TypedModel, tag="fill"):
     remaining: int
 
 
+class OrderReduced(_TypedModel, tag="order_reduced"):
+    """`order.quantity` counts the removed lots."""
+
+    order: OrderChange
+    remaining: int
+
+
+class OrderExpired(OrderChange, tag="order_expired"):
+    pass
+
+
 class HoldPlaced(Hold, tag="hold_placed"):
     pass
 
@@ -328,6 +340,8 @@ Event = (
     | OrderPlaced
     | OrderCancelled
     | Fill
+    | OrderReduced
+    | OrderExpired
     | HoldPlaced
     | HoldClosed
     | AccountFrozen

@@ -71,6 +71,8 @@ _EVENTS: dict[int, tuple[str, Callable[..., models.Event]]] = {
     13: ("<I?", models.AccountFrozen),
     14: ("<III?", models.SeatFrozen),
     15: ("<I", models.WalletRecovered),
+    16: ("<IIQBQQQ", lambda *fields: models.OrderReduced(models.OrderChange(*_name_side(fields)), fields[6])),
+    17: ("<IIQBQQ", lambda *fields: models.OrderExpired(*_name_side(fields))),
 }
 
 
@@ -125,6 +127,10 @@ def _encode_event(event: models.Event) -> bytes:
             return struct.pack("<BIII?", 14, event.market, event.wallet, event.asset, event.is_frozen)
         case models.WalletRecovered():
             return struct.pack("<BI", 15, event.wallet)
+        case models.OrderReduced():
+            return _encode_order(16, event.order) + struct.pack("<Q", event.remaining)
+        case models.OrderExpired():
+            return _encode_order(17, event)
         case models.OrderChange():
             return _encode_order(7 if isinstance(event, models.OrderPlaced) else 8, event)
         case models.Fill():

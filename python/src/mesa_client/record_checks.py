@@ -12,7 +12,8 @@ from .transactions import SPONSORED_VERSION, SignedTransaction
 _LEG = struct.Struct("<IIQ")
 _QUOTE = struct.Struct("<Q?QQ")
 _FEE_OFFSET, _LISTS_OFFSET = 21, 33
-_IOC, _POST_ONLY = 1, 2
+_IOC, _POST_ONLY, _FOK = 1, 2, 3
+_FUNDING_OFFSET = 31
 _Leg = tuple[int, int, int]
 _Quote = tuple[int, bool, int, int]
 """The client order id, whether it sells, the price and the quantity."""
@@ -138,6 +139,16 @@ def _matches_instruction(signed: SignedTransaction, tag: int, fields: bytes, eve
             return (opened.wallet, opened.asset) == struct.unpack_from("<II", fields)
         case 11, _:
             return _matches_order(signed.wallet, fields, events)
+        case 28, _:
+            return _matches_order(signed.wallet, fields[:_FUNDING_OFFSET] + b"\0", events)
+        case 27, [models.OrderReduced(order, remaining)]:
+            return order.wallet == signed.wallet and (
+                order.market,
+                order.client_order_id,
+                remaining,
+            ) == struct.unpack_from("<IQQ", fields)
+        case 27, []:
+            return True
         case 12, [OrderCancelled(market, wallet, order_id)]:
             return wallet == signed.wallet and (market, order_id) == struct.unpack_from("<IQ", fields)
         case 13, _:
@@ -202,13 +213,15 @@ def _matches_order(sender: int, fields: bytes, events: list[Event]) -> bool:
                 return False
             prices.append(maker.price)
             quote_amount += maker.price * maker.quantity
-        elif not (isinstance(event, OrderCancelled) and event.market == market):
+        elif not (isinstance(event, OrderCancelled | models.OrderExpired) and event.market == market):
             rest.append(event)
     if [*prices, limit] != sorted([*prices, limit], reverse=is_sell) or (
         prices and time_in_force == _POST_ONLY
     ):
         return False
     match rest:
+        case _ if time_in_force == _FOK and open_quantity:
+            return False
         case [Debit() as debit, Credit() as credit] if has_accounts:
             base, quote = (debit, credit) if is_sell else (credit, debit)
             accounts = struct.unpack_from("<II", fields, 32)

@@ -302,6 +302,7 @@ impl Sender {
         if !matches!(
             instruction,
             Instruction::CancelOrder { .. }
+                | Instruction::ReduceOrder { .. }
                 | Instruction::ReplaceQuotes { .. }
                 | Instruction::ScheduleCancel { .. }
         ) {

@@ -72,6 +72,8 @@ fn every_signing_command_applies_once_after_an_interruption() {
         "order deposit --amount 100 --asset ACME",
         "order place --side sell --quantity 1 --price 10",
         "order place --side sell --quantity 1 --price 11 --id 1",
+        "order place --side sell --quantity 1 --price 12 --expires-in 1h",
+        "order reduce --id 1 --remaining 1",
         "order cancel --id 1",
         "order replace --ask 1@12",
         "order schedule-cancel --after 1h",
@@ -90,7 +92,7 @@ fn every_signing_command_applies_once_after_an_interruption() {
         let key_option = if command.starts_with("settle") { "" } else { "--key operator" };
         let arguments = format!("{command} {key_option}");
         let id = interrupt_command(&shell, &arguments);
-        let expected_status = if command.contains("cancel") || command.contains("replace") {
+        let expected_status = if ["cancel", "reduce", "replace"].iter().any(|verb| command.contains(verb)) {
             shell.run_text(&arguments);
             "superseded"
         } else {

@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures_util::{SinkExt, StreamExt};
 use mesa_api::methods::GetBook;
 use mesa_api::{Commitment, ErrorCode, Notification, ReadOptions, Topic, Update};
-use mesa_client::{Client, LocalBook, Subscription};
+use mesa_client::{Client, LocalBook, LocalOrders, Subscription};
 use mesa_rpc::RpcConfig;
-use mesa_types::{AccountId, Instruction, MarketId, Side, WalletId};
+use mesa_types::*;
 use serde_json::{Value, json};
 
 use crate::chain::ROOT_DEPTH;
@@ -108,6 +108,118 @@ async fn topics_select_their_own_events() {
     let unknown_market =
         client.subscribe(Topic::Book { market: MarketId(9) }, Commitment::Confirmed, None).await;
     assert_eq!(unknown_market.err().unwrap().get_code(), Some(ErrorCode::NotFound));
+}
+
+#[tokio::test]
+async fn order_events_are_complete_and_ordered_across_a_failover() {
+    let fixture = Fixture::start().await;
+    fixture.chain.controls.lock().rules_version = Some(3);
+    let mut first_server = Some(fixture.chain.start_server(build_config()));
+    let addresses = [&first_server.as_ref().unwrap().address, &fixture.server.address];
+    let client = Client::connect(&addresses, build_options()).await.unwrap();
+    let subscribe_to_orders = async |wallet| {
+        client.subscribe(Topic::Orders { wallet: WalletId(wallet) }, Commitment::Confirmed, None).await
+    };
+    assert_eq!(subscribe_to_orders(99).await.err().unwrap().get_code(), Some(ErrorCode::NotFound));
+    fixture.chain.confirm_block(&[fixture.sign_instruction(1, 0, build_order(1, Side::Sell, 100, 9))]);
+    let (mut subscription, mut orders) = (subscribe_to_orders(1).await.unwrap(), LocalOrders::default());
+    orders.apply_update(&receive_change(&mut subscription).await.update).unwrap();
+
+    let market = MARKET;
+    let build_bid =
+        |client_order_id, price, quantity| Quote { client_order_id, side: Side::Buy, price, quantity };
+    let place_bid = |quote, time_in_force| Instruction::PlaceOrder {
+        market,
+        quote,
+        time_in_force,
+        self_trade: SelfTrade::CancelResting,
+        funding: Funding::Seat,
+    };
+    let quotes = ShortList::try_from_iter([build_bid(5, 200, 2), build_bid(6, 90, 3)]).unwrap();
+    let place_until = |quote, expiry_slot| Instruction::PlaceExpiringOrder {
+        market,
+        quote,
+        time_in_force: TimeInForce::Gtc,
+        self_trade: SelfTrade::CancelResting,
+        expiry_slot: Slot(expiry_slot),
+    };
+    // An event is its kind, cause, id, price, quantity and remaining lots.
+    let steps = [
+        (2, build_order(1, Side::Buy, 101, 2), "maker_fill - 1 100 2 7"),
+        (2, build_order(2, Side::Sell, 101, 3), ""),
+        (
+            1,
+            build_order(2, Side::Buy, 102, 5),
+            "cancelled self_trade 1 100 7 0, taker_fill - 2 101 3 2, placed - 2 102 2 2",
+        ),
+        (2, build_order(3, Side::Sell, 110, 1), ""),
+        (1, place_bid(build_bid(3, 110, 4), TimeInForce::PostOnly), "discarded would_cross 3 110 4 0"),
+        (
+            1,
+            place_bid(build_bid(4, 111, 4), TimeInForce::Ioc),
+            "taker_fill - 4 110 1 3, discarded unfilled 4 111 3 0",
+        ),
+        (2, build_order(4, Side::Sell, 200, 1), ""),
+        (
+            1,
+            Instruction::ReplaceQuotes { market, quotes },
+            "cancelled requested 2 102 2 0, discarded skipped 5 200 2 0, placed - 6 90 3 3",
+        ),
+        (1, place_bid(build_bid(7, 200, 2), TimeInForce::Fok), "discarded not_filled 7 200 2 0"),
+        // This block has slot 25.
+        (
+            1,
+            place_until(build_bid(8, 200, 3), 25),
+            "taker_fill - 8 200 1 2, placed - 8 200 2 2, cancelled expired 8 200 2 0",
+        ),
+        (1, Instruction::ReduceOrder { market, client_order_id: 6, quantity: 1 }, "reduced - 6 90 2 1"),
+        (1, Instruction::ScheduleCancel { market, cancel_at_slot: Slot(1) }, "cancelled scheduled 6 90 1 0"),
+    ];
+    let mut nonces = [0, 1, 0];
+    for (index, (wallet, instruction, expected)) in steps.into_iter().enumerate() {
+        let transaction = fixture.sign_instruction(wallet as u32, nonces[wallet], instruction);
+        nonces[wallet] += 1;
+        first_server.take_if(|_| index == 2);
+        // The second copy is rejected, and has no event.
+        fixture.chain.confirm_block(&[transaction.clone(), transaction]);
+        if !expected.is_empty() {
+            let update = receive_change(&mut subscription).await.update;
+            let format_event = |event: &Value| {
+                let names = ["kind", "cause", "clientOrderId", "price", "quantity", "remaining"];
+                names.map(|name| event[name].as_str().unwrap_or("-")).join(" ")
+            };
+            let events = Vec::from_iter(json!(update)["events"].as_array().unwrap().iter().map(format_event));
+            assert_eq!(events.join(", "), expected);
+            orders.apply_update(&update).unwrap();
+            if index == 0 {
+                assert!(orders.clone().apply_update(&update).is_err(), "a repeated fill is detected");
+            }
+        }
+        let mut snapshot = LocalOrders::default();
+        snapshot
+            .apply_update(&receive_change(&mut subscribe_to_orders(1).await.unwrap()).await.update)
+            .unwrap();
+        assert_eq!(orders, snapshot);
+    }
+    // The other topics report the expiring order's fill, its expiry and the reduction too.
+    let replay_topic = async |topic| client.subscribe(topic, Commitment::Confirmed, Some(0)).await.unwrap();
+    let (mut deltas, mut book) = (replay_topic(Topic::Book { market }).await, LocalBook::default());
+    while deltas.get_cursor() < subscription.get_cursor() {
+        book.apply_update(&receive_change(&mut deltas).await.update).unwrap();
+    }
+    assert_eq!(book, LocalBook::default());
+    // No later block brings a heartbeat, so a replay without events must report its end by itself.
+    let mut idle = replay_topic(Topic::Orders { wallet: WalletId(3) }).await;
+    while idle.get_cursor() < subscription.get_cursor() {
+        assert_eq!(idle.receive_notification().await.unwrap().update, Update::Slot);
+    }
+    let mut trades = replay_topic(Topic::Trades { market }).await;
+    for taker_order_id in ["1", "2", "4", "8"] {
+        assert_eq!(
+            json!(receive_change(&mut trades).await.update)["trades"][0]["takerOrderId"],
+            taker_order_id
+        );
+    }
 }
 
 /// Takes the 64 subscriptions of a connection, reads nothing while they produce about 90 MB, and waits until the
