@@ -23,6 +23,8 @@ use crate::topics::orders::read_seats;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The update for a block with more bytes of receipts is built and encoded on a read thread.
 const MAX_INLINE_RECEIPT_BYTES: usize = 8 << 10;
+/// A replay then yields its read thread to other connections.
+const MAX_SCAN_TIME: Duration = Duration::from_millis(1);
 
 pub(crate) struct Subscription {
     request: Subscribe,
@@ -117,13 +119,16 @@ impl Subscription {
             };
             message = match backend.block_cache.get_recent_block(&backend.store, height) {
                 Some(block) if is_cheap(&block) => cursor.encode_block(backend, &block)?,
-                block => {
+                Some(block) => {
                     let (job_backend, cursor) = (backend.clone(), cursor.clone());
-                    let encode = move || {
-                        let block = block.map_or_else(|| read_block(&job_backend, height), Ok)?;
-                        cursor.encode_block(&job_backend, &block)
-                    };
-                    backend.read_pool.run_job(peer, encode).await?
+                    backend.read_pool.run_job(peer, move || cursor.encode_block(&job_backend, &block)).await?
+                }
+                None => {
+                    let (job_backend, cursor) = (backend.clone(), cursor.clone());
+                    let scan_blocks = move || cursor.scan_stored_blocks(&job_backend, height);
+                    let (last_height, message) = backend.read_pool.run_job(peer, scan_blocks).await?;
+                    height = last_height;
+                    message
                 }
             };
         }
@@ -149,6 +154,18 @@ struct Cursor {
 }
 
 impl Cursor {
+    /// Reads blocks from `height` on until one has a notification, as that at `start_height` does. Returns the last height.
+    fn scan_stored_blocks(&self, backend: &Backend, mut height: u64) -> RpcResult<(u64, Option<Bytes>)> {
+        let deadline = Instant::now() + MAX_SCAN_TIME;
+        loop {
+            let message = self.encode_block(backend, &*read_block(backend, height)?)?;
+            if message.is_some() || height >= self.start_height || Instant::now() >= deadline {
+                return Ok((height, message));
+            }
+            height += 1;
+        }
+    }
+
     /// Returns the notification for `block`, if it has an update or a heartbeat is due.
     fn encode_block(&self, backend: &Backend, block: &IndexedBlock) -> RpcResult<Option<Bytes>> {
         let (header, commitment) = (block.get_header(), self.request.commitment);

@@ -248,6 +248,7 @@ impl Arguments {
                     catalog.format_funds(market.quote_asset, quote)
                 )
             };
+            let has_expiry = seat.orders.iter().any(|order| order.expiry_slot.is_some());
             let rows = seat.orders.iter().map(|order| {
                 [
                     order.client_order_id.to_string(),
@@ -269,7 +270,10 @@ impl Arguments {
                 seat.cancel_at_slot.map_or(String::new(), |slot| format!(
                     "From slot {slot}, all orders are cancelled until the schedule is renewed or cleared\n"
                 )),
-                format_table([">ID", "SIDE", ">PRICE", ">LOTS", ">EXPIRY SLOT"], rows)
+                format_table(
+                    [">ID", "SIDE", ">PRICE", ">LOTS", if has_expiry { ">EXPIRY SLOT" } else { "" }],
+                    rows
+                )
             )
         })
     }
