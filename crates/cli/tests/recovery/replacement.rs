@@ -30,8 +30,12 @@ fn schedule_change(cluster: &LocalCluster, name: &str, options: &str, indexes: &
 
 #[test]
 fn a_network_outlives_its_only_genesis_validator() {
-    let parameters =
-        ChainParameters { slot_duration_ms: Some(4), epoch_length_windows: Some(16), ..Default::default() };
+    let parameters = ChainParameters {
+        slot_duration_ms: Some(4),
+        epoch_length_windows: Some(16),
+        min_fee: Some(5),
+        ..Default::default()
+    };
     let network = TestNetwork { parameters, tuning: build_tuning(), ..TestNetwork::new_local(1) };
     let mut network = PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
     network.confirm_payments(0);

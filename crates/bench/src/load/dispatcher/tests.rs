@@ -26,6 +26,15 @@ enum Behavior {
 
 /// Runs the workload. `get_behavior` takes the endpoint and the time in milliseconds.
 fn simulate_load(shard: Shard, get_behavior: impl Fn(usize, u64) -> Behavior) -> SenderRecord {
+    simulate_endpoints(shard, ENDPOINT_COUNT, get_behavior)
+}
+
+/// Like [`simulate_load`], with the endpoints from `home_count` on as replacements.
+fn simulate_endpoints(
+    shard: Shard,
+    home_count: usize,
+    get_behavior: impl Fn(usize, u64) -> Behavior,
+) -> SenderRecord {
     let layout = StateLayout::new(200, 1333).unwrap();
     let workload = Workload { name: WorkloadName::Reference, rate: 2000, duration_us: DURATION_US, seed: 1 };
     let operations =
@@ -36,7 +45,7 @@ fn simulate_load(shard: Shard, get_behavior: impl Fn(usize, u64) -> Behavior) ->
     );
     let mut dispatcher = Dispatcher::new(
         SenderRecord::new(schedule.clone(), ENDPOINT_COUNT),
-        ENDPOINT_COUNT,
+        home_count,
         TIMEOUTS,
         Arc::default(),
     );
@@ -115,6 +124,20 @@ fn latency_runs_from_the_scheduled_time() {
     assert!((9.0..11.0).contains(&report.latency.confirm_ms.p50), "{report}");
     assert!((209.0..211.0).contains(&report.latency.finalize_ms.p50), "{report}");
     assert!(report.scheduling_lag_ms.max <= 1.0 && report.counts.failovers == 0, "{report}");
+}
+
+#[test]
+fn replacement_takes_over_the_wallets_of_its_predecessor_only_when_that_fails() {
+    let (predecessor, replacement) = (ENDPOINT_COUNT - 2, ENDPOINT_COUNT - 1);
+    let record = simulate_endpoints(Shard::WHOLE, replacement, |endpoint, now_ms| {
+        let is_down = endpoint == predecessor && now_ms >= 1000 || endpoint == replacement && now_ms < 300;
+        if is_down { Behavior::Disconnected } else { Behavior::Healthy }
+    });
+    for (index, observation) in record.observations.iter().enumerate() {
+        let home = select_index(record.schedule.get_entry(index).wallet, Purpose::Home, replacement);
+        let has_moved = home == predecessor && observation.get_confirmation().unwrap().1 >= 1_000_000;
+        assert_eq!(observation.endpoint as usize, if has_moved { replacement } else { home });
+    }
 }
 
 #[test]
