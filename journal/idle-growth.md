@@ -1,6 +1,6 @@
 # The disk growth of an idle validator
 
-**Status: the target of 2 GB a day, or 231 bytes per block at 10 ms slots, is met:** 1.66 GB measured with 4 validators, and 1.86 GB computed for 40. [The last step](#thinning-and-derivation) has those figures.
+**Status: the target of 2 GB a day, or 231 bytes per block at 10 ms slots, is met:** 1.66 GB with 4 validators and 1.93 GB with 40, from measured bytes per block. [The last step](#thinning-and-derivation) has those figures.
 The sections up to [What was built](#what-was-built) are the first study, at 16 ms slots.
 
 ## What an empty block costs
@@ -106,9 +106,10 @@ H needed no new volume format. A row has the slot, time and block id, and its th
 | --- | --- | --- | --- | --- | --- |
 | 4 validators, measured | 69.7 | 109 | 13.1 | 192 | 1.66 |
 | 40, computed: 24 more signatures per 128 heights, in both files | 81.7 | 109 | 25.1 | 216 | 1.86 |
+| 40, measured | 87.6 | 109 | 27.1 | 224 | 1.93 |
 
-A unit test compacts blocks with 27-signature confirmations into under 90 bytes each. 40 processes were not run.
-Then every snapshot was deleted, with one validator's history and another's whole directory. The three with a log replayed its 41,000 blocks from the genesis in about 5 s, the fourth synced and backfilled, and `mesa audit` of it passed.
+The 40 Ed25519 processes ran for a minute at a load average of 160 and made 2,068 blocks. Their one short segment was closed and compacted offline.
+In the run of 4, every snapshot was then deleted, with one validator's history and another's whole directory. The three with a log replayed its 41,000 blocks from the genesis in about 5 s, the fourth synced and backfilled, and `mesa audit` of it passed.
 
 The costs: on a quiet chain a finalized receipt proof has up to about 160 results (20 KB) instead of 50, and one damaged row makes up to 32 more blocks unreadable until they are repaired.
-The voting path is unchanged. A downgrade to 772eec4, which must fetch the derived blocks from peers, was not tried again.
+The voting path is unchanged. A validator that was downgraded to 772eec4 fetched its 2,100 derived blocks from peers in 1.6 s, and passed that build's audit.

@@ -38,7 +38,7 @@ async def test_address_is_paid_on_its_own_chain_only(client: Client, alice: Wall
         await client.get_wallet(encode_address("00" * 32, bob.id))
 
 
-def test_a_restored_chain_accepts_only_the_addresses_of_archived_wallets():
+def test_a_restored_chain_accepts_only_the_addresses_of_archived_wallets() -> None:
     old_chain, new_chain = "01" * 32, "02" * 32
     name = "next, with the addresses of 0303030303:9 0101010101:5, after height 9"
     assert parse_wallet(new_chain, encode_address(old_chain, 4), name) == 4

@@ -3,9 +3,10 @@
 import asyncio
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY, run_cluster
+from conftest import REPOSITORY, Cluster, run_cluster
 from test_cluster import require_applied
 
 from mesa_client import Client, ClientOptions, InvalidProofError, Wallet, instructions
@@ -15,7 +16,7 @@ from mesa_client.proofs import Committee
 PROGRAM = os.path.abspath(os.environ.get("MESA_BINARY", REPOSITORY / "target/debug/mesa"))
 
 
-async def apply_change(cluster, client, name, proposal):
+async def apply_change(cluster: Cluster, client: Client, name: str, proposal: str) -> str:
     for arguments in [
         f"propose-change {name} --delay 1ms {proposal}",
         f"approve-change {name} {name}-0 --validator-key validator-0/key.json",
@@ -27,11 +28,12 @@ async def apply_change(cluster, client, name, proposal):
     async with await client.subscribe(SlotsTopic()) as subscription:
         async for notification in subscription:
             if notification.context.slot > latest.start_slot:
-                return latest.hash.hex()
+                break
+    return latest.hash.hex()
 
 
 @pytest.mark.parametrize("scheme", ["ed25519", "bls"])
-async def test_proofs_and_fees_follow_validator_changes(tmp_path, scheme):
+async def test_proofs_and_fees_follow_validator_changes(tmp_path: Path, scheme: str) -> None:
     settings = [f"scheme={scheme}", "slot_duration_ms=1", "epoch_length_windows=8"]
     with run_cluster(tmp_path / "mesa-data", 1, *settings) as cluster:
         async with await cluster.connect() as client, await cluster.connect() as idle_client:
