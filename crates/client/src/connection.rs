@@ -11,13 +11,11 @@ use mesa_api::{Method, ReadMethod, ReadOptions, Response, RpcError, ServerMessag
 use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 
 use crate::ClientError;
-use crate::checks::check_json_decoding;
 use crate::socket::{SocketReader, SocketWriter, open_socket};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(130);
@@ -88,18 +86,6 @@ pub(crate) fn decode_response<T: DeserializeOwned>(text: &str) -> Result<Respons
         Reply { result: Some(response), .. } => Ok(response),
         Reply { .. } => Err(ClientError::InvalidResponse("it has neither result nor error".into())),
     }
-}
-
-/// Like [`decode_response`], and checks the decoded values against `text`.
-fn decode_checked_response<T: DeserializeOwned + Serialize>(text: &str) -> Result<Response<T>, ClientError> {
-    #[derive(Deserialize)]
-    struct Reply<'a> {
-        #[serde(borrow)]
-        result: &'a RawValue,
-    }
-    let response = decode_response(text)?;
-    check_json_decoding(serde_json::from_str::<Reply<'_>>(text)?.result.get(), &response)?;
-    Ok(response)
 }
 
 /// Removes a call from the table when its future completes or is dropped.
@@ -182,7 +168,7 @@ impl Connection {
 
     /// Calls a method. A read uses the default options, which request finalized state.
     pub async fn call<M: Method>(&self, method: &M) -> Result<Response<M::Output>, ClientError> {
-        decode_checked_response(&self.send_request(M::NAME, method).await?)
+        decode_response(&self.send_request(M::NAME, method).await?)
     }
 
     /// Calls a read method with `options`.
@@ -191,7 +177,7 @@ impl Connection {
         method: &M,
         options: ReadOptions,
     ) -> Result<Response<M::Output>, ClientError> {
-        decode_checked_response(&self.send_request(M::NAME, ReadParams { method, options }).await?)
+        decode_response(&self.send_request(M::NAME, ReadParams { method, options }).await?)
     }
 
     async fn send_request(

@@ -9,7 +9,6 @@ use mesa_crypto::Committee;
 use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
 use mesa_types::{AccountId, BlockResult, Hash, ReceiptView, TransactionId, WalletId};
 
-use crate::checks::check_receipt_decoding;
 use crate::{Client, ClientError, Connection, SignedTransaction};
 
 fn require_condition(condition: bool, failure: &str) -> Result<(), ClientError> {
@@ -107,9 +106,7 @@ pub fn verify_receipt_proof(
     require_condition(root == result.receipts_hash, "the receipt is not part of the block")?;
     require_condition(receipt.get_id() == id, "the receipt is another transaction's")?;
     require_condition(!receipt.get_code().is_rejection(), "the receipt is a rejection, which is not final")?;
-    let value = Receipt::from(receipt);
-    check_receipt_decoding(&proof.receipt.0, &value)?;
-    Ok(Response { context, value })
+    Ok(Response { context, value: Receipt::from(receipt) })
 }
 
 impl Client {

@@ -7,7 +7,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::checks::{check_json_decoding, check_notification, require, require_equal};
+use crate::checks::{check_notification, require, require_equal};
 use crate::connection::{Request, decode_response};
 use crate::failover::{RETRY_DELAY, check_chain};
 use crate::socket::{SocketReader, SocketWriter, open_socket};
@@ -136,12 +136,6 @@ impl Subscription {
             ServerMessage::Termination(termination) => return Err(termination.error.into()),
             _ => return Err(ClientError::InvalidResponse("a subscription received a stream message".into())),
         };
-        #[derive(serde::Deserialize)]
-        struct Message<'a> {
-            #[serde(borrow)]
-            params: &'a serde_json::value::RawValue,
-        }
-        check_json_decoding(serde_json::from_str::<Message<'_>>(text)?.params.get(), &notification)?;
         let Subscribe { topic, commitment, after_height, .. } = &self.request;
         match after_height {
             Some(cursor) => require_equal("previousHeight", notification.previous_height, *cursor)?,

@@ -262,3 +262,31 @@ fn list_trades(block: &AuditedBlock, is_selected: impl Fn(&OrderEvent, u32) -> b
     }
     trades
 }
+
+#[cfg(test)]
+mod tests {
+    use mesa_types::ReceiptView;
+
+    use super::*;
+
+    /// A client decodes proven receipts and JSON with `mesa_api`, and nothing checks that at run time.
+    #[test]
+    fn api_and_auditor_decode_every_event_of_the_vectors_alike() {
+        let vectors: Value =
+            serde_json::from_str(include_str!("../../../docs/execution-vectors-3.json")).unwrap();
+        let blocks = vectors["blocks"].as_array().unwrap();
+        let mut event_kinds = std::collections::HashSet::new();
+        for text in blocks.iter().flat_map(|block| block["receipts"].as_array().unwrap()) {
+            let bytes = hex::decode(text.as_str().unwrap()).unwrap();
+            let receipt = Receipt::decode(&bytes).unwrap();
+            let events: Value = receipt.iter_events().map(encode_event).collect();
+            let expected = json!({"id": hex::encode(receipt.id), "code": get_code_name(receipt.code),
+                "index": receipt.index, "events": events});
+            let actual = mesa_api::Receipt::from(ReceiptView::decode_prefix(&mut &bytes[..]).unwrap());
+            assert_eq!(json!(actual), expected);
+            assert_eq!(actual, serde_json::from_value(expected).unwrap());
+            event_kinds.extend(actual.events.iter().map(std::mem::discriminant));
+        }
+        assert_eq!(event_kinds.len(), 18);
+    }
+}

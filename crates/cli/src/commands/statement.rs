@@ -2,7 +2,7 @@
 
 mod period;
 
-use std::io::{Seek, Write};
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
@@ -19,7 +19,6 @@ use crate::user::format::{BYTE_ORDER_MARK, escape_for_display_in_spreadsheet, es
 use crate::user::keys::OwnerArguments;
 use crate::user::network::NetworkArguments;
 use crate::user::postings::{Posting, PostingRow, resolve_counterparties};
-use crate::user::reconciliation::Reconciliation;
 use crate::user::{PendingFile, run_future};
 
 #[derive(clap::Args)]
@@ -67,13 +66,6 @@ struct Summary {
     rows: Option<Vec<PostingRow>>,
 }
 
-impl Summary {
-    fn check_totals(&self, reconciliation: &Reconciliation) -> anyhow::Result<()> {
-        let amounts = [&self.opening_balance, &self.credits, &self.debits, &self.closing_balance];
-        reconciliation.check_totals(amounts.map(String::as_str), self.row_count)
-    }
-}
-
 /// An account's history up to one finalized block.
 struct Ledger<'a> {
     history: AccountHistory<'a>,
@@ -82,7 +74,7 @@ struct Ledger<'a> {
 }
 
 impl Ledger<'_> {
-    /// Passes each row to `write_row`. The rows' text must lead from the opening balance, which comes from before
+    /// Passes each row to `write_row`. The postings must lead from the opening balance, which comes from before
     /// the period, to the closing balance, which comes from after it.
     async fn export_rows(
         &self,
@@ -90,11 +82,6 @@ impl Ledger<'_> {
         mut write_row: impl FnMut(PostingRow) -> anyhow::Result<()>,
     ) -> anyhow::Result<Summary> {
         let (history, decimals) = (&self.history, self.asset.decimals);
-        let mut reconciliation = Reconciliation::new(decimals);
-        let mut write_row = |row: PostingRow| {
-            reconciliation.check_row(row.kind, row.amount.as_deref().unwrap_or_default(), &row.balance)?;
-            write_row(row)
-        };
         let heights = period::find_period_heights(history, arguments.from, arguments.to).await?;
         let period = arguments.from.unwrap_or(0)..arguments.to.unwrap_or(u64::MAX);
         let format = |amount: i128| format_amount(amount, decimals);
@@ -128,7 +115,7 @@ impl Ledger<'_> {
             [opening, credits, debits, closing].map(format);
         let (wallet, asset, finalized_slot) =
             (history.latest.value.wallet, self.asset.symbol.clone(), self.finalized_slot);
-        let summary = Summary {
+        Ok(Summary {
             wallet,
             address: history.client.get_wallet_address(wallet),
             asset,
@@ -139,8 +126,7 @@ impl Ledger<'_> {
             closing_balance,
             row_count,
             rows: None,
-        };
-        summary.check_totals(&reconciliation).map(|()| summary)
+        })
     }
 
     async fn export_csv(
@@ -226,12 +212,6 @@ pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
             (Some(path), _) => {
                 let mut file = PendingFile::create(path)?;
                 let summary = ledger.export_csv(&arguments, file.get_writer()).await?;
-                file.get_writer().rewind()?;
-                summary.check_totals(&Reconciliation::read_csv(
-                    file.get_writer(),
-                    asset.decimals,
-                    arguments.decimal_comma,
-                )?)?;
                 file.commit_file().map(|()| summary)?
             }
             (None, OutputFormat::Json) => {

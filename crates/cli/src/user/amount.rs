@@ -31,27 +31,12 @@ pub fn parse_decimal(text: &str, decimals: u8) -> anyhow::Result<u64> {
         "amount {text} has {} decimals, expected at most {decimals}",
         fraction.len()
     );
-    let minor_units = format!("0{whole}{fraction:0<decimals$}").parse().ok();
-    let minor_units: u64 = minor_units.with_context(|| {
+    format!("0{whole}{fraction:0<decimals$}").parse().ok().with_context(|| {
         format!("amount is {text}, expected at most {}", format_amount(u64::MAX, decimals as u8))
-    })?;
-    let formatted = format_amount(minor_units, decimals as u8);
-    let (actual_whole, actual_fraction) = formatted.split_once('.').unwrap_or((&formatted, ""));
-    ensure!(
-        actual_whole.trim_start_matches('0') == whole.trim_start_matches('0')
-            && actual_fraction.trim_end_matches('0') == fraction,
-        "amount {text} was read as {formatted}"
-    );
-    Ok(minor_units)
+    })
 }
 
-/// Parses the output of [`format_amount`].
-pub fn parse_signed_amount(text: &str, decimals: u8) -> Option<i128> {
-    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-    (fraction.len() == usize::from(decimals)).then(|| format!("{whole}{fraction}").parse().ok())?
-}
-
-/// Formats minor units with exactly `decimals` decimals. It panics rather than return another amount.
+/// Formats minor units with exactly `decimals` decimals.
 pub fn format_amount(minor_units: impl Into<i128>, decimals: u8) -> String {
     let (minor_units, width): (i128, _) = (minor_units.into(), usize::from(decimals));
     let mut text = format!("{:0>width$}", minor_units.unsigned_abs(), width = width + 1);
@@ -61,11 +46,6 @@ pub fn format_amount(minor_units: impl Into<i128>, decimals: u8) -> String {
     if minor_units < 0 {
         text.insert(0, '-');
     }
-    assert_eq!(
-        parse_signed_amount(&text, decimals),
-        Some(minor_units),
-        "the formatted amount {text} parses back"
-    );
     text
 }
 
@@ -90,6 +70,22 @@ mod tests {
             assert_eq!(parse_decimal(&format_amount(expected, decimals), decimals).unwrap(), expected);
         }
         assert_eq!(format_amount(-5, 2), "-0.05");
+    }
+
+    #[test]
+    fn amounts_of_every_length_survive_a_round_trip() {
+        let powers = (0..20).map(|exponent| 10u64.pow(exponent));
+        for amount in powers.flat_map(|power| [power - 1, power, power + 1, u64::MAX / power]) {
+            for decimals in 0..=18 {
+                let text = format_amount(amount, decimals);
+                let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
+                assert_eq!(
+                    (format!("{whole}{fraction}").parse(), fraction.len()),
+                    (Ok(amount), decimals.into())
+                );
+                assert_eq!(parse_decimal(&text, decimals).unwrap(), amount);
+            }
+        }
     }
 
     #[test]

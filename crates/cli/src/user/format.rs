@@ -17,15 +17,7 @@ pub fn format_name(value: &impl serde::Serialize) -> String {
 pub fn format_time(timestamp_ms: u64) -> String {
     let timestamp =
         i64::try_from(timestamp_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
-    let Some(text) = timestamp.map(|timestamp| format!("{timestamp:.3}")) else {
-        return timestamp_ms.to_string();
-    };
-    assert_eq!(
-        super::account_history::parse_time(&text, 0),
-        Ok(timestamp_ms),
-        "the formatted time {text} parses back"
-    );
-    text
+    timestamp.map_or_else(|| timestamp_ms.to_string(), |timestamp| format!("{timestamp:.3}"))
 }
 
 /// Aligns `rows` under `header`. Columns whose title starts with `>` align to the right.
@@ -185,4 +177,19 @@ pub async fn format_events(
         EventInfo::OrderExpired(order) => format!("expired {}", format_order(order)),
     };
     Ok(events.iter().map(|event| format!("\n  {}", format_event(event))).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::user::account_history::parse_time;
+
+    #[test]
+    fn times_survive_a_round_trip() {
+        for (timestamp_ms, text) in
+            [(0, "1970-01-01T00:00:00.000Z"), (4_102_444_799_007, "2099-12-31T23:59:59.007Z")]
+        {
+            assert_eq!((format_time(timestamp_ms).as_str(), parse_time(text, 0)), (text, Ok(timestamp_ms)));
+        }
+    }
 }

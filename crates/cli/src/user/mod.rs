@@ -10,7 +10,6 @@ pub mod keys;
 pub mod network;
 mod pending_file;
 pub mod postings;
-pub mod reconciliation;
 pub mod terms;
 pub mod text_file;
 

@@ -119,6 +119,24 @@ fn adjacent_statements_join_without_gap_or_overlap() {
     );
     shell.run_text("statement bob --asset EUR --out plain.csv --plain");
     assert_eq!(shell.read_file("plain.csv"), shell.run_text("statement bob --asset EUR"));
+    let summary = shell.run_json("statement alice --asset EUR");
+    let get_cells = |row: &serde_json::Value, names: &[&str]| {
+        names.iter().map(|name| row[name].as_str().unwrap_or_default()).collect::<Vec<_>>().join(" ")
+    };
+    let rows = summary["rows"].as_array().unwrap().iter();
+    assert_eq!(
+        rows.map(|row| get_cells(row, &["type", "amount", "balance"])).collect::<Vec<_>>(),
+        [
+            "opening_balance  1000000.00",
+            "transfer -1.00 999999.00",
+            "transfer -20.00 999979.00",
+            "transfer -300.00 999679.00",
+            "transfer -0.50 999678.50",
+            "closing_balance  999678.50"
+        ]
+    );
+    let totals = get_cells(&summary, &["opening_balance", "credits", "debits", "closing_balance"]);
+    assert_eq!((totals.as_str(), &summary["row_count"]), ("1000000.00 0.00 321.50 999678.50", &4.into()));
     shell.assert_failure("statement bob --asset EUR --opening-balance 5", "history is inconsistent");
     shell.assert_failure("statement bob --from 01/02/2027", "expected a date such as");
 }

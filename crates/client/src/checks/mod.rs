@@ -1,12 +1,10 @@
 //! Checks each answer against its request and against itself. These checks detect a defect between the executors
-//! and the caller; only a proof detects a validator that lies consistently.
+//! and the caller; only a proof detects a Byzantine validator whose answers are consistent.
 
-mod decoding;
 mod receipts;
 mod responses;
 mod sequences;
 
-pub(crate) use decoding::{check_json_decoding, check_receipt_decoding};
 pub(crate) use receipts::check_record;
 pub(crate) use responses::{check_book, check_notification, check_response};
 pub(crate) use sequences::{SentSequences, SentTransaction};

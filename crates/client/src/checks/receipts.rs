@@ -267,7 +267,6 @@ mod tests {
     use serde_json::Value;
 
     use super::*;
-    use crate::checks::check_receipt_decoding;
 
     /// The id of the vectors' chain.
     const CHAIN_ID: ChainId = ChainId([7; 32]);
@@ -283,7 +282,6 @@ mod tests {
                 let length = bytes::Buf::get_u16_le(&mut payload);
                 let entry = payload.split_to(length.into());
                 let receipt = mesa_api::Receipt::from(ReceiptView::decode_prefix(&mut &bytes[..]).unwrap());
-                check_receipt_decoding(&bytes, &receipt).unwrap();
                 if !receipt.code.is_rejection() {
                     let body = Transaction::decode(&entry).unwrap().body;
                     records.push(TransactionRecord {
