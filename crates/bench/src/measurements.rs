@@ -18,7 +18,7 @@ macro_rules! define_counts {
         /// The counters of a report. `docs/benchmarking.md` defines them.
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
         pub struct Counts {
-            $(#[serde(default)] pub $field: u64,)*
+            $(pub $field: u64,)*
         }
 
         impl Counts {
@@ -102,15 +102,11 @@ pub(crate) struct Measurements {
     pub market: Latencies,
     pub unaffected: Latencies,
     /// By the address of the validator that is the sender's first choice.
-    #[serde(default)]
     pub confirm_by_validator: BTreeMap<String, LatencyHistogram>,
-    #[serde(default)]
     pub busiest_wallet: Option<BusiestWallet>,
-    #[serde(default)]
     pub refusal_latency: LatencyHistogram,
     pub scheduling_lag: LatencyHistogram,
     pub reads: LatencyHistogram,
-    #[serde(default)]
     pub read_scheduling_lag: LatencyHistogram,
     pub missed_read_count: u64,
     pub seconds: Vec<Second>,

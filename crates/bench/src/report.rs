@@ -29,13 +29,10 @@ pub struct Report {
     pub latency: LatencyReport,
     pub by_class: ClassReport,
     pub unaffected: Option<LatencyReport>,
-    #[serde(default)]
     pub confirm_ms_by_validator: BTreeMap<String, Percentiles>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub heavy_client: Option<HeavyClientReport>,
-    #[serde(default)]
     pub busiest_wallet: Option<WalletReport>,
-    #[serde(default)]
     pub refusal_ms: Option<Percentiles>,
     pub worst_second_p99_ms: f64,
     pub longest_confirmation_gap_ms: f64,
@@ -50,7 +47,7 @@ pub struct Report {
     pub violations: Vec<Violation>,
     pub validators: Vec<ValidatorUsage>,
     pub timeline: Vec<SecondReport>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     shard: Option<ShardData>,
 }
 
@@ -87,7 +84,6 @@ pub struct ReadReport {
     pub submitted: u64,
     pub missed: u64,
     pub latency_ms: Percentiles,
-    #[serde(default)]
     pub scheduling_lag_ms: Percentiles,
 }
 

@@ -57,8 +57,6 @@ pub struct Report {
     pub wipe_count: u64,
     /// The largest sampled buffers of an honest core.
     pub peak_usage: MemoryUsage,
-    /// The most transactions that a sampled outbox held.
-    pub peak_outbox_occupancy: usize,
     /// The number of transactions that a full outbox refused.
     pub refused_count: u64,
 }

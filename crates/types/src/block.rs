@@ -196,17 +196,11 @@ fn prefetch_frames(_frames: &[u8]) {
 #[derive(Clone, Debug, Default)]
 pub struct PayloadBuilder {
     bytes: Vec<u8>,
-    entry_count: usize,
 }
 
 impl PayloadBuilder {
     /// The bytes that framing adds to an entry.
     pub const FRAME_OVERHEAD_BYTES: usize = 2;
-
-    /// Builds an empty payload with room for `byte_count` bytes.
-    pub fn with_capacity(byte_count: usize) -> Self {
-        Self { bytes: Vec::with_capacity(byte_count), entry_count: 0 }
-    }
 
     /// Appends `entry`.
     ///
@@ -216,17 +210,11 @@ impl PayloadBuilder {
         let length = u16::try_from(entry.len()).expect("an entry has at most 65,535 bytes");
         self.bytes.extend_from_slice(&length.to_le_bytes());
         self.bytes.extend_from_slice(entry);
-        self.entry_count += 1;
     }
 
     /// Returns the payload length so far.
     pub fn get_byte_count(&self) -> usize {
         self.bytes.len()
-    }
-
-    /// Returns the number of entries so far.
-    pub fn get_entry_count(&self) -> usize {
-        self.entry_count
     }
 
     /// Returns the payload.

@@ -152,9 +152,4 @@ impl Genesis {
             receipts_hash: Hash::ZERO,
         }
     }
-
-    /// Computes the lowest stake that is more than 2/3 of the total.
-    pub fn compute_quorum_stake(&self) -> u64 {
-        self.validators.iter().map(|validator| validator.stake).sum::<u64>() * 2 / 3 + 1
-    }
 }

@@ -9,7 +9,7 @@ use crate::output::OutputFormat;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The output of `mesa bench --shard I/N --output json` for each shard.
+    /// The output of `mesa bench --shard I/N --output json` for each shard, from this build.
     #[arg(required = true, value_name = "FILE")]
     reports: Vec<PathBuf>,
 }

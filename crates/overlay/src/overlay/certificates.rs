@@ -162,7 +162,6 @@ impl Overlay {
     fn publish_certificate(&mut self, source: ValidatorId, item: &Item, message: Message) {
         let row_peers = self.links.row_peers.clone();
         let is_own = source == self.config.own_id;
-        self.counters.formed_certificate_count += u64::from(is_own);
         if is_own || !self.is_row_peer(source) {
             self.links.send_item(&row_peers, Channel::Consensus, item);
         }

@@ -82,8 +82,6 @@ pub enum Action {
 /// Event totals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct OverlayCounters {
-    /// Certificates that this validator assembled from row aggregates.
-    pub formed_certificate_count: u64,
     /// Rounds in which it sent a signature again, because no certificate had arrived.
     pub retry_count: u64,
     /// Blocks that it requested because no relay had sent them.

@@ -3,9 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytemuck::Pod;
-use mesa_types::state::{
-    Account, Asset, Global, Hold, Market, MarketDelta, Order, Policy, TableDelta, Wallet,
-};
+use mesa_types::state::{Account, Asset, Global, Market, MarketDelta, Policy, TableDelta, Wallet};
 use mesa_types::{AccountId, AssetId, Governance, MarketId, StateDelta, WalletId};
 
 use super::pins::HeightPin;
@@ -131,22 +129,6 @@ impl<'a> StateView<'a> {
     /// Returns the markets by id.
     pub fn list_markets(&self) -> Vec<Market> {
         (0..).map_while(|id| self.get_market(MarketId(id))).collect()
-    }
-
-    /// Returns the length of the hold table.
-    pub fn get_hold_count(&self) -> usize {
-        count_records(&self.shared.base.holds.records, self.iter_deltas().map(|delta| &delta.holds))
-    }
-
-    /// Returns the record at `index` of the hold table, which may be vacant.
-    pub fn get_hold(&self, index: u32) -> Option<Hold> {
-        get_record(&self.shared.base.holds.records, self.iter_deltas().map(|delta| &delta.holds), index)
-    }
-
-    /// Returns the record at `index` of the order table of `market`, which may be vacant.
-    pub fn get_order(&self, market: MarketId, index: u32) -> Option<Order> {
-        let deltas = self.iter_deltas().filter_map(|delta| Some(&find_market_delta(delta, market)?.orders));
-        get_record(&self.shared.base.get_book(market)?.orders.records, deltas, index)
     }
 
     /// Iterates over the deltas above `base_height`, newest first.
