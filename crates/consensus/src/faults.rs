@@ -40,9 +40,14 @@ impl Faults {
             })
     }
 
+    /// Whether a mutation test has removed `rule`. It is false in default builds.
+    pub(crate) fn is_removed(&self, rule: SafetyRule) -> bool {
+        self.is_active(|faults| faults.removed_rules.contains(&rule))
+    }
+
     /// Returns `correct`, or what `mutate` makes of it if `rule` is removed.
     pub(crate) fn apply_mutation<T>(&self, rule: SafetyRule, correct: T, mutate: impl FnOnce(T) -> T) -> T {
-        if self.is_active(|faults| faults.removed_rules.contains(&rule)) { mutate(correct) } else { correct }
+        if self.is_removed(rule) { mutate(correct) } else { correct }
     }
 
     pub(crate) fn get_proposal_delay(&self) -> Duration {

@@ -93,7 +93,15 @@ pub(crate) fn rename_durably(source: &Path, target: &Path) -> Result<()> {
     sync_parent(target)
 }
 
-pub(crate) fn create_directory(path: &Path) -> Result<()> {
+/// Replaces the content of `path` with `bytes`, atomically and durably.
+pub fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    let file = NamedFile::create_temporary(path)?;
+    file.write_at(bytes, 0)?;
+    file.publish_file(path).map(drop)
+}
+
+/// Creates `path` if it is absent, and makes its directory entry durable.
+pub fn create_directory(path: &Path) -> Result<()> {
     fs::create_dir_all(path).add_context("create", path)?;
     sync_parent(path)
 }
@@ -145,9 +153,7 @@ pub(crate) trait Metadata: BorshSerialize + BorshDeserialize {
 
     /// Replaces `path` atomically and durably.
     fn write_file(&self, path: &Path) -> Result<()> {
-        let file = NamedFile::create_temporary(path)?;
-        file.write_at(&self.encode_framed(), 0)?;
-        file.publish_file(path).map(drop)
+        replace_file(path, &self.encode_framed())
     }
 }
 

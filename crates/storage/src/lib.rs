@@ -30,6 +30,7 @@ pub use direct_io::DirectReader;
 pub use directory::{DataDirectory, DirectoryOwner, StoredSnapshot};
 pub use error::{Result, StorageError};
 pub use file_system::FileSystemInfo;
+pub use files::{create_directory, replace_file};
 pub use log::{BlockLog, LogReader, LogRecord, LogReplay, RecoveredLog, StoredSafetyState};
 pub use records::*;
 pub use set_proofs::{read_set_proofs, write_set_proofs};

@@ -1,6 +1,6 @@
 //! The operator's approval of a rules version (rule U1): its file, its admin request and its log records.
 
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -59,13 +59,7 @@ impl RulesApproval {
             list_indexes(&status.outdated_peers)
         );
         let content = ApprovalFile { format_version: FORMAT_VERSION, approved_rules_version: version };
-        let path = self.data_directory.join(FILE_NAME);
-        let temporary_path = path.with_extension("tmp");
-        let mut file = std::fs::File::create(&temporary_path)?;
-        file.write_all(&serde_json::to_vec(&content)?)?;
-        file.sync_all()?;
-        std::fs::rename(temporary_path, path)?;
-        std::fs::File::open(&self.data_directory)?.sync_all()?;
+        mesa_storage::replace_file(&self.data_directory.join(FILE_NAME), &serde_json::to_vec(&content)?)?;
         self.inbox.post_local(Input::RulesApproved { rules_version: version });
         tracing::info!("the operator approved rules version {version}");
         Ok(())

@@ -7,7 +7,7 @@ use mesa_types::{BlockId, Confirmation, QuorumSignature, Slot, ValidatorId, Vote
 
 use super::Core;
 use crate::message::Message;
-use crate::rules::{SafetyRule, require};
+use crate::rules::SafetyRule;
 use crate::safety_state::HaltReason;
 use crate::statement::{Ack, BlockCertificate, Signed, Statement};
 use crate::tree::Node;
@@ -201,7 +201,7 @@ impl Core {
         let mut certified = self.certificates.certified.range((tip.slot, BlockId::ZERO)..);
         if let Some((_, block_id)) =
             certified.find(|(_, id)| self.tree.get(*id).is_some_and(|node| !node.is_viable))
-            && !self.faults.permits(require(false, SafetyRule::HaltOnConflict))
+            && !self.faults.is_removed(SafetyRule::HaltOnConflict)
         {
             self.enter_halt(HaltReason::ConflictingCertificate { block_id: *block_id, confirmed_id: tip.id });
         }

@@ -11,7 +11,7 @@ use super::Core;
 use crate::interface::RecoveryPhase;
 use crate::lockout::Tower;
 use crate::message::{Message, RestartReply, SignedHistory};
-use crate::rules::{SafetyRule, check_resumption, compute_fence, require};
+use crate::rules::{SafetyRule, check_resumption, compute_fence};
 use crate::safety_state::SafetyState;
 use crate::stake::StakeTable;
 use crate::statement::{Signed, Statement};
@@ -204,7 +204,7 @@ impl Core {
     /// Moves on from [`RecoveryPhase::CollectingReplies`] once a quorum of other validators has replied (R3).
     fn set_fence(&mut self) {
         let faults = &self.faults;
-        if faults.permits(require(false, SafetyRule::RecoverAfterDiskLoss)) {
+        if faults.is_removed(SafetyRule::RecoverAfterDiskLoss) {
             self.state.is_recovering = false;
             self.recovery.phase = RecoveryPhase::Starting;
             return;

@@ -1,8 +1,7 @@
 //! The directory `evidence/`, which keeps the first proof of each offense of each validator.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use crossbeam_channel::Receiver;
 use mesa_crypto::SetHistory;
@@ -76,7 +75,7 @@ impl EvidenceStore {
         }
     }
 
-    fn record_conflict(&self, sets: &SetHistory, evidence: &Evidence) -> io::Result<()> {
+    fn record_conflict(&self, sets: &SetHistory, evidence: &Evidence) -> anyhow::Result<()> {
         let Some(accusation) = evidence.derive_accusation() else { return Ok(()) };
         let get_path = |validator| self.path.join(format_file_name(validator, accusation.offense));
         let validators = accusation.validators.iter().copied();
@@ -95,19 +94,9 @@ impl EvidenceStore {
         for validator in new_offenders {
             let path = get_path(validator);
             tracing::error!(%validator, %slot, proof = %path.display(), "validator {validator} {offense}");
-            self.write_durably(&path, &json)?;
+            mesa_storage::create_directory(&self.path)?;
+            mesa_storage::replace_file(&path, &json)?;
         }
         Ok(())
-    }
-
-    fn write_durably(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
-        fs::create_dir_all(&self.path)?;
-        let temporary_path = self.path.join("proof.tmp");
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(bytes)?;
-        file.sync_all()?;
-        fs::rename(temporary_path, path)?;
-        // The directory itself may be new.
-        [self.path.clone(), self.path.join("..")].iter().try_for_each(|path| File::open(path)?.sync_all())
     }
 }
