@@ -170,7 +170,7 @@ impl Endpoints {
                     }
                 },
                 () = self.wait_until_unresponsive(latest_index), if has_next => {}
-                // A validator's own answer says more than another one's dead socket.
+                // A contradiction takes precedence over an RPC error, and that over a transport error.
                 else => return Err(errors
                     .into_iter()
                     .max_by_key(|error| (error.is_contradiction(), !matches!(error, ClientError::Transport { .. })))

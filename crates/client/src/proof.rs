@@ -77,7 +77,11 @@ pub fn verify_account_proof(
     let (Ok(account), Some(commitment)) =
         (bytemuck::try_pod_read_unaligned(&proof.record.0), decode_state_commitment(&proof.state.0))
     else {
-        return Err(ClientError::InvalidProof("record or state has the wrong length".into()));
+        return Err(ClientError::InvalidProof(format!(
+            "record has {} bytes and state has {}, expected an account and a state commitment",
+            proof.record.0.len(),
+            proof.state.0.len()
+        )));
     };
     let inclusion = AccountProof { account_id, account, path: proof.path.clone(), commitment, result };
     require_condition(inclusion.verify(), "the account is not part of the block's state")?;

@@ -167,7 +167,7 @@ fn merge_exports(
         !(has_quorum(&committee) && has_quorum(&latest)),
         "the survivors are a quorum; start every validator normally"
     );
-    ensure!(!exports.is_empty(), "no validator survives");
+    ensure!(!exports.is_empty(), "there are 0 restart exports, expected at least 1");
     let decode_point = |export: &RestartExport| {
         let expected = identity.chain_id;
         ensure!(export.chain_id == expected, "its chain is {}, expected {expected}", export.chain_id);

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 /// Over one rotation, in which every validator leads once. A longer run has a lower p99, since leaders get demoted.
 pub const RUN_DURATION_MS: u64 = 2_800;
-/// Demoted leaders return and wrong vetoers are heard again after this long.
+/// One epoch, after which demoted leaders return.
 const EPOCH_DURATION_MS: u64 = 320 * 4 * 16;
 
 /// Returns the limits of p99 and of the longest latency, in milliseconds. Without faults both are under 40.

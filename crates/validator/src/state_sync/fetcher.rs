@@ -122,7 +122,11 @@ impl Fetcher {
                     source.waiting_since.get_or_insert_with(Instant::now);
                 }
             }
-            ensure!(!sources.is_empty(), "every peer timed out or sent an invalid chunk");
+            ensure!(
+                !sources.is_empty(),
+                "all {} sources of {object:?} timed out or sent an invalid chunk",
+                peers.len()
+            );
             let waiting = sources.iter().filter_map(|(peer, source)| Some((source.waiting_since?, *peer)));
             let Some((waiting_since, slowest_peer)) = waiting.min() else { return Ok(()) };
             let duration = start_time.elapsed();

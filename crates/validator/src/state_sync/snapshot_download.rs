@@ -156,7 +156,11 @@ fn verify_sidecar(
         SnapshotHeader::new(sets.get_latest().get_chain_id(), last.header.slot, height, &last.result);
     sidecar.validate(&header).map_err(anyhow::Error::msg)?;
     let headers: Vec<_> = sidecar.ancestors.iter().rev().map(|ancestor| ancestor.header).collect();
-    ensure!(!protocol.needs_older_header(&headers), "the sidecar lacks ancestors that consensus needs");
+    ensure!(
+        !protocol.needs_older_header(&headers),
+        "the sidecar at height {height} has {} ancestors, fewer than consensus needs",
+        headers.len()
+    );
     Ok(sidecar)
 }
 

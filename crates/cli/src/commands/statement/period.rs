@@ -53,8 +53,12 @@ async fn find_bound(history: &AccountHistory<'_>, time_ms: Option<u64>) -> anyho
             read_stored_page(history, preceding_heights, false, 1, None, time_ms).await?.items.pop()
     {
         let request = GetRawBlocks { first_height: record.height, limit: Some(1), omit_receipts: true };
-        let block =
-            client.read(&request, options).await?.value.pop().context("getRawBlocks returned no block")?;
+        let block = client
+            .read(&request, options)
+            .await?
+            .value
+            .pop()
+            .with_context(|| format!("getRawBlocks returned no block at height {}", record.height))?;
         let next_time_ms = client.read(&GetBlock { height: Some(height) }, options).await?.value.timestamp_ms;
         let leader_time_ms = block.header.timestamp_ms.min(next_time_ms);
         ensure!(

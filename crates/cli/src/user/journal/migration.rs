@@ -72,8 +72,10 @@ impl Journal {
                         entries.push(Entry { transaction, row: Some(row), ending: None });
                     }
                     (1.., PayoutRecordV1::Ended { row, ending }) => {
-                        entries[*entry_indexes.get(&row).context("a row ends before it is signed")?].ending =
-                            Some(ending)
+                        entries[*entry_indexes
+                            .get(&row)
+                            .with_context(|| format!("line {} ends a row that is not signed", index + 1))?]
+                        .ending = Some(ending)
                     }
                     _ => bail!("line {} is out of order", index + 1),
                 }

@@ -61,7 +61,10 @@ impl Contents {
         for (index, line) in iter_complete_lines(bytes).enumerate() {
             let mut replay_line = || {
                 let record = serde_json::from_slice(line)?;
-                ensure!((index == 0) == matches!(record, Record::Header { .. }), "it is out of order");
+                ensure!(
+                    (index == 0) == matches!(record, Record::Header { .. }),
+                    "expected a header record in line 1 and in no other line"
+                );
                 contents.byte_count += line.len();
                 contents.apply_record(record, chain_id)
             };
@@ -85,8 +88,10 @@ impl Contents {
             }
             Record::Ended(endings) => {
                 for (id, ending) in endings {
-                    let index =
-                        self.attempt_indexes.get(&id).context("a transaction ends before it is signed")?;
+                    let index = self
+                        .attempt_indexes
+                        .get(&id)
+                        .with_context(|| format!("transaction {id} has an ending but no signed record"))?;
                     self.attempts[*index].ending = Some(ending);
                 }
             }
@@ -189,7 +194,8 @@ impl Journal {
 }
 
 fn sync_parent(path: &Path) -> anyhow::Result<()> {
-    Ok(File::open(path.parent().context("it has no directory")?)?.sync_all()?)
+    let parent = path.parent().with_context(|| format!("{} has no parent directory", path.display()))?;
+    Ok(File::open(parent)?.sync_all()?)
 }
 
 #[cfg(test)]

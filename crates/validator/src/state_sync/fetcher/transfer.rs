@@ -28,7 +28,8 @@ pub(in crate::state_sync) struct Transfer {
 
 impl Transfer {
     fn add_chunk(&mut self, offset: u64, chunk: Option<Chunk>) -> anyhow::Result<()> {
-        let Chunk { object_length, bytes } = chunk.context("the peer does not have the object")?;
+        let Chunk { object_length, bytes } =
+            chunk.with_context(|| format!("the peer does not have {:?}", self.object))?;
         let length = *self.length.get_or_insert(object_length);
         ensure!(
             length <= MAX_OBJECT_BYTES,
@@ -104,7 +105,8 @@ impl<'a> Transfers<'a> {
                 // Replies that no transfer awaits must not postpone a timeout.
                 match Instant::now() {
                     now if now >= timeout_time => {
-                        return self.end_transfer(slowest_peer, Err(anyhow!("the transfer timed out")));
+                        return self
+                            .end_transfer(slowest_peer, Err(anyhow!("validator {slowest_peer} timed out")));
                     }
                     now if deadline.is_some_and(|deadline| now >= deadline) => return None,
                     _ => continue,
