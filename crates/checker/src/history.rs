@@ -12,6 +12,7 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use mesa_api::encoding::Base64;
 use mesa_api::{GenesisInfo, MarketInfo, WalletInfo};
+use mesa_types::WalletId;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -38,6 +39,9 @@ pub struct Header {
     /// Each wallet has accounts in asset 0 and in the two assets of `market`.
     pub wallets: Vec<WalletInfo>,
     pub market: MarketInfo,
+    /// The wallet that can freeze both assets. It is `None` if the setup ran before rules version 3, and the workload
+    /// then uses nothing of that version.
+    pub freezing_issuer: Option<WalletId>,
 }
 
 /// A defect because of which a transaction must never execute.
@@ -48,6 +52,8 @@ pub enum Defect {
     ForeignKey,
     /// A transfer that the wallet's trade key signs.
     TradeKey,
+    /// The key that a guardian has replaced.
+    RevokedKey,
     /// A fee below `min_fee`, or below the required fee once rules version 2 is finalized.
     FeeTooLow,
 }

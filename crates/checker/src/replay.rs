@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use mesa_api::{EventInfo, Receipt, TransactionRecord, TransactionStatus};
-use mesa_types::{Slot, TransactionId};
+use mesa_api::{EventInfo, OrderUpdate, Receipt, TransactionRecord, TransactionStatus};
+use mesa_types::{Slot, TransactionId, WalletId};
 
 use crate::model::{MAX_MODEL_RULES_VERSION, State};
 use crate::observations::{Observations, Source};
@@ -14,6 +14,7 @@ pub struct ReplayedBlock<'a> {
     pub transactions: Vec<(&'a TransactionRecord, Receipt)>,
     /// The clients' events of the block receipt.
     pub end_events: Vec<EventInfo>,
+    pub order_updates: Vec<(WalletId, OrderUpdate)>,
     pub state: State,
 }
 
@@ -51,8 +52,12 @@ impl<'a> Replay<'a> {
             slots.entry(context.height).or_insert(context.slot);
         }
         let (mut height, mut state) = (observations.header.initial_height, State::new(&observations.header));
-        let initial_block =
-            ReplayedBlock { transactions: Vec::new(), end_events: Vec::new(), state: state.clone() };
+        let initial_block = ReplayedBlock {
+            transactions: Vec::new(),
+            end_events: Vec::new(),
+            order_updates: Vec::new(),
+            state: state.clone(),
+        };
         let mut blocks = BTreeMap::from([(height, initial_block)]);
         let headers = observations.list_headers().into_iter();
         let rules_versions =
@@ -74,7 +79,8 @@ impl<'a> Replay<'a> {
             let transactions: Vec<_> = block_records.into_iter().filter_map(execute_record).collect();
             if is_due(&state) || !transactions.is_empty() {
                 let end_events = state.end_block(slot);
-                blocks.insert(height, ReplayedBlock { transactions, end_events, state: state.clone() });
+                let (order_updates, state) = (std::mem::take(&mut state.order_updates), state.clone());
+                blocks.insert(height, ReplayedBlock { transactions, end_events, order_updates, state });
             }
         }
         let is_final_state = records_by_height.is_empty() && state.find_next_due_slot().is_none();

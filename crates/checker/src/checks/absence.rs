@@ -68,9 +68,10 @@ pub fn check_absence(observations: &Observations, replay: &Replay<'_>, report: &
 fn is_absence(answer: &Answer) -> bool {
     match answer {
         Answer::GetTransaction(_, record) | Answer::GetTransactionByNonce(_, record) => record.is_none(),
-        Answer::GetHistory(_, page) | Answer::FindTransactions(_, page) => {
+        Answer::GetHistory(_, page) | Answer::GetFills(_, page) | Answer::FindTransactions(_, page) => {
             page.items.is_empty() && page.next_cursor.is_none()
         }
+        Answer::GetHold(_, state) => state.hold.is_none() && state.ending.is_none(),
         Answer::GetOrders(_, seat) => seat.is_none(),
         Answer::FindHeight(_, height) => height.is_none(),
         _ => false,

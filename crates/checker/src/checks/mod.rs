@@ -9,6 +9,7 @@ mod responses;
 mod streams;
 mod subscriptions;
 mod transactions;
+mod validator_sets;
 
 use crate::observations::Observations;
 use crate::replay::Replay;
@@ -47,6 +48,12 @@ const CHECKS: &[(&str, Check)] = &[
     ("history_repair", repair::check_history_repair),
 ];
 
+/// The checks of a history whose setup ran under rules version 3.
+const VERSION_3_CHECKS: &[(&str, Check)] = &[
+    ("validator_sets", validator_sets::check_validator_sets),
+    ("cancel_priority", transactions::check_cancel_priority),
+];
+
 pub use streams::count_early_notifications;
 
 pub fn run_checks(observations: &Observations) -> Vec<CheckReport> {
@@ -56,5 +63,6 @@ pub fn run_checks(observations: &Observations) -> Vec<CheckReport> {
         check(observations, &replay, &mut report);
         report
     };
-    CHECKS.iter().map(run_check).collect()
+    let version_3_checks = VERSION_3_CHECKS.iter().filter(|_| observations.header.freezing_issuer.is_some());
+    CHECKS.iter().chain(version_3_checks).map(run_check).collect()
 }

@@ -6,9 +6,9 @@ use anyhow::{Context, ensure};
 use mesa_api::{
     AccountInfo, AccountProofInfo, BlockSummary, Commitment, Receipt, ReceiptProofInfo, ResultProof,
 };
-use mesa_crypto::Committee;
 use mesa_types::{AccountId, BlockResult, Hash, ReceiptView, TransactionId};
 
+use super::validator_sets::ValidatorSets;
 use crate::observations::{Answer, Observations};
 use crate::replay::Replay;
 use crate::report::CheckReport;
@@ -17,18 +17,15 @@ use crate::report::CheckReport;
 const ACCOUNT_ROOT_OFFSET: usize = 24 + 36 + 4;
 
 struct Verifier<'a> {
-    committee: Committee,
+    sets: ValidatorSets,
     replay: &'a Replay<'a>,
     blocks: HashMap<u64, &'a BlockSummary>,
 }
 
 pub fn check_proofs(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
-    let committee = match Committee::from_verified_genesis(&observations.header.genesis.genesis) {
-        Ok(committee) => committee,
-        Err(error) => return report.require_condition(false, || format!("the genesis is invalid: {error}")),
-    };
+    let Some(sets) = ValidatorSets::new(observations, report) else { return };
     let blocks = observations.list_blocks().into_iter().map(|(_, block)| (block.height, block)).collect();
-    let verifier = Verifier { committee, replay, blocks };
+    let verifier = Verifier { sets, replay, blocks };
     for call in &observations.calls {
         let commitment = call.options.unwrap_or_default().commitment;
         let result = match &call.answer {
@@ -42,17 +39,29 @@ pub fn check_proofs(observations: &Observations, replay: &Replay<'_>, report: &m
     }
 }
 
+/// Verifies that `results` is a chain, and returns its first result and the hash of its last.
+pub fn link_results(results: &[BlockResult]) -> anyhow::Result<(BlockResult, Hash)> {
+    let (first, last) = results.first().zip(results.last()).context("results is empty")?;
+    let is_linked = results.windows(2).all(|pair| pair[1].parent_result_hash == pair[0].compute_hash());
+    ensure!(is_linked, "a parent_result_hash differs from the preceding result_hash");
+    Ok((*first, last.compute_hash()))
+}
+
 impl Verifier<'_> {
     /// Returns the proven result.
     fn verify_block(&self, proof: &ResultProof, commitment: Commitment) -> anyhow::Result<BlockResult> {
         let ResultProof { header, results, confirmation } = proof;
-        let (first, last) = results.first().zip(results.last()).context("results is empty")?;
-        let (actual, expected) = (first.block_id, header.compute_id(&self.committee.get_chain_id()));
+        let ((first, last_hash), vote) = (link_results(results)?, confirmation.vote);
+        ensure!(
+            vote.slot >= header.slot,
+            "the vote has slot {}, expected at least {}",
+            vote.slot,
+            header.slot
+        );
+        let committee = self.sets.get_committee(vote.slot);
+        let (actual, expected) = (first.block_id, header.compute_id(&committee.get_chain_id()));
         ensure!(actual == expected, "the first block id is {actual}, expected {expected}");
-        let is_linked = results.windows(2).all(|pair| pair[1].parent_result_hash == pair[0].compute_hash());
-        ensure!(is_linked, "a parent_result_hash differs from the preceding result_hash");
-        self.committee.verify_confirmation(confirmation)?;
-        let (vote, last_hash) = (confirmation.vote, last.compute_hash());
+        committee.verify_confirmation(confirmation)?;
         let is_confirmed = commitment == Commitment::Confirmed && last_hash == vote.result_hash;
         ensure!(
             is_confirmed || last_hash == vote.root_result_hash,
@@ -66,7 +75,7 @@ impl Verifier<'_> {
                 header.height
             );
         }
-        Ok(*first)
+        Ok(first)
     }
 
     fn verify_account(

@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 
 use mesa_api::{
-    Commitment, EventInfo, HoldInfo, ReadOptions, TransactionKey, TransactionRecord, TransactionStatus,
-    WalletInfo,
+    AccountBalance, AccountInfo, Commitment, EventInfo, HoldInfo, ReadOptions, TransactionKey,
+    TransactionRecord, TransactionStatus, WalletInfo,
 };
-use mesa_types::{AccountId, PublicKey, TransactionId};
+use mesa_types::{PublicKey, Resource, TransactionId};
 
 use crate::model::State;
 use crate::observations::{Answer, Call, Observations, Source};
@@ -79,7 +79,13 @@ pub fn iter_reads<'a>(
 
 /// Balances, supplies, nonces, holds, orders and price levels equal the model's at the height of the context.
 pub fn check_snapshot_reads(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
-    for (&Call { source, ref answer, .. }, state) in iter_reads(observations, replay) {
+    let mut hold_heights = HashMap::new();
+    for (_, record) in replay.records.values() {
+        if let Some(&EventInfo::HoldPlaced { from, hold_id, .. }) = record.receipt.events.last() {
+            hold_heights.insert((from, hold_id), record.height);
+        }
+    }
+    for (&Call { source, context, ref answer, .. }, state) in iter_reads(observations, replay) {
         match answer {
             Answer::GetBalance(method, account) => report.require_equal(
                 source,
@@ -96,6 +102,42 @@ pub fn check_snapshot_reads(observations: &Observations, replay: &Replay<'_>, re
                     None => report.require_equal(source, "account count", &accounts.len(), &expected.len()),
                 }
             }
+            Answer::GetBalancesAtHeight(method, wallets) => {
+                let Some(past_state) = replay.get_state(method.height) else { continue };
+                report.require_condition((1..=method.wallets.len()).contains(&wallets.len()), || {
+                    format!(
+                        "{source}: wallet count is {}, expected 1 to {}",
+                        wallets.len(),
+                        method.wallets.len()
+                    )
+                });
+                for (owner, balances) in method.wallets.iter().zip(wallets.iter()) {
+                    let mut actual = balances.clone().unwrap_or_default();
+                    actual.sort_by_key(|account| account.id);
+                    let accounts = past_state.accounts.iter().filter(|account| account.wallet == *owner);
+                    let expected =
+                        accounts.filter_map(|&AccountInfo { id, wallet, asset, balance, .. }| {
+                            let is_requested = method.asset.is_none_or(|requested| requested == asset);
+                            is_requested.then_some(AccountBalance { id, wallet, asset, balance })
+                        });
+                    report.require_equal(source, "past balances", &actual, &expected.collect());
+                }
+            }
+            Answer::GetHold(method, value) => {
+                let key = (method.from, method.hold_id);
+                let hold = state.holds.iter().find(|hold| (hold.from, hold.hold_id) == key).copied();
+                let is_closing = |event: &EventInfo| matches!(*event, EventInfo::HoldClosed { from, hold_id, .. } if (from, hold_id) == key);
+                let closes_hold =
+                    value.ending.as_ref().map(|record| record.receipt.events.iter().any(is_closing));
+                let is_placed = hold_heights.get(&key).is_some_and(|height| *height <= context.height);
+                let expected = (hold, (is_placed && hold.is_none()).then_some(true));
+                report.require_equal(
+                    source,
+                    "(hold, ending closes it)",
+                    &(value.hold, closes_hold),
+                    &expected,
+                );
+            }
             Answer::GetNonces(method, nonces) => {
                 let expected: Vec<_> =
                     method.wallets.iter().map(|id| state.nonces.get(id).copied()).collect();
@@ -105,6 +147,8 @@ pub fn check_snapshot_reads(observations: &Observations, replay: &Replay<'_>, re
                 let initial = observations.header.wallets.iter().find(|wallet| wallet.id == method.wallet);
                 let expected = initial.map(|initial| WalletInfo {
                     nonce: state.nonces[&initial.id],
+                    key: state.replaced_keys.get(&initial.id).copied().unwrap_or(initial.key),
+                    policy: state.policies.get(&initial.id).cloned(),
                     trade_key: state
                         .trade_keys
                         .get(&initial.id)
@@ -221,13 +265,18 @@ pub fn is_status_valid(
 }
 
 /// The pages of an account's history, each from any validator, list exactly the records that changed its balance.
+/// Those of a wallet's fills list exactly the records in which it traded.
 pub fn check_history_pages(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
     let get_position = |record: &TransactionRecord| (record.height, record.entry_index);
-    let mut histories = HashMap::<AccountId, Vec<_>>::new();
+    let mut histories = HashMap::<Resource, Vec<_>>::new();
     for (_, record) in replay.list_ordered_records() {
         for event in &record.receipt.events {
             if let EventInfo::Fee(change) | EventInfo::Debit(change) | EventInfo::Credit(change) = event {
-                histories.entry(change.account).or_default().push(get_position(record));
+                histories.entry(Resource::Account(change.account)).or_default().push(get_position(record));
+            } else if let EventInfo::Fill { maker, .. } = event {
+                for wallet in record.wallet.into_iter().chain([maker.wallet]) {
+                    histories.entry(Resource::Wallet(wallet)).or_default().push(get_position(record));
+                }
             }
         }
     }
@@ -235,25 +284,38 @@ pub fn check_history_pages(observations: &Observations, replay: &Replay<'_>, rep
     // The position of the last record before each cursor.
     let mut cursors = HashMap::new();
     for (call, _) in iter_reads(observations, replay) {
-        let Answer::GetHistory(method, page) = &call.answer else { continue };
-        let build_key = |cursor: &String| (method.account, method.oldest_first, cursor.clone());
-        let previous_position = method.cursor.as_ref().map(|cursor| cursors.get(&build_key(cursor)).copied());
+        let (subject, oldest_first, min_height, request_cursor, page) = match &call.answer {
+            Answer::GetHistory(method, page) => (
+                Resource::Account(method.account),
+                method.oldest_first,
+                method.min_height,
+                &method.cursor,
+                page,
+            ),
+            Answer::GetFills(method, page) => {
+                (Resource::Wallet(method.wallet), false, None, &method.cursor, page)
+            }
+            _ => continue,
+        };
+        let build_key = |cursor: &String| (subject, oldest_first, cursor.clone());
+        let previous_position =
+            request_cursor.as_ref().map(|cursor| cursors.get(&build_key(cursor)).copied());
         let previous_position = match previous_position {
             Some(None) => continue,
             known_position => known_position.flatten(),
         };
         let actual: Vec<_> = page.items.iter().map(get_position).collect();
-        let heights = method.min_height.unwrap_or(0)..=call.context.height;
-        let mut expected = histories.get(&method.account).cloned().unwrap_or_default();
+        let heights = min_height.unwrap_or(0)..=call.context.height;
+        let mut expected = histories.get(&subject).cloned().unwrap_or_default();
         expected.retain(|position| {
-            let follows = |previous| *position != previous && (*position > previous) == method.oldest_first;
+            let follows = |previous| *position != previous && (*position > previous) == oldest_first;
             heights.contains(&position.0) && previous_position.is_none_or(follows)
         });
-        if !method.oldest_first {
+        if !oldest_first {
             expected.reverse();
         }
         if let Some(cursor) = &page.next_cursor {
-            if method.cursor.as_ref() == Some(cursor) {
+            if request_cursor.as_ref() == Some(cursor) {
                 report.require_condition(false, || {
                     format!("{}: nextCursor equals cursor {cursor}, so the pages never end", call.source)
                 });

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use mesa_api::{ErrorCode, Readiness, TransactionStatus};
 
+use super::responses::list_recovered_validators;
 use crate::history::is_history_audited;
 use crate::observations::{Answer, Observations};
 use crate::replay::Replay;
@@ -45,7 +46,9 @@ pub fn check_history_repair(observations: &Observations, _: &Replay<'_>, report:
     let validators =
         (0..header.addresses.len()).filter(|index| is_history_audited(*index, header.addresses.len()));
     let counts: Vec<_> = validators.map(|validator| (validator, count_unserved(validator))).collect();
-    let is_tolerated = counts.iter().filter(|(_, count)| *count > 0).count() <= header.max_unreachable_count;
+    let mut audited = list_recovered_validators(observations);
+    audited.retain(|validator| !counts.iter().any(|(index, count)| index == validator && *count > 0));
+    let is_tolerated = header.addresses.len() - audited.len() <= header.max_unreachable_count;
     for (validator, unserved_count) in counts {
         report.require_condition(is_tolerated || unserved_count == 0, || {
             format!("validator {validator} is still repairing or did not serve {unserved_count} transactions")

@@ -3,8 +3,10 @@
 use std::collections::HashSet;
 
 use mesa_api::{ErrorCode, RpcError, TransactionStatus};
+use mesa_types::TransactionBody;
 
 use crate::observations::{Answer, Call, FailedCall, Observations};
+use crate::recorder::GUARDED_WALLET_INDEX;
 use crate::replay::Replay;
 use crate::report::CheckReport;
 
@@ -26,10 +28,14 @@ pub fn check_valid_responses(observations: &Observations, _: &Replay<'_>, report
     }
 }
 
-/// Whether `error` says that a transaction is invalid in every state.
-pub fn is_defect_error(error: &RpcError) -> bool {
-    use ErrorCode::{FeeTooLow, InvalidSignature, Malformed, UnauthorizedKey};
-    matches!(error.get_name(), Malformed | InvalidSignature | FeeTooLow | UnauthorizedKey)
+/// Whether `error` says that `body` has a defect, which no state of the workload explains.
+pub fn is_defect_error(observations: &Observations, body: &TransactionBody, error: &RpcError) -> bool {
+    match error.get_name() {
+        ErrorCode::UnauthorizedKey | ErrorCode::ApprovalRequired => {
+            body.iter_signers().all(|signer| signer != observations.header.wallets[GUARDED_WALLET_INDEX].id)
+        }
+        name => matches!(name, ErrorCode::Malformed | ErrorCode::InvalidSignature | ErrorCode::FeeTooLow),
+    }
 }
 
 fn find_defect(observations: &Observations, call: &Call) -> Option<String> {
@@ -52,7 +58,8 @@ fn find_defect(observations: &Observations, call: &Call) -> Option<String> {
             Some(format!("receipt id is {}, expected {id}", record.receipt.id))
         }
         TransactionStatus::Refused { error } if observations.transactions.get(&id)?.defect.is_none() => {
-            is_defect_error(error).then(|| format!("valid transaction {id} was refused with {error}"))
+            is_defect_error(observations, &observations.transactions[&id].body, error)
+                .then(|| format!("valid transaction {id} was refused with {error}"))
         }
         _ => None,
     })
@@ -66,7 +73,7 @@ pub fn check_recovery(observations: &Observations, replay: &Replay<'_>, report: 
         return report.require_condition(false, || cause.to_owned());
     }
     let audit_calls = observations.calls.iter().filter(|call| call.is_audit);
-    let statuses = audit_calls.clone().flat_map(Call::list_statuses);
+    let statuses = audit_calls.flat_map(Call::list_statuses);
     let audited_ids: HashSet<_> = statuses.map(|(id, _)| id).collect();
     let missing_count = observations.transactions.keys().filter(|id| !audited_ids.contains(id)).count();
     report.require_condition(missing_count == 0, || {
@@ -78,9 +85,7 @@ pub fn check_recovery(observations: &Observations, replay: &Replay<'_>, report: 
             replay.complete_height
         )
     });
-    // The audit of a validator's state ends with its balances, and stops earlier if it is not ready.
-    let balance_reads = audit_calls.filter(|call| matches!(call.answer, Answer::GetBalances(..)));
-    let recovered: HashSet<_> = balance_reads.map(|call| call.source.validator).collect();
+    let recovered = list_recovered_validators(observations);
     let addresses = &observations.header.addresses;
     let is_tolerated =
         addresses.len().saturating_sub(recovered.len()) <= observations.header.max_unreachable_count;
@@ -89,4 +94,10 @@ pub fn check_recovery(observations: &Observations, replay: &Replay<'_>, report: 
             format!("validator {validator} at {address} was not ready or did not serve the final state")
         });
     }
+}
+
+/// The audit of a validator's state ends with its balances, and stops earlier if it is not ready.
+pub fn list_recovered_validators(observations: &Observations) -> HashSet<usize> {
+    let is_last_read = |call: &&Call| call.is_audit && matches!(call.answer, Answer::GetBalances(..));
+    observations.calls.iter().filter(is_last_read).map(|call| call.source.validator).collect()
 }

@@ -129,7 +129,7 @@ fn find_outcome_defect(
                 .then(|| format!("has (height, entry index, code) {actual:?}, expected {execution:?}"))
         }
         Outcome::Refused(error) if error.get_name() != ErrorCode::Expired => (signed.defect.is_none()
-            && is_defect_error(error))
+            && is_defect_error(observations, &signed.body, error))
         .then(|| format!("is valid, but was refused with {error}")),
         _ if execution.is_some() => {
             Some(format!("is reported as superseded or expired, but executed as {execution:?}"))

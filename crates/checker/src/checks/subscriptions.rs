@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use mesa_api::methods::Subscribe;
 use mesa_api::{
-    Book, Commitment, EventInfo, LevelChange, Notification, ServerMessage, Topic, Trade, TransactionRecord,
-    Update,
+    Book, Commitment, EventInfo, LevelChange, MarketSeat, Notification, OrderUpdate, ServerMessage, Topic,
+    Trade, TransactionRecord, Update,
 };
-use mesa_types::{AccountId, Instruction, Side};
+use mesa_types::{AccountId, Side, TransactionId};
 
+use crate::model::NewOrder;
 use crate::observations::{Observations, Socket, SocketRequest, Source};
 use crate::replay::{Replay, ReplayedBlock};
 use crate::report::CheckReport;
@@ -31,11 +32,10 @@ fn iter_notifications(socket: &Socket) -> impl Iterator<Item = (Source, &Notific
 pub fn check_subscription_continuity(observations: &Observations, _: &Replay<'_>, report: &mut CheckReport) {
     for (method, socket) in iter_subscriptions(observations) {
         let mut cursor = method.after_height.or(socket.context.map(|context| context.height));
-        let mut expects_snapshot =
-            matches!(method.topic, Topic::Book { .. }) && method.after_height.is_none();
+        let mut expects_snapshot = method.topic.has_snapshot() && method.after_height.is_none();
         for (source, Notification { context, previous_height, update, .. }) in iter_notifications(socket) {
             let is_in_order = match method.topic {
-                _ if expects_snapshot => matches!(update, Update::BookSnapshot(_)),
+                _ if expects_snapshot => update.is_snapshot(),
                 Topic::Slots | Topic::Blocks => context.height.checked_sub(1) == Some(*previous_height),
                 _ => context.height > *previous_height,
             };
@@ -68,13 +68,19 @@ pub fn check_subscription_content(
                 (_, Update::BookSnapshot(book)) => {
                     report.require_equal(source, "book", book, &state.book.list_levels())
                 }
+                (Topic::Orders { wallet }, Update::OrdersSnapshot { seats }) => {
+                    let market = observations.header.market.id;
+                    let expected = state.book.describe_seat(*wallet).map(|seat| MarketSeat { market, seat });
+                    report.require_equal(source, "seats", &seats.as_slice(), &expected.as_slice());
+                }
                 _ if *previous_height >= context.height || replay.get_state(*previous_height).is_none() => {}
                 (topic, _) => {
                     let blocks = replay.blocks.range(previous_height + 1..=context.height);
                     let expected = blocks.filter_map(|(&height, block)| {
                         Some((height, describe_block(observations, replay, topic, height, block)?))
                     });
-                    let actual = describe_update(topic, update).map(|content| (context.height, content));
+                    let actual =
+                        describe_update(observations, topic, update).map(|content| (context.height, content));
                     report.require_equal(
                         source,
                         "updates by height",
@@ -108,6 +114,8 @@ enum Content {
     Transactions(Vec<TransactionRecord>, Vec<String>),
     Levels(Vec<LevelChange>),
     Trades(Vec<Trade>),
+    /// The events of a block receipt have the id `ZERO`.
+    Orders(Vec<OrderUpdate>),
     Unexpected(Update),
 }
 
@@ -142,6 +150,7 @@ fn concerns_accounts(event: &EventInfo, accounts: &[AccountId]) -> bool {
         EventInfo::Fee(change) | EventInfo::Debit(change) | EventInfo::Credit(change) => {
             accounts.contains(&change.account)
         }
+        EventInfo::AccountFrozen { account, .. } => accounts.contains(account),
         EventInfo::HoldPlaced { from, to, .. } | EventInfo::HoldClosed { from, to, .. } => {
             accounts.contains(from) || accounts.contains(to)
         }
@@ -149,7 +158,7 @@ fn concerns_accounts(event: &EventInfo, accounts: &[AccountId]) -> bool {
     }
 }
 
-fn describe_update(topic: &Topic, update: &Update) -> Option<Content> {
+fn describe_update(observations: &Observations, topic: &Topic, update: &Update) -> Option<Content> {
     match (topic, update) {
         (_, Update::Slot) => None,
         (Topic::Accounts { accounts }, Update::Transactions { transactions }) => {
@@ -163,6 +172,16 @@ fn describe_update(topic: &Topic, update: &Update) -> Option<Content> {
         }
         (_, Update::BookDelta { changes }) => Content::from_levels(changes.clone()),
         (_, Update::Trades { trades }) => Content::from_trades(trades.clone()),
+        (_, Update::Orders { events }) => {
+            let mut events = events.clone();
+            for event in events
+                .iter_mut()
+                .filter(|event| !observations.transactions.contains_key(&event.transaction_id))
+            {
+                event.transaction_id = TransactionId::ZERO;
+            }
+            Some(Content::Orders(events))
+        }
         _ => Some(Content::Unexpected(update.clone())),
     }
 }
@@ -190,8 +209,12 @@ fn describe_block(
             trades.retain(|trade| trade.maker_wallet == *wallet || trade.taker_wallet == *wallet);
             Content::from_trades(trades)
         }
-        // The recorder does not subscribe to `orders`, so its updates are unexpected.
-        Topic::Slots | Topic::Blocks | Topic::Orders { .. } => None,
+        Topic::Orders { wallet } => {
+            let updates = block.order_updates.iter().filter(|(owner, _)| owner == wallet);
+            let events: Vec<_> = updates.map(|(_, update)| update.clone()).collect();
+            (!events.is_empty()).then_some(Content::Orders(events))
+        }
+        Topic::Slots | Topic::Blocks => None,
     }
 }
 
@@ -217,11 +240,11 @@ fn list_trades(observations: &Observations, block: &ReplayedBlock<'_>) -> Vec<Tr
     let mut trades = Vec::new();
     for (_, receipt) in &block.transactions {
         let body = &observations.transactions[&receipt.id].body;
-        let Instruction::PlaceOrder { market, quote, .. } = body.instruction else { continue };
+        let Some(NewOrder { quote, .. }) = NewOrder::from_instruction(&body.instruction) else { continue };
         for event in &receipt.events {
             if let EventInfo::Fill { maker, remaining } = *event {
                 trades.push(Trade {
-                    market,
+                    market: maker.market,
                     transaction_id: receipt.id,
                     price: maker.price,
                     quantity: maker.quantity,

@@ -3,7 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use mesa_api::{ErrorCode, TransactionStatus};
+use mesa_types::{Instruction, TimeInForce};
 
+use crate::model::NewOrder;
 use crate::observations::{Answer, Observations};
 use crate::replay::{Replay, is_same_execution};
 use crate::report::CheckReport;
@@ -58,10 +60,17 @@ pub fn check_nonce_order(observations: &Observations, replay: &Replay<'_>, repor
         } else if !positions.insert((height, record.entry_index)) {
             Some(format!("shares height {height} and entry index {} with another", record.entry_index))
         } else {
-            let fields = (record.wallet, record.nonce, &record.transaction, record.reference.as_bytes());
+            let fields = (
+                record.wallet,
+                record.nonce,
+                record.sponsor,
+                &record.transaction,
+                record.reference.as_bytes(),
+            );
             let expected = (
                 Some(envelope.wallet),
                 Some(envelope.nonce),
+                signed.body.is_sponsored.then(|| signed.body.cosigners[0]),
                 &signed.bytes,
                 signed.body.instruction.get_reference(),
             );
@@ -126,5 +135,39 @@ pub fn check_idempotent_retries(observations: &Observations, _: &Replay<'_>, rep
                 format!("{}: {status:?}, expected {original:?} of {source}", call.source)
             });
         }
+    }
+}
+
+/// Within a block, no cancel, reduction, reprice or post-only order follows an order that may take liquidity,
+/// unless its own wallet has such an order or a key change before it.
+pub fn check_cancel_priority(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
+    use Instruction::{
+        CancelOrder, RecoverWallet, ReduceOrder, ReplaceQuotes, RotateKey, SetGuardians, SetTradeKey,
+    };
+    for (height, block) in replay.blocks.range(..=replay.complete_height) {
+        let (mut first_taker, mut delayed_wallets, mut violation) = (None, HashSet::new(), None);
+        for (record, receipt) in &block.transactions {
+            let (id, instruction) = (receipt.id, &observations.transactions[&receipt.id].body.instruction);
+            match (instruction, NewOrder::from_instruction(instruction).map(|order| order.time_in_force)) {
+                (CancelOrder { .. } | ReduceOrder { .. } | ReplaceQuotes { .. }, _)
+                | (_, Some(TimeInForce::PostOnly)) => {
+                    if let Some(taker) = first_taker.filter(|_| !delayed_wallets.contains(&record.wallet)) {
+                        let source = replay.records[&id].0;
+                        violation = Some(format!(
+                            "{source}: {instruction:?} of {id} follows the taker {taker} at height {height}"
+                        ));
+                    }
+                }
+                (_, Some(_)) => {
+                    first_taker.get_or_insert(id);
+                    delayed_wallets.insert(record.wallet);
+                }
+                (RotateKey { .. } | SetTradeKey { .. } | SetGuardians { .. } | RecoverWallet { .. }, _) => {
+                    delayed_wallets.insert(record.wallet);
+                }
+                _ => {}
+            }
+        }
+        report.require_none(violation);
     }
 }

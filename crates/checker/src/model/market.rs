@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use mesa_api::{Book, EventInfo, OrderEvent, OrderInfo, PriceLevel, SeatInfo};
+use mesa_api::{AccountInfo, Book, EventInfo, OrderEvent, OrderInfo, OrderUpdateKind, PriceLevel, SeatInfo};
 use mesa_types::{AccountId, Code, Funding, Quote, SelfTrade, Side, Slot, TimeInForce, WalletId};
 
-use super::{State, require_condition};
+use super::{NewOrder, State, require_condition};
 
 /// Indexes into pairs of amounts.
 const BASE: usize = 0;
@@ -15,6 +15,7 @@ const QUOTE: usize = 1;
 pub(super) struct Seat {
     free: [u64; 2],
     locked: [u64; 2],
+    pub is_frozen: [bool; 2],
     pub cancel_at_slot: Option<Slot>,
 }
 
@@ -22,6 +23,8 @@ pub(super) struct Seat {
 pub(super) struct Order {
     pub wallet: WalletId,
     pub quote: Quote,
+    pub expiry_slot: Option<Slot>,
+    pub table_index: usize,
     sequence: u64,
 }
 
@@ -45,15 +48,20 @@ impl OrderBook {
     }
 
     pub fn describe_seat(&self, wallet: WalletId) -> Option<SeatInfo> {
-        let Seat { free: [base_free, quote_free], locked: [base_locked, quote_locked], cancel_at_slot } =
-            *self.seats.get(&wallet)?;
+        let Seat {
+            free: [base_free, quote_free],
+            locked: [base_locked, quote_locked],
+            is_frozen: [is_base_frozen, is_quote_frozen],
+            cancel_at_slot,
+        } = *self.seats.get(&wallet)?;
         let orders = self.orders.iter().filter(|order| order.wallet == wallet).map(|order| {
             let Quote { client_order_id, side, price, quantity } = order.quote;
-            OrderInfo { client_order_id, side, price, quantity, sequence: order.sequence, expiry_slot: None }
+            let Order { sequence, expiry_slot, .. } = *order;
+            OrderInfo { client_order_id, side, price, quantity, sequence, expiry_slot }
         });
         Some(SeatInfo {
-            is_base_frozen: false,
-            is_quote_frozen: false,
+            is_base_frozen,
+            is_quote_frozen,
             base_free,
             base_locked,
             quote_free,
@@ -104,10 +112,13 @@ impl State {
         OrderEvent { market: self.market.id, wallet, client_order_id, side, price, quantity }
     }
 
+    /// Returns the index of the asset that `account` can deposit or withdraw.
     fn find_asset_index(&mut self, account: AccountId) -> Result<usize, Code> {
-        let asset = self.get_account(account)?.asset;
+        let AccountInfo { asset, wallet, is_frozen, .. } = *self.get_account(account)?;
         let assets = [self.market.base_asset, self.market.quote_asset];
-        assets.iter().position(|traded| *traded == asset).ok_or(Code::AssetMismatch)
+        let index = assets.iter().position(|traded| *traded == asset).ok_or(Code::AssetMismatch)?;
+        let is_seat_frozen = self.book.seats.get(&wallet).is_some_and(|seat| seat.is_frozen[index]);
+        require_condition(!is_frozen && !is_seat_frozen, Code::Frozen).map(|()| index)
     }
 
     pub(super) fn deposit_funds(
@@ -146,26 +157,43 @@ impl State {
         require_condition(largest_amount <= u128::from(u64::MAX), Code::Overflow)
     }
 
-    pub(super) fn rest_quote(&mut self, wallet: WalletId, quote: Quote) -> Result<(), Code> {
+    pub(super) fn rest_quote(
+        &mut self,
+        wallet: WalletId,
+        quote: Quote,
+        expiry_slot: Option<Slot>,
+    ) -> Result<(), Code> {
         let (paid, _) = select_assets(quote.side);
         let amount = self.compute_amounts(quote)[paid];
         let seat = self.book.get_seat(wallet)?;
         seat.free[paid] = seat.free[paid].checked_sub(amount).ok_or(Code::InsufficientFunds)?;
         seat.locked[paid] += amount;
-        self.book.orders.push(Order { wallet, quote, sequence: self.book.next_sequence });
+        let orders = &mut self.book.orders;
+        let is_vacant = |index: &usize| orders.iter().all(|order| order.table_index != *index);
+        let table_index = (0..orders.len()).find(is_vacant).unwrap_or(orders.len());
+        orders.push(Order { wallet, quote, expiry_slot, table_index, sequence: self.book.next_sequence });
         self.book.next_sequence += 1;
         self.events.push(EventInfo::OrderPlaced(self.build_order_event(wallet, quote)));
+        self.push_order_update(wallet, OrderUpdateKind::Placed, None, quote, quote.quantity);
         Ok(())
     }
 
-    pub(super) fn remove_order(&mut self, index: usize) {
-        let Order { wallet, quote, .. } = self.book.orders.remove(index);
+    pub(super) fn unlock_funds(&mut self, wallet: WalletId, quote: Quote) {
         let (paid, _) = select_assets(quote.side);
         let amount = self.compute_amounts(quote)[paid];
         let seat = self.book.seats.entry(wallet).or_default();
         seat.locked[paid] -= amount;
         seat.free[paid] += amount;
-        self.events.push(EventInfo::OrderCancelled(self.build_order_event(wallet, quote)));
+    }
+
+    /// Cancels or expires the order at `index`. `cause` is that of its order event.
+    pub(super) fn remove_order(&mut self, index: usize, cause: &str) {
+        let Order { wallet, quote, .. } = self.book.orders.remove(index);
+        self.unlock_funds(wallet, quote);
+        let build_event =
+            if cause == "expired" { EventInfo::OrderExpired } else { EventInfo::OrderCancelled };
+        self.events.push(build_event(self.build_order_event(wallet, quote)));
+        self.push_order_update(wallet, OrderUpdateKind::Cancelled, Some(cause), quote, 0);
     }
 
     /// Fills `quantity` lots of the order at `index`, and returns the base and quote amounts.
@@ -179,18 +207,15 @@ impl State {
         self.book.orders[index].quote.quantity = remaining;
         self.book.orders.retain(|order| order.quote.quantity > 0);
         self.events.push(EventInfo::Fill { maker: self.build_order_event(wallet, filled), remaining });
+        self.push_order_update(wallet, OrderUpdateKind::MakerFill, None, filled, remaining);
         amounts
     }
 
-    pub(super) fn place_order(
-        &mut self,
-        wallet: WalletId,
-        mut quote: Quote,
-        time_in_force: TimeInForce,
-        self_trade: SelfTrade,
-        funding: Funding,
-        slot: Slot,
-    ) -> Result<(), Code> {
+    pub(super) fn place_order(&mut self, wallet: WalletId, order: NewOrder, slot: Slot) -> Result<(), Code> {
+        let NewOrder { mut quote, time_in_force, self_trade, funding, expiry_slot } = order;
+        let is_expired =
+            |expiry_slot: Option<Slot>| expiry_slot.is_some_and(|expiry_slot| expiry_slot < slot);
+        require_condition(!is_expired(expiry_slot), Code::OrderExpired)?;
         self.check_quote(quote)?;
         let (paid, received) = select_assets(quote.side);
         let accounts = match funding {
@@ -198,12 +223,17 @@ impl State {
             Funding::Accounts { base_account, quote_account } => Some([base_account, quote_account]),
         };
         let available_amount = match accounts {
-            None => self.book.get_seat(wallet)?.free[paid],
+            None => {
+                let seat = self.book.get_seat(wallet)?;
+                require_condition(!seat.is_frozen.contains(&true), Code::Frozen)?;
+                seat.free[paid]
+            }
             Some(accounts) => {
+                self.check_unfrozen(&accounts)?;
                 self.get_account(accounts[paid]).map(|account| account.balance - account.held)?
             }
         };
-        let mut should_rest = time_in_force != TimeInForce::Ioc;
+        let mut should_rest = matches!(time_in_force, TimeInForce::Gtc | TimeInForce::PostOnly);
         require_condition(!should_rest || !self.is_suspended(wallet, slot), Code::SeatSuspended)?;
         let is_duplicate = should_rest && self.book.find_order(wallet, quote.client_order_id).is_some();
         require_condition(!is_duplicate, Code::DuplicateOrderId)?;
@@ -213,18 +243,23 @@ impl State {
         let mut totals = [0; 2];
         while let Some(index) = self.book.find_match(quote).filter(|_| quote.quantity > 0) {
             let order = self.book.orders[index];
-            if order.wallet != wallet {
+            if is_expired(order.expiry_slot) {
+                self.remove_order(index, "expired");
+            } else if order.wallet != wallet {
                 let quantity = quote.quantity.min(order.quote.quantity);
                 let amounts = self.fill_order(index, quantity);
                 totals = [totals[BASE] + amounts[BASE], totals[QUOTE] + amounts[QUOTE]];
                 quote.quantity -= quantity;
+                let filled = Quote { price: order.quote.price, quantity, ..quote };
+                self.push_order_update(wallet, OrderUpdateKind::TakerFill, None, filled, quote.quantity);
             } else if self_trade == SelfTrade::CancelResting {
-                self.remove_order(index);
+                self.remove_order(index, "self_trade");
             } else {
                 should_rest = false;
                 break;
             }
         }
+        require_condition(time_in_force != TimeInForce::Fok || quote.quantity == 0, Code::NotFilled)?;
         match accounts {
             None => {
                 let seat = self.book.get_seat(wallet)?;
@@ -237,11 +272,17 @@ impl State {
             }
             Some(_) => {}
         }
-        if should_rest && quote.quantity > 0 { self.rest_quote(wallet, quote) } else { Ok(()) }
+        match quote.quantity {
+            0 => {}
+            _ if should_rest => self.rest_quote(wallet, quote, expiry_slot)?,
+            _ => self.push_order_update(wallet, OrderUpdateKind::Discarded, Some("unfilled"), quote, 0),
+        }
+        Ok(())
     }
 
     pub(super) fn cancel_order(&mut self, wallet: WalletId, client_order_id: u64) -> Result<(), Code> {
-        self.remove_order(self.book.find_order(wallet, client_order_id).ok_or(Code::UnknownOrder)?);
+        let index = self.book.find_order(wallet, client_order_id).ok_or(Code::UnknownOrder)?;
+        self.remove_order(index, "requested");
         Ok(())
     }
 }

@@ -1,14 +1,18 @@
 //! A serial model of the clients' wallets, accounts, holds and market, written from `docs/specification.md`.
 //! It omits the rules that the workload cannot reach, such as table limits and evictions.
 
+mod authority;
 mod fees;
 mod market;
+mod orders;
 mod payments;
 mod quotes;
 
 use std::collections::BTreeMap;
 
-use mesa_api::{AccountInfo, EventInfo, HoldInfo, MarketInfo, Receipt};
+use mesa_api::{
+    AccountInfo, EventInfo, HoldInfo, MarketInfo, OrderUpdate, OrderUpdateKind, PolicyInfo, Receipt,
+};
 use mesa_types::instruction::Access;
 use mesa_types::receipt::HoldCloseReason;
 use mesa_types::{
@@ -17,6 +21,7 @@ use mesa_types::{
 
 pub use self::fees::count_fee_units;
 pub use self::market::OrderBook;
+pub use self::orders::NewOrder;
 use crate::history::Header;
 
 /// The highest rules version that the model implements. It omits the hold fee, which needs 262,144 live holds.
@@ -42,12 +47,20 @@ pub struct State {
     pub accounts: Vec<AccountInfo>,
     pub nonces: BTreeMap<WalletId, u64>,
     pub trade_keys: BTreeMap<WalletId, PublicKey>,
+    /// The keys that `rotate_key` or `recover_wallet` has set.
+    pub replaced_keys: BTreeMap<WalletId, PublicKey>,
+    pub policies: BTreeMap<WalletId, PolicyInfo>,
+    /// The order events since the caller last took them.
+    pub order_updates: Vec<(WalletId, OrderUpdate)>,
     pub holds: Vec<HoldInfo>,
     pub book: OrderBook,
     /// The rules version of the block that runs next.
     pub rules_version: u8,
     market: MarketInfo,
     min_fee: u64,
+    freezing_issuer: Option<WalletId>,
+    /// The running transaction, or `ZERO` at the end of a block.
+    transaction_id: TransactionId,
     /// The events of the receipt under construction.
     events: Vec<EventInfo>,
 }
@@ -62,11 +75,16 @@ impl State {
             accounts,
             nonces,
             trade_keys: BTreeMap::new(),
+            replaced_keys: BTreeMap::new(),
+            policies: BTreeMap::new(),
+            order_updates: Vec::new(),
             holds: Vec::new(),
             book,
             rules_version: 1,
             market,
             min_fee: header.genesis.min_fee,
+            freezing_issuer: header.freezing_issuer,
+            transaction_id: TransactionId::ZERO,
             events: Vec::new(),
         }
     }
@@ -78,27 +96,41 @@ impl State {
     /// Runs a transaction that consumes its nonce in the block at `slot`.
     pub fn execute_transaction(&mut self, id: TransactionId, body: &TransactionBody, slot: Slot) -> Receipt {
         *self.nonces.entry(body.envelope.wallet).or_default() += 1;
-        let result = self.charge_fee(body).map_err(Failure::from).and_then(|()| {
+        self.transaction_id = id;
+        let fee_result = self.check_approvals(body).and_then(|()| self.charge_fee(body));
+        let result = fee_result.map_err(Failure::from).and_then(|()| {
             let prior_state = self.clone();
             self.run_instruction(body, slot).inspect_err(|_| *self = prior_state)
         });
         let (code, index) =
             result.map_or_else(|Failure(code, index)| (code, index), |index| (Code::Applied, index));
+        if let Some(order) = NewOrder::from_instruction(&body.instruction)
+            .filter(|order| code != Code::Applied && order.quote.quantity > 0)
+        {
+            let (wallet, cause) = (body.envelope.wallet, serde_json::json!(code));
+            self.push_order_update(wallet, OrderUpdateKind::Discarded, cause.as_str(), order.quote, 0);
+        }
         Receipt { id, code, index, events: std::mem::take(&mut self.events) }
     }
 
-    /// Returns the lowest slot whose block expires a hold or runs a scheduled cancellation.
+    /// Returns the lowest slot whose block expires a hold or an order, or runs a scheduled cancellation.
     pub fn find_next_due_slot(&self) -> Option<Slot> {
-        self.holds.iter().map(|hold| hold.expiry_slot).chain(self.find_next_cancel_slot()).min()
+        let order_slots =
+            self.find_next_expiry().map(|(_, slot)| slot).into_iter().chain(self.find_next_cancel_slot());
+        self.holds.iter().map(|hold| hold.expiry_slot).chain(order_slots).min()
     }
 
     /// Runs the end of the block at `slot`, and returns the clients' events of the block receipt.
     /// The order of holds with one expiry slot depends on other wallets' holds, so callers ignore the order.
     pub fn end_block(&mut self, slot: Slot) -> Vec<EventInfo> {
+        self.transaction_id = TransactionId::ZERO;
         while let Some(index) = self.holds.iter().position(|hold| hold.expiry_slot <= slot) {
             self.close_hold(index, HoldCloseReason::Expired);
         }
         self.run_scheduled_cancellations(slot);
+        while let Some((index, _)) = self.find_next_expiry().filter(|(_, expiry_slot)| *expiry_slot <= slot) {
+            self.remove_order(index, "expired");
+        }
         std::mem::take(&mut self.events)
     }
 
@@ -107,11 +139,15 @@ impl State {
         let mut is_declared = true;
         body.instruction.visit_required_resources(|resource, access| {
             is_declared &= resource == Resource::Account(body.envelope.fee_account)
+                || resource == Resource::Wallet(body.envelope.wallet)
                 || body.writes.contains(&resource)
                 || access == Access::Read && body.reads.contains(&resource);
         });
         require_condition(is_declared, Code::UndeclaredResource)?;
         let sender = body.envelope.wallet;
+        if let Some(order) = NewOrder::from_instruction(&body.instruction) {
+            self.place_order(sender, order, slot)?;
+        }
         match body.instruction {
             Instruction::Transfer { leg, .. } => self.transfer_funds(body, leg)?,
             Instruction::Settle { ref legs, .. } => {
@@ -122,7 +158,8 @@ impl State {
             Instruction::PlaceHold { leg, expiry_slot, .. } => {
                 self.place_hold(body, leg, expiry_slot, slot)?
             }
-            Instruction::CaptureHold { from, to, hold_id, amount } => {
+            Instruction::CaptureHold { from, to, hold_id, amount }
+            | Instruction::CaptureHoldWithReference { from, to, hold_id, amount, .. } => {
                 let index = self.find_authorized_hold(body, (from, to, hold_id))?;
                 self.capture_hold(index, amount, slot)?;
             }
@@ -132,8 +169,8 @@ impl State {
             }
             Instruction::Deposit { account, amount, .. } => self.deposit_funds(sender, account, amount)?,
             Instruction::Withdraw { account, amount, .. } => self.withdraw_funds(sender, account, amount)?,
-            Instruction::PlaceOrder { quote, time_in_force, self_trade, funding, .. } => {
-                self.place_order(sender, quote, time_in_force, self_trade, funding, slot)?;
+            Instruction::ReduceOrder { client_order_id, quantity, .. } => {
+                self.reduce_order(sender, client_order_id, quantity)?
             }
             Instruction::CancelOrder { client_order_id, .. } => self.cancel_order(sender, client_order_id)?,
             Instruction::ReplaceQuotes { ref quotes, .. } if self.rules_version == 1 => {
@@ -146,6 +183,18 @@ impl State {
                 self.schedule_cancel(sender, cancel_at_slot)?
             }
             Instruction::SetTradeKey { key } => drop(self.trade_keys.insert(sender, key)),
+            Instruction::RotateKey { key } => self.replace_key(sender, key),
+            Instruction::RecoverWallet { wallet, key } => self.recover_wallet(body, wallet, key)?,
+            Instruction::SetGuardians { ref guardians, threshold, requires_approval } => {
+                let policy = PolicyInfo { guardians: guardians.to_vec(), threshold, requires_approval };
+                self.policies.insert(sender, policy);
+            }
+            Instruction::FreezeAccount { account, is_frozen, .. } => {
+                self.freeze_account(body, account, is_frozen)?
+            }
+            Instruction::FreezeSeat { asset, wallet, is_frozen, .. } => {
+                self.freeze_seat(body, wallet, asset, is_frozen)?
+            }
             // The workload sends no other instruction with an effect.
             _ => {}
         }

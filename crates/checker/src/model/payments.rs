@@ -4,6 +4,7 @@ use mesa_api::{AccountInfo, BalanceEvent, EventInfo, HoldInfo};
 use mesa_types::receipt::HoldCloseReason;
 use mesa_types::{AccountId, Code, Leg, Slot, TransactionBody};
 
+use super::authority::is_signer;
 use super::{State, require_condition};
 
 /// The longest life of a hold from rules version 2 on.
@@ -35,7 +36,8 @@ impl State {
         require_condition(leg.amount > 0, Code::InvalidAmount)?;
         let (from, to) = (*self.get_account(leg.from)?, *self.get_account(leg.to)?);
         require_condition(from.asset == to.asset, Code::AssetMismatch)?;
-        require_condition(body.iter_signers().any(|signer| signer == from.wallet), Code::NotAuthorized)?;
+        require_condition(is_signer(body, from.wallet), Code::NotAuthorized)?;
+        self.check_unfrozen(&[leg.from, leg.to])?;
         require_condition(from.balance - from.held >= leg.amount, Code::InsufficientFunds)
     }
 
@@ -73,7 +75,7 @@ impl State {
     ) -> Result<usize, Code> {
         let index = self.holds.iter().position(|hold| (hold.from, hold.to, hold.hold_id) == key);
         let (index, payee) = (index.ok_or(Code::UnknownHold)?, self.get_account(key.1)?.wallet);
-        require_condition(body.iter_signers().any(|signer| signer == payee), Code::NotAuthorized)?;
+        require_condition(is_signer(body, payee), Code::NotAuthorized)?;
         Ok(index)
     }
 
@@ -81,6 +83,7 @@ impl State {
         let hold = self.holds[index];
         require_condition(hold.expiry_slot >= slot, Code::HoldExpired)?;
         require_condition((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
+        self.check_unfrozen(&[hold.from, hold.to])?;
         self.close_hold(index, HoldCloseReason::Captured);
         self.debit_account(hold.from, amount)?;
         self.credit_account(hold.to, amount)

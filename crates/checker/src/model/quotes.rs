@@ -1,8 +1,9 @@
 //! `replace_quotes` and scheduled cancellations, which differ between the rules versions.
 
-use mesa_api::EventInfo;
+use mesa_api::{EventInfo, OrderUpdateKind};
 use mesa_types::{Code, Quote, Slot, WalletId};
 
+use super::market::Order;
 use super::{Failure, State, require_condition};
 
 impl State {
@@ -11,29 +12,27 @@ impl State {
         self.rules_version >= 2 && cancel_at_slot.is_some_and(|due_slot| due_slot <= slot)
     }
 
-    /// Cancels the orders of `wallet`, oldest first, except those that equal one of `kept_quotes`.
-    fn remove_orders(&mut self, wallet: WalletId, kept_quotes: &[Quote]) {
-        while let Some(index) = self
-            .book
-            .orders
-            .iter()
-            .position(|order| order.wallet == wallet && !kept_quotes.contains(&order.quote))
+    /// Cancels the orders of `wallet`, oldest first, except those without an expiry that equal one of `kept_quotes`.
+    pub(super) fn remove_orders(&mut self, wallet: WalletId, kept_quotes: &[Quote], cause: &str) {
+        let is_kept = |order: &Order| order.expiry_slot.is_none() && kept_quotes.contains(&order.quote);
+        while let Some(index) =
+            self.book.orders.iter().position(|order| order.wallet == wallet && !is_kept(order))
         {
-            self.remove_order(index);
+            self.remove_order(index, cause);
         }
     }
 
     /// Runs `replace_quotes` of rules version 1.
     pub(super) fn replace_all_quotes(&mut self, wallet: WalletId, quotes: &[Quote]) -> Result<(), Failure> {
         self.book.get_seat(wallet)?;
-        self.remove_orders(wallet, &[]);
+        self.remove_orders(wallet, &[], "requested");
         let mut crossing_index = None;
         for (index, &quote) in (0..).zip(quotes) {
             crossing_index = crossing_index.or(self.book.find_match(quote).map(|_| index));
             let is_new = self.book.find_order(wallet, quote.client_order_id).is_none();
             self.check_quote(quote)
                 .and(require_condition(is_new, Code::DuplicateOrderId))
-                .and_then(|()| self.rest_quote(wallet, quote))
+                .and_then(|()| self.rest_quote(wallet, quote, None))
                 .map_err(|code| Failure(code, index))?;
         }
         crossing_index.map_or(Ok(()), |index| Err(Failure(Code::WouldCross, index)))
@@ -46,7 +45,8 @@ impl State {
         quotes: &[Quote],
         slot: Slot,
     ) -> Result<u16, Failure> {
-        self.book.get_seat(wallet)?;
+        let is_frozen = self.book.get_seat(wallet)?.is_frozen.contains(&true);
+        require_condition(!is_frozen || quotes.is_empty(), Code::Frozen)?;
         for (index, &quote) in quotes.iter().enumerate() {
             let is_new =
                 quotes[..index].iter().all(|earlier| earlier.client_order_id != quote.client_order_id);
@@ -55,7 +55,7 @@ impl State {
                 .map_err(|code| Failure(code, index as u16))?;
         }
         let is_suspended = self.is_suspended(wallet, slot);
-        self.remove_orders(wallet, if is_suspended { &[] } else { quotes });
+        self.remove_orders(wallet, if is_suspended { &[] } else { quotes }, "requested");
         let mut first_skip_code = None;
         for &quote in quotes {
             if self.book.find_order(wallet, quote.client_order_id).is_some() {
@@ -63,11 +63,12 @@ impl State {
             }
             let result = require_condition(!is_suspended, Code::SeatSuspended)
                 .and(require_condition(self.book.find_match(quote).is_none(), Code::WouldCross))
-                .and_then(|()| self.rest_quote(wallet, quote));
+                .and_then(|()| self.rest_quote(wallet, quote, None));
             if let Err(code) = result {
                 first_skip_code.get_or_insert(code);
                 let event = self.build_order_event(wallet, Quote { quantity: 0, ..quote });
                 self.events.push(EventInfo::OrderCancelled(event));
+                self.push_order_update(wallet, OrderUpdateKind::Discarded, Some("skipped"), quote, 0);
             }
         }
         Ok(first_skip_code.map_or(0, |code| code as u16))
@@ -95,7 +96,7 @@ impl State {
         let due_cancellations: Vec<_> =
             self.iter_scheduled_cancellations().filter(|(_, due_slot)| *due_slot <= slot).collect();
         for (wallet, _) in due_cancellations {
-            self.remove_orders(wallet, &[]);
+            self.remove_orders(wallet, &[], "scheduled");
             if self.rules_version == 1 {
                 self.book.seats.entry(wallet).or_default().cancel_at_slot = None;
             }

@@ -3,10 +3,10 @@
 use anyhow::{Context, bail};
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{
-    FindHeight, FindTransactions, GetAccountProof, GetAssets, GetBalance, GetBalances, GetBlock, GetBook,
-    GetHistory, GetHolds, GetMarkets, GetNonces, GetOrders, GetRawBlocks, GetReceiptProof, GetSlot,
-    GetStatus, GetTransaction, GetTransactionByNonce, GetTransactionStatuses, GetWallet, LookUpTransaction,
-    Submit, SubmitAndWait,
+    FindHeight, FindTransactions, GetAccountProof, GetAssets, GetBalance, GetBalances, GetBalancesAtHeight,
+    GetBlock, GetBook, GetFills, GetHistory, GetHold, GetHolds, GetMarkets, GetNonces, GetOrders,
+    GetRawBlocks, GetReceiptProof, GetSetProofs, GetSlot, GetStatus, GetTransaction, GetTransactionByNonce,
+    GetTransactionStatuses, GetValidators, GetWallet, LookUpTransaction, Submit, SubmitAndWait,
 };
 use mesa_api::{Method, SubmitResult, TransactionKey};
 use mesa_types::{ChainId, Transaction, TransactionId};
@@ -48,20 +48,25 @@ define_answers!(
     GetAssets,
     GetBalance,
     GetBalances,
+    GetBalancesAtHeight,
     GetBlock,
     GetBook,
+    GetFills,
     GetHistory,
+    GetHold,
     GetHolds,
     GetMarkets,
     GetNonces,
     GetOrders,
     GetRawBlocks,
     GetReceiptProof,
+    GetSetProofs,
     GetSlot,
     GetStatus,
     GetTransaction,
     GetTransactionByNonce,
     GetTransactionStatuses,
+    GetValidators,
     GetWallet
 );
 

@@ -215,7 +215,7 @@ impl Observations {
             self.failed_calls.push(FailedCall { source, invoked_us, method, params, error });
             return Ok(());
         }
-        let is_read = !method.starts_with("submit") && method != "getStatus";
+        let is_read = !method.starts_with("submit") && !["getStatus", "getSetProofs"].contains(&method);
         let options = is_read.then(|| ReadOptions::deserialize(&params)).transpose()?;
         if let Some(fields) = params.as_object_mut() {
             fields.retain(|name, _| name != "commitment" && name != "minContextSlot");

@@ -40,7 +40,10 @@ impl Call {
             Answer::GetTransaction(_, record) | Answer::GetTransactionByNonce(_, record) => {
                 record.iter().collect()
             }
-            Answer::GetHistory(_, page) | Answer::FindTransactions(_, page) => page.items.iter().collect(),
+            Answer::GetHold(_, state) => state.ending.iter().collect(),
+            Answer::GetHistory(_, page) | Answer::GetFills(_, page) | Answer::FindTransactions(_, page) => {
+                page.items.iter().collect()
+            }
             _ => (self.list_statuses().into_iter())
                 .filter_map(|(_, status)| match status {
                     TransactionStatus::Executed(record) => Some(&**record),

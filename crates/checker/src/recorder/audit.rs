@@ -15,6 +15,7 @@ use super::Session;
 use super::instructions::MAX_DUE_SLOT_COUNT;
 use super::sender::RETRY_INTERVAL;
 use super::subscriber::follow_topic;
+use super::validator_sets::read_sets;
 use super::versions::read_versions_until;
 use crate::history::{Entry, is_history_audited};
 
@@ -77,6 +78,7 @@ async fn audit_history(session: &Session, validator: usize) -> anyhow::Result<()
     let (transport, setup, options) = (&session.transport, &session.setup, ReadOptions::FINALIZED);
     let (wallet, account) = (setup.wallets[0].id, setup.wallets[0].accounts[0].id);
     transport.call_read(validator, &GetAccountProof { account }, options).await?;
+    read_sets(transport, validator, &mut 1).await?;
     let (min_height, max_height) = (Some(setup.initial_height + 1), None);
     let method =
         GetHistory { account, min_height, max_height, oldest_first: true, cursor: None, limit: None };

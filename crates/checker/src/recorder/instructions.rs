@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use mesa_api::MarketInfo;
+use mesa_api::{AccountInfo, MarketInfo};
 use mesa_types::{
     AccountId, Envelope, Funding, Instruction, Leg, PublicKey, Quote, Reference, Resource, SelfTrade,
     ShortList, Side, Slot, TimeInForce, TransactionBody, WalletId,
@@ -11,10 +11,11 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
+use super::GUARDED_WALLET_INDEX;
 use super::setup::{LARGE_WALLET_STRIDE, Setup};
 use crate::model::count_fee_units;
 
-/// Holds expire and scheduled cancellations run within this many slots.
+/// Holds and orders expire and scheduled cancellations run within this many slots.
 pub const MAX_DUE_SLOT_COUNT: u64 = 60;
 /// Every `f64` above this is even.
 const MAX_EXACT_FLOAT: u64 = 1 << 53;
@@ -45,7 +46,8 @@ pub struct InstructionGenerator<'a> {
     last_hold: Option<(Leg, u64)>,
     /// The quotes of the last `replace_quotes`. The next one repeats some, which rules version 2 keeps.
     last_quotes: Vec<Quote>,
-    has_scheduled_cancel: bool,
+    /// The instructions that end a suspension or a freeze.
+    reversals: Vec<Instruction>,
 }
 
 impl<'a> InstructionGenerator<'a> {
@@ -57,7 +59,7 @@ impl<'a> InstructionGenerator<'a> {
             transaction_count: 0,
             last_hold: None,
             last_quotes: Vec::new(),
-            has_scheduled_cancel: false,
+            reversals: Vec::new(),
         }
     }
 
@@ -65,15 +67,13 @@ impl<'a> InstructionGenerator<'a> {
     /// `rules_version` is a lower bound for the block that runs it.
     pub fn draw_body(
         &mut self,
-        envelope: Envelope,
+        mut envelope: Envelope,
         current_slot: Slot,
         rules_version: u8,
     ) -> TransactionBody {
+        let is_version_3 = self.setup.freezing_issuer.is_some();
         let instruction = match self.rng.random_range(0..100) {
-            0..15 if self.has_scheduled_cancel => {
-                self.has_scheduled_cancel = false;
-                Instruction::ScheduleCancel { market: self.setup.market.id, cancel_at_slot: Slot(0) }
-            }
+            0..15 if !self.reversals.is_empty() => self.reversals.remove(0),
             15..35 if self.wallet_index.is_multiple_of(LARGE_WALLET_STRIDE) => self.draw_large_instruction(),
             // Under version 1 this hold would outlast the run.
             35 if rules_version >= 2 => {
@@ -84,18 +84,33 @@ impl<'a> InstructionGenerator<'a> {
                     reference,
                 }
             }
+            36..56 if is_version_3 => self.draw_version_3_instruction(current_slot),
             _ => self.draw_instruction(envelope.nonce, current_slot),
         };
         let mut cosigners = match &instruction {
             Instruction::Settle { legs, .. } => legs.iter().map(|leg| self.find_owner(leg.from)).collect(),
-            Instruction::CaptureHold { to, .. } | Instruction::VoidHold { to, .. } => {
+            Instruction::FreezeAccount { .. } | Instruction::FreezeSeat { .. } => {
+                self.setup.freezing_issuer.into_iter().collect()
+            }
+            Instruction::CaptureHold { to, .. }
+            | Instruction::CaptureHoldWithReference { to, .. }
+            | Instruction::VoidHold { to, .. } => {
                 vec![self.find_owner(*to)]
             }
             _ => Vec::new(),
         };
         cosigners.retain(|wallet| *wallet != envelope.wallet && self.rng.random_ratio(29, 30));
+        let (sponsor, is_sponsored) =
+            (self.setup.get_idle_wallet(), is_version_3 && self.rng.random_ratio(1, 5));
+        if is_sponsored {
+            // A sponsor that is not listed again authorizes neither its legs nor a recovery.
+            cosigners.retain(|wallet| *wallet != sponsor.id || self.rng.random_ratio(1, 3));
+            cosigners.insert(0, sponsor.id);
+            envelope.fee_account = sponsor.accounts[0].id;
+        }
         let cosigners = ShortList::try_from_iter(cosigners).expect("a settlement has at most 4 legs");
-        let mut body = TransactionBody::new(envelope, cosigners, instruction);
+        let mut body =
+            TransactionBody { is_sponsored, ..TransactionBody::new(envelope, cosigners, instruction) };
         if self.rng.random_ratio(1, 50) {
             body.writes = ShortList::default();
         }
@@ -213,7 +228,7 @@ impl<'a> InstructionGenerator<'a> {
                 Instruction::ReplaceQuotes { market, quotes }
             }
             (85..87, _) => {
-                self.has_scheduled_cancel = true;
+                self.reversals.push(Instruction::ScheduleCancel { market, cancel_at_slot: Slot(0) });
                 let cancel_at_slot = if self.rng.random() { future_slot } else { current_slot };
                 Instruction::ScheduleCancel { market, cancel_at_slot }
             }
@@ -230,6 +245,56 @@ impl<'a> InstructionGenerator<'a> {
                 let leg = self.draw_leg(self.wallet_index);
                 self.last_hold = Some((leg, nonce));
                 Instruction::PlaceHold { leg, expiry_slot: future_slot, reference: self.build_reference() }
+            }
+        }
+    }
+
+    fn draw_version_3_instruction(&mut self, current_slot: Slot) -> Instruction {
+        let (market, owner) = (self.setup.market.id, &self.setup.wallets[self.wallet_index]);
+        match (self.rng.random_range(0..20), self.last_hold, self.draw_order()) {
+            (0..3, ..) => {
+                let AccountInfo { id: account, wallet, asset, .. } =
+                    owner.accounts[self.draw_account_index()];
+                let is_seat = self.rng.random();
+                let build_instruction = |is_frozen| match is_seat {
+                    true => Instruction::FreezeSeat { asset, market, wallet, is_frozen },
+                    false => Instruction::FreezeAccount { asset, account, is_frozen },
+                };
+                // A reversal may never apply, so most of these unfreeze.
+                let is_frozen = self.rng.random_ratio(1, 3);
+                self.reversals.extend(is_frozen.then(|| build_instruction(false)));
+                build_instruction(is_frozen)
+            }
+            (3, ..) => Instruction::RecoverWallet {
+                wallet: self.setup.wallets[GUARDED_WALLET_INDEX].id,
+                key: owner.key,
+            },
+            (4..6, Some((Leg { from, to, amount }, hold_id)), _) => Instruction::CaptureHoldWithReference {
+                from,
+                to,
+                hold_id,
+                amount,
+                reference: self.build_reference(),
+            },
+            (6..10, _, Instruction::PlaceOrder { quote, self_trade, funding, .. }) => {
+                Instruction::PlaceOrder {
+                    market,
+                    quote,
+                    time_in_force: TimeInForce::Fok,
+                    self_trade,
+                    funding,
+                }
+            }
+            (10..20, _, Instruction::PlaceOrder { quote, time_in_force, self_trade, .. })
+                if time_in_force != TimeInForce::Ioc =>
+            {
+                let expiry_slot = Slot(current_slot.0 + self.rng.random_range(0..MAX_DUE_SLOT_COUNT));
+                Instruction::PlaceExpiringOrder { market, quote, time_in_force, self_trade, expiry_slot }
+            }
+            _ => {
+                let (client_order_id, quantity) =
+                    (self.rng.random_range(ORDER_IDS), self.rng.random_range(0..10));
+                Instruction::ReduceOrder { market, client_order_id, quantity }
             }
         }
     }

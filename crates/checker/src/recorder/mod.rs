@@ -8,6 +8,7 @@ mod setup;
 mod socket;
 mod subscriber;
 mod transport;
+mod validator_sets;
 mod versions;
 mod writer;
 
@@ -29,6 +30,7 @@ use tokio::time::timeout;
 use self::sender::SignedTransaction;
 use self::setup::Setup;
 use self::transport::Transport;
+pub(crate) use self::writer::guardians::GUARDED_WALLET_INDEX;
 use crate::history::{Defect, Entry, HISTORY_VERSION, Header, HistoryWriter};
 
 const ENTRY_QUEUE_CAPACITY: usize = 4_096;
@@ -146,6 +148,7 @@ async fn run_session(options: RecorderOptions, run_workload: impl FnOnce()) -> a
         initial_height: setup.initial_height,
         wallets: setup.wallets.clone(),
         market: setup.market,
+        freezing_issuer: setup.freezing_issuer,
     };
     let (entry_sender, mut entry_receiver) = tokio::sync::mpsc::channel(ENTRY_QUEUE_CAPACITY);
     transport.start_recording(&entry_sender);
@@ -194,6 +197,7 @@ fn spawn_clients(session: &Arc<Session>, rng: &mut StdRng, read_interval: Durati
         });
     }
     clients.spawn(versions::follow_versions(session.clone(), StdRng::from_rng(rng)));
+    clients.spawn(validator_sets::follow_sets(session.clone(), StdRng::from_rng(rng)));
     clients.spawn(reader::run_reads(session.clone(), StdRng::from_rng(rng), read_interval));
     clients
 }

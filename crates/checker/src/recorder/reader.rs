@@ -1,15 +1,17 @@
 //! Reads from random validators, open loop, so that a paused validator does not lower the rate on the others.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use mesa_api::methods::{
-    FindHeight, FindTransactions, GetAccountProof, GetAssets, GetBalance, GetBalances, GetBlock, GetBook,
-    GetHistory, GetHolds, GetMarkets, GetNonces, GetOrders, GetReceiptProof, GetSlot, GetStatus,
-    GetTransaction, GetTransactionByNonce, GetTransactionStatuses, GetWallet, LookUpTransaction,
+    FindHeight, FindTransactions, GetAccountProof, GetAssets, GetBalance, GetBalances, GetBalancesAtHeight,
+    GetBlock, GetBook, GetFills, GetHistory, GetHold, GetHolds, GetMarkets, GetNonces, GetOrders,
+    GetReceiptProof, GetSlot, GetStatus, GetTransaction, GetTransactionByNonce, GetTransactionStatuses,
+    GetWallet, LookUpTransaction,
 };
 use mesa_api::{Commitment, ReadMethod, ReadOptions, Response, TransactionKey};
-use mesa_types::Transaction;
+use mesa_types::{Instruction, Transaction};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -49,7 +51,7 @@ impl Reader {
         let transactions = session.sample_transactions(&mut self.rng, 4);
         let height =
             session.transport.get_highest_height().saturating_sub(self.rng.random_range(0..200)).max(1);
-        match self.rng.random_range(0..110) {
+        match self.rng.random_range(0..118) {
             0..15 => self.read_finalized_sequence().await?,
             15..18 => _ = self.read_value(&GetBalance { account }).await?,
             18..19 => _ = self.read_value(&GetAssets {}).await?,
@@ -101,6 +103,32 @@ impl Reader {
                 let block = self.read_value(&GetBlock { height: Some(height) }).await?.value;
                 let offset_ms = *[0, 1, 3_000].choose(&mut self.rng)?;
                 self.read_value(&FindHeight { timestamp_ms: block.timestamp_ms + offset_ms }).await?;
+            }
+            106..109 => {
+                let last_height = session.followed_height.load(Ordering::Relaxed);
+                let first_height =
+                    if self.rng.random() { setup.initial_height } else { height.min(last_height) };
+                let height = self.rng.random_range(first_height..=last_height);
+                let asset = self.rng.random_bool(0.5).then_some(setup.market.base_asset);
+                let method = GetBalancesAtHeight { wallets: session.list_wallets(), asset, height };
+                let validator = session.transport.select_validator(&mut self.rng);
+                session.transport.call_read(validator, &method, ReadOptions::FINALIZED).await.ok()?;
+            }
+            109..111 if setup.freezing_issuer.is_some() => {
+                let mut method = GetFills { wallet: wallet.id, cursor: None, limit: Some(2) };
+                method.cursor = Some(self.read_value(&method).await?.value.next_cursor?);
+                self.read_value(&method).await?;
+            }
+            111..114 if setup.freezing_issuer.is_some() => {
+                let method = session.sample_transactions(&mut self.rng, 30).iter().find_map(|signed| {
+                    match Transaction::decode(&signed.bytes.0).ok()?.body.instruction {
+                        Instruction::PlaceHold { leg, .. } => {
+                            Some(GetHold { from: leg.from, hold_id: signed.key.nonce })
+                        }
+                        _ => None,
+                    }
+                })?;
+                self.read_value(&method).await?;
             }
             _ => {
                 let validator = session.transport.select_validator(&mut self.rng);

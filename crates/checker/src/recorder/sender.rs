@@ -6,7 +6,7 @@ use mesa_api::encoding::Base64;
 use mesa_api::methods::SubmitAndWait;
 use mesa_api::{Commitment, ErrorCode, TransactionKey, TransactionStatus};
 use mesa_crypto::SigningKey;
-use mesa_types::{ChainId, TransactionBody, WalletId};
+use mesa_types::{ChainId, PublicKey, TransactionBody, WalletId};
 use rand::rngs::StdRng;
 
 use super::transport::Transport;
@@ -33,6 +33,14 @@ pub struct Signer {
 impl Signer {
     pub fn new(chain_id: ChainId, keys: Vec<(WalletId, SigningKey)>) -> Self {
         Self { chain_id, keys, trade_key: SigningKey::generate() }
+    }
+
+    /// Returns a signer that has a new key for `wallet`, and that key.
+    pub fn replace_key(&self, wallet: WalletId) -> (Self, PublicKey) {
+        let key = SigningKey::generate();
+        let public_key = key.get_public_key();
+        let other_keys = self.keys.iter().filter(|(owner, _)| *owner != wallet).cloned();
+        (Self::new(self.chain_id, other_keys.chain([(wallet, key)]).collect()), public_key)
     }
 
     /// Signs `body`, applies a signature `defect`, and records the transaction.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use mesa_api::methods::{GetGenesis, GetNonces, GetWallet};
+use mesa_api::methods::{GetGenesis, GetNonces, GetStatus, GetWallet};
 use mesa_api::{AccountInfo, Commitment, EventInfo, GenesisInfo, MarketInfo, TransactionStatus, WalletInfo};
 use mesa_crypto::SigningKey;
 use mesa_testnet::derive_wallet_key;
@@ -30,10 +30,17 @@ pub struct Setup {
     pub initial_height: u64,
     pub wallets: Vec<WalletInfo>,
     pub market: MarketInfo,
+    /// As in [`crate::history::Header`].
+    pub freezing_issuer: Option<WalletId>,
     pub signer: Signer,
 }
 
 impl Setup {
+    /// Returns the wallet without a client, which is the sponsor and the guardian.
+    pub fn get_idle_wallet(&self) -> &WalletInfo {
+        self.wallets.last().expect("the setup opens at least 3 wallets")
+    }
+
     /// Returns the fee per unit. It is not 0, so each paid transaction is in its fee account's history.
     pub fn get_fee(&self) -> u64 {
         self.genesis.min_fee.max(1)
@@ -164,18 +171,20 @@ pub async fn run_setup(
     wallet_count: usize,
     operator_key: Option<SigningKey>,
 ) -> anyhow::Result<Setup> {
-    let genesis = loop {
-        match transport
-            .call_method(transport.select_validator(rng), &GetGenesis {}, Duration::from_secs(5))
-            .await
+    let (genesis, rules_version) = loop {
+        let (validator, timeout) = (transport.select_validator(rng), Duration::from_secs(5));
+        if let Ok(genesis) = transport.call_method(validator, &GetGenesis {}, timeout).await
+            && let Ok(status) = transport.call_method(validator, &GetStatus {}, timeout).await
+            && status.value.confirmed_height > 0
         {
-            Ok(response) => break response.value,
-            Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+            break (genesis.value, status.value.rules_version);
         }
+        tokio::time::sleep(RETRY_INTERVAL).await;
     };
     transport.set_read_timeout(&genesis.genesis);
     let mut funder = create_funder(transport, rng, &genesis, operator_key).await?;
     let (issuer, fee_account) = (funder.envelope.wallet, funder.envelope.fee_account);
+    let freezing_issuer = (rules_version >= 3).then_some(issuer);
     let keys: Vec<_> = (0..wallet_count).map(|_| SigningKey::generate()).collect();
 
     let openings = keys.iter().map(|key| Instruction::OpenWallet { key: key.get_public_key() });
@@ -183,7 +192,10 @@ pub async fn run_setup(
     let creations = ["CHECKB", "CHECKQ"].map(|prefix| {
         let mut symbol = [0; 16];
         symbol[..12].copy_from_slice(format!("{prefix}{}", &tag[..6]).as_bytes());
-        Instruction::CreateAsset { issuer, decimals: 0, symbol }
+        match freezing_issuer {
+            Some(issuer) => Instruction::CreateFreezableAsset { issuer, decimals: 0, symbol },
+            None => Instruction::CreateAsset { issuer, decimals: 0, symbol },
+        }
     });
     let events = funder.apply_instructions(openings.chain(creations), Commitment::Confirmed).await?;
     let (mut wallets, mut assets) = (Vec::new(), Vec::new());
@@ -234,11 +246,12 @@ pub async fn run_setup(
         _ => Instruction::Mint { asset, account: id, amount },
     });
     funder.apply_instructions(fundings, Commitment::Finalized).await?;
-    let keys = wallets.iter().map(|wallet| wallet.id).zip(keys).collect();
+    let keys = wallets.iter().map(|wallet| wallet.id).zip(keys).chain(funder.signer.keys).collect();
     Ok(Setup {
         initial_height: funder.last_height,
         signer: Signer::new(genesis.chain_id, keys),
         genesis,
+        freezing_issuer,
         wallets,
         market: MarketInfo { id, base_asset, quote_asset, tick_size, lot_size },
     })

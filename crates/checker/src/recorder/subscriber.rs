@@ -29,9 +29,11 @@ pub fn list_subscriptions(session: &Session) -> Vec<Subscribe> {
         (Topic::Book { market }, Commitment::Confirmed),
         (Topic::Trades { market }, Commitment::Confirmed),
         (Topic::Fills { wallet: wallets[0].id }, Commitment::Finalized),
+        (Topic::Orders { wallet: wallets[0].id }, Commitment::Confirmed),
+        (Topic::Orders { wallet: wallets[1].id }, Commitment::Finalized),
     ];
-    let build_method = |(topic, commitment)| {
-        let after_height = (!matches!(topic, Topic::Book { .. })).then_some(session.setup.initial_height);
+    let build_method = |(topic, commitment): (Topic, _)| {
+        let after_height = (!topic.has_snapshot()).then_some(session.setup.initial_height);
         Subscribe { subscription: 1, topic, commitment, after_height }
     };
     topics.map(build_method).into()
@@ -64,7 +66,7 @@ pub async fn follow_topic(
                 Err(_) => message.get("result").is_some(),
             };
         session.transport.run_socket(validator, &method, lifetime, handle_message).await;
-        let requests_snapshot = matches!(method.topic, Topic::Book { .. }) && rng.random_ratio(1, 4);
+        let requests_snapshot = method.topic.has_snapshot() && rng.random_ratio(1, 4);
         method.after_height = after_height.filter(|_| !requests_snapshot);
         // The pause makes the next validator replay stored blocks.
         tokio::time::sleep(RETRY_INTERVAL * rng.random_range(1..10)).await;

@@ -1,7 +1,7 @@
 //! HTTP calls. Each uses a new connection, is sent once, and is recorded whatever its result.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -29,6 +29,8 @@ const READ_ROUND_WINDOW_COUNT: u32 = 5;
 /// The validators' addresses, the clock and the destination of entries.
 pub struct Transport {
     pub addresses: Vec<String>,
+    /// Whether the last call to each address ended with a connection error.
+    is_unreachable: Vec<AtomicBool>,
     start_time: Instant,
     /// Unset during the setup, which is not recorded.
     entries: OnceLock<mpsc::WeakSender<Entry>>,
@@ -42,6 +44,7 @@ pub struct Transport {
 impl Transport {
     pub fn new(addresses: Vec<String>) -> Self {
         Self {
+            is_unreachable: addresses.iter().map(|_| AtomicBool::new(false)).collect(),
             addresses,
             start_time: Instant::now(),
             entries: OnceLock::new(),
@@ -92,8 +95,14 @@ impl Transport {
         self.highest_height.load(Ordering::Relaxed)
     }
 
+    /// Draws a validator. An unreachable one is 20 times less likely, because it may have left or not yet joined.
     pub fn select_validator(&self, rng: &mut impl Rng) -> usize {
-        rng.random_range(0..self.addresses.len())
+        loop {
+            let validator = rng.random_range(0..self.addresses.len());
+            if !self.is_unreachable[validator].load(Ordering::Relaxed) || rng.random_ratio(1, 20) {
+                return validator;
+            }
+        }
     }
 
     /// Calls a read method with `options`.
@@ -136,6 +145,7 @@ impl Transport {
         let invoked_us = self.get_time_us();
         let result = timeout(call_timeout, post_request(address, request)).await;
         let completed_us = self.get_time_us();
+        self.is_unreachable[validator].store(matches!(result, Ok(Err(_))), Ordering::Relaxed);
         let reply = match result {
             Ok(Ok(body)) => Reply::Body(body),
             Ok(Err(error)) => Reply::TransportError(format!("{error:#}")),

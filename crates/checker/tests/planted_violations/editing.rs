@@ -17,7 +17,11 @@ pub struct History {
 
 impl History {
     pub fn load() -> Self {
-        let (header, entries) = read_history(Path::new(FIXTURE_PATH)).unwrap();
+        Self::load_file(FIXTURE_PATH)
+    }
+
+    pub fn load_file(path: &str) -> Self {
+        let (header, entries) = read_history(Path::new(path)).unwrap();
         Self { header, entries: entries.collect::<Result<_, _>>().unwrap() }
     }
 

@@ -4,6 +4,7 @@ mod editing;
 
 use std::path::Path;
 
+use mesa_api::encoding::Base64;
 use mesa_checker::check_history;
 use mesa_checker::history::{Entry, Header, HistoryWriter, Reply};
 use mesa_types::Transaction;
@@ -20,21 +21,25 @@ macro_rules! define_violation_tests {
             use super::*;
             $(#[test]
             fn $test() {
-                let (mut history, plant_violation): (_, fn(&mut History)) = (History::load(), $plant);
+                let (mut history, plant_violation): (_, fn(&mut History)) = (History::load_file(FIXTURE_PATH), $plant);
                 plant_violation(&mut history);
                 let report = history.check_history();
                 assert!(list_failed_checks(&report).contains(&stringify!($check)) && !report.passed, "{report}");
             })+
         })+
 
-        #[test]
-        fn the_recorded_history_passes_and_every_check_has_a_planted_violation() {
-            let report = check_history(Path::new(FIXTURE_PATH)).unwrap();
-            assert!(report.passed, "{report}");
-            let names: Vec<_> = report.checks.iter().map(|check| check.name).collect();
-            assert_eq!(names, [$(stringify!($check)),+]);
-        }
+        const TESTED_CHECKS: &[&str] = &[$(stringify!($check)),+];
     };
+}
+
+mod version_3;
+
+#[test]
+fn the_recorded_history_passes_and_every_check_has_a_planted_violation() {
+    let report = check_history(Path::new(FIXTURE_PATH)).unwrap();
+    assert!(report.passed, "{report}");
+    let names: Vec<_> = report.checks.iter().map(|check| check.name).collect();
+    assert_eq!(names, TESTED_CHECKS);
 }
 
 define_violation_tests! {

@@ -25,6 +25,9 @@ pub struct Arguments {
     /// The RPC addresses of running validators, as host:port.
     #[arg(long, value_name = "ADDRESS", value_delimiter = ',', num_args = 1..)]
     rpc: Vec<String>,
+    /// The RPC addresses of validators that replace others during the run. As many addresses may miss the final audit.
+    #[arg(long, value_name = "ADDRESS", value_delimiter = ',', num_args = 1.., requires = "rpc")]
+    replacement_rpc: Vec<String>,
     /// The operator's key file. A benchmark genesis needs none.
     #[arg(long, value_name = "FILE", requires = "rpc")]
     operator_key: Option<PathBuf>,
@@ -101,14 +104,14 @@ fn record_during(
     run_workload: impl FnOnce(),
 ) -> anyhow::Result<()> {
     let options = RecorderOptions {
-        addresses,
+        addresses: [addresses, arguments.replacement_rpc.clone()].concat(),
         history_path: arguments.history.clone(),
         seed: arguments.seed,
         wallet_count: arguments.wallets,
         round_interval: Duration::from_millis(arguments.write_interval_ms),
         read_interval: Duration::from_millis(arguments.read_interval_ms),
         recovery_timeout: Duration::from_secs(arguments.recovery_seconds),
-        max_unreachable_count: arguments.max_unreachable,
+        max_unreachable_count: arguments.max_unreachable + arguments.replacement_rpc.len(),
         operator_key: arguments.operator_key.as_deref().map(KeyFile::read).transpose()?.map(|file| file.key),
     };
     record_history(options, || {

@@ -1,15 +1,18 @@
 //! One wallet's client. Each round submits transactions in an unusual way, and then drives them to a final status.
 
+pub mod guardians;
+
 use std::time::Duration;
 
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{GetNonces, GetOrders, StreamTransactions, Submit};
 use mesa_api::{Commitment, EventInfo, ReadOptions, ServerMessage, TransactionStatus};
-use mesa_types::{Envelope, Instruction, Leg, ShortList, Slot, TransactionBody};
+use mesa_types::{Code, Envelope, Instruction, Leg, ShortList, Slot, TransactionBody};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde::Deserialize;
 
+use self::guardians::GUARDED_WALLET_INDEX;
 use super::Session;
 use super::instructions::{InstructionGenerator, MAX_DUE_SLOT_COUNT};
 use super::sender::{
@@ -42,7 +45,12 @@ impl<'a> Writer<'a> {
 
     /// Runs rounds until the workload ends. On return, every signed nonce is consumed in a finalized block.
     pub async fn run_rounds(&mut self) {
+        let has_guardian =
+            self.wallet_index == GUARDED_WALLET_INDEX && self.session.setup.freezing_issuer.is_some();
         while self.session.is_running() {
+            if has_guardian && self.rng.random_ratio(1, 15) {
+                self.run_guardian_round().await;
+            }
             let transactions = match self.rng.random_range(0..100) {
                 0..2 => self.sign_unpaid_exit().await,
                 2..15 => self.sign_batch(1, DEFAULT_EXPIRY_SLOT_COUNT).await,
@@ -76,11 +84,14 @@ impl<'a> Writer<'a> {
     }
 
     /// Resubmits until every transaction is final, and fills the nonce of an expired one with a `noop`.
+    /// Returns whether any has applied.
     async fn resolve_transactions(
         &mut self,
         mut outstanding: Vec<SignedTransaction>,
         commitment: Commitment,
-    ) {
+    ) -> bool {
+        let (fee_account, mut has_applied) =
+            (self.session.setup.wallets[self.wallet_index].accounts[0].id, false);
         while !outstanding.is_empty() {
             let transport = &self.session.transport;
             let statuses = wait_for_final_status(transport, &mut self.rng, &outstanding, commitment).await;
@@ -92,7 +103,10 @@ impl<'a> Writer<'a> {
                         outstanding.push(self.sign_noop(envelope).await);
                     }
                     Some(TransactionStatus::Executed(record)) => {
-                        if let Some(EventInfo::Fee(fee)) = record.receipt.events.first() {
+                        has_applied |= record.receipt.code == Code::Applied;
+                        if let Some(EventInfo::Fee(fee)) = record.receipt.events.first()
+                            && fee.account == fee_account
+                        {
                             self.fee_balance = self.fee_balance.min(fee.balance);
                         }
                     }
@@ -101,6 +115,7 @@ impl<'a> Writer<'a> {
             }
             outstanding.dedup_by_key(|transaction| transaction.key.id);
         }
+        has_applied
     }
 
     async fn submit_duplicates(&mut self) -> Vec<SignedTransaction> {

@@ -1,0 +1,86 @@
+//! Who authorizes a transaction, guardians, and freezing.
+
+use mesa_api::EventInfo;
+use mesa_types::{AccountId, AssetId, Code, PublicKey, TransactionBody, WalletId};
+
+use super::{State, require_condition};
+
+/// Whether `wallet` signs `body` other than as its sponsor.
+pub fn is_signer(body: &TransactionBody, wallet: WalletId) -> bool {
+    body.envelope.wallet == wallet || body.cosigners[usize::from(body.is_sponsored)..].contains(&wallet)
+}
+
+impl State {
+    fn is_approved(&self, body: &TransactionBody, wallet: WalletId) -> bool {
+        self.policies.get(&wallet).is_some_and(|policy| {
+            let signer_count = policy.guardians.iter().filter(|guardian| is_signer(body, **guardian)).count();
+            policy.threshold > 0 && signer_count >= usize::from(policy.threshold)
+        })
+    }
+
+    pub(super) fn check_approvals(&self, body: &TransactionBody) -> Result<(), Code> {
+        let is_permitted = |wallet| {
+            self.policies.get(&wallet).is_none_or(|policy| !policy.requires_approval)
+                || self.is_approved(body, wallet)
+        };
+        require_condition(body.iter_signers().all(is_permitted), Code::ApprovalRequired)
+    }
+
+    pub(super) fn replace_key(&mut self, wallet: WalletId, key: PublicKey) {
+        self.replaced_keys.insert(wallet, key);
+        self.trade_keys.remove(&wallet);
+    }
+
+    pub(super) fn recover_wallet(
+        &mut self,
+        body: &TransactionBody,
+        wallet: WalletId,
+        key: PublicKey,
+    ) -> Result<(), Code> {
+        require_condition(self.is_approved(body, wallet), Code::NotAuthorized)?;
+        self.replace_key(wallet, key);
+        self.events.push(EventInfo::WalletRecovered { wallet });
+        Ok(())
+    }
+
+    fn check_issuer(&self, body: &TransactionBody) -> Result<(), Code> {
+        require_condition(
+            self.freezing_issuer.is_some_and(|issuer| is_signer(body, issuer)),
+            Code::NotAuthorized,
+        )
+    }
+
+    pub(super) fn check_unfrozen(&self, accounts: &[AccountId]) -> Result<(), Code> {
+        let is_frozen =
+            self.accounts.iter().any(|account| account.is_frozen && accounts.contains(&account.id));
+        require_condition(!is_frozen, Code::Frozen)
+    }
+
+    pub(super) fn freeze_account(
+        &mut self,
+        body: &TransactionBody,
+        account: AccountId,
+        is_frozen: bool,
+    ) -> Result<(), Code> {
+        self.check_issuer(body)?;
+        self.get_account(account)?.is_frozen = is_frozen;
+        self.events.push(EventInfo::AccountFrozen { account, is_frozen });
+        Ok(())
+    }
+
+    pub(super) fn freeze_seat(
+        &mut self,
+        body: &TransactionBody,
+        wallet: WalletId,
+        asset: AssetId,
+        is_frozen: bool,
+    ) -> Result<(), Code> {
+        self.check_issuer(body)?;
+        self.book.get_seat(wallet)?.is_frozen[usize::from(asset == self.market.quote_asset)] = is_frozen;
+        self.events.push(EventInfo::SeatFrozen { market: self.market.id, wallet, asset, is_frozen });
+        if is_frozen {
+            self.remove_orders(wallet, &[], "frozen");
+        }
+        Ok(())
+    }
+}
