@@ -12,8 +12,8 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::backend::RpcResult;
+use crate::client::{Charge, ClientConnection, Resource};
 use crate::fair_queue::{FairQueue, QueueId};
-use crate::peer::{Charge, Peer, Resource};
 use crate::{Admission, Node, Refusal, Unavailable};
 
 /// The transactions in a full batch. Larger batches verify no faster and delay the next one.
@@ -43,9 +43,9 @@ struct Job {
     _charge: Charge,
 }
 
-/// One peer's part of a batch: its jobs, each with its transactions' range in the batch.
+/// One client's part of a batch: its jobs, each with its transactions' range in the batch.
 struct Turn {
-    peer: Arc<Peer>,
+    client: Arc<ClientConnection>,
     slices: Vec<(Job, Range<usize>)>,
     weight: usize,
 }
@@ -88,31 +88,31 @@ impl AdmissionQueue {
     /// Calls `handle_slice` on a submission thread for consecutive slices of `transactions`, and then drops it.
     pub fn push_job(
         &self,
-        peer: &Arc<Peer>,
+        client: &Arc<ClientConnection>,
         transactions: Vec<Bytes>,
         handle_slice: impl FnMut(u64, &[Bytes], Vec<AdmissionResult>) + Send + 'static,
     ) -> RpcResult<()> {
         let byte_count =
             transactions.iter().fold(OVERHEAD_BYTES, |sum, bytes| sum + bytes.len() + OVERHEAD_BYTES);
         let job = Job {
-            _charge: peer.try_charge(Resource::SubmissionBytes, byte_count)?,
+            _charge: client.try_charge(Resource::SubmissionBytes, byte_count)?,
             transactions: transactions.into_iter(),
             next_index: 0,
             handle_slice: Box::new(handle_slice),
         };
-        self.queue.push_job(peer, job);
+        self.queue.push_job(client, job);
         Ok(())
     }
 }
 
-/// Appends transactions of `peer` to `batch`, starting with `first_job`, and lowers `room` by their part of a batch.
+/// Appends transactions of `client` to `batch`, starting with `first_job`, and lowers `room` by their part of a batch.
 fn fill_turn(
     queue: &FairQueue<Job>,
-    (peer, first_job): (Arc<Peer>, Job),
+    (client, first_job): (Arc<ClientConnection>, Job),
     batch: &mut Vec<Bytes>,
     room: &mut usize,
 ) -> Turn {
-    let slice_size = peer.slice_size.load(Relaxed);
+    let slice_size = client.slice_size.load(Relaxed);
     let max_weight = (*room * slice_size).div_ceil(BATCH_SIZE);
     let (mut slices, mut weight, mut next_job) = (Vec::new(), 0, Some(first_job));
     while let Some(mut job) = next_job {
@@ -125,10 +125,10 @@ fn fill_turn(
         }
         weight += usize::from(batch.len() == start);
         slices.push((job, start..batch.len()));
-        next_job = if weight < max_weight { queue.pop_job(&peer) } else { None };
+        next_job = if weight < max_weight { queue.pop_job(&client) } else { None };
     }
     *room = room.saturating_sub((weight * BATCH_SIZE).div_ceil(slice_size));
-    Turn { peer, slices, weight }
+    Turn { client, slices, weight }
 }
 
 fn run_batches(node: &dyn Node, queue: &FairQueue<Job>, counters: &AdmissionCounters) {
@@ -145,7 +145,7 @@ fn run_batches(node: &dyn Node, queue: &FairQueue<Job>, counters: &AdmissionCoun
         let results = node.submit(&batch);
         assert_eq!(results.len(), batch.len(), "Node::submit returns one result per transaction");
         let mut results = results.into_iter();
-        for Turn { peer, slices, weight } in turns.drain(..) {
+        for Turn { client, slices, weight } in turns.drain(..) {
             let (mut unfinished_job, mut invalid_count) = (None, 0);
             for (mut job, range) in slices {
                 let results: Vec<_> = results.by_ref().take(range.len()).collect();
@@ -154,11 +154,11 @@ fn run_batches(node: &dyn Node, queue: &FairQueue<Job>, counters: &AdmissionCoun
                 job.next_index += range.len() as u64;
                 unfinished_job = (job.transactions.len() > 0).then_some(job);
             }
-            let grown_size = (peer.slice_size.load(Relaxed) + weight).min(BATCH_SIZE);
-            peer.slice_size.store(if invalid_count > 0 { PENALTY_SLICE_SIZE } else { grown_size }, Relaxed);
+            let grown_size = (client.slice_size.load(Relaxed) + weight).min(BATCH_SIZE);
+            client.slice_size.store(if invalid_count > 0 { PENALTY_SLICE_SIZE } else { grown_size }, Relaxed);
             let cost_us =
                 weight as u64 * TRANSACTION_COST_US + u64::from(invalid_count) * INVALID_SIGNATURE_COST_US;
-            queue.end_turn(&peer, cost_us, INVALID_SIGNATURE_PAUSE * invalid_count, unfinished_job);
+            queue.end_turn(&client, cost_us, INVALID_SIGNATURE_PAUSE * invalid_count, unfinished_job);
         }
         batch.clear();
     }

@@ -14,9 +14,9 @@ use tokio::sync::watch;
 
 use crate::admission::AdmissionQueue;
 use crate::block_time::BlockClock;
+use crate::client::{ClientConnection, Resource};
+use crate::client_table::ClientTable;
 use crate::freshness::Freshness;
-use crate::peer::{Peer, Resource};
-use crate::peer_table::PeerTable;
 use crate::read_pool::ReadPool;
 use crate::topics::BlockCache;
 use crate::tracker::Tracker;
@@ -51,7 +51,7 @@ pub(crate) struct Backend {
     pub contradiction_count: AtomicU64,
     pub confirmed_tip: watch::Sender<ChainPosition>,
     pub finalized_tip: watch::Sender<ChainPosition>,
-    pub peers: Arc<PeerTable>,
+    pub clients: Arc<ClientTable>,
     pub read_pool: ReadPool,
     /// Polls connections that have a large message. Unlike reads, its jobs never wait for the disk.
     pub message_pool: ReadPool,
@@ -149,28 +149,28 @@ impl Backend {
         Ok(())
     }
 
-    /// Shows the observer a message that is about to be written to `peer`.
-    pub fn observe_answer(&self, peer: &Peer, message: &[u8]) {
-        if let Some(observer) = self.answer_observer.get().filter(|_| !peer.table.is_internal) {
+    /// Shows the observer a message that is about to be written to `client`.
+    pub fn observe_answer(&self, client: &ClientConnection, message: &[u8]) {
+        if let Some(observer) = self.answer_observer.get().filter(|_| !client.table.is_internal) {
             observer(message);
         }
     }
 
-    /// Runs `read` on a read thread, unless by its turn the read timeout has passed or `peer` has its share of the
+    /// Runs `read` on a read thread, unless by its turn the read timeout has passed or `client` has its share of the
     /// response memory.
     pub async fn run_read<T: Send + 'static>(
         self: &Arc<Self>,
-        peer: &Arc<Peer>,
+        client: &Arc<ClientConnection>,
         read: impl FnOnce(&Self) -> RpcResult<T> + Send + 'static,
     ) -> RpcResult<T> {
-        let (backend, job_peer, queue_time) = (self.clone(), peer.clone(), Instant::now());
+        let (backend, job_client, queue_time) = (self.clone(), client.clone(), Instant::now());
         let job = move || {
             if queue_time.elapsed() > backend.config.read_timeout {
                 return Err(RpcError::from_full_queue("the connection's queue of reads", RETRY_AFTER_MS));
             }
-            job_peer.check_share(Resource::ResponseBytes, 0)?;
+            job_client.check_share(Resource::ResponseBytes, 0)?;
             read(&backend)
         };
-        self.read_pool.run_job(peer, job).await
+        self.read_pool.run_job(client, job).await
     }
 }

@@ -8,11 +8,11 @@ use mesa_api::methods::*;
 use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, RpcError};
 
 use crate::backend::{Backend, RpcResult};
+use crate::client::{ClientConnection, Resource};
 use crate::finalized_reads::ReadResponder;
 use crate::freshness::ReadSemantics;
 use crate::history::read_history;
 use crate::large_messages::{LargeMessage, leave_runtime};
-use crate::peer::{Peer, Resource};
 use crate::request::{Call, MAX_MESSAGE_CHARACTERS, Message, parse_read_params};
 use crate::responder::{Reply, Responder};
 use crate::state::{self, StateRead, read_state};
@@ -25,26 +25,30 @@ const MAX_INLINE_PARAMS_BYTES: usize = 512;
 const MAX_INLINE_RESULT_COUNT: usize = 128;
 
 /// Handles a message and returns its response, or `None` if it holds only notifications.
-pub(crate) async fn handle_message(backend: &Arc<Backend>, peer: &Arc<Peer>, text: &[u8]) -> Option<Reply> {
-    let encode_error = |error| Responder::new(peer, None).encode_error(error);
-    let _request = LargeMessage::register_part(peer, text.len());
-    leave_runtime(peer).await;
+pub(crate) async fn handle_message(
+    backend: &Arc<Backend>,
+    client: &Arc<ClientConnection>,
+    text: &[u8],
+) -> Option<Reply> {
+    let encode_error = |error| Responder::new(client, None).encode_error(error);
+    let _request = LargeMessage::register_part(client, text.len());
+    leave_runtime(client).await;
     let message = match Message::parse(text) {
         Ok(message) => message,
         Err(error) => return Some(Reply::Single(encode_error(error))),
     };
     let cost = message.estimate_cost(text.len()) as usize;
-    let charge = peer.try_charge(Resource::RequestBytes, cost);
+    let charge = client.try_charge(Resource::RequestBytes, cost);
     // A batch of many short calls is large too.
-    let _large_batch = LargeMessage::move_task(peer, cost).await;
+    let _large_batch = LargeMessage::move_task(client, cost).await;
     let refusal = charge.as_ref().err();
     let calls = match message {
-        Message::Single(call) => return handle_call(backend, peer, call, refusal).await.map(Reply::Single),
+        Message::Single(call) => return handle_call(backend, client, call, refusal).await.map(Reply::Single),
         Message::Batch(calls) => calls,
     };
     let responses = join_all(calls.into_iter().map(|text| async move {
         match Call::parse(text.get().as_bytes()) {
-            Ok(call) => handle_call(backend, peer, call, refusal).await,
+            Ok(call) => handle_call(backend, client, call, refusal).await,
             Err(error) => Some(encode_error(error)),
         }
     }));
@@ -54,11 +58,11 @@ pub(crate) async fn handle_message(backend: &Arc<Backend>, peer: &Arc<Peer>, tex
 
 async fn handle_call(
     backend: &Arc<Backend>,
-    peer: &Arc<Peer>,
+    client: &Arc<ClientConnection>,
     call: Call<'_>,
     refusal: Option<&RpcError>,
 ) -> Option<Bytes> {
-    let responder = Responder::new(peer, call.id);
+    let responder = Responder::new(client, call.id);
     let result = match refusal {
         None => Route { backend, responder: &responder, call: &call }.answer_call().await,
         Some(error) => Err(error.clone()),
@@ -67,15 +71,18 @@ async fn handle_call(
 }
 
 /// Prepares `call` if it is a valid request for an inline read that needs a read barrier.
-pub(crate) fn prepare_finalized_read(peer: &Arc<Peer>, call: &Call<'_>) -> Option<ReadResponder> {
+pub(crate) fn prepare_finalized_read(
+    client: &Arc<ClientConnection>,
+    call: &Call<'_>,
+) -> Option<ReadResponder> {
     fn prepare_read<M: StateRead + ReadSemantics>(
-        peer: &Arc<Peer>,
+        client: &Arc<ClientConnection>,
         call: &Call<'_>,
     ) -> Option<ReadResponder> {
         let params = Some(call.get_params()).filter(|params| params.len() <= MAX_INLINE_PARAMS_BYTES)?;
         let (method, options) = parse_read_params::<M>(params).ok()?;
         (options == ReadOptions::FINALIZED && call.id.is_some()).then(|| {
-            let responder = Responder::new(peer, call.id);
+            let responder = Responder::new(client, call.id);
             Box::new(move |backend: &Backend, barrier: RpcResult<()>| {
                 let read = || barrier.and_then(|()| read_state(backend, method, Commitment::Finalized));
                 responder.encode_read::<M>(backend, None, read)
@@ -84,8 +91,8 @@ pub(crate) fn prepare_finalized_read(peer: &Arc<Peer>, call: &Call<'_>) -> Optio
     }
     // Only methods with small parameters and results, so that a batch neither holds the task nor fills the outbox.
     match &*call.method {
-        GetSlot::NAME => prepare_read::<GetSlot>(peer, call),
-        GetBalance::NAME => prepare_read::<GetBalance>(peer, call),
+        GetSlot::NAME => prepare_read::<GetSlot>(client, call),
+        GetBalance::NAME => prepare_read::<GetBalance>(client, call),
         _ => None,
     }
 }
@@ -107,7 +114,7 @@ impl Route<'_> {
             parse_read_params(params)?
         } else {
             let params = params.to_owned();
-            self.backend.run_read(&self.responder.peer, move |_| parse_read_params(&params)).await?
+            self.backend.run_read(&self.responder.client, move |_| parse_read_params(&params)).await?
         };
         self.backend.wait_until_readable::<M>(options).await?;
         Ok((method, options.commitment))
@@ -131,7 +138,7 @@ impl Route<'_> {
             Ok(responder
                 .encode_read::<M>(backend, method.get_max_height(), || read(backend, method, commitment)))
         };
-        self.backend.run_read(&self.responder.peer, answer).await
+        self.backend.run_read(&self.responder.client, answer).await
     }
 
     async fn encode_submissions(&self, response: Response<Vec<UncheckedResult>>) -> RpcResult<Bytes> {
@@ -141,12 +148,12 @@ impl Route<'_> {
         if is_small {
             return Ok(encode());
         }
-        Ok(self.backend.read_pool.run_job(&self.responder.peer, encode).await)
+        Ok(self.backend.read_pool.run_job(&self.responder.client, encode).await)
     }
 
     async fn answer_call(&self) -> RpcResult<Bytes> {
         let Self { backend, responder, call } = *self;
-        let peer = &responder.peer;
+        let client = &responder.client;
         match &*call.method {
             GetStatus::NAME => call.parse_params().map(|GetStatus {}| {
                 responder.encode_response(Ok(state::get_status(backend)), backend.get_staleness())
@@ -159,17 +166,17 @@ impl Route<'_> {
                 let answer = move |backend: &Backend| {
                     Ok(responder.encode_response(Ok(proofs::list_set_proofs(backend, method)), None))
                 };
-                backend.run_read(peer, answer).await
+                backend.run_read(client, answer).await
             }
             Submit::NAME => {
                 self.encode_submissions(
-                    submission::submit_transactions(backend, peer, call.parse_params()?).await?,
+                    submission::submit_transactions(backend, client, call.parse_params()?).await?,
                 )
                 .await
             }
             SubmitAndWait::NAME => {
                 self.encode_submissions(
-                    submission::submit_and_wait(backend, peer, call.parse_params()?).await?,
+                    submission::submit_and_wait(backend, client, call.parse_params()?).await?,
                 )
                 .await
             }
@@ -201,7 +208,7 @@ impl Route<'_> {
             GetValidators::NAME => self.read_on_thread::<GetValidators>(read_state).await,
             GetAccountProof::NAME => {
                 let (method, commitment) = self.prepare_read().await?;
-                let proof = Box::pin(proofs::prove_account(backend, peer, method, commitment)).await;
+                let proof = Box::pin(proofs::prove_account(backend, client, method, commitment)).await;
                 Ok(responder.encode_read::<GetAccountProof>(backend, None, || proof))
             }
             name @ (StreamTransactions::NAME | Subscribe::NAME | Unsubscribe::NAME) => Err(RpcError::new(

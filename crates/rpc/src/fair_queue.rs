@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use smallvec::SmallVec;
 
-use crate::peer::Peer;
+use crate::client::ClientConnection;
 
 #[derive(Clone, Copy)]
 pub(crate) enum QueueId {
@@ -35,9 +35,9 @@ pub(crate) struct ServiceTimes {
     connection_mean: AtomicU64,
 }
 
-/// A peer that has queued or running jobs. Each job holds a charge that bounds their number.
+/// A client that has queued or running jobs. Each job holds a charge that bounds their number.
 struct Flow<T> {
-    peer: Arc<Peer>,
+    client: Arc<ClientConnection>,
     jobs: VecDeque<T>,
     turn_count: usize,
     resume_time: Option<Instant>,
@@ -51,7 +51,7 @@ struct State<T> {
 
 pub(crate) struct FairQueue<T> {
     index: usize,
-    /// The threads that one peer may occupy at once.
+    /// The threads that one client may occupy at once.
     max_turns: usize,
     state: Mutex<State<T>>,
     has_jobs: Condvar,
@@ -67,8 +67,8 @@ fn advance_times(time: &AtomicU64, mean: u64, member_count: usize, cost: u64) ->
 }
 
 impl<T> State<T> {
-    fn find_flow(&mut self, peer: &Arc<Peer>) -> Option<&mut Flow<T>> {
-        self.flows.iter_mut().find(|flow| Arc::ptr_eq(&flow.peer, peer))
+    fn find_flow(&mut self, client: &Arc<ClientConnection>) -> Option<&mut Flow<T>> {
+        self.flows.iter_mut().find(|flow| Arc::ptr_eq(&flow.client, client))
     }
 }
 
@@ -78,17 +78,17 @@ impl<T> FairQueue<T> {
         Self { index: id as usize, max_turns, state, has_jobs: Condvar::new() }
     }
 
-    pub fn push_job(&self, peer: &Arc<Peer>, job: T) {
+    pub fn push_job(&self, client: &Arc<ClientConnection>, job: T) {
         let mut state = self.state.lock();
-        match state.find_flow(peer) {
+        match state.find_flow(client) {
             Some(flow) => flow.jobs.push_back(job),
             None => {
-                let source = &peer.get_source().service_times[self.index];
+                let source = &client.get_source().service_times[self.index];
                 source.own.fetch_max(state.source_mean.saturating_sub(MAX_CREDIT), Relaxed);
                 let earliest_time = source.connection_mean.load(Relaxed).saturating_sub(MAX_CREDIT);
-                peer.virtual_times[self.index].fetch_max(earliest_time, Relaxed);
+                client.virtual_times[self.index].fetch_max(earliest_time, Relaxed);
                 state.flows.push(Flow {
-                    peer: peer.clone(),
+                    client: client.clone(),
                     jobs: [job].into(),
                     turn_count: 0,
                     resume_time: None,
@@ -99,8 +99,8 @@ impl<T> FairQueue<T> {
         self.has_jobs.notify_one();
     }
 
-    /// Blocks until a peer has its turn, and returns it with its first job. Returns `None` once the queue is closed.
-    pub fn wait_for_turn(&self) -> Option<(Arc<Peer>, T)> {
+    /// Blocks until a client has its turn, and returns it with its first job. Returns `None` once the queue is closed.
+    pub fn wait_for_turn(&self) -> Option<(Arc<ClientConnection>, T)> {
         let mut state = self.state.lock();
         while !state.is_closed {
             if let Some(turn) = self.start_turn(&mut state) {
@@ -115,11 +115,11 @@ impl<T> FairQueue<T> {
     }
 
     /// Like [`Self::wait_for_turn`], without waiting.
-    pub fn try_start_turn(&self) -> Option<(Arc<Peer>, T)> {
+    pub fn try_start_turn(&self) -> Option<(Arc<ClientConnection>, T)> {
         self.start_turn(&mut self.state.lock())
     }
 
-    fn start_turn(&self, state: &mut State<T>) -> Option<(Arc<Peer>, T)> {
+    fn start_turn(&self, state: &mut State<T>) -> Option<(Arc<ClientConnection>, T)> {
         for flow in &mut state.flows {
             flow.resume_time.take_if(|time| *time <= Instant::now());
         }
@@ -127,37 +127,46 @@ impl<T> FairQueue<T> {
         let is_ready = |flow: &&mut Flow<T>| {
             !flow.jobs.is_empty() && flow.turn_count < self.max_turns && flow.resume_time.is_none()
         };
-        let flow = state.flows.iter_mut().filter(is_ready).min_by_key(|Flow { peer, .. }| {
-            [&peer.get_source().service_times[self.index].own, &peer.virtual_times[self.index]]
+        let flow = state.flows.iter_mut().filter(is_ready).min_by_key(|Flow { client, .. }| {
+            [&client.get_source().service_times[self.index].own, &client.virtual_times[self.index]]
                 .map(|time| time.load(Relaxed))
         })?;
         flow.turn_count += 1;
-        Some((flow.peer.clone(), flow.jobs.pop_front()?))
+        Some((flow.client.clone(), flow.jobs.pop_front()?))
     }
 
-    /// Takes the next job of `peer`, which has its turn.
-    pub fn pop_job(&self, peer: &Arc<Peer>) -> Option<T> {
-        self.state.lock().find_flow(peer)?.jobs.pop_front()
+    /// Takes the next job of `client`, which has its turn.
+    pub fn pop_job(&self, client: &Arc<ClientConnection>) -> Option<T> {
+        self.state.lock().find_flow(client)?.jobs.pop_front()
     }
 
-    /// Charges `peer` for its turn, makes `unfinished_job` its next job, and serves it no more during `pause`.
-    pub fn end_turn(&self, peer: &Arc<Peer>, cost_us: u64, pause: Duration, unfinished_job: Option<T>) {
+    /// Charges `client` for its turn, makes `unfinished_job` its next job, and serves it no more during `pause`.
+    pub fn end_turn(
+        &self,
+        client: &Arc<ClientConnection>,
+        cost_us: u64,
+        pause: Duration,
+        unfinished_job: Option<T>,
+    ) {
         let mut guard = self.state.lock();
         let state = &mut *guard;
-        let source = &peer.get_source().service_times[self.index];
-        let sibling_count =
-            state.flows.iter().filter(|flow| Arc::ptr_eq(flow.peer.get_source(), peer.get_source())).count();
+        let source = &client.get_source().service_times[self.index];
+        let sibling_count = state
+            .flows
+            .iter()
+            .filter(|flow| Arc::ptr_eq(flow.client.get_source(), client.get_source()))
+            .count();
         let mut sources: SmallVec<[_; 16]> =
-            state.flows.iter().map(|flow| Arc::as_ptr(flow.peer.get_source())).collect();
+            state.flows.iter().map(|flow| Arc::as_ptr(flow.client.get_source())).collect();
         sources.sort_unstable();
         sources.dedup();
         let connection_mean = source.connection_mean.load(Relaxed);
         let next_mean =
-            advance_times(&peer.virtual_times[self.index], connection_mean, sibling_count, cost_us);
+            advance_times(&client.virtual_times[self.index], connection_mean, sibling_count, cost_us);
         source.connection_mean.store(next_mean, Relaxed);
         state.source_mean = advance_times(&source.own, state.source_mean, sources.len(), cost_us);
 
-        let flow = state.find_flow(peer).expect("a flow lasts while it has a turn");
+        let flow = state.find_flow(client).expect("a flow lasts while it has a turn");
         flow.turn_count -= 1;
         flow.resume_time = (!pause.is_zero()).then(|| Instant::now() + pause);
         unfinished_job.into_iter().for_each(|job| flow.jobs.push_front(job));
@@ -180,25 +189,25 @@ impl<T> FairQueue<T> {
 mod tests {
     use super::*;
     use crate::RpcConfig;
-    use crate::peer_table::{PeerTable, Registration};
+    use crate::client_table::{ClientTable, Registration};
 
-    fn register_peers<const N: usize>(hosts: [u8; N]) -> [Registration; N] {
-        let table = PeerTable::new(&RpcConfig::default());
-        hosts.map(|host| table.register_peer([10, 0, 0, host].into()))
+    fn register_clients<const N: usize>(hosts: [u8; N]) -> [Registration; N] {
+        let table = ClientTable::new(&RpcConfig::default());
+        hosts.map(|host| table.register_client([10, 0, 0, host].into()))
     }
 
-    /// Runs one job, which is a pair of a peer's index and a cost.
+    /// Runs one job, which is a pair of a client's index and a cost.
     fn run_job(queue: &FairQueue<(usize, u64)>) -> (usize, u64) {
-        let (peer, job) = queue.try_start_turn().unwrap();
-        queue.end_turn(&peer, job.1, Duration::ZERO, None);
+        let (client, job) = queue.try_start_turn().unwrap();
+        queue.end_turn(&client, job.1, Duration::ZERO, None);
         job
     }
 
     #[test]
     fn time_is_divided_among_addresses_and_then_connections_whatever_a_job_costs() {
-        let (queue, peers) = (FairQueue::new(QueueId::Reads, 1), register_peers([1, 2, 2, 2]));
+        let (queue, clients) = (FairQueue::new(QueueId::Reads, 1), register_clients([1, 2, 2, 2]));
         for (index, cost) in [100, 50, 1000, 7000].into_iter().enumerate() {
-            (0..40_000).for_each(|_| queue.push_job(&peers[index].0, (index, cost)));
+            (0..40_000).for_each(|_| queue.push_job(&clients[index].0, (index, cost)));
         }
         let mut totals = [0; 4];
         while totals.iter().sum::<u64>() < 6_000_000 {
@@ -212,13 +221,13 @@ mod tests {
 
     #[test]
     fn light_connection_passes_the_backlog_of_its_own_address() {
-        let (queue, peers) = (FairQueue::new(QueueId::Reads, 1), register_peers([1; 17]));
-        for (index, peer) in peers.iter().enumerate().skip(1) {
-            (0..1000).for_each(|_| queue.push_job(&peer.0, (index, 800)));
+        let (queue, clients) = (FairQueue::new(QueueId::Reads, 1), register_clients([1; 17]));
+        for (index, client) in clients.iter().enumerate().skip(1) {
+            (0..1000).for_each(|_| queue.push_job(&client.0, (index, 800)));
         }
         (0..200).for_each(|_| _ = run_job(&queue));
         for _ in 0..100 {
-            queue.push_job(&peers[0].0, (0, 5));
+            queue.push_job(&clients[0].0, (0, 5));
             assert_eq!(run_job(&queue).0, 0);
             (0..7).for_each(|_| _ = run_job(&queue));
         }
@@ -226,11 +235,11 @@ mod tests {
 
     #[test]
     fn new_connections_do_not_starve_an_old_one() {
-        let (queue, [old]) = (FairQueue::new(QueueId::Reads, 1), register_peers([1]));
+        let (queue, [old]) = (FairQueue::new(QueueId::Reads, 1), register_clients([1]));
         (0..1000).for_each(|_| queue.push_job(&old.0, (0, 1000)));
         let served_count = (0..1000).filter(|_| {
             if queue.state.lock().flows.iter().filter(|flow| !flow.jobs.is_empty()).count() == 1 {
-                queue.push_job(&old.0.table.register_peer([10, 0, 0, 1].into()).0, (1, 1000));
+                queue.push_job(&old.0.table.register_client([10, 0, 0, 1].into()).0, (1, 1000));
             }
             run_job(&queue).0 == 0
         });
@@ -239,12 +248,12 @@ mod tests {
 
     #[test]
     fn busy_or_paused_connection_gets_no_further_turn() {
-        let (queue, [peer]) = (FairQueue::new(QueueId::Reads, 2), register_peers([1]));
-        (0..4).for_each(|job| queue.push_job(&peer.0, job));
+        let (queue, [client]) = (FairQueue::new(QueueId::Reads, 2), register_clients([1]));
+        (0..4).for_each(|job| queue.push_job(&client.0, job));
         assert_eq!([(); 3].map(|()| queue.try_start_turn().map(|turn| turn.1)), [Some(0), Some(1), None]);
-        queue.end_turn(&peer.0, 1, Duration::ZERO, Some(0));
+        queue.end_turn(&client.0, 1, Duration::ZERO, Some(0));
         assert_eq!(queue.try_start_turn().map(|turn| turn.1), Some(0));
-        queue.end_turn(&peer.0, 1, Duration::from_secs(3600), None);
+        queue.end_turn(&client.0, 1, Duration::from_secs(3600), None);
         assert!(queue.try_start_turn().is_none());
     }
 }

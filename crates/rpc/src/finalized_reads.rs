@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::backend::{Backend, RpcResult};
+use crate::client::Charge;
 use crate::outbox::Outbox;
-use crate::peer::Charge;
 
 /// Encodes the response to a read, given the result of its barrier.
 pub(crate) type ReadResponder = Box<dyn FnOnce(&Backend, RpcResult<()>) -> Bytes + Send>;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::sync::mpsc;
 
 use crate::backend::Backend;
-use crate::peer_table::PeerTable;
+use crate::client_table::ClientTable;
 use crate::session::run_session;
 
 /// The messages that wait in each direction, as in a socket's buffer.
@@ -29,7 +29,7 @@ impl InternalSession {
         let writer = futures_util::sink::unfold(message_sender, |sender, frame: Frame| async move {
             sender.send(frame.into_data()).await.map(|()| sender)
         });
-        tokio::spawn(run_session(backend, PeerTable::build_internal_peer(), reader, Box::pin(writer)));
+        tokio::spawn(run_session(backend, ClientTable::build_internal_client(), reader, Box::pin(writer)));
         Self { requests, messages }
     }
 

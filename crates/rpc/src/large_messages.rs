@@ -16,7 +16,7 @@ use futures_util::FutureExt;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
-use crate::peer::Peer;
+use crate::client::ClientConnection;
 use crate::read_pool::ReadPool;
 
 /// A longer message is large. One of this length costs about as much as moving a poll to another thread.
@@ -29,44 +29,44 @@ thread_local! {
 
 /// Adds to the message bytes of a connection until it is dropped.
 pub(crate) struct LargeMessage {
-    peer: Arc<Peer>,
+    client: Arc<ClientConnection>,
     byte_count: usize,
 }
 
 impl LargeMessage {
     /// Counts a request of any length, because concurrent requests cost as much as one of their total length.
-    pub fn register_part(peer: &Arc<Peer>, byte_count: usize) -> Self {
-        peer.message_bytes.fetch_add(byte_count, Relaxed);
-        Self { peer: peer.clone(), byte_count }
+    pub fn register_part(client: &Arc<ClientConnection>, byte_count: usize) -> Self {
+        client.message_bytes.fetch_add(byte_count, Relaxed);
+        Self { client: client.clone(), byte_count }
     }
 
     /// Returns `None` if `byte_count` is small. It takes effect with the next poll of each task.
-    pub fn register_message(peer: &Arc<Peer>, byte_count: usize) -> Option<Self> {
-        (byte_count > MAX_SMALL_MESSAGE_BYTES).then(|| Self::register_part(peer, byte_count))
+    pub fn register_message(client: &Arc<ClientConnection>, byte_count: usize) -> Option<Self> {
+        (byte_count > MAX_SMALL_MESSAGE_BYTES).then(|| Self::register_part(client, byte_count))
     }
 
-    /// Like [`Self::register_message`], and continues the calling task of `peer` on the pool if the message is large.
-    pub async fn move_task(peer: &Arc<Peer>, byte_count: usize) -> Option<Self> {
-        let message = Self::register_message(peer, byte_count)?;
-        leave_runtime(peer).await;
+    /// Like [`Self::register_message`], and continues the calling task of `client` on the pool if the message is large.
+    pub async fn move_task(client: &Arc<ClientConnection>, byte_count: usize) -> Option<Self> {
+        let message = Self::register_message(client, byte_count)?;
+        leave_runtime(client).await;
         Some(message)
     }
 }
 
 impl Drop for LargeMessage {
     fn drop(&mut self) {
-        self.peer.message_bytes.fetch_sub(self.byte_count, Relaxed);
+        self.client.message_bytes.fetch_sub(self.byte_count, Relaxed);
     }
 }
 
-pub(crate) fn has_large_message(peer: &Peer) -> bool {
-    peer.message_bytes.load(Relaxed) > MAX_SMALL_MESSAGE_BYTES
+pub(crate) fn has_large_message(client: &ClientConnection) -> bool {
+    client.message_bytes.load(Relaxed) > MAX_SMALL_MESSAGE_BYTES
 }
 
-/// Ends the current poll if it runs on the runtime although `peer` has a large message.
-pub(crate) async fn leave_runtime(peer: &Peer) {
+/// Ends the current poll if it runs on the runtime although `client` has a large message.
+pub(crate) async fn leave_runtime(client: &ClientConnection) {
     poll_fn(|context| {
-        if !(IS_RUNTIME_POLL.get() && has_large_message(peer)) {
+        if !(IS_RUNTIME_POLL.get() && has_large_message(client)) {
             return Poll::Ready(());
         }
         context.waker().wake_by_ref();
@@ -85,17 +85,17 @@ impl Wake for WakeSignal {
     }
 }
 
-/// Polls `task` on the current runtime, or on `pool` while `peer` has a large message. `task` must not block.
+/// Polls `task` on the current runtime, or on `pool` while `client` has a large message. `task` must not block.
 pub(crate) async fn run_connection_task<T: Send + 'static>(
     pool: &ReadPool,
-    peer: &Arc<Peer>,
+    client: &Arc<ClientConnection>,
     task: impl Future<Output = T> + Send + 'static,
 ) -> T {
     // A panic must end the task, and not a thread of the pool.
     let mut task = Box::pin(AssertUnwindSafe(task).catch_unwind());
     let result = loop {
         let poll_on_runtime = |context: &mut Context<'_>| {
-            if has_large_message(peer) {
+            if has_large_message(client) {
                 return Poll::Ready(None);
             }
             IS_RUNTIME_POLL.set(true);
@@ -112,7 +112,7 @@ pub(crate) async fn run_connection_task<T: Send + 'static>(
             let _runtime_context = runtime.enter();
             (task.poll_unpin(&mut Context::from_waker(&waker)), task)
         };
-        match pool.run_job(peer, poll_on_pool).await {
+        match pool.run_job(client, poll_on_pool).await {
             (Poll::Ready(result), _) => break result,
             (Poll::Pending, pending_task) => task = pending_task,
         }

@@ -22,10 +22,10 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::RpcConfig;
 use crate::backend::{Backend, check_limit};
+use crate::client_table::{ClientTable, Registration};
 use crate::dispatch::handle_message;
 use crate::large_messages::{LargeMessage, run_connection_task};
 use crate::origin::check_origin;
-use crate::peer_table::{PeerTable, Registration};
 use crate::responder::{Reply, Responder};
 use crate::session::run_session;
 
@@ -49,7 +49,7 @@ pub async fn serve_routes(listener: TcpListener, router: Router, max_connections
     accept_connections(
         listener,
         router,
-        &PeerTable::new(&RpcConfig { max_connections, ..RpcConfig::default() }),
+        &ClientTable::new(&RpcConfig { max_connections, ..RpcConfig::default() }),
         None,
     )
     .await
@@ -59,13 +59,13 @@ pub async fn serve_routes(listener: TcpListener, router: Router, max_connections
 pub(crate) async fn accept_connections(
     listener: TcpListener,
     router: Router,
-    peers: &Arc<PeerTable>,
+    clients: &Arc<ClientTable>,
     backend: Option<&Arc<Backend>>,
 ) -> ! {
     loop {
         match listener.accept().await {
             Ok((socket, address)) => {
-                let registration = peers.register_peer(address.ip()).into();
+                let registration = clients.register_client(address.ip()).into();
                 tokio::spawn(serve_connection(
                     socket,
                     address.ip(),
@@ -102,7 +102,7 @@ async fn serve_connection(
     if let Err(error) = configure_socket(&socket) {
         return tracing::debug!(%error, "cannot configure an RPC connection");
     }
-    let (router, peer) = (TowerToHyperService::new(router), registration.0.clone());
+    let (router, client) = (TowerToHyperService::new(router), registration.0.clone());
     let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
         let forwarded_address =
             request.headers().get("x-real-ip").and_then(|value| value.to_str().ok()?.parse().ok());
@@ -118,13 +118,13 @@ async fn serve_connection(
         .with_upgrades();
     let connection = async {
         match &backend {
-            Some(backend) => run_connection_task(&backend.message_pool, &peer, connection).await,
+            Some(backend) => run_connection_task(&backend.message_pool, &client, connection).await,
             None => connection.await,
         }
     };
     tokio::select! {
         result = connection => result.unwrap_or_else(|error| tracing::debug!(%error, "an RPC connection failed")),
-        _ = peer.eviction.wait() => {}
+        _ = client.eviction.wait() => {}
     }
 }
 
@@ -150,11 +150,11 @@ async fn answer_post(
     headers: HeaderMap,
     body: Body,
 ) -> Response {
-    let peer = &registration.0;
+    let client = &registration.0;
     let read_body = async {
         let length = headers.get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
         check_limit("the request length", length.unwrap_or(0), MAX_REQUEST_BYTES)?;
-        let _large_body = LargeMessage::move_task(peer, length.unwrap_or(MAX_REQUEST_BYTES)).await;
+        let _large_body = LargeMessage::move_task(client, length.unwrap_or(MAX_REQUEST_BYTES)).await;
         let bytes =
             tokio::time::timeout(INACTIVITY_TIMEOUT, axum::body::to_bytes(body, MAX_REQUEST_BYTES)).await;
         bytes.ok().and_then(Result::ok).ok_or_else(|| {
@@ -163,16 +163,16 @@ async fn answer_post(
         })
     };
     let (status, reply) = match read_body.await {
-        Ok(text) => (StatusCode::OK, handle_message(&backend, peer, &text).await),
+        Ok(text) => (StatusCode::OK, handle_message(&backend, client, &text).await),
         Err(error) => (
             StatusCode::PAYLOAD_TOO_LARGE,
-            Some(Reply::Single(Responder::new(peer, None).encode_error(error))),
+            Some(Reply::Single(Responder::new(client, None).encode_error(error))),
         ),
     };
     let Some(reply) = reply else { return StatusCode::NO_CONTENT.into_response() };
     let response_bytes = reply.as_responses().iter().map(|response| response.len()).sum();
-    let large_reply = LargeMessage::move_task(peer, response_bytes).await;
-    reply.as_responses().iter().for_each(|response| backend.observe_answer(peer, response));
+    let large_reply = LargeMessage::move_task(client, response_bytes).await;
+    reply.as_responses().iter().for_each(|response| backend.observe_answer(client, response));
     let parts = reply.into_parts();
     let length = parts.iter().map(|part| part.len()).sum::<usize>();
     let headers = [

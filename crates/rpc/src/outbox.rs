@@ -8,7 +8,7 @@ use mesa_api::ServerMessage;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::peer::{Peer, Resource};
+use crate::client::{ClientConnection, Resource};
 use crate::responder::encode_notification;
 
 /// Producers that can wait do so above this backlog.
@@ -33,7 +33,7 @@ struct Backlog {
 
 /// A bounded queue of messages to one client. Pushing never blocks.
 pub(crate) struct Outbox {
-    pub peer: Arc<Peer>,
+    pub client: Arc<ClientConnection>,
     backlog: Mutex<Backlog>,
     has_messages: Notify,
     has_capacity: Notify,
@@ -41,16 +41,16 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(peer: Arc<Peer>) -> Self {
+    pub fn new(client: Arc<ClientConnection>) -> Self {
         let [has_messages, has_capacity, has_closed] = Default::default();
-        Self { peer, backlog: Mutex::default(), has_messages, has_capacity, has_closed }
+        Self { client, backlog: Mutex::default(), has_messages, has_capacity, has_closed }
     }
 
     /// Queues `message`, or closes the outbox if the backlog is over its limit.
     pub fn push_message(&self, message: Bytes) {
         let mut backlog = self.backlog.lock();
         let is_over_share = backlog.byte_count > MAX_BACKLOG_BYTES_UNDER_PRESSURE
-            && !self.peer.has_share(Resource::ResponseBytes, 0);
+            && !self.client.has_share(Resource::ResponseBytes, 0);
         if backlog.is_closed || backlog.byte_count > MAX_BACKLOG_BYTES || is_over_share {
             *backlog = Backlog { is_closed: true, ..Backlog::default() };
             return self.has_closed.notify_one();
@@ -62,7 +62,7 @@ impl Outbox {
     }
 
     pub fn push_notification(&self, message: &ServerMessage) {
-        self.push_message(encode_notification(&self.peer, message));
+        self.push_message(encode_notification(&self.client, message));
     }
 
     /// Drops the backlog and every later message.

@@ -15,8 +15,8 @@ use mesa_types::state::AccountProof;
 use mesa_types::{BlockResult, Hash, ValidatorSet};
 
 use crate::backend::{Backend, RpcResult, build_not_found_error};
+use crate::client::ClientConnection;
 use crate::history::HistoryRead;
-use crate::peer::Peer;
 use crate::state::StateRead;
 
 /// A list of set proofs ends with the one that exceeds this size.
@@ -92,11 +92,11 @@ impl HistoryRead for GetReceiptProof {
 /// Proves the account at the executed tip, and repeats until that block is confirmed. Returns the block's height.
 async fn wait_for_confirmed_proof(
     backend: &Backend,
-    peer: &Peer,
+    client: &ClientConnection,
     method: &GetAccountProof,
 ) -> RpcResult<(u64, AccountProof)> {
     loop {
-        let permit = peer.proof_permits.acquire().await;
+        let permit = client.proof_permits.acquire().await;
         let first_height = backend.get_context(Commitment::Confirmed).height;
         let proof = backend.node.prove_account(method.account).await?;
         drop(permit);
@@ -114,12 +114,12 @@ async fn wait_for_confirmed_proof(
 
 pub(crate) async fn prove_account(
     backend: &Arc<Backend>,
-    peer: &Arc<Peer>,
+    client: &Arc<ClientConnection>,
     method: GetAccountProof,
     commitment: Commitment,
 ) -> RpcResult<Response<AccountProofInfo>> {
     let wait = async {
-        let (height, proof) = wait_for_confirmed_proof(backend, peer, &method).await?;
+        let (height, proof) = wait_for_confirmed_proof(backend, client, &method).await?;
         backend.wait_for_tip(commitment, |tip| tip.height >= height).await;
         RpcResult::Ok((height, proof))
     };
@@ -127,7 +127,7 @@ pub(crate) async fn prove_account(
     let (height, proof) = tokio::time::timeout(timeout, wait).await.map_err(|_| {
         RpcError::new(ErrorCode::Timeout, format!("the proven block was not {commitment} within {timeout:?}"))
     })??;
-    let block = backend.run_read(peer, move |backend| prove_result(backend, height, commitment)).await?;
+    let block = backend.run_read(client, move |backend| prove_result(backend, height, commitment)).await?;
     let state = &proof.commitment;
     let tables = [state.wallets, state.accounts, state.assets, state.holds, state.markets];
     let context = Context { slot: block.header.slot, height, commitment };

@@ -7,8 +7,8 @@ use mesa_served_check::get_thread_cpu_time;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::client::ClientConnection;
 use crate::fair_queue::{FairQueue, QueueId};
-use crate::peer::Peer;
 
 /// Reads yield the CPU to admission, consensus and the network, as the executors' workers do.
 const NICE_VALUE: i32 = 10;
@@ -42,19 +42,19 @@ impl ReadPool {
         Self { queue, internal_cpu_time }
     }
 
-    /// Queues `job`, which must hold a part of a bounded resource of `peer`.
-    pub fn push_job(&self, peer: &Arc<Peer>, job: impl FnOnce() + Send + 'static) {
-        self.queue.push_job(peer, Box::new(job));
+    /// Queues `job`, which must hold a part of a bounded resource of `client`.
+    pub fn push_job(&self, client: &Arc<ClientConnection>, job: impl FnOnce() + Send + 'static) {
+        self.queue.push_job(client, Box::new(job));
     }
 
     /// Returns the output of `job`. If the future is dropped before its turn, the job does not run.
     pub async fn run_job<T: Send + 'static>(
         &self,
-        peer: &Arc<Peer>,
+        client: &Arc<ClientConnection>,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (sender, receiver) = oneshot::channel();
-        self.push_job(peer, move || {
+        self.push_job(client, move || {
             if !sender.is_closed() {
                 sender.send(job()).ok();
             }
@@ -67,13 +67,13 @@ fn run_jobs(queue: &FairQueue<Job>, internal_cpu_time: &Mutex<Duration>) {
     if let Err(error) = rustix::process::nice(NICE_VALUE) {
         tracing::warn!(%error, "cannot lower a read thread's priority");
     }
-    while let Some((peer, job)) = queue.wait_for_turn() {
+    while let Some((client, job)) = queue.wait_for_turn() {
         let start = Instant::now();
-        let start_cpu_time = peer.table.is_internal.then(get_thread_cpu_time);
+        let start_cpu_time = client.table.is_internal.then(get_thread_cpu_time);
         job();
         if let Some(start_cpu_time) = start_cpu_time {
             *internal_cpu_time.lock() += get_thread_cpu_time() - start_cpu_time;
         }
-        queue.end_turn(&peer, start.elapsed().as_micros() as u64, Duration::ZERO, None);
+        queue.end_turn(&client, start.elapsed().as_micros() as u64, Duration::ZERO, None);
     }
 }

@@ -8,9 +8,9 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 
 use crate::backend::{Backend, RpcResult};
+use crate::client::{Charge, ClientConnection, Resource};
 use crate::freshness::ReadSemantics;
 use crate::large_messages::LargeMessage;
-use crate::peer::{Charge, Peer, Resource};
 
 /// A result up to this length is sent even if the connection has used its share of the response memory.
 const SMALL_RESPONSE_BYTES: usize = 8 << 10;
@@ -27,15 +27,19 @@ impl AsRef<[u8]> for ChargedBuffer {
     }
 }
 
-/// Charges `buffer` to `peer` until the result is dropped.
-pub(crate) fn charge_buffer(peer: &Arc<Peer>, buffer: Vec<u8>) -> Bytes {
-    let large_message = LargeMessage::register_message(peer, buffer.len());
-    wrap_buffer(peer, buffer, large_message)
+/// Charges `buffer` to `client` until the result is dropped.
+pub(crate) fn charge_buffer(client: &Arc<ClientConnection>, buffer: Vec<u8>) -> Bytes {
+    let large_message = LargeMessage::register_message(client, buffer.len());
+    wrap_buffer(client, buffer, large_message)
 }
 
-fn wrap_buffer(peer: &Arc<Peer>, buffer: Vec<u8>, large_message: Option<LargeMessage>) -> Bytes {
+fn wrap_buffer(
+    client: &Arc<ClientConnection>,
+    buffer: Vec<u8>,
+    large_message: Option<LargeMessage>,
+) -> Bytes {
     Bytes::from_owner(ChargedBuffer {
-        _charge: peer.force_charge(Resource::ResponseBytes, buffer.capacity()),
+        _charge: client.force_charge(Resource::ResponseBytes, buffer.capacity()),
         _large_message: large_message,
         buffer,
     })
@@ -49,7 +53,7 @@ fn encode_json(value: &impl Serialize) -> Vec<u8> {
     buffer
 }
 
-pub(crate) fn encode_notification(peer: &Arc<Peer>, message: &ServerMessage) -> Bytes {
+pub(crate) fn encode_notification(client: &Arc<ClientConnection>, message: &ServerMessage) -> Bytes {
     #[derive(Serialize)]
     struct Envelope<'a> {
         jsonrpc: &'static str,
@@ -59,22 +63,22 @@ pub(crate) fn encode_notification(peer: &Arc<Peer>, message: &ServerMessage) -> 
     let buffer = encode_json(&Envelope { jsonrpc: "2.0", message });
     match message {
         // Streams keep the runtime's priority. These are far shorter than the transactions that they answer.
-        ServerMessage::Outcomes(_) | ServerMessage::Refusals(_) => wrap_buffer(peer, buffer, None),
-        _ => charge_buffer(peer, buffer),
+        ServerMessage::Outcomes(_) | ServerMessage::Refusals(_) => wrap_buffer(client, buffer, None),
+        _ => charge_buffer(client, buffer),
     }
 }
 
 /// Where a response goes.
 #[derive(Clone)]
 pub(crate) struct Responder {
-    pub peer: Arc<Peer>,
+    pub client: Arc<ClientConnection>,
     /// `None` if the request's id could not be read.
     id: Option<Box<RawValue>>,
 }
 
 impl Responder {
-    pub fn new(peer: &Arc<Peer>, id: Option<&RawValue>) -> Self {
-        Self { peer: peer.clone(), id: id.map(ToOwned::to_owned) }
+    pub fn new(client: &Arc<ClientConnection>, id: Option<&RawValue>) -> Self {
+        Self { client: client.clone(), id: id.map(ToOwned::to_owned) }
     }
 
     /// Encodes the result of `read`, which a stale validator marks, or withholds if it denies an existence.
@@ -113,11 +117,11 @@ impl Responder {
         let buffer = encode_json(&Envelope { jsonrpc: "2.0", id: self.id.as_deref(), result, error });
         if result.is_some()
             && buffer.len() > SMALL_RESPONSE_BYTES
-            && let Err(error) = self.peer.check_share(Resource::ResponseBytes, buffer.len())
+            && let Err(error) = self.client.check_share(Resource::ResponseBytes, buffer.len())
         {
             return self.encode_error(error);
         }
-        charge_buffer(&self.peer, buffer)
+        charge_buffer(&self.client, buffer)
     }
 }
 
@@ -149,13 +153,13 @@ impl Reply {
     }
 
     /// Returns the JSON text. A batch is copied once, and each of its responses is freed as it is copied.
-    pub fn into_message(self, peer: &Arc<Peer>) -> Bytes {
+    pub fn into_message(self, client: &Arc<ClientConnection>) -> Bytes {
         if let Self::Single(response) = self {
             return response;
         }
         let parts = self.into_parts();
         let mut buffer = Vec::with_capacity(parts.iter().map(Bytes::len).sum());
         parts.into_iter().for_each(|part| buffer.extend_from_slice(&part));
-        charge_buffer(peer, buffer)
+        charge_buffer(client, buffer)
     }
 }

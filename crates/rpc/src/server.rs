@@ -17,12 +17,12 @@ use tokio::sync::watch;
 use crate::admission::AdmissionQueue;
 use crate::backend::Backend;
 use crate::block_time::BlockClock;
+use crate::client::{ClientConnection, Source};
+use crate::client_table::ClientTable;
 use crate::dispatch::handle_message;
 use crate::fair_queue::QueueId;
 use crate::freshness::Freshness;
 use crate::listener::{accept_connections, build_routes};
-use crate::peer::{Peer, Source};
-use crate::peer_table::PeerTable;
 use crate::read_pool::ReadPool;
 use crate::topics::BlockCache;
 use crate::tracker::Tracker;
@@ -37,7 +37,7 @@ pub type AnswerObserver = Box<dyn Fn(&[u8]) + Send + Sync>;
 pub struct RpcServer {
     backend: Arc<Backend>,
     /// The callers of [`Self::handle_message`], which count as one client.
-    local_peer: Arc<Peer>,
+    local_client: Arc<ClientConnection>,
 }
 
 impl RpcServer {
@@ -62,7 +62,7 @@ impl RpcServer {
                 "rpc-message",
                 config.read_threads.div_ceil(2),
             ),
-            peers: PeerTable::new(&config),
+            clients: ClientTable::new(&config),
             block_cache: BlockCache::new(),
             block_clock: BlockClock::new(&genesis),
             freshness: Freshness::new(config.stall_timeout),
@@ -79,21 +79,25 @@ impl RpcServer {
             store,
             node,
         });
-        let local_peer = Peer::new(&backend.peers, Source::new(None));
-        Self { backend, local_peer }
+        let local_client = ClientConnection::new(&backend.clients, Source::new(None));
+        Self { backend, local_client }
     }
 
     /// Serves the API on `/` until the future is dropped.
     pub async fn serve_connections(self, listener: TcpListener) {
         tokio::select! {
-            never = accept_connections(listener, build_routes(self.backend.clone()), &self.backend.peers, Some(&self.backend)) => never,
+            never = accept_connections(listener, build_routes(self.backend.clone()), &self.backend.clients, Some(&self.backend)) => never,
             never = self.backend.verify_progress() => never,
         }
     }
 
     /// Answers one JSON-RPC message as an HTTP POST would. A notification has no response.
     pub async fn handle_message(&self, message: &[u8]) -> Option<Bytes> {
-        Some(handle_message(&self.backend, &self.local_peer, message).await?.into_message(&self.local_peer))
+        Some(
+            handle_message(&self.backend, &self.local_client, message)
+                .await?
+                .into_message(&self.local_client),
+        )
     }
 
     /// Opens a session for the validator's own checks, on the current runtime. It is never evicted or closed as idle.

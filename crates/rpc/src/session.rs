@@ -15,11 +15,11 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
 use crate::backend::{Backend, RpcResult, check_limit};
+use crate::client::{ClientConnection, Resource};
 use crate::dispatch::{handle_message, prepare_finalized_read};
 use crate::finalized_reads::FinalizedReads;
 use crate::large_messages::{LargeMessage, has_large_message, leave_runtime, run_connection_task};
 use crate::outbox::Outbox;
-use crate::peer::{Peer, Resource};
 use crate::request::{Call, Message};
 use crate::responder::{Responder, encode_notification};
 use crate::stream::TransactionStream;
@@ -34,7 +34,7 @@ const EVICTION_TIMEOUT: Duration = Duration::from_millis(100);
 
 struct Session {
     backend: Arc<Backend>,
-    peer: Arc<Peer>,
+    client: Arc<ClientConnection>,
     cost_since_yield: u32,
     outbox: Arc<Outbox>,
     finalized_reads: Arc<FinalizedReads>,
@@ -53,25 +53,25 @@ impl<T: Stream<Item = Result<Frame, axum::Error>> + Unpin> FrameReader for T {}
 
 pub(crate) async fn run_session(
     backend: Arc<Backend>,
-    peer: Arc<Peer>,
+    client: Arc<ClientConnection>,
     reader: impl FrameReader + Send + 'static,
     writer: impl Sink<Frame> + Unpin + Send + 'static,
 ) {
-    let session = serve_session(backend.clone(), peer.clone(), reader, writer);
-    run_connection_task(&backend.message_pool, &peer, session).await
+    let session = serve_session(backend.clone(), client.clone(), reader, writer);
+    run_connection_task(&backend.message_pool, &client, session).await
 }
 
 async fn serve_session(
     backend: Arc<Backend>,
-    peer: Arc<Peer>,
+    client: Arc<ClientConnection>,
     reader: impl FrameReader,
     mut writer: impl Sink<Frame> + Unpin,
 ) {
-    let outbox = Arc::new(Outbox::new(peer.clone()));
+    let outbox = Arc::new(Outbox::new(client.clone()));
     let finalized_reads = Arc::new(FinalizedReads::default());
     let session = Session {
         backend: backend.clone(),
-        peer: peer.clone(),
+        client: client.clone(),
         cost_since_yield: 0,
         outbox: outbox.clone(),
         finalized_reads: finalized_reads.clone(),
@@ -85,19 +85,19 @@ async fn serve_session(
     let error = tokio::select! {
         // `answer_reads` must be polled after `read_requests`, which queues reads without a wake-up.
         biased;
-        error = peer.eviction.wait() => Some(error.clone()),
+        error = client.eviction.wait() => Some(error.clone()),
         error = session.read_requests(reader) => error,
         never = finalized_reads.answer_reads(&backend, &outbox) => never,
         error = write_outbox(&backend, &outbox, &mut writer) => error,
         () = outbox.wait_for_overflow() => Some(build_slow_consumer_error("its backlog exceeded the limit")),
-        error = peer.wait_until_idle(idle_timeout), if !peer.table.is_internal => Some(error),
+        error = client.wait_until_idle(idle_timeout), if !client.table.is_internal => Some(error),
     };
     drop(finalized_reads);
     outbox.close();
     let close = async {
         if let Some(error) = error {
             let termination = ServerMessage::Termination(Termination { subscription: None, error });
-            writer.feed(to_frame(encode_notification(&peer, &termination))).await?;
+            writer.feed(to_frame(encode_notification(&client, &termination))).await?;
         }
         writer.close().await
     };
@@ -105,7 +105,7 @@ async fn serve_session(
     tokio::select! {
         biased;
         _ = timeout(backend.config.write_timeout, close) => {}
-        () = peer.eviction.wait().then(|_| tokio::time::sleep(EVICTION_TIMEOUT)) => {}
+        () = client.eviction.wait().then(|_| tokio::time::sleep(EVICTION_TIMEOUT)) => {}
     }
 }
 
@@ -122,11 +122,11 @@ async fn write_outbox(
     let write_timeout = backend.config.write_timeout;
     loop {
         let messages = outbox.take_messages().await;
-        leave_runtime(&outbox.peer).await;
+        leave_runtime(&outbox.client).await;
         // The library copies each message, and `messages` keeps the copies charged until they are written.
         let write = async {
             for json in messages.iter().filter(|json| !json.is_empty()) {
-                backend.observe_answer(&outbox.peer, json);
+                backend.observe_answer(&outbox.client, json);
                 writer.feed(to_frame(json.clone())).await?;
             }
             writer.flush().await
@@ -138,7 +138,7 @@ async fn write_outbox(
             }
         }
         // The pool has no cooperative budget, so this bounds one poll.
-        if has_large_message(&outbox.peer) {
+        if has_large_message(&outbox.client) {
             drop(messages);
             tokio::task::yield_now().await;
         }
@@ -155,7 +155,7 @@ impl Session {
         loop {
             self.outbox.wait_for_capacity().await;
             let frame = reader.next().await?;
-            self.peer.record_activity();
+            self.client.record_activity();
             match frame {
                 Ok(Frame::Text(text)) => self.handle_text(text.into()).await,
                 Ok(Frame::Binary(bytes)) => self.handle_text(bytes).await,
@@ -180,11 +180,11 @@ impl Session {
     async fn handle_text(&mut self, text: Bytes) {
         self.cost_since_yield += (text.len() as u32).max(YIELD_INTERVAL_BYTES / 64);
         if self.stream.is_none() {
-            self.large_request = LargeMessage::move_task(&self.peer, text.len()).await;
+            self.large_request = LargeMessage::move_task(&self.client, text.len()).await;
         }
         let is_streamed = self.start_request(&text).await;
         self.large_request =
-            if is_streamed { None } else { LargeMessage::register_message(&self.peer, text.len()) };
+            if is_streamed { None } else { LargeMessage::register_message(&self.client, text.len()) };
     }
 
     /// Returns whether `text` was a valid call of `streamTransactions`.
@@ -192,7 +192,7 @@ impl Session {
         let message = match Message::parse(text) {
             Ok(message) => message,
             Err(error) => {
-                self.outbox.push_message(Responder::new(&self.peer, None).encode_error(error));
+                self.outbox.push_message(Responder::new(&self.client, None).encode_error(error));
                 return false;
             }
         };
@@ -214,16 +214,16 @@ impl Session {
         let is_streamed = result.is_ok() && call.method == StreamTransactions::NAME;
         // An invalid notification gets an error too, or its sender would wait for outcomes forever.
         if let Err(error) = result {
-            self.outbox.push_message(Responder::new(&self.peer, call.id).encode_error(error));
+            self.outbox.push_message(Responder::new(&self.client, call.id).encode_error(error));
         }
         is_streamed
     }
 
     fn start_call(&mut self, call: &Call<'_>, text: &[u8], permit: OwnedSemaphorePermit) {
-        if let Some(respond) = prepare_finalized_read(&self.peer, call)
-            && self.peer.has_share(Resource::RequestBytes, permit.num_permits())
+        if let Some(respond) = prepare_finalized_read(&self.client, call)
+            && self.client.has_share(Resource::RequestBytes, permit.num_permits())
         {
-            let charge = self.peer.force_charge(Resource::RequestBytes, permit.num_permits());
+            let charge = self.client.force_charge(Resource::RequestBytes, permit.num_permits());
             self.finalized_reads.push_read(respond, (permit, charge));
         } else {
             self.spawn_call(text, permit);
@@ -234,13 +234,14 @@ impl Session {
         // A copy, because `text` would keep the socket's whole read buffer allocated.
         let (backend, outbox, text) = (self.backend.clone(), self.outbox.clone(), text.to_vec());
         let answer_call = async move {
-            if let Some(reply) = handle_message(&backend, &outbox.peer, &text).await {
-                outbox.push_message(reply.into_message(&outbox.peer));
+            if let Some(reply) = handle_message(&backend, &outbox.client, &text).await {
+                outbox.push_message(reply.into_message(&outbox.client));
             }
             drop(permit);
         };
-        let (backend, peer) = (self.backend.clone(), self.peer.clone());
-        self.tasks.spawn(async move { run_connection_task(&backend.message_pool, &peer, answer_call).await });
+        let (backend, client) = (self.backend.clone(), self.client.clone());
+        self.tasks
+            .spawn(async move { run_connection_task(&backend.message_pool, &client, answer_call).await });
     }
 
     fn send_response<T: serde::Serialize>(
@@ -250,7 +251,7 @@ impl Session {
     ) {
         if call.id.is_some() {
             self.outbox.push_message(
-                Responder::new(&self.peer, call.id).encode_response(Ok(build_response()), None),
+                Responder::new(&self.client, call.id).encode_response(Ok(build_response()), None),
             );
         }
     }
@@ -281,8 +282,8 @@ impl Session {
             ));
         }
         check_limit("the subscription count", self.subscriptions.len() + 1, MAX_CONNECTION_SUBSCRIPTIONS)?;
-        let charge = self.peer.try_charge(Resource::Subscriptions, 1)?;
-        let subscription = Subscription::prepare(&self.backend, &self.peer, request).await?;
+        let charge = self.client.try_charge(Resource::Subscriptions, 1)?;
+        let subscription = Subscription::prepare(&self.backend, &self.client, request).await?;
         self.send_response(call, || subscription.build_response());
         let notifications = subscription.send_notifications(self.backend.clone(), self.outbox.clone());
         let task = self.tasks.spawn(async move {

@@ -45,18 +45,18 @@ pub struct RpcStatistics {
 
 impl Backend {
     pub fn get_statistics(&self) -> RpcStatistics {
-        let (peers, admission) = (&self.peers, &self.admission_queue.counters);
+        let (clients, admission) = (&self.clients, &self.admission_queue.counters);
         RpcStatistics {
-            connection_count: peers.count_connections() as u64,
-            max_connections: peers.max_connections as u64,
+            connection_count: clients.count_connections() as u64,
+            max_connections: clients.max_connections as u64,
             resources: Resource::ALL.map(|resource| ResourceStatistics {
                 resource,
-                used: peers.usage[resource as usize].load(Relaxed) as u64,
-                capacity: peers.capacities[resource as usize] as u64,
-                refusal_count: peers.refusal_counts[resource as usize].load(Relaxed),
+                used: clients.usage[resource as usize].load(Relaxed) as u64,
+                capacity: clients.capacities[resource as usize] as u64,
+                refusal_count: clients.refusal_counts[resource as usize].load(Relaxed),
             }),
-            eviction_count: peers.eviction_count.load(Relaxed),
-            idle_timeout_count: peers.idle_timeout_count.load(Relaxed),
+            eviction_count: clients.eviction_count.load(Relaxed),
+            idle_timeout_count: clients.idle_timeout_count.load(Relaxed),
             refused_origin_count: self.refused_origin_count.load(Relaxed),
             admitted_count: admission.admitted.load(Relaxed),
             overloaded_count: admission.overloaded.load(Relaxed),

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::backend::{Backend, RpcResult};
+use crate::client::Resource;
 use crate::outbox::Outbox;
-use crate::peer::Resource;
 use crate::statuses::{FinalStatus, LOOKUP_BATCH_SIZE};
 use crate::submission::unwrap_transactions;
 use crate::tracker::{Ending, FinalitySink, OutcomeSink};
@@ -49,9 +49,9 @@ impl TransactionStream {
     ) -> RpcResult<()> {
         let (first_sequence, transactions) =
             (params.first_sequence, unwrap_transactions(params.transactions)?);
-        let (peer, transaction_count) = (&self.outbox.peer, transactions.len());
+        let (client, transaction_count) = (&self.outbox.client, transactions.len());
         let sink = Arc::downgrade(self) as _;
-        let target = backend.tracker.create_target(sink, peer, params.early_outcomes);
+        let target = backend.tracker.create_target(sink, client, params.early_outcomes);
         let (stream, job_backend, permit) = (self.clone(), backend.clone(), Arc::new(permit));
         let handle_slice = move |first_index, transactions: &[Bytes], results| {
             let first_sequence = first_sequence.wrapping_add(first_index);
@@ -63,8 +63,8 @@ impl TransactionStream {
                 let (weak_stream, backend, keys) =
                     (Arc::downgrade(&stream), job_backend.clone(), keys.to_vec());
                 let permit = permit.clone();
-                let charge = target.peer.force_charge(Resource::AwaitedTransactions, keys.len());
-                job_backend.read_pool.push_job(&target.peer, move || {
+                let charge = target.client.force_charge(Resource::AwaitedTransactions, keys.len());
+                job_backend.read_pool.push_job(&target.client, move || {
                     if let Some(stream) = weak_stream.upgrade() {
                         stream.report_ended(&backend, &keys);
                     }
@@ -72,9 +72,9 @@ impl TransactionStream {
                 });
             }
         };
-        let result = backend.tracker.check_capacity(peer, transaction_count);
+        let result = backend.tracker.check_capacity(client, transaction_count);
         if let Err(error) =
-            result.and_then(|()| backend.admission_queue.push_job(peer, transactions, handle_slice))
+            result.and_then(|()| backend.admission_queue.push_job(client, transactions, handle_slice))
         {
             let sequences =
                 (0..transaction_count as u64).map(|offset| first_sequence.wrapping_add(offset)).collect();

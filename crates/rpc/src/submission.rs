@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use crate::backend::{Backend, RpcResult, check_limit, retry_outdated, to_context, to_level};
-use crate::peer::Peer;
+use crate::client::ClientConnection;
 use crate::records::EventBudget;
 use crate::statuses::{LOOKUP_BATCH_SIZE, PENDING, UncheckedResult, is_open};
 use crate::tracker::{Ending, OutcomeSink, OutcomeTarget};
@@ -28,17 +28,17 @@ pub(crate) fn unwrap_transactions(transactions: Vec<Base64>) -> RpcResult<Vec<By
 /// Passes `transactions` to the node. Returns each one's result, or `None` if `target` will get it.
 async fn admit_transactions(
     backend: &Arc<Backend>,
-    peer: &Arc<Peer>,
+    client: &Arc<ClientConnection>,
     transactions: Vec<Bytes>,
     target: Option<Arc<OutcomeTarget>>,
 ) -> RpcResult<(Vec<Option<UncheckedResult>>, EventBudget)> {
     if target.is_some() {
-        backend.tracker.check_capacity(peer, transactions.len())?;
+        backend.tracker.check_capacity(client, transactions.len())?;
     }
     let (mut results, mut ended) = (Vec::from_iter(transactions.iter().map(|_| None)), Vec::new());
     // The batch size bounds the channel.
     let ((sender, mut slices), job_backend) = (mpsc::unbounded_channel(), backend.clone());
-    backend.admission_queue.push_job(peer, transactions, move |first_index, transactions, results| {
+    backend.admission_queue.push_job(client, transactions, move |first_index, transactions, results| {
         sender
             .send(job_backend.classify_submissions(first_index, transactions, results, target.as_ref()))
             .ok();
@@ -54,14 +54,14 @@ async fn admit_transactions(
         }
         ended.append(&mut slice.ended);
     }
-    let budget = look_up_endings(backend, peer, &ended, &mut results, EventBudget::new()).await?;
+    let budget = look_up_endings(backend, client, &ended, &mut results, EventBudget::new()).await?;
     Ok((results, budget))
 }
 
 /// Sets the `results` of `submissions`, which the confirmed chain has ended. Returns what remains of `budget`.
 async fn look_up_endings(
     backend: &Arc<Backend>,
-    peer: &Arc<Peer>,
+    client: &Arc<ClientConnection>,
     submissions: &[Submission],
     results: &mut [Option<UncheckedResult>],
     mut budget: EventBudget,
@@ -72,7 +72,7 @@ async fn look_up_endings(
             let (_, audits) = job_backend.audit_nonces(&job_submissions, Commitment::Confirmed)?;
             RpcResult::Ok((job_backend.find_final_statuses(&audits, &mut budget), budget))
         };
-        let (statuses, remaining_budget) = backend.read_pool.run_job(peer, look_up).await?;
+        let (statuses, remaining_budget) = backend.read_pool.run_job(client, look_up).await?;
         budget = remaining_budget;
         for (submission, status) in submissions.iter().zip(statuses) {
             let build_refusal = |error| UncheckedResult::from_error(Some(submission.get_key().id), error);
@@ -84,11 +84,11 @@ async fn look_up_endings(
 
 pub(crate) async fn submit_transactions(
     backend: &Arc<Backend>,
-    peer: &Arc<Peer>,
+    client: &Arc<ClientConnection>,
     params: Submit,
 ) -> RpcResult<Response<Vec<UncheckedResult>>> {
     let (results, _) =
-        admit_transactions(backend, peer, unwrap_transactions(params.transactions)?, None).await?;
+        admit_transactions(backend, client, unwrap_transactions(params.transactions)?, None).await?;
     let value =
         results.into_iter().map(|result| result.expect("nothing is watched without a target")).collect();
     Ok(Response { context: backend.get_context(Commitment::Confirmed), value })
@@ -149,7 +149,7 @@ impl BlockEnding {
 
 pub(crate) async fn submit_and_wait(
     backend: &Arc<Backend>,
-    peer: &Arc<Peer>,
+    client: &Arc<ClientConnection>,
     params: SubmitAndWait,
 ) -> RpcResult<Response<Vec<UncheckedResult>>> {
     let (commitment, timeout_ms) = (params.commitment, params.timeout_ms.unwrap_or(DEFAULT_WAIT_MS));
@@ -162,9 +162,9 @@ pub(crate) async fn submit_and_wait(
     let (sender, mut endings) = mpsc::unbounded_channel();
     let waiter = Arc::new(Waiter(sender));
 
-    let target = backend.tracker.create_target(Arc::downgrade(&waiter) as _, peer, false);
+    let target = backend.tracker.create_target(Arc::downgrade(&waiter) as _, client, false);
     // What the confirmed chain says. A status is reported once it also holds at `commitment`.
-    let (mut results, mut budget) = admit_transactions(backend, peer, transactions, Some(target)).await?;
+    let (mut results, mut budget) = admit_transactions(backend, client, transactions, Some(target)).await?;
     let watched_count = results.iter().filter(|result| result.is_none()).count();
     let wait = async {
         for _ in 0..watched_count {
@@ -191,7 +191,7 @@ pub(crate) async fn submit_and_wait(
         let unresolved = Vec::from_iter(unresolved.filter_map(|(submission, _)| *submission));
         let (_, audits) = backend.audit_nonces(&unresolved, Commitment::Confirmed)?;
         let ended = Vec::from_iter(audits.iter().filter(|audit| !is_open(audit)).map(|audit| audit.0));
-        look_up_endings(backend, peer, &ended, &mut results, budget).await?;
+        look_up_endings(backend, client, &ended, &mut results, budget).await?;
     }
 
     let (view, context) = retry_outdated(|| {

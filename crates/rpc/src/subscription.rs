@@ -12,8 +12,8 @@ use tokio::time::Instant;
 use crate::backend::{
     Backend, RpcResult, build_not_found_error, check_limit, retry_outdated, to_context, to_level,
 };
+use crate::client::ClientConnection;
 use crate::outbox::Outbox;
-use crate::peer::Peer;
 use crate::responder::encode_notification;
 use crate::state::read_book;
 use crate::topics::IndexedBlock;
@@ -35,7 +35,11 @@ pub(crate) struct Subscription {
 
 impl Subscription {
     /// Validates `request` and fixes the starting point.
-    pub async fn prepare(backend: &Arc<Backend>, peer: &Arc<Peer>, request: Subscribe) -> RpcResult<Self> {
+    pub async fn prepare(
+        backend: &Arc<Backend>,
+        client: &Arc<ClientConnection>,
+        request: Subscribe,
+    ) -> RpcResult<Self> {
         backend.node.check_readable()?;
         if backend.get_staleness().is_some() {
             backend.wait_for_barrier().await?;
@@ -49,12 +53,12 @@ impl Subscription {
                     let snapshot = Some(Update::BookSnapshot(read_book(backend, &view, market, usize::MAX)?));
                     Ok(Self { request, start: to_context(view.get_position(), commitment), snapshot })
                 };
-                return backend.run_read(peer, read_snapshot).await;
+                return backend.run_read(client, read_snapshot).await;
             }
             Topic::Orders { wallet } if request.after_height.is_none() => {
                 let read_snapshot =
                     move |backend: &Backend| retry_outdated(|| read_seats(backend, wallet, commitment));
-                let (start, snapshot) = backend.run_read(peer, read_snapshot).await?;
+                let (start, snapshot) = backend.run_read(client, read_snapshot).await?;
                 return Ok(Self { request, start, snapshot: Some(snapshot) });
             }
             Topic::Book { market } | Topic::Trades { market } => {
@@ -88,11 +92,11 @@ impl Subscription {
         backend: &Arc<Backend>,
         outbox: &Outbox,
     ) -> RpcResult<std::convert::Infallible> {
-        let (request, peer) = (Arc::new(self.request.clone()), &outbox.peer);
+        let (request, client) = (Arc::new(self.request.clone()), &outbox.client);
         let mut height = request.after_height.unwrap_or(self.start.height);
         let mut cursor = Cursor {
             request,
-            peer: peer.clone(),
+            client: client.clone(),
             start_height: self.start.height,
             previous_height: height,
             notification_time: Instant::now(),
@@ -100,7 +104,7 @@ impl Subscription {
         let mut message = match self.snapshot.take() {
             Some(snapshot) => {
                 let (cursor, context) = (cursor.clone(), self.start);
-                Some(backend.read_pool.run_job(peer, move || cursor.encode_update(context, snapshot)).await)
+                Some(backend.read_pool.run_job(client, move || cursor.encode_update(context, snapshot)).await)
             }
             None => None,
         };
@@ -121,12 +125,15 @@ impl Subscription {
                 Some(block) if is_cheap(&block) => cursor.encode_block(backend, &block)?,
                 Some(block) => {
                     let (job_backend, cursor) = (backend.clone(), cursor.clone());
-                    backend.read_pool.run_job(peer, move || cursor.encode_block(&job_backend, &block)).await?
+                    backend
+                        .read_pool
+                        .run_job(client, move || cursor.encode_block(&job_backend, &block))
+                        .await?
                 }
                 None => {
                     let (job_backend, cursor) = (backend.clone(), cursor.clone());
                     let scan_blocks = move || cursor.scan_stored_blocks(&job_backend, height);
-                    let (last_height, message) = backend.read_pool.run_job(peer, scan_blocks).await?;
+                    let (last_height, message) = backend.read_pool.run_job(client, scan_blocks).await?;
                     height = last_height;
                     message
                 }
@@ -146,7 +153,7 @@ fn read_block(backend: &Backend, height: u64) -> RpcResult<Arc<IndexedBlock>> {
 #[derive(Clone)]
 struct Cursor {
     request: Arc<Subscribe>,
-    peer: Arc<Peer>,
+    client: Arc<ClientConnection>,
     /// The latest height at the time of the request. A replay always reports it, which marks its end.
     start_height: u64,
     previous_height: u64,
@@ -180,6 +187,6 @@ impl Cursor {
     fn encode_update(&self, context: Context, update: Update) -> Bytes {
         let (subscription, previous_height) = (self.request.subscription, self.previous_height);
         let notification = Notification { subscription, context, previous_height, update };
-        encode_notification(&self.peer, &ServerMessage::Subscription(notification.into()))
+        encode_notification(&self.client, &ServerMessage::Subscription(notification.into()))
     }
 }

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult};
-use crate::peer::{Peer, Resource};
+use crate::client::{ClientConnection, Resource};
 use crate::statuses::has_ended;
 use crate::{Admission, Node};
 
@@ -49,7 +49,7 @@ pub(crate) trait OutcomeSink: Send + Sync {
 pub(crate) struct OutcomeTarget {
     pub sink: Weak<dyn OutcomeSink>,
     /// Holds each watcher as an awaited transaction.
-    pub peer: Arc<Peer>,
+    pub client: Arc<ClientConnection>,
     /// Whether an outcome may precede the store's copy of its block.
     accepts_early: bool,
     /// [`Tracker::drop_count`] before the batch was admitted.
@@ -118,7 +118,7 @@ impl<'a> Deliveries<'a> {
 
     fn deliver_endings(self, block: &Block) {
         for Delivery { target, endings, refusals } in self.0.into_values() {
-            target.peer.release_amount(Resource::AwaitedTransactions, endings.len() + refusals.len());
+            target.client.release_amount(Resource::AwaitedTransactions, endings.len() + refusals.len());
             if let Some(sink) = target.sink.upgrade() {
                 if !endings.is_empty() {
                     sink.handle_endings(block, endings);
@@ -204,7 +204,7 @@ impl Table {
                         watchers
                             .swap_remove(index)
                             .target
-                            .peer
+                            .client
                             .release_amount(Resource::AwaitedTransactions, 1);
                     } else if expiry_slot <= slot {
                         expired.push(watchers.swap_remove(index));
@@ -245,20 +245,20 @@ impl Tracker {
     pub fn create_target(
         &self,
         sink: Weak<dyn OutcomeSink>,
-        peer: &Arc<Peer>,
+        client: &Arc<ClientConnection>,
         accepts_early: bool,
     ) -> Arc<OutcomeTarget> {
         let drop_count = self.drop_count.load(Ordering::SeqCst);
-        Arc::new(OutcomeTarget { sink, peer: peer.clone(), accepts_early, drop_count })
+        Arc::new(OutcomeTarget { sink, client: client.clone(), accepts_early, drop_count })
     }
 
-    /// Fails unless `peer` may await `count` more transactions. Its share of the submission queue bounds the overshoot.
-    pub fn check_capacity(&self, peer: &Peer, count: usize) -> Result<(), RpcError> {
-        if !peer.has_share(Resource::AwaitedTransactions, count) {
+    /// Fails unless `client` may await `count` more transactions. Its share of the submission queue bounds the overshoot.
+    pub fn check_capacity(&self, client: &ClientConnection, count: usize) -> Result<(), RpcError> {
+        if !client.has_share(Resource::AwaitedTransactions, count) {
             // While no block is confirmed, nothing else frees what closed connections left behind.
             self.table.lock().sweep_watchers(Slot(0));
         }
-        peer.check_share(Resource::AwaitedTransactions, count)
+        client.check_share(Resource::AwaitedTransactions, count)
     }
 
     /// Reports each of `transactions` to `target` under its sequence number. Returns, unwatched, those that the
@@ -291,7 +291,7 @@ impl Tracker {
         let watched_count = transaction_count - transactions.len();
         table.watcher_count += watched_count;
         table.has_early_watchers |= target.accepts_early && watched_count > 0;
-        target.peer.acquire_amount(Resource::AwaitedTransactions, watched_count);
+        target.client.acquire_amount(Resource::AwaitedTransactions, watched_count);
         transactions
     }
 
@@ -389,7 +389,7 @@ impl Tracker {
         drop(table);
         for watchers in refused.chunk_by(|left, right| Arc::ptr_eq(&left.target, &right.target)) {
             let target = &watchers[0].target;
-            target.peer.release_amount(Resource::AwaitedTransactions, watchers.len());
+            target.client.release_amount(Resource::AwaitedTransactions, watchers.len());
             if let Some(sink) = target.sink.upgrade() {
                 sink.handle_refusals(
                     watchers

@@ -15,8 +15,8 @@ use tokio::sync::{Semaphore, SetOnce};
 
 use crate::admission::INITIAL_SLICE_SIZE;
 use crate::backend::{RETRY_AFTER_MS, RpcResult};
+use crate::client_table::ClientTable;
 use crate::fair_queue::{QUEUE_COUNT, ServiceTimes};
-use crate::peer_table::PeerTable;
 
 /// The connections of one address may hold this multiple of what is free, which is at most 80% of the capacity.
 const SOURCE_SHARE_FACTOR: usize = 4;
@@ -74,13 +74,13 @@ impl Source {
     }
 }
 
-pub(crate) struct Peer {
-    pub table: Arc<PeerTable>,
+pub(crate) struct ClientConnection {
+    pub table: Arc<ClientTable>,
     socket_source: Arc<Source>,
-    /// Set by the first request, before the peer holds anything.
+    /// Set by the first request, before the client holds anything.
     pub client_source: OnceLock<Arc<Source>>,
     usage: Usage,
-    /// The peer's virtual time in each fair queue.
+    /// The client's virtual time in each fair queue.
     pub virtual_times: [AtomicU64; QUEUE_COUNT],
     /// The number of its transactions that one signature check takes at most.
     pub slice_size: AtomicUsize,
@@ -93,21 +93,21 @@ pub(crate) struct Peer {
     pub eviction: SetOnce<RpcError>,
 }
 
-/// An amount that a peer holds until this is dropped.
+/// An amount that a client holds until this is dropped.
 pub(crate) struct Charge {
-    peer: Arc<Peer>,
+    client: Arc<ClientConnection>,
     resource: Resource,
     amount: usize,
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.peer.release_amount(self.resource, self.amount);
+        self.client.release_amount(self.resource, self.amount);
     }
 }
 
-impl Peer {
-    pub fn new(table: &Arc<PeerTable>, source: Arc<Source>) -> Arc<Self> {
+impl ClientConnection {
+    pub fn new(table: &Arc<ClientTable>, source: Arc<Source>) -> Arc<Self> {
         Arc::new(Self {
             table: table.clone(),
             socket_source: source,
@@ -134,7 +134,7 @@ impl Peer {
         [&self.usage, &self.get_source().usage, &self.table.usage].map(|usage| &usage[resource as usize])
     }
 
-    /// Whether the peer may take `amount` more. Beyond its reserve it may overshoot by one amount, so that no request
+    /// Whether the client may take `amount` more. Beyond its reserve it may overshoot by one amount, so that no request
     /// is too large for an idle server.
     pub fn has_share(&self, resource: Resource, amount: usize) -> bool {
         let [own, source, total] = self.list_counters(resource).map(|counter| counter.load(Relaxed));
@@ -166,10 +166,10 @@ impl Peer {
         self.list_counters(resource).iter().for_each(|counter| _ = counter.fetch_sub(amount, Relaxed));
     }
 
-    /// Takes `amount` whether or not it fits the peer's share.
+    /// Takes `amount` whether or not it fits the client's share.
     pub fn force_charge(self: &Arc<Self>, resource: Resource, amount: usize) -> Charge {
         self.acquire_amount(resource, amount);
-        Charge { peer: self.clone(), resource, amount }
+        Charge { client: self.clone(), resource, amount }
     }
 
     pub fn try_charge(self: &Arc<Self>, resource: Resource, amount: usize) -> RpcResult<Charge> {

@@ -12,15 +12,15 @@ use rustc_hash::FxHashMap;
 
 use crate::RpcConfig;
 use crate::backend::RETRY_AFTER_MS;
-use crate::peer::{Peer, Resource, Source, Usage};
+use crate::client::{ClientConnection, Resource, Source, Usage};
 
 /// In the choice of a connection to evict, one that awaits something counts as idle for at most this long.
 const MAX_IDLE_TIME_WITH_WORK: Duration = Duration::from_secs(1);
 
-pub(crate) struct PeerTable {
+pub(crate) struct ClientTable {
     pub max_connections: usize,
     pub capacities: [usize; Resource::ALL.len()],
-    /// Whether the peers are the validator's own checks.
+    /// Whether the clients are the validator's own checks.
     pub is_internal: bool,
     pub usage: Usage,
     pub refusal_counts: [AtomicU64; Resource::ALL.len()],
@@ -28,15 +28,15 @@ pub(crate) struct PeerTable {
     pub idle_timeout_count: AtomicU64,
     trusted_proxies: Vec<IpAddr>,
     origin: Instant,
-    peers: Mutex<Vec<Arc<Peer>>>,
+    clients: Mutex<Vec<Arc<ClientConnection>>>,
 }
 
-/// Keeps a peer in its table until its socket is closed.
-pub(crate) struct Registration(pub Arc<Peer>);
+/// Keeps a client in its table until its socket is closed.
+pub(crate) struct Registration(pub Arc<ClientConnection>);
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.0.table.peers.lock().retain(|peer| !Arc::ptr_eq(peer, &self.0));
+        self.0.table.clients.lock().retain(|client| !Arc::ptr_eq(client, &self.0));
     }
 }
 
@@ -48,12 +48,12 @@ fn get_source_address(address: IpAddr) -> IpAddr {
     }
 }
 
-fn find_or_create_source(peers: &[Arc<Peer>], address: Option<IpAddr>) -> Arc<Source> {
-    let source = peers.iter().map(|peer| peer.get_source()).find(|source| source.address == address);
+fn find_or_create_source(clients: &[Arc<ClientConnection>], address: Option<IpAddr>) -> Arc<Source> {
+    let source = clients.iter().map(|client| client.get_source()).find(|source| source.address == address);
     source.cloned().unwrap_or_else(|| Source::new(address))
 }
 
-impl PeerTable {
+impl ClientTable {
     pub fn new(config: &RpcConfig) -> Arc<Self> {
         let capacities = Resource::ALL.map(|resource| match resource {
             Resource::RequestBytes => config.request_memory_bytes,
@@ -72,14 +72,14 @@ impl PeerTable {
             idle_timeout_count: AtomicU64::default(),
             trusted_proxies: config.trusted_proxies.iter().map(IpAddr::to_canonical).collect(),
             origin: Instant::now(),
-            peers: Mutex::default(),
+            clients: Mutex::default(),
         })
     }
 
-    /// Builds a peer that has a table with the default capacities to itself, so it takes nothing from clients.
-    pub fn build_internal_peer() -> Arc<Peer> {
+    /// Builds a client that has a table with the default capacities to itself, so it takes nothing from clients.
+    pub fn build_internal_client() -> Arc<ClientConnection> {
         let table = Arc::into_inner(Self::new(&RpcConfig::default())).expect("a new table is not shared");
-        Peer::new(&Arc::new(Self { is_internal: true, ..table }), Source::new(None))
+        ClientConnection::new(&Arc::new(Self { is_internal: true, ..table }), Source::new(None))
     }
 
     /// Returns the microseconds since the table was built.
@@ -88,63 +88,69 @@ impl PeerTable {
     }
 
     pub fn count_connections(&self) -> usize {
-        self.peers.lock().len()
+        self.clients.lock().len()
     }
 
     /// Adds a connection from `address`. At the limit, it evicts the idlest one of the address that has the most.
-    pub fn register_peer(self: &Arc<Self>, address: IpAddr) -> Registration {
+    pub fn register_client(self: &Arc<Self>, address: IpAddr) -> Registration {
         let address = Some(get_source_address(address));
-        let mut peers = self.peers.lock();
-        let open_peers = || peers.iter().filter(|peer| !peer.eviction.initialized());
-        if peers.len() >= self.max_connections && open_peers().count() >= self.max_connections {
+        let mut clients = self.clients.lock();
+        let open_clients = || clients.iter().filter(|client| !client.eviction.initialized());
+        if clients.len() >= self.max_connections && open_clients().count() >= self.max_connections {
             let mut counts = FxHashMap::from_iter([(address, 1)]);
-            open_peers().for_each(|peer| *counts.entry(peer.get_source().address).or_default() += 1);
-            let get_rank = |peer: &&Arc<Peer>| {
-                let max_idle_time = if peer.has_work() { MAX_IDLE_TIME_WITH_WORK } else { Duration::MAX };
-                (counts[&peer.get_source().address], peer.get_idle_time().min(max_idle_time))
+            open_clients().for_each(|client| *counts.entry(client.get_source().address).or_default() += 1);
+            let get_rank = |client: &&Arc<ClientConnection>| {
+                let max_idle_time = if client.has_work() { MAX_IDLE_TIME_WITH_WORK } else { Duration::MAX };
+                (counts[&client.get_source().address], client.get_idle_time().min(max_idle_time))
             };
             // The reversal makes the oldest connection win a tie.
-            if let Some(peer) = open_peers().rev().max_by_key(get_rank) {
+            if let Some(client) = open_clients().rev().max_by_key(get_rank) {
                 let subject = format!("the table of {} connections", self.max_connections);
-                self.evict_peer(peer, RpcError::from_full_queue(&subject, RETRY_AFTER_MS));
+                self.evict_client(client, RpcError::from_full_queue(&subject, RETRY_AFTER_MS));
             }
         }
-        let peer = Peer::new(self, find_or_create_source(&peers, address));
-        peers.push(peer.clone());
-        Registration(peer)
+        let client = ClientConnection::new(self, find_or_create_source(&clients, address));
+        clients.push(client.clone());
+        Registration(client)
     }
 
-    /// Assigns `peer` to `forwarded_address` if `socket_address` is a trusted proxy. Only a peer's first call counts.
-    pub fn identify_client(&self, peer: &Peer, socket_address: IpAddr, forwarded_address: Option<IpAddr>) {
-        if peer.client_source.get().is_some() {
+    /// Assigns `client` to `forwarded_address` if `socket_address` is a trusted proxy. Only a client's first call counts.
+    pub fn identify_client(
+        &self,
+        client: &ClientConnection,
+        socket_address: IpAddr,
+        forwarded_address: Option<IpAddr>,
+    ) {
+        if client.client_source.get().is_some() {
             return;
         }
         // The lock gives concurrent connections of one client the same source.
-        let peers = self.peers.lock();
-        peer.client_source.get_or_init(|| match forwarded_address {
+        let clients = self.clients.lock();
+        client.client_source.get_or_init(|| match forwarded_address {
             Some(address) if self.trusted_proxies.contains(&socket_address.to_canonical()) => {
-                find_or_create_source(&peers, Some(get_source_address(address)))
+                find_or_create_source(&clients, Some(get_source_address(address)))
             }
-            _ => peer.get_source().clone(),
+            _ => client.get_source().clone(),
         });
     }
 
     /// Evicts the connection with the most unsent responses if it has over twice `byte_count`. Returns whether it has.
     pub fn evict_slow_consumer(&self, byte_count: usize) -> bool {
-        let get_usage = |peer: &&Arc<Peer>| peer.get_usage(Resource::ResponseBytes);
-        let peers = self.peers.lock();
-        let Some(peer) = peers.iter().max_by_key(get_usage).filter(|peer| get_usage(peer) / 2 > byte_count)
+        let get_usage = |client: &&Arc<ClientConnection>| client.get_usage(Resource::ResponseBytes);
+        let clients = self.clients.lock();
+        let Some(client) =
+            clients.iter().max_by_key(get_usage).filter(|client| get_usage(client) / 2 > byte_count)
         else {
             return false;
         };
         let message =
-            format!("the client reads too slowly: others need its {} unsent bytes", get_usage(&peer));
-        self.evict_peer(peer, RpcError::new(ErrorCode::SlowConsumer, message));
+            format!("the client reads too slowly: others need its {} unsent bytes", get_usage(&client));
+        self.evict_client(client, RpcError::new(ErrorCode::SlowConsumer, message));
         true
     }
 
-    fn evict_peer(&self, peer: &Peer, error: RpcError) {
-        if peer.eviction.set(error).is_ok() {
+    fn evict_client(&self, client: &ClientConnection, error: RpcError) {
+        if client.eviction.set(error).is_ok() {
             self.eviction_count.fetch_add(1, Relaxed);
         }
     }
@@ -159,14 +165,14 @@ mod tests {
     #[test]
     fn greedy_connections_leave_a_reserve_to_their_address_and_a_share_to_others() {
         let config = RpcConfig { max_connections: 100, max_subscriptions: 10_000, ..RpcConfig::default() };
-        let table = PeerTable::new(&config);
+        let table = ClientTable::new(&config);
         let (mut registrations, mut charges) = (Vec::new(), Vec::new());
         let mut take_all = |address: [u8; 4]| {
-            let registration = table.register_peer(address.into());
-            let peer = registration.0.clone();
+            let registration = table.register_client(address.into());
+            let client = registration.0.clone();
             registrations.push(registration);
-            charges.extend(std::iter::from_fn(|| peer.try_charge(Resource::Subscriptions, 1).ok()));
-            peer.get_usage(Resource::Subscriptions)
+            charges.extend(std::iter::from_fn(|| client.try_charge(Resource::Subscriptions, 1).ok()));
+            client.get_usage(Resource::Subscriptions)
         };
         let amounts = [0, 0, 0, 0, 0, 1].map(|index| take_all(ADDRESSES[index]));
         assert_eq!(amounts, [5000, 2500, 500, 100, 100, 900]);
@@ -176,12 +182,12 @@ mod tests {
 
     #[test]
     fn address_with_the_most_connections_loses_its_idlest() {
-        let table = PeerTable::new(&RpcConfig { max_connections: 4, ..RpcConfig::default() });
-        let registrations = [0, 1, 1, 1].map(|index| table.register_peer(ADDRESSES[index].into()));
+        let table = ClientTable::new(&RpcConfig { max_connections: 4, ..RpcConfig::default() });
+        let registrations = [0, 1, 1, 1].map(|index| table.register_client(ADDRESSES[index].into()));
         std::thread::sleep(Duration::from_millis(200));
         registrations[1].0.record_activity();
         registrations[3].0.record_activity();
-        let _newcomer = table.register_peer(ADDRESSES[1].into());
+        let _newcomer = table.register_client(ADDRESSES[1].into());
         let evictions = registrations.each_ref().map(|registration| registration.0.eviction.initialized());
         assert_eq!(evictions, [false, false, true, false]);
     }
