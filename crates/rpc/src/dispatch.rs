@@ -89,7 +89,7 @@ pub(crate) fn prepare_finalized_read(
             }) as ReadResponder
         })
     }
-    // Only methods with small parameters and results, so that a batch neither holds the task nor fills the outbox.
+    // Only methods with small parameters and results, so that a batch neither holds the task nor fills the send queue.
     match &*call.method {
         GetSlot::NAME => prepare_read::<GetSlot>(client, call),
         GetBalance::NAME => prepare_read::<GetBalance>(client, call),

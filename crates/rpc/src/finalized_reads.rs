@@ -13,7 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::backend::{Backend, RpcResult};
 use crate::client::Charge;
-use crate::outbox::Outbox;
+use crate::send_queue::SendQueue;
 
 /// Encodes the response to a read, given the result of its barrier.
 pub(crate) type ReadResponder = Box<dyn FnOnce(&Backend, RpcResult<()>) -> Bytes + Send>;
@@ -35,7 +35,7 @@ impl FinalizedReads {
     }
 
     /// Starts one barrier for the queued reads on each poll, and answers the reads of resolved barriers. It never returns.
-    pub async fn answer_reads(&self, backend: &Backend, outbox: &Outbox) -> ! {
+    pub async fn answer_reads(&self, backend: &Backend, send_queue: &SendQueue) -> ! {
         let mut batches = FuturesOrdered::new();
         loop {
             let (result, reads): (_, Vec<PendingRead>) = std::future::poll_fn(|context| {
@@ -50,7 +50,7 @@ impl FinalizedReads {
             })
             .await;
             for read in reads {
-                outbox.push_message((read.respond)(backend, result.clone()));
+                send_queue.push_message((read.respond)(backend, result.clone()));
             }
         }
     }

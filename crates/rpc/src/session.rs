@@ -1,4 +1,4 @@
-//! One WebSocket: reads requests, writes the outbox, and owns the connection's stream and subscriptions.
+//! One WebSocket: reads requests, writes the send queue, and owns the connection's stream and subscriptions.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -19,9 +19,9 @@ use crate::client::{ClientConnection, Resource};
 use crate::dispatch::{handle_message, prepare_finalized_read};
 use crate::finalized_reads::FinalizedReads;
 use crate::large_messages::{LargeMessage, has_large_message, leave_runtime, run_connection_task};
-use crate::outbox::Outbox;
 use crate::request::{Call, Message};
 use crate::responder::{Responder, encode_notification};
+use crate::send_queue::SendQueue;
 use crate::stream::TransactionStream;
 use crate::subscription::Subscription;
 
@@ -36,7 +36,7 @@ struct Session {
     backend: Arc<Backend>,
     client: Arc<ClientConnection>,
     cost_since_yield: u32,
-    outbox: Arc<Outbox>,
+    send_queue: Arc<SendQueue>,
     finalized_reads: Arc<FinalizedReads>,
     request_bytes: Arc<Semaphore>,
     /// Dropping the session aborts these.
@@ -67,13 +67,13 @@ async fn serve_session(
     reader: impl FrameReader,
     mut writer: impl Sink<Frame> + Unpin,
 ) {
-    let outbox = Arc::new(Outbox::new(client.clone()));
+    let send_queue = Arc::new(SendQueue::new(client.clone()));
     let finalized_reads = Arc::new(FinalizedReads::default());
     let session = Session {
         backend: backend.clone(),
         client: client.clone(),
         cost_since_yield: 0,
-        outbox: outbox.clone(),
+        send_queue: send_queue.clone(),
         finalized_reads: finalized_reads.clone(),
         request_bytes: Arc::new(Semaphore::new(CONNECTION_REQUEST_BYTES)),
         tasks: JoinSet::new(),
@@ -87,13 +87,13 @@ async fn serve_session(
         biased;
         error = client.eviction.wait() => Some(error.clone()),
         error = session.read_requests(reader) => error,
-        never = finalized_reads.answer_reads(&backend, &outbox) => never,
-        error = write_outbox(&backend, &outbox, &mut writer) => error,
-        () = outbox.wait_for_overflow() => Some(build_slow_consumer_error("its backlog exceeded the limit")),
+        never = finalized_reads.answer_reads(&backend, &send_queue) => never,
+        error = write_send_queue(&backend, &send_queue, &mut writer) => error,
+        () = send_queue.wait_for_overflow() => Some(build_slow_consumer_error("its backlog exceeded the limit")),
         error = client.wait_until_idle(idle_timeout), if !client.table.is_internal => Some(error),
     };
     drop(finalized_reads);
-    outbox.close();
+    send_queue.close();
     let close = async {
         if let Some(error) = error {
             let termination = ServerMessage::Termination(Termination { subscription: None, error });
@@ -114,19 +114,19 @@ fn to_frame(json: Bytes) -> Frame {
 }
 
 /// Returns when the socket fails, or with the error for a slow consumer.
-async fn write_outbox(
+async fn write_send_queue(
     backend: &Backend,
-    outbox: &Outbox,
+    send_queue: &SendQueue,
     writer: &mut (impl Sink<Frame> + Unpin),
 ) -> Option<RpcError> {
     let write_timeout = backend.config.write_timeout;
     loop {
-        let messages = outbox.take_messages().await;
-        leave_runtime(&outbox.client).await;
+        let messages = send_queue.take_messages().await;
+        leave_runtime(&send_queue.client).await;
         // The library copies each message, and `messages` keeps the copies charged until they are written.
         let write = async {
             for json in messages.iter().filter(|json| !json.is_empty()) {
-                backend.observe_answer(&outbox.client, json);
+                backend.observe_answer(&send_queue.client, json);
                 writer.feed(to_frame(json.clone())).await?;
             }
             writer.flush().await
@@ -138,7 +138,7 @@ async fn write_outbox(
             }
         }
         // The pool has no cooperative budget, so this bounds one poll.
-        if has_large_message(&outbox.client) {
+        if has_large_message(&send_queue.client) {
             drop(messages);
             tokio::task::yield_now().await;
         }
@@ -153,7 +153,7 @@ impl Session {
     /// Returns when the client closes the socket, or with the error for an unreadable frame.
     async fn read_requests(mut self, mut reader: impl FrameReader) -> Option<RpcError> {
         loop {
-            self.outbox.wait_for_capacity().await;
+            self.send_queue.wait_for_capacity().await;
             let frame = reader.next().await?;
             self.client.record_activity();
             match frame {
@@ -161,7 +161,7 @@ impl Session {
                 Ok(Frame::Binary(bytes)) => self.handle_text(bytes).await,
                 Ok(Frame::Close(_)) => return None,
                 // The library buffers a Pong. The empty message subjects it to the backlog and the write timeout.
-                Ok(Frame::Ping(_)) => self.outbox.push_message(Bytes::new()),
+                Ok(Frame::Ping(_)) => self.send_queue.push_message(Bytes::new()),
                 Ok(Frame::Pong(_)) => {}
                 Err(error) => {
                     let message =
@@ -192,7 +192,7 @@ impl Session {
         let message = match Message::parse(text) {
             Ok(message) => message,
             Err(error) => {
-                self.outbox.push_message(Responder::new(&self.client, None).encode_error(error));
+                self.send_queue.push_message(Responder::new(&self.client, None).encode_error(error));
                 return false;
             }
         };
@@ -214,7 +214,7 @@ impl Session {
         let is_streamed = result.is_ok() && call.method == StreamTransactions::NAME;
         // An invalid notification gets an error too, or its sender would wait for outcomes forever.
         if let Err(error) = result {
-            self.outbox.push_message(Responder::new(&self.client, call.id).encode_error(error));
+            self.send_queue.push_message(Responder::new(&self.client, call.id).encode_error(error));
         }
         is_streamed
     }
@@ -232,10 +232,10 @@ impl Session {
 
     fn spawn_call(&mut self, text: &[u8], permit: OwnedSemaphorePermit) {
         // A copy, because `text` would keep the socket's whole read buffer allocated.
-        let (backend, outbox, text) = (self.backend.clone(), self.outbox.clone(), text.to_vec());
+        let (backend, send_queue, text) = (self.backend.clone(), self.send_queue.clone(), text.to_vec());
         let answer_call = async move {
-            if let Some(reply) = handle_message(&backend, &outbox.client, &text).await {
-                outbox.push_message(reply.into_message(&outbox.client));
+            if let Some(reply) = handle_message(&backend, &send_queue.client, &text).await {
+                send_queue.push_message(reply.into_message(&send_queue.client));
             }
             drop(permit);
         };
@@ -250,15 +250,16 @@ impl Session {
         build_response: impl FnOnce() -> Response<T>,
     ) {
         if call.id.is_some() {
-            self.outbox.push_message(
+            self.send_queue.push_message(
                 Responder::new(&self.client, call.id).encode_response(Ok(build_response()), None),
             );
         }
     }
 
     fn stream_transactions(&mut self, call: &Call<'_>, permit: OwnedSemaphorePermit) -> RpcResult<()> {
-        let stream =
-            self.stream.get_or_insert_with(|| TransactionStream::start(&self.backend, self.outbox.clone()));
+        let stream = self
+            .stream
+            .get_or_insert_with(|| TransactionStream::start(&self.backend, self.send_queue.clone()));
         stream.submit_batch(&self.backend, call.parse_params()?, permit)?;
         self.send_response(call, || Response {
             context: self.backend.get_context(Commitment::Confirmed),
@@ -285,7 +286,7 @@ impl Session {
         let charge = self.client.try_charge(Resource::Subscriptions, 1)?;
         let subscription = Subscription::prepare(&self.backend, &self.client, request).await?;
         self.send_response(call, || subscription.build_response());
-        let notifications = subscription.send_notifications(self.backend.clone(), self.outbox.clone());
+        let notifications = subscription.send_notifications(self.backend.clone(), self.send_queue.clone());
         let task = self.tasks.spawn(async move {
             notifications.await;
             drop(charge);

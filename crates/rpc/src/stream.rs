@@ -13,14 +13,14 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::backend::{Backend, RpcResult};
 use crate::client::Resource;
-use crate::outbox::Outbox;
+use crate::send_queue::SendQueue;
 use crate::statuses::{FinalStatus, LOOKUP_BATCH_SIZE};
 use crate::submission::unwrap_transactions;
 use crate::tracker::{Ending, FinalitySink, OutcomeSink};
 
 /// Reports the streamed transactions of one connection.
 pub(crate) struct TransactionStream {
-    outbox: Arc<Outbox>,
+    send_queue: Arc<SendQueue>,
     reference: Arc<Reference>,
     finality: Mutex<StreamFinality>,
 }
@@ -33,9 +33,9 @@ struct StreamFinality {
 }
 
 impl TransactionStream {
-    pub fn start(backend: &Backend, outbox: Arc<Outbox>) -> Arc<Self> {
+    pub fn start(backend: &Backend, send_queue: Arc<SendQueue>) -> Arc<Self> {
         let stream =
-            Arc::new(Self { outbox, reference: backend.reference.clone(), finality: Mutex::default() });
+            Arc::new(Self { send_queue, reference: backend.reference.clone(), finality: Mutex::default() });
         backend.tracker.watch_finality(Arc::downgrade(&stream) as _);
         stream
     }
@@ -49,7 +49,7 @@ impl TransactionStream {
     ) -> RpcResult<()> {
         let (first_sequence, transactions) =
             (params.first_sequence, unwrap_transactions(params.transactions)?);
-        let (client, transaction_count) = (&self.outbox.client, transactions.len());
+        let (client, transaction_count) = (&self.send_queue.client, transactions.len());
         let sink = Arc::downgrade(self) as _;
         let target = backend.tracker.create_target(sink, client, params.early_outcomes);
         let (stream, job_backend, permit) = (self.clone(), backend.clone(), Arc::new(permit));
@@ -78,7 +78,7 @@ impl TransactionStream {
         {
             let sequences =
                 (0..transaction_count as u64).map(|offset| first_sequence.wrapping_add(offset)).collect();
-            self.outbox.push_notification(&ServerMessage::Refusals(Refusals { sequences, error }));
+            self.send_queue.push_notification(&ServerMessage::Refusals(Refusals { sequences, error }));
         }
         Ok(())
     }
@@ -92,7 +92,9 @@ impl TransactionStream {
                 _ => groups.push(Refusals { sequences: vec![sequence], error }),
             }
         }
-        groups.into_iter().for_each(|group| self.outbox.push_notification(&ServerMessage::Refusals(group)));
+        groups
+            .into_iter()
+            .for_each(|group| self.send_queue.push_notification(&ServerMessage::Refusals(group)));
     }
 
     /// Reports transactions that had ended before they were submitted. This may read the disk.
@@ -145,7 +147,7 @@ impl TransactionStream {
         }
         let mut finality = self.finality.lock();
         finality.uncovered_height = finality.uncovered_height.max(Some(outcomes.height));
-        self.outbox.push_notification(&ServerMessage::Outcomes(outcomes));
+        self.send_queue.push_notification(&ServerMessage::Outcomes(outcomes));
     }
 }
 
@@ -212,6 +214,6 @@ impl FinalitySink for TransactionStream {
         }
         finality.last_watermark = Some(watermark);
         finality.uncovered_height = (uncovered_height > watermark.height).then_some(uncovered_height);
-        self.outbox.push_notification(&ServerMessage::Finalized(watermark));
+        self.send_queue.push_notification(&ServerMessage::Finalized(watermark));
     }
 }

@@ -13,8 +13,8 @@ use crate::backend::{
     Backend, RpcResult, build_not_found_error, check_limit, retry_outdated, to_context, to_level,
 };
 use crate::client::ClientConnection;
-use crate::outbox::Outbox;
 use crate::responder::encode_notification;
+use crate::send_queue::SendQueue;
 use crate::state::read_book;
 use crate::topics::IndexedBlock;
 use crate::topics::orders::read_seats;
@@ -81,18 +81,18 @@ impl Subscription {
     }
 
     /// Sends notifications until the task is aborted or a block cannot be read.
-    pub async fn send_notifications(mut self, backend: Arc<Backend>, outbox: Arc<Outbox>) {
-        let Err(error) = self.follow_chain(&backend, &outbox).await;
+    pub async fn send_notifications(mut self, backend: Arc<Backend>, send_queue: Arc<SendQueue>) {
+        let Err(error) = self.follow_chain(&backend, &send_queue).await;
         let subscription = Some(self.request.subscription);
-        outbox.push_notification(&ServerMessage::Termination(Termination { subscription, error }));
+        send_queue.push_notification(&ServerMessage::Termination(Termination { subscription, error }));
     }
 
     async fn follow_chain(
         &mut self,
         backend: &Arc<Backend>,
-        outbox: &Outbox,
+        send_queue: &SendQueue,
     ) -> RpcResult<std::convert::Infallible> {
-        let (request, client) = (Arc::new(self.request.clone()), &outbox.client);
+        let (request, client) = (Arc::new(self.request.clone()), &send_queue.client);
         let mut height = request.after_height.unwrap_or(self.start.height);
         let mut cursor = Cursor {
             request,
@@ -111,10 +111,10 @@ impl Subscription {
         loop {
             backend.check_available(Subscribe::NAME)?;
             if let Some(message) = message {
-                outbox.push_message(message);
+                send_queue.push_message(message);
                 (cursor.previous_height, cursor.notification_time) = (height, Instant::now());
             }
-            outbox.wait_for_capacity().await;
+            send_queue.wait_for_capacity().await;
             backend.wait_for_tip(cursor.request.commitment, |tip| tip.height > height).await;
             height += 1;
             let is_cheap = |block: &IndexedBlock| {

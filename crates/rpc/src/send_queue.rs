@@ -32,7 +32,7 @@ struct Backlog {
 }
 
 /// A bounded queue of messages to one client. Pushing never blocks.
-pub(crate) struct Outbox {
+pub(crate) struct SendQueue {
     pub client: Arc<ClientConnection>,
     backlog: Mutex<Backlog>,
     has_messages: Notify,
@@ -40,13 +40,13 @@ pub(crate) struct Outbox {
     has_closed: Notify,
 }
 
-impl Outbox {
+impl SendQueue {
     pub fn new(client: Arc<ClientConnection>) -> Self {
         let [has_messages, has_capacity, has_closed] = Default::default();
         Self { client, backlog: Mutex::default(), has_messages, has_capacity, has_closed }
     }
 
-    /// Queues `message`, or closes the outbox if the backlog is over its limit.
+    /// Queues `message`, or closes the send queue if the backlog is over its limit.
     pub fn push_message(&self, message: Bytes) {
         let mut backlog = self.backlog.lock();
         let is_over_share = backlog.byte_count > MAX_BACKLOG_BYTES_UNDER_PRESSURE
