@@ -9,7 +9,7 @@ use mesa_replica::Outbound;
 use mesa_storage::ChainStore;
 use mesa_types::ValidatorId;
 
-use crate::routing::Router;
+use crate::routing::PeerSender;
 
 /// The number of queued requests above which new ones are dropped. The requester then asks another peer.
 pub(crate) const QUEUE_CAPACITY: usize = 1_024;
@@ -43,7 +43,7 @@ impl PendingHeights {
 
 pub(crate) fn run_block_server(
     store: Arc<ChainStore>,
-    router: Router,
+    peer_sender: PeerSender,
     requests: Receiver<(ValidatorId, Range<u64>)>,
 ) -> anyhow::Result<()> {
     let mut pending = PendingHeights::default();
@@ -51,7 +51,7 @@ pub(crate) fn run_block_server(
         pending.push_request(request);
         while let Some((peer, height)) = pending.pop_height() {
             match store.read_proposal(height) {
-                Ok(Some(bytes)) => router.send_outbound(Outbound::StoredProposal { to: peer, bytes }),
+                Ok(Some(bytes)) => peer_sender.send_outbound(Outbound::StoredProposal { to: peer, bytes }),
                 // A peer can repeat a request for pruned blocks, and the store itself reports damage.
                 Ok(None) | Err(mesa_storage::StorageError::HistoryUnavailable { .. }) => {}
                 Err(error) => tracing::warn!(%peer, height, %error, "cannot serve a stored block"),

@@ -23,7 +23,7 @@ use crate::mempool_service::MempoolHandle;
 use crate::metrics::{Metrics, Stage};
 use crate::read_barrier::ReadBarriers;
 use crate::receipt_exchange::ReceiptHandle;
-use crate::routing::Router;
+use crate::routing::PeerSender;
 use crate::rules_approval::log_rules_changes;
 use crate::state_sync::SyncHandle;
 
@@ -47,7 +47,7 @@ pub(crate) struct Driver {
     /// The log records that the replica has yet to replay, or `None` once it has.
     pub stored_records: Option<LogReplay>,
     pub inbox: Inbox,
-    pub router: Router,
+    pub peer_sender: PeerSender,
     pub membership: Arc<Membership>,
     pub execution: Execution,
     pub mempool: MempoolHandle,
@@ -134,7 +134,7 @@ impl Driver {
                 } else if let Outbound::DeferredBroadcast(message) = &outbound {
                     self.timer.record_broadcast(std::slice::from_ref(message));
                 }
-                self.router.send_outbound(outbound);
+                self.peer_sender.send_outbound(outbound);
             }
             Effect::ServeStored { to, heights } => drop(self.block_requests.try_send((to, heights))),
             Effect::BuildPayload(template) => self.mempool.request_payload(template),
@@ -147,7 +147,7 @@ impl Driver {
                 for fault in self.inbox.take_due_faults(view.next_slot) {
                     fault.activate_fault(&mut self.replica);
                 }
-                self.router.update_view(&view);
+                self.peer_sender.update_view(&view);
                 self.health.update_leaders(&view.leaders);
                 self.mempool.notify_view_changed(view);
             }
@@ -172,7 +172,7 @@ impl Driver {
             }
             Effect::SetAdopted(proof) => {
                 self.membership.adopt_set(proof.clone())?;
-                self.router.route_set_proof(&proof);
+                self.peer_sender.route_set_proof(&proof);
             }
             Effect::CompareSnapshots => self.sync.report_lag(),
             Effect::VerifyConflict(evidence) => drop(self.conflicts.try_send(*evidence)),

@@ -22,7 +22,7 @@ use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::mempool_frames::FrameQueue;
 use crate::metrics::{Metrics, Stage};
-use crate::routing::Router;
+use crate::routing::PeerSender;
 
 /// The number of queued events at which their senders block.
 const EVENT_CAPACITY: usize = 4_096;
@@ -162,7 +162,7 @@ pub(crate) fn create_mempool(
 pub(crate) struct MempoolService {
     pub handle: MempoolHandle,
     pub events: Receiver<Event>,
-    pub router: Router,
+    pub peer_sender: PeerSender,
     pub inbox: Inbox,
     pub server: RpcServer,
     pub verifier: ArrivalVerifier,
@@ -267,10 +267,10 @@ impl MempoolService {
             match action {
                 Action::Send(destination, frame) => {
                     if let Some(outbound) = self.inbox.offer_lane_frame(destination, frame) {
-                        self.router.send_outbound(outbound);
+                        self.peer_sender.send_outbound(outbound);
                     }
                 }
-                Action::Deliver { leader, proposal } => self.router.deliver_proposal(leader, proposal),
+                Action::Deliver { leader, proposal } => self.peer_sender.deliver_proposal(leader, proposal),
                 Action::ReportOmission(block_id) => self.inbox.post_local(Input::Omission { block_id }),
                 Action::Verify { origin, entries } => {
                     let events = self.handle.events.clone();
@@ -285,7 +285,7 @@ impl MempoolService {
         let start = Instant::now();
         let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let packed = self.mempool.pack_block(template, timestamp_ms, |parts| self.verifier.verify_now(parts));
-        self.inbox.post_local(Input::PayloadReady(self.router.routes.record_packed(packed)));
+        self.inbox.post_local(Input::PayloadReady(self.peer_sender.routes.record_packed(packed)));
         self.metrics.observe_stage(Stage::Pack, start.elapsed());
     }
 }

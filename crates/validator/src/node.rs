@@ -19,7 +19,7 @@ use crate::health::Health;
 use crate::mempool_service::MempoolHandle;
 use crate::node_parts::NodeSettings;
 use crate::read_barrier::ReadBarriers;
-use crate::routing::Router;
+use crate::routing::PeerSender;
 
 /// Proofs share the guard's queue with blocks, so only this many may wait in it.
 pub const MAX_QUEUED_PROOFS: usize = 256;
@@ -61,7 +61,7 @@ pub(crate) struct ValidatorNode {
     pub health: Arc<Health>,
     #[cfg(feature = "fault-injection")]
     pub inbox: crate::inbox::Inbox,
-    pub router: Router,
+    pub peer_sender: PeerSender,
     pub membership: Arc<crate::membership::Membership>,
     pub read_barriers: Arc<ReadBarriers>,
     pub archive_watch: Arc<crate::archive_watch::ArchiveWatch>,

@@ -31,7 +31,7 @@ use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode, build_rpc_config};
 use crate::read_barrier::ReadBarriers;
 use crate::receipt_exchange::{ReceiptHandle, ReceiptService};
 use crate::restore::{RestoredState, restore_state};
-use crate::routing::{Receivers, Router};
+use crate::routing::{PeerSender, Receivers};
 use crate::rules_approval::{RulesApproval, read_approved_version};
 use crate::served_check::ServedCheck;
 use crate::state_sync::{StateSync, SyncHandle};
@@ -88,12 +88,12 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         sync: sync.clone(),
         receipts: receipts.clone(),
     };
-    let (router, transport) =
-        Router::start(config, &identity, protocol.clone(), topology, authenticator.clone(), receivers)?;
+    let (peer_sender, transport) =
+        PeerSender::start(config, &identity, protocol.clone(), topology, authenticator.clone(), receivers)?;
     let membership = Arc::new(Membership::new(
         identity.clone(),
         config.data_directory.clone(),
-        router.clone(),
+        peer_sender.clone(),
         mempool.clone(),
     ));
     let tuning = ConsensusTuning::default();
@@ -113,7 +113,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         health: Arc::new(Health::new(core.get_status())),
         #[cfg(feature = "fault-injection")]
         inbox: inbox.clone(),
-        router: router.clone(),
+        peer_sender: peer_sender.clone(),
         membership: membership.clone(),
         read_barriers: Arc::new(ReadBarriers::new(inbox.clone(), metrics.clone())),
         genesis_snapshot: crate::restore::open_genesis_snapshot(&settings)?,
@@ -153,7 +153,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let (block_requests, request_queue) = crossbeam_channel::bounded(block_server::QUEUE_CAPACITY);
     let (conflicts, conflict_queue) = crossbeam_channel::bounded(evidence::QUEUE_CAPACITY);
     let receipt_service = ReceiptService {
-        network: router.network.clone(),
+        network: peer_sender.network.clone(),
         store: store.clone(),
         server: server.clone(),
         metrics: metrics.clone(),
@@ -170,14 +170,14 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         events: mempool_events,
         server,
         verifier: execution.guard.get_arrival_verifier(),
-        router: router.clone(),
+        peer_sender: peer_sender.clone(),
         inbox: inbox.clone(),
         metrics: metrics.clone(),
         mempool: create_mempool(
             &identity,
             &config.tuning,
             &store,
-            router.network.clone(),
+            peer_sender.network.clone(),
             mempool.outbox.clone(),
         ),
     };
@@ -188,7 +188,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         start: Instant::now(),
         stored_records: Some(records),
         inbox: inbox.clone(),
-        router: router.clone(),
+        peer_sender: peer_sender.clone(),
         membership: membership.clone(),
         execution,
         mempool,
@@ -209,7 +209,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         store: store.clone(),
         sets: identity.sets.clone(),
         protocol,
-        network: router.network.clone(),
+        network: peer_sender.network.clone(),
         health: node.health.clone(),
         inbox: inbox.clone(),
     };
@@ -220,7 +220,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     })?;
     supervisor.spawn_thread("log-writer", || log_writer::run_log_writer(log, log_queue, inbox, metrics))?;
     supervisor
-        .spawn_thread("block-server", || block_server::run_block_server(store, router, request_queue))?;
+        .spawn_thread("block-server", || block_server::run_block_server(store, peer_sender, request_queue))?;
     supervisor.spawn_thread("committer", || committer.run(commit_queue))?;
     supervisor
         .spawn_thread("receipts", move || receipt_service.run_exchange(slot_duration, receipt_events))?;

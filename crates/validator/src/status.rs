@@ -28,7 +28,7 @@ pub fn collect_process_status(guard: &GuardStatus) -> NodeStatus {
 pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
     let consensus = node.health.get_status();
     let guard = node.execution.guard.get_status();
-    let network = node.router.network.get_statistics();
+    let network = node.peer_sender.network.get_statistics();
     let readiness = node.health.get_readiness(node.get_confirmed_slot());
     let counts = (1..=consensus.tower_slots.len() as u32).rev();
     let tower = consensus

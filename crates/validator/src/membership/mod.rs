@@ -19,7 +19,7 @@ use crate::evidence::EvidenceStore;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::mempool_service::MempoolHandle;
-use crate::routing::Router;
+use crate::routing::PeerSender;
 
 /// A removed validator refuses transactions from this many slots before the new set, so that its outbox drains.
 const DRAIN_SLOTS: u64 = 128;
@@ -57,7 +57,7 @@ impl std::error::Error for Retired {}
 pub(crate) struct Membership {
     pub identity: Arc<Identity>,
     data_directory: PathBuf,
-    router: Router,
+    peer_sender: PeerSender,
     mempool: MempoolHandle,
     /// The number of the last set whose predecessor's members are disconnected. It is held while a set is adopted.
     settled_number: Mutex<u32>,
@@ -69,11 +69,11 @@ impl Membership {
     pub fn new(
         identity: Arc<Identity>,
         data_directory: PathBuf,
-        router: Router,
+        peer_sender: PeerSender,
         mempool: MempoolHandle,
     ) -> Self {
         let (settled_number, drain_slot) = (Mutex::new(0), u64::MAX.into());
-        let membership = Self { identity, data_directory, router, mempool, settled_number, drain_slot };
+        let membership = Self { identity, data_directory, peer_sender, mempool, settled_number, drain_slot };
         membership.update_drain_slot();
         membership
     }
@@ -97,8 +97,8 @@ impl Membership {
             "validator set {number} starts at slot {start_slot}, and gives this validator stake {stake}"
         );
         self.update_drain_slot();
-        self.router.network.update_peers(build_peer_table(&self.identity, true));
-        self.router.set_committee(committee.clone());
+        self.peer_sender.network.update_peers(build_peer_table(&self.identity, true));
+        self.peer_sender.set_committee(committee.clone());
         self.mempool.set_committee(committee);
         Ok(true)
     }
@@ -180,7 +180,7 @@ impl Membership {
         {
             *settled_number = number;
             server.set_confirmation(confirmation);
-            self.router.network.update_peers(build_peer_table(&self.identity, false));
+            self.peer_sender.network.update_peers(build_peer_table(&self.identity, false));
         }
         Ok(())
     }

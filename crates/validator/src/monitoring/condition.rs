@@ -131,7 +131,7 @@ impl ConditionTracker {
                 ),
             ),
             _ if idle_time > self.stall_timeout => {
-                let peer_count = self.node.router.network.get_statistics().connected_peer_count;
+                let peer_count = self.node.peer_sender.network.get_statistics().connected_peer_count;
                 let reason = format!(
                     "no block was confirmed after slot {slot} within {:?}; connected peers: {peer_count}",
                     self.stall_timeout

@@ -284,7 +284,7 @@ fn collect_guard(monitor: &Monitor, scrape: &mut Scrape) {
 }
 
 fn collect_network(monitor: &Monitor, scrape: &mut Scrape) {
-    let statistics = monitor.node.router.network.get_statistics();
+    let statistics = monitor.node.peer_sender.network.get_statistics();
     let committee = monitor.node.get_committee();
     scrape.add_gauge(
         "validators",

@@ -12,8 +12,8 @@ const MIN_TRANSIENT_OBSERVATION_COUNT: u32 = 3;
 /// Lists the conditions that hold now.
 pub(super) fn observe_findings(monitor: &Monitor) -> Vec<ValidatorFinding> {
     let (node, committee) = (&monitor.node, monitor.node.get_committee());
-    let mut down = node.router.network.list_neighbors();
-    down.retain(|peer| committee.get_stake(*peer) > 0 && !node.router.network.is_connected(*peer));
+    let mut down = node.peer_sender.network.list_neighbors();
+    down.retain(|peer| committee.get_stake(*peer) > 0 && !node.peer_sender.network.is_connected(*peer));
     let (mut late, demoted) = node.health.list_slow_leaders();
     late.retain(|peer| !down.contains(peer));
     let proven = monitor.evidence.list_proofs().into_iter().map(|(validator, offense, _)| {

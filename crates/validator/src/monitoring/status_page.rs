@@ -78,7 +78,7 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
     let condition = monitor.tracker.get_condition();
     let committee = node.get_committee();
     // An id without stake has no entry on the page.
-    let is_connected = |id| (committee.get_stake(id) > 0).then(|| node.router.network.is_connected(id));
+    let is_connected = |id| (committee.get_stake(id) > 0).then(|| node.peer_sender.network.is_connected(id));
     Json(json!({
         "chainName": monitor.chain_name,
         "chainId": node.chain_id,

@@ -8,7 +8,7 @@ use mesa_consensus::{Authenticator, Protocol};
 use mesa_overlay::{Event, Grid, Overlay, OverlayConfig};
 use mesa_replica::OverlayQuota;
 
-use super::Router;
+use super::PeerSender;
 use crate::identity::Identity;
 
 /// The events whose actions share frames.
@@ -39,12 +39,13 @@ pub(super) struct OverlayHandle {
 }
 
 impl OverlayHandle {
-    pub fn start(config: OverlayConfig, router: Router) -> std::io::Result<Self> {
+    pub fn start(config: OverlayConfig, peer_sender: PeerSender) -> std::io::Result<Self> {
         let quota = Arc::new(OverlayQuota::new(Grid::from_protocol(&config.protocol), config.own_id));
         let (event_sender, events) = crossbeam_channel::unbounded();
-        let connections = router.network.clone();
+        let connections = peer_sender.network.clone();
         let overlay = Overlay::new(config, move |peer| connections.is_connected(peer), Duration::ZERO);
-        let service = OverlayService { overlay, start: Instant::now(), events, quota: quota.clone(), router };
+        let service =
+            OverlayService { overlay, start: Instant::now(), events, quota: quota.clone(), peer_sender };
         std::thread::Builder::new().name("overlay".into()).spawn(|| service.run())?;
         Ok(Self { events: event_sender, quota })
     }
@@ -64,7 +65,7 @@ struct OverlayService {
     start: Instant,
     events: Receiver<Event>,
     quota: Arc<OverlayQuota>,
-    router: Router,
+    peer_sender: PeerSender,
 }
 
 impl OverlayService {
@@ -84,11 +85,11 @@ impl OverlayService {
                 self.overlay.handle_event(self.start.elapsed(), event);
             }
             while let Some(action) = self.overlay.poll_action() {
-                self.router.follow_route(mesa_replica::Router::route_overlay_action(action));
+                self.peer_sender.follow_route(mesa_replica::Router::route_overlay_action(action));
             }
             if self.start.elapsed() >= log_at {
                 log_at = self.start.elapsed() + LOG_INTERVAL;
-                tracing::info!(overlay = ?self.overlay.get_counters(), transport = ?self.router.network.get_statistics(), "network totals");
+                tracing::info!(overlay = ?self.overlay.get_counters(), transport = ?self.peer_sender.network.get_statistics(), "network totals");
             }
         }
     }
