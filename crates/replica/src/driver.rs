@@ -8,7 +8,7 @@ use mesa_guard::GuardEvent;
 use mesa_mempool::Destination;
 
 use crate::commit::release_reads;
-use crate::evidence::EvidenceCollector;
+use crate::evidence::ConflictDetector;
 use crate::execution::ExecutionResults;
 use crate::publication::PublicationCheck;
 use crate::set_proofs::SetProofBuilder;
@@ -24,7 +24,7 @@ pub struct Replica {
     /// Whether the log has entries that the core has not read.
     is_replaying: bool,
     results: ExecutionResults,
-    evidence: EvidenceCollector,
+    evidence: ConflictDetector,
     log_batch: LogBatch,
     /// The height of the last [`Commit::Finalized`], or 0.
     finalized_height: u64,
@@ -39,7 +39,7 @@ impl Replica {
     /// Wraps a `core` that has received no input.
     pub fn new(core: Core) -> Self {
         Self {
-            evidence: EvidenceCollector::new(core.get_protocol().get_latest_set().members.len()),
+            evidence: ConflictDetector::new(core.get_protocol().get_latest_set().members.len()),
             set_proofs: SetProofBuilder::default(),
             reported_set_number: core.get_protocol().get_latest_set().number,
             core,

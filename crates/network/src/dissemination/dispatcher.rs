@@ -9,7 +9,7 @@ use mesa_types::{Slot, ValidatorId};
 use parking_lot::{Mutex, RwLock};
 
 use super::encoder::{SetPlanners, encode_direct};
-use super::{DecodeJob, DisseminationConfig, OutgoingProposal, ReceivedProposal, ShardCollector, ShardError};
+use super::{DecodeJob, DisseminationConfig, OutgoingProposal, ReceivedProposal, ShardAssembler, ShardError};
 
 /// A command of the [`ShardDispatcher`].
 #[derive(Debug)]
@@ -28,11 +28,11 @@ pub enum ShardAction {
 /// The part of dissemination that runs on the caller's thread. Erasure coding is left to the caller.
 pub struct ShardDispatcher {
     planners: RwLock<SetPlanners>,
-    collector: Mutex<ShardCollector>,
+    assembler: Mutex<ShardAssembler>,
 }
 
 impl ShardDispatcher {
-    /// See [`ShardCollector::new`] for `is_plausible`.
+    /// See [`ShardAssembler::new`] for `is_plausible`.
     pub fn new(
         config: &DisseminationConfig,
         is_plausible: impl Fn(ValidatorId, Slot) -> bool + Send + 'static,
@@ -40,7 +40,7 @@ impl ShardDispatcher {
         let DisseminationConfig { committee, own_id, max_block_bytes, .. } = config;
         Self {
             planners: RwLock::new(SetPlanners::new(config.clone())),
-            collector: Mutex::new(ShardCollector::new(
+            assembler: Mutex::new(ShardAssembler::new(
                 committee.clone(),
                 *own_id,
                 *max_block_bytes,
@@ -52,7 +52,7 @@ impl ShardDispatcher {
     /// Adopts the next validator set, which need not have started.
     pub fn set_committee(&self, committee: Arc<Committee>) {
         self.planners.write().set_committee(committee.clone());
-        self.collector.lock().set_committee(committee);
+        self.assembler.lock().set_committee(committee);
     }
 
     /// Sends this validator's `proposal` to all others.
@@ -75,7 +75,7 @@ impl ShardDispatcher {
         frame: &Bytes,
         mut run_action: impl FnMut(ShardAction),
     ) -> Result<(), ShardError> {
-        let reception = self.collector.lock().receive_frame(now, sender, frame)?;
+        let reception = self.assembler.lock().receive_frame(now, sender, frame)?;
         if let Some(leader) = reception.relay_except {
             let peers = self.planners.read().list_recipients().into_iter().filter(|peer| *peer != leader);
             peers.for_each(|peer| run_action(ShardAction::Send { to: peer, frame: frame.clone() }));
@@ -87,6 +87,6 @@ impl ShardDispatcher {
 
     /// Returns the number of header signatures that were verified.
     pub fn count_verifications(&self) -> u64 {
-        self.collector.lock().count_verifications()
+        self.assembler.lock().count_verifications()
     }
 }

@@ -9,7 +9,7 @@ use mesa_types::{
     ValidatorId, Vote,
 };
 
-use super::collector::REPORT_INTERVAL;
+use super::detector::REPORT_INTERVAL;
 use super::*;
 use crate::test_blocks::build_block;
 
@@ -69,9 +69,9 @@ impl Network {
         Ok((accusation.offense, accusation.validators.iter().map(|validator| validator.0).collect()))
     }
 
-    /// Returns the outcome of verifying each conflict that `collector` has found.
-    fn verify_conflicts(&self, collector: &mut EvidenceCollector) -> Vec<Option<(Offense, Vec<u16>)>> {
-        std::iter::from_fn(|| collector.take_conflict()).map(|pair| self.verify_claims(pair.0).ok()).collect()
+    /// Returns the outcome of verifying each conflict that `detector` has found.
+    fn verify_conflicts(&self, detector: &mut ConflictDetector) -> Vec<Option<(Offense, Vec<u16>)>> {
+        std::iter::from_fn(|| detector.take_conflict()).map(|pair| self.verify_claims(pair.0).ok()).collect()
     }
 }
 
@@ -162,42 +162,42 @@ fn pairs_that_a_correct_validator_signs_prove_nothing() {
     assert!(matches!(outcome, Err(EvidenceError::InvalidSignature { index: 1, .. })));
 }
 
-fn deliver_message(collector: &mut EvidenceCollector, now: Duration, from: u16, message: Message) {
-    collector.observe_input(now, &Input::Message { from: ValidatorId(from), message });
+fn deliver_message(detector: &mut ConflictDetector, now: Duration, from: u16, message: Message) {
+    detector.observe_input(now, &Input::Message { from: ValidatorId(from), message });
 }
 
 #[test]
 fn a_flood_of_forgeries_is_reported_once_and_hides_no_offense() {
     let (network, now) = (Network::new("first", SignatureScheme::Ed25519), Duration::ZERO);
-    let mut collector = EvidenceCollector::new(4);
-    deliver_message(&mut collector, now, 1, Message::Ack(network.sign_statement(1, build_ack(1))));
+    let mut detector = ConflictDetector::new(4);
+    deliver_message(&mut detector, now, 1, Message::Ack(network.sign_statement(1, build_ack(1))));
     let forged = network.sign_jointly(&[1], build_ack(0));
     for block in 2..200 {
         let certificate = Arc::new(BlockCertificate::Acks(build_ack(block), forged.clone()));
-        deliver_message(&mut collector, now, 3, Message::Certificate(certificate));
+        deliver_message(&mut detector, now, 3, Message::Certificate(certificate));
         let distant = Ack { slot: Slot(SLOT.0 + 97 * u64::from(block)), ..build_ack(1) };
-        deliver_message(&mut collector, now, 3, Message::Ack(network.sign_statement(3, distant)));
+        deliver_message(&mut detector, now, 3, Message::Ack(network.sign_statement(3, distant)));
     }
-    assert_eq!(network.verify_conflicts(&mut collector), [None]);
-    deliver_message(&mut collector, now, 1, Message::Ack(network.sign_statement(1, build_ack(2))));
-    assert_eq!(network.verify_conflicts(&mut collector), [Some((Offense::DoubleAck, vec![1]))]);
+    assert_eq!(network.verify_conflicts(&mut detector), [None]);
+    deliver_message(&mut detector, now, 1, Message::Ack(network.sign_statement(1, build_ack(2))));
+    assert_eq!(network.verify_conflicts(&mut detector), [Some((Offense::DoubleAck, vec![1]))]);
 }
 
 #[test]
 fn dissent_is_found_before_and_after_the_confirmation_once_per_interval() {
     let network = Network::new("first", SignatureScheme::Ed25519);
-    let mut collector = EvidenceCollector::new(4);
-    let send_vote = |collector: &mut _, now, signer, result| {
+    let mut detector = ConflictDetector::new(4);
+    let send_vote = |detector: &mut _, now, signer, result| {
         let vote = Message::Vote(network.sign_statement(signer, build_vote(1, result)));
-        deliver_message(collector, now, signer, vote);
+        deliver_message(detector, now, signer, vote);
     };
-    (0..3).for_each(|signer| send_vote(&mut collector, Duration::ZERO, signer, 1));
-    send_vote(&mut collector, Duration::ZERO, 3, 2);
-    assert_eq!(network.verify_conflicts(&mut collector), []);
-    collector.observe_confirmation(&network.confirm_vote(&[0, 1, 2], build_vote(1, 1)));
-    assert_eq!(network.verify_conflicts(&mut collector), [Some((Offense::WrongVote, vec![3]))]);
-    send_vote(&mut collector, REPORT_INTERVAL / 2, 3, 2);
-    assert_eq!(network.verify_conflicts(&mut collector), []);
-    send_vote(&mut collector, REPORT_INTERVAL, 3, 2);
-    assert_eq!(network.verify_conflicts(&mut collector), [Some((Offense::WrongVote, vec![3]))]);
+    (0..3).for_each(|signer| send_vote(&mut detector, Duration::ZERO, signer, 1));
+    send_vote(&mut detector, Duration::ZERO, 3, 2);
+    assert_eq!(network.verify_conflicts(&mut detector), []);
+    detector.observe_confirmation(&network.confirm_vote(&[0, 1, 2], build_vote(1, 1)));
+    assert_eq!(network.verify_conflicts(&mut detector), [Some((Offense::WrongVote, vec![3]))]);
+    send_vote(&mut detector, REPORT_INTERVAL / 2, 3, 2);
+    assert_eq!(network.verify_conflicts(&mut detector), []);
+    send_vote(&mut detector, REPORT_INTERVAL, 3, 2);
+    assert_eq!(network.verify_conflicts(&mut detector), [Some((Offense::WrongVote, vec![3]))]);
 }

@@ -83,7 +83,7 @@ struct Version {
 type VersionMap = BTreeMap<(Slot, [u8; 32]), Version>;
 
 /// Collects the frames of the shard channel. Each version of a proposal completes once.
-pub struct ShardCollector {
+pub struct ShardAssembler {
     committee: Arc<Committee>,
     own_id: ValidatorId,
     is_plausible: Box<dyn Fn(ValidatorId, Slot) -> bool + Send>,
@@ -94,7 +94,7 @@ pub struct ShardCollector {
     verification_count: u64,
 }
 
-impl ShardCollector {
+impl ShardAssembler {
     /// `is_plausible(leader, slot)` says whether such a proposal is of interest now. Others are
     /// discarded, and their state is freed.
     pub fn new(

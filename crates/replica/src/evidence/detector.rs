@@ -55,7 +55,7 @@ struct SlotClaims {
     certificate_senders: Vec<Sender>,
 }
 
-pub(crate) struct EvidenceCollector {
+pub(crate) struct ConflictDetector {
     validator_count: usize,
     current_slot: Slot,
     /// A ring, indexed by slot.
@@ -65,7 +65,7 @@ pub(crate) struct EvidenceCollector {
     conflicts: Vec<Evidence>,
 }
 
-impl EvidenceCollector {
+impl ConflictDetector {
     pub fn new(validator_count: usize) -> Self {
         Self {
             validator_count,
