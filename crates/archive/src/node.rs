@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use mesa_api::{DiskStatus, NodeStatus, Readiness};
 use mesa_guard::Guard;
-use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, Unavailable};
+use mesa_rpc::{Admission, Node, PendingStatus, Refusal, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
 use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, SetProof, TransactionId, WalletId};
@@ -30,7 +30,7 @@ impl Node for ArchiveNode {
         vec![Err(Refusal::ReadOnly); transactions.len()]
     }
 
-    fn find_pending(&self, _id: &TransactionId) -> Option<PendingTransaction> {
+    fn find_pending(&self, _id: &TransactionId) -> Option<PendingStatus> {
         None
     }
 

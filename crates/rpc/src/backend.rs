@@ -16,7 +16,7 @@ use crate::admission::AdmissionQueue;
 use crate::block_time::BlockClock;
 use crate::client::{ClientConnection, Resource};
 use crate::client_table::ClientTable;
-use crate::freshness::Freshness;
+use crate::freshness::StallDetector;
 use crate::read_pool::ReadPool;
 use crate::topics::BlockCache;
 use crate::tracker::Tracker;
@@ -38,7 +38,7 @@ pub(crate) struct Backend {
     pub admission_queue: AdmissionQueue,
     pub block_cache: BlockCache,
     pub block_clock: BlockClock,
-    pub freshness: Freshness,
+    pub stall_detector: StallDetector,
     /// Checks each outcome and balance before it is sent.
     pub reference: Arc<Reference>,
     /// The old blocks whose receipts were hashed last, with their heights.

@@ -17,7 +17,7 @@ use crate::backend::{Backend, RpcResult};
 const BARRIER_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Times are microseconds since `origin`.
-pub(crate) struct Freshness {
+pub(crate) struct StallDetector {
     origin: Instant,
     stall_timeout_us: u64,
     /// When the latest block was confirmed.
@@ -29,7 +29,7 @@ pub(crate) struct Freshness {
     has_stall_ended: Notify,
 }
 
-impl Freshness {
+impl StallDetector {
     pub fn new(stall_timeout: Duration) -> Self {
         let [progress_time, stall_end_time, barrier_time] = Default::default();
         let (origin, stall_timeout_us) = (Instant::now(), stall_timeout.as_micros() as u64);
@@ -122,13 +122,13 @@ define_semantics! {
 impl Backend {
     /// Returns `None` while the validator follows the network.
     pub fn get_staleness(&self) -> Option<Staleness> {
-        let freshness = &self.freshness;
-        let progress_time = freshness.progress_time.load(Ordering::SeqCst);
-        let age_us = freshness.read_clock().saturating_sub(progress_time);
+        let stall_detector = &self.stall_detector;
+        let progress_time = stall_detector.progress_time.load(Ordering::SeqCst);
+        let age_us = stall_detector.read_clock().saturating_sub(progress_time);
         let cause = match self.node.check_readable() {
             Err(Unavailable::Halted { .. }) => StaleCause::Halted,
             Err(_) => StaleCause::Behind,
-            Ok(()) if age_us > freshness.stall_timeout_us || freshness.awaits_barrier() => {
+            Ok(()) if age_us > stall_detector.stall_timeout_us || stall_detector.awaits_barrier() => {
                 StaleCause::Stalled
             }
             Ok(()) => return None,
@@ -170,13 +170,13 @@ impl Backend {
         if self.node.check_readable() == Err(Unavailable::CatchingUp) {
             return Err(Unavailable::CatchingUp.into());
         }
-        let start_time = self.freshness.read_clock();
+        let start_time = self.stall_detector.read_clock();
         let result = tokio::time::timeout(self.config.read_timeout, self.node.wait_for_read_barrier()).await;
         // A halt explains the failure better than the missing quorum does.
         let find_cause = |cause| self.node.check_readable().err().unwrap_or(cause);
         result.unwrap_or(Err(Unavailable::QuorumUnavailable)).map_err(find_cause)?;
-        if self.freshness.awaits_barrier() {
-            self.freshness.barrier_time.fetch_max(start_time, Ordering::SeqCst);
+        if self.stall_detector.awaits_barrier() {
+            self.stall_detector.barrier_time.fetch_max(start_time, Ordering::SeqCst);
         }
         Ok(())
     }
@@ -204,8 +204,8 @@ impl Backend {
     /// Passes a barrier after each stall, even if no read needs one. It never returns.
     pub async fn verify_progress(&self) -> ! {
         loop {
-            self.freshness.has_stall_ended.notified().await;
-            while self.freshness.awaits_barrier() && self.wait_for_barrier().await.is_err() {
+            self.stall_detector.has_stall_ended.notified().await;
+            while self.stall_detector.awaits_barrier() && self.wait_for_barrier().await.is_err() {
                 tokio::time::sleep(BARRIER_RETRY_DELAY).await;
             }
         }

@@ -43,6 +43,6 @@ pub use client::Resource;
 pub use config::RpcConfig;
 pub use internal_session::InternalSession;
 pub use listener::serve_routes;
-pub use node::{Admission, Node, PendingTransaction, Refusal, Unavailable};
+pub use node::{Admission, Node, PendingStatus, Refusal, Unavailable};
 pub use server::{AnswerObserver, RpcServer};
 pub use statistics::{ResourceStatistics, RpcStatistics};

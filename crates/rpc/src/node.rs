@@ -13,7 +13,7 @@ pub trait Node: Send + Sync + 'static {
     fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>>;
 
     /// Looks up a transaction in the mempool.
-    fn find_pending(&self, id: &TransactionId) -> Option<PendingTransaction>;
+    fn find_pending(&self, id: &TransactionId) -> Option<PendingStatus>;
 
     /// Resolves once the chain store reflects every slot that was finalized anywhere before this call.
     /// The server calls it for each read or batch of reads, so concurrent calls should share quorum rounds.
@@ -55,7 +55,7 @@ pub struct Admission {
 
 /// A transaction in the mempool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PendingTransaction {
+pub struct PendingStatus {
     /// The lowest earlier nonce for which the mempool holds no transaction.
     pub missing_nonce: Option<u64>,
 }

@@ -21,7 +21,7 @@ use crate::client::{ClientConnection, Source};
 use crate::client_table::ClientTable;
 use crate::dispatch::handle_message;
 use crate::fair_queue::QueueId;
-use crate::freshness::Freshness;
+use crate::freshness::StallDetector;
 use crate::listener::{accept_connections, build_routes};
 use crate::read_pool::ReadPool;
 use crate::topics::BlockCache;
@@ -65,7 +65,7 @@ impl RpcServer {
             clients: ClientTable::new(&config),
             block_cache: BlockCache::new(),
             block_clock: BlockClock::new(&genesis),
-            freshness: Freshness::new(config.stall_timeout),
+            stall_detector: StallDetector::new(config.stall_timeout),
             reference,
             verified_blocks: Default::default(),
             withdrawn_methods: Default::default(),
@@ -153,7 +153,7 @@ impl RpcServer {
     /// store has the block and its confirmation. It does not wait for any client.
     pub fn notify_confirmed(&self, block: Arc<ExecutedBlock>) {
         self.backend.rules_version.store(block.block.get_header().rules_version, Relaxed);
-        self.backend.freshness.record_progress();
+        self.backend.stall_detector.record_progress();
         self.backend.block_clock.record_header(block.block.get_header());
         self.backend.tracker.handle_confirmed(&self.backend, &block);
         self.backend.confirmed_tip.send_replace(self.backend.store.get_position(ReadLevel::Confirmed));

@@ -16,7 +16,7 @@ const MAX_LISTED_VETOES: usize = 512;
 /// Twice the distance from a confirmed block to its root.
 const MAX_HALTED_LAG_SLOTS: u64 = 64;
 
-struct Snapshot {
+struct HealthState {
     status: Status,
     update_time: Instant,
     leaders: Vec<(Window, ValidatorId)>,
@@ -31,11 +31,11 @@ struct Snapshot {
     disk: Option<DiskStatus>,
 }
 
-pub(crate) struct Health(RwLock<Snapshot>);
+pub(crate) struct Health(RwLock<HealthState>);
 
 impl Health {
     pub fn new(status: Status) -> Self {
-        Self(RwLock::new(Snapshot {
+        Self(RwLock::new(HealthState {
             status,
             update_time: Instant::now(),
             leaders: Vec::new(),
@@ -49,11 +49,11 @@ impl Health {
     }
 
     pub fn update_status(&self, status: Status) {
-        let mut snapshot = self.0.write();
+        let mut state = self.0.write();
         if status.recovery == RecoveryPhase::Active {
-            snapshot.start_slot.get_or_insert(status.certified_slot);
+            state.start_slot.get_or_insert(status.certified_slot);
         }
-        (snapshot.status, snapshot.update_time) = (status, Instant::now());
+        (state.status, state.update_time) = (status, Instant::now());
     }
 
     /// Returns the time since the consensus thread published its status.
@@ -80,8 +80,8 @@ impl Health {
 
     /// Publishes what monitoring has observed.
     pub fn update_observations(&self, findings: Vec<ValidatorFinding>, disk: Option<DiskStatus>) {
-        let mut snapshot = self.0.write();
-        (snapshot.findings, snapshot.disk) = (findings, disk);
+        let mut state = self.0.write();
+        (state.findings, state.disk) = (findings, disk);
     }
 
     pub fn list_findings(&self) -> Vec<ValidatorFinding> {
@@ -99,7 +99,7 @@ impl Health {
             return;
         }
         let veto = VetoInfo { validator, slot: signed.statement.slot };
-        let Snapshot { vetoes, veto_times, .. } = &mut *self.0.write();
+        let HealthState { vetoes, veto_times, .. } = &mut *self.0.write();
         veto_times.insert(validator, Instant::now());
         if !vetoes.contains(&veto) {
             vetoes.push_front(veto);
@@ -127,7 +127,7 @@ impl Health {
 
     /// `confirmed_slot` is that of the chain store, which answers clients.
     pub fn get_readiness(&self, confirmed_slot: Slot) -> Readiness {
-        let Snapshot { status, start_slot, .. } = &*self.0.read();
+        let HealthState { status, start_slot, .. } = &*self.0.read();
         if status.halt.is_some() {
             Readiness::Halted
         } else if status.is_catching_up || start_slot.is_none_or(|slot| confirmed_slot < slot) {

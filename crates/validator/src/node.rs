@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use mesa_api::NodeStatus;
 use mesa_guard::Guard;
-use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, RpcConfig, Unavailable};
+use mesa_rpc::{Admission, Node, PendingStatus, Refusal, RpcConfig, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
 use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, ChainId, SetProof, Slot, TransactionId, ValidatorId, WalletId};
@@ -91,9 +91,9 @@ impl Node for ValidatorNode {
         results
     }
 
-    fn find_pending(&self, id: &TransactionId) -> Option<PendingTransaction> {
+    fn find_pending(&self, id: &TransactionId) -> Option<PendingStatus> {
         let pending = self.mempool.outbox.lock().find_pending(id)?;
-        Some(PendingTransaction { missing_nonce: pending.missing_nonce })
+        Some(PendingStatus { missing_nonce: pending.missing_nonce })
     }
 
     fn wait_for_read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>> {

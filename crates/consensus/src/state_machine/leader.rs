@@ -24,7 +24,7 @@ const VIEW_WINDOW_COUNT: u64 = 24;
 
 /// A block that was requested from the mempool.
 #[derive(Clone)]
-struct Draft {
+struct RequestedBlock {
     slot: Slot,
     parent_id: BlockId,
     confirmed_id: BlockId,
@@ -66,7 +66,7 @@ pub(super) struct Leader {
     forfeited_slot: Slot,
     /// The persist sequence that covers `SafetyState::reserved_slot`.
     reservation_sequence: u64,
-    last_draft: Option<Draft>,
+    last_draft: Option<RequestedBlock>,
     /// The uncertified parent of our last early start, with its leader.
     early_parent: Option<(Slot, BlockId, ValidatorId)>,
     /// Leaders after whom we do not start early, and the epoch for which that holds (P3).
@@ -164,7 +164,7 @@ impl Core {
         }
         let BlockTemplate { parent_id, confirmed_id, .. } = template;
         self.leader.last_draft =
-            Some(Draft { slot, parent_id, confirmed_id, proofs, scheduled_at, block_id: None });
+            Some(RequestedBlock { slot, parent_id, confirmed_id, proofs, scheduled_at, block_id: None });
         self.reserve_window(get_window(slot));
         self.outputs.push(Output::BuildPayload(template));
         None

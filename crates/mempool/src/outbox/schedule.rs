@@ -16,7 +16,7 @@ const QUANTUM_BYTES: usize = 1 << 10;
 const QUANTUM_ENTRIES: u64 = (QUANTUM_BYTES / MIN_ENTRY_BYTES) as u64;
 
 /// When a wallet can add its next transaction.
-enum Readiness {
+enum Eligibility {
     Now,
     NextSlot,
     /// After a submission or a confirmation, which schedule it again.
@@ -85,9 +85,9 @@ impl Schedule {
         {
             let Some(queue) = wallets.get_mut(&wallet) else { continue };
             match self.append_quantum(wallet, queue, table, free_bytes, &mut batch) {
-                Readiness::Now => self.ready_wallets.push_back((wallet, self.next_slot)),
-                Readiness::NextSlot => self.deferred_wallets.push(wallet),
-                Readiness::Idle => queue.is_scheduled = false,
+                Eligibility::Now => self.ready_wallets.push_back((wallet, self.next_slot)),
+                Eligibility::NextSlot => self.deferred_wallets.push(wallet),
+                Eligibility::Idle => queue.is_scheduled = false,
             }
         }
         batch.finish()
@@ -100,7 +100,7 @@ impl Schedule {
         table: &WalletTable,
         free_bytes: usize,
         batch: &mut PayloadBuilder,
-    ) -> Readiness {
+    ) -> Eligibility {
         let (tip_nonce, nonce_limit) = (table.predict_nonce(wallet), table.get_nonce_limit(wallet));
         let (has_unpaid_fee, end_bytes) =
             (table.has_unpaid_fee(wallet), batch.get_byte_count() + QUANTUM_BYTES);
@@ -117,23 +117,23 @@ impl Schedule {
                     .find_from(nonce - 1)
                     .is_some_and(|previous| Transaction::peek_key_change(&previous.bytes).is_some());
             if nonce >= nonce_limit || follows_key_change || (is_blocked && queue.blocked_allowance == 0) {
-                return Readiness::Idle;
+                return Eligibility::Idle;
             }
             // A wallet may have as much in the lane as remains free, so a backlog never fills it.
             let lane_bytes = nonce.saturating_sub(tip_nonce) as usize * byte_count;
             if batch.get_byte_count() + lane_bytes >= free_bytes
                 || (has_unpaid_fee && self.unpaid_bytes >= UNPAID_BYTES_PER_SLOT)
             {
-                return Readiness::NextSlot;
+                return Eligibility::NextSlot;
             }
             if batch.get_byte_count() >= end_bytes {
-                return Readiness::Now;
+                return Eligibility::Now;
             }
             batch.push(&transaction.bytes);
             self.unpaid_bytes += if has_unpaid_fee { byte_count } else { 0 };
             queue.blocked_allowance -= u64::from(is_blocked);
             queue.unsent_nonce = nonce + 1;
         }
-        Readiness::Idle
+        Eligibility::Idle
     }
 }

@@ -9,7 +9,7 @@ use mesa_api::NodeStatus;
 use mesa_auditor::Auditor;
 use mesa_crypto::{Committee, SigningKey, ValidatorKeys};
 use mesa_executor::{Executor, PreparedBlock, Strategy};
-use mesa_rpc::{Admission, Node, PendingTransaction, Refusal, RpcConfig, RpcServer, Unavailable};
+use mesa_rpc::{Admission, Node, PendingStatus, Refusal, RpcConfig, RpcServer, Unavailable};
 use mesa_served_check::{Feed, Mismatch, Reference};
 use mesa_storage::{
     BlockLog, ChainStore, DataDirectory, ReadLevel, Snapshot, SnapshotHeader, StoreConfig, StoreHooks,
@@ -379,13 +379,13 @@ impl Node for TestChain {
         results
     }
 
-    fn find_pending(&self, id: &TransactionId) -> Option<PendingTransaction> {
+    fn find_pending(&self, id: &TransactionId) -> Option<PendingStatus> {
         let entries = self.controls.lock().entries_during_lookup.take();
         entries.inspect(|entries| _ = self.confirm_block(entries));
         let pending = self.pending.lock();
         let (&(wallet, nonce), _) = pending.iter().find(|(_, (admission, _))| admission.id == *id)?;
         let next_nonce = self.store.read_state(ReadLevel::Confirmed).get_wallet(wallet)?.nonce;
-        Some(PendingTransaction {
+        Some(PendingStatus {
             missing_nonce: (next_nonce..nonce).find(|earlier| !pending.contains_key(&(wallet, *earlier))),
         })
     }

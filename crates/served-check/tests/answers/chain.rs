@@ -13,9 +13,7 @@ use mesa_auditor::Auditor;
 use mesa_crypto::{Committee, ValidatorKeys};
 use mesa_differential::{Chain, Generator, Profile, Signing};
 use mesa_executor::{Executor, PreparedBlock, Strategy};
-use mesa_rpc::{
-    Admission, InternalSession, Node, PendingTransaction, Refusal, RpcConfig, RpcServer, Unavailable,
-};
+use mesa_rpc::{Admission, InternalSession, Node, PendingStatus, Refusal, RpcConfig, RpcServer, Unavailable};
 use mesa_served_check::{Checker, Connection, Feed, Reference};
 use mesa_storage::{BlockLog, ChainStore, DataDirectory, Snapshot, SnapshotHeader, StoreConfig, StoreHooks};
 use mesa_types::state::{AccountProof, StateTables};
@@ -254,7 +252,7 @@ impl Node for TestNode {
         vec![Err(Refusal::ReadOnly); transactions.len()]
     }
 
-    fn find_pending(&self, _: &TransactionId) -> Option<PendingTransaction> {
+    fn find_pending(&self, _: &TransactionId) -> Option<PendingStatus> {
         None
     }
 
