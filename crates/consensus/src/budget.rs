@@ -1,5 +1,5 @@
 //! The accounting rule: every signature verification is charged to the peer that sent the signature, and refunded when
-//! it yields a certificate or a block of the tree. An account with too much debt admits no input.
+//! it yields a certificate or a block of the tree. A bucket with too much debt admits no input.
 
 use std::time::Duration;
 
@@ -8,9 +8,9 @@ use crate::protocol::Protocol;
 /// The fixed cost of a verification, in multiples of the cost per signer.
 const BASE_COST: u32 = 5;
 
-/// A peer has one account per kind of input, so that what it relays for a Byzantine validator cannot displace its own.
+/// A peer has one bucket per kind of input, so that what it relays for a Byzantine validator cannot displace its own.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Account {
+pub(crate) enum Bucket {
     /// Leaders' signatures.
     Proposals,
     /// The proofs attached to proposals.
@@ -42,37 +42,37 @@ impl Work {
     }
 
     /// One valid signature costs half a slot. An invalid one costs less where an honest peer relays it unverified.
-    fn compute_debt(self, protocol: &Protocol, account: Account) -> Duration {
+    fn compute_debt(self, protocol: &Protocol, bucket: Bucket) -> Duration {
         let timeout = protocol.window_timeout;
-        match (self.has_invalid_signature, account) {
+        match (self.has_invalid_signature, bucket) {
             (false, _) => (protocol.slot_duration / 2 * self.cost / (BASE_COST + 1)).min(timeout / 2),
-            (true, Account::Proofs | Account::Shares) => timeout / 2,
-            (true, Account::Proposals | Account::Messages | Account::Requests) => timeout * 5,
+            (true, Bucket::Proofs | Bucket::Shares) => timeout / 2,
+            (true, Bucket::Proposals | Bucket::Messages | Bucket::Requests) => timeout * 5,
         }
     }
 }
 
-/// One peer's accounts. Each is a token bucket that is counted in time: its debt falls by one second per second.
+/// One peer's token buckets. Each is counted in time: its debt falls by one second per second.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Budget {
     repaid_at: [Duration; 5],
 }
 
 impl Budget {
-    pub fn admits_input(&self, protocol: &Protocol, account: Account, now: Duration) -> bool {
-        self.repaid_at[account as usize] <= now + protocol.window_timeout
+    pub fn admits_input(&self, protocol: &Protocol, bucket: Bucket, now: Duration) -> bool {
+        self.repaid_at[bucket as usize] <= now + protocol.window_timeout
     }
 
-    pub fn charge_work(&mut self, protocol: &Protocol, account: Account, work: Work, now: Duration) {
-        let repaid_at = &mut self.repaid_at[account as usize];
-        *repaid_at = now.max(*repaid_at) + work.compute_debt(protocol, account);
+    pub fn charge_work(&mut self, protocol: &Protocol, bucket: Bucket, work: Work, now: Duration) {
+        let repaid_at = &mut self.repaid_at[bucket as usize];
+        *repaid_at = now.max(*repaid_at) + work.compute_debt(protocol, bucket);
     }
 
     /// Reverses [`Budget::charge_work`], unless `work` found an invalid signature.
-    pub fn refund_work(&mut self, protocol: &Protocol, account: Account, work: Work) {
+    pub fn refund_work(&mut self, protocol: &Protocol, bucket: Bucket, work: Work) {
         if !work.has_invalid_signature {
-            let repaid_at = &mut self.repaid_at[account as usize];
-            *repaid_at = repaid_at.saturating_sub(work.compute_debt(protocol, account));
+            let repaid_at = &mut self.repaid_at[bucket as usize];
+            *repaid_at = repaid_at.saturating_sub(work.compute_debt(protocol, bucket));
         }
     }
 }

@@ -6,7 +6,7 @@ use mesa_types::{BlockId, ValidatorId};
 use rustc_hash::FxHashMap;
 
 use super::Core;
-use crate::budget::{Account, Work};
+use crate::budget::{Bucket, Work};
 use crate::interface::Output;
 use crate::message::Proposal;
 use crate::tree::LinkError;
@@ -98,7 +98,7 @@ impl Core {
             return self.authenticate_proposal(from, proposal).then(Work::default);
         }
         let (is_new, work) =
-            self.run_charged(from, Account::Proposals, |core| core.authenticate_proposal(from, proposal))?;
+            self.run_charged(from, Bucket::Proposals, |core| core.authenticate_proposal(from, proposal))?;
         is_new.then_some(work)
     }
 
@@ -151,7 +151,7 @@ impl Core {
 
     /// Applies the proofs of `proposal`. They are outside its signature, so an honest peer may serve invalid ones.
     fn apply_proofs(&mut self, from: ValidatorId, Proposal { proofs, .. }: &Proposal) {
-        self.verify_certificates(from, Account::Proofs, |core| {
+        self.verify_certificates(from, Bucket::Proofs, |core| {
             proofs.confirmation.iter().for_each(|confirmation| core.apply_confirmation(confirmation));
             proofs.certificate.iter().for_each(|certificate| core.apply_certificate(certificate));
             proofs
@@ -173,7 +173,7 @@ impl Core {
         {
             let Orphan { proposal, received_at, charge: (from, work) } = self.orphans.entries.remove(index);
             if self.link_proposal(proposal, received_at) {
-                self.refund_work(from, Account::Proposals, work);
+                self.refund_work(from, Bucket::Proposals, work);
             }
         }
     }
@@ -216,7 +216,7 @@ impl Core {
             && self.tree.get(header.parent_id).is_some()
             && self.link_proposal(proposal, self.now)
         {
-            self.refund_work(from, Account::Proposals, work);
+            self.refund_work(from, Bucket::Proposals, work);
         }
         header.height <= self.tree.get_base().height || self.tree.get(id).is_some()
     }

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::Core;
 use crate::aggregator::Settlement;
-use crate::budget::{Account, Budget, Work};
+use crate::budget::{Bucket, Budget, Work};
 use crate::config::Config;
 use crate::interface::Output;
 use crate::message::{Message, Proposal, SignedHistory};
@@ -135,7 +135,7 @@ impl Core {
         }
         let is_share =
             matches!(message, Message::Ack(_) | Message::Vote(_) | Message::Timeout(..) | Message::Veto(_));
-        if is_share && !self.admit_input(from, Account::Shares) {
+        if is_share && !self.admit_input(from, Bucket::Shares) {
             return;
         }
         if matches!(
@@ -145,13 +145,13 @@ impl Core {
                 | Message::RestartRequest { .. }
                 | Message::SetRequest { .. }
         ) {
-            if !self.admit_input(from, Account::Requests) {
+            if !self.admit_input(from, Bucket::Requests) {
                 return;
             }
-            self.charge_work(from, Account::Requests, Work::REQUEST);
+            self.charge_work(from, Bucket::Requests, Work::REQUEST);
         }
         let invalid_count = self.counters.invalid_signature_count;
-        self.verify_certificates(from, Account::Messages, |core| {
+        self.verify_certificates(from, Bucket::Messages, |core| {
             core.record_message(from, &message);
             core.handle_message(from, message);
         });
@@ -165,56 +165,56 @@ impl Core {
     pub(super) fn verify_certificates(
         &mut self,
         peer: ValidatorId,
-        account: Account,
+        bucket: Bucket,
         handler: impl FnOnce(&mut Self),
     ) {
         let certificate_count = self.certificates.obtained_count;
-        if let Some(((), work)) = self.run_charged(peer, account, handler)
+        if let Some(((), work)) = self.run_charged(peer, bucket, handler)
             && self.certificates.obtained_count > certificate_count
         {
-            self.refund_work(peer, account, work);
+            self.refund_work(peer, bucket, work);
         }
     }
 
-    /// Runs `handler` if `account` admits an input, and charges it the verifications that `handler` makes.
+    /// Runs `handler` if `bucket` admits an input, and charges it the verifications that `handler` makes.
     pub(super) fn run_charged<T>(
         &mut self,
         peer: ValidatorId,
-        account: Account,
+        bucket: Bucket,
         handler: impl FnOnce(&mut Self) -> T,
     ) -> Option<(T, Work)> {
-        if !self.admit_input(peer, account) {
+        if !self.admit_input(peer, bucket) {
             return None;
         }
         let outer_work = self.meter.take();
         let result = handler(self);
         let work = self.meter.replace(outer_work);
-        self.charge_work(peer, account, work);
+        self.charge_work(peer, bucket, work);
         Some((result, work))
     }
 
-    fn admit_input(&mut self, peer: ValidatorId, account: Account) -> bool {
+    fn admit_input(&mut self, peer: ValidatorId, bucket: Bucket) -> bool {
         let record = self.peers.records.get(&peer);
         let is_admitted =
-            record.is_none_or(|record| record.budget.admits_input(&self.protocol, account, self.now));
+            record.is_none_or(|record| record.budget.admits_input(&self.protocol, bucket, self.now));
         self.counters.over_budget_count += u64::from(!is_admitted);
         is_admitted
     }
 
-    fn charge_work(&mut self, peer: ValidatorId, account: Account, work: Work) {
+    fn charge_work(&mut self, peer: ValidatorId, bucket: Bucket, work: Work) {
         if peer != self.config.validator {
             self.peers.records.entry(peer).or_default().budget.charge_work(
                 &self.protocol,
-                account,
+                bucket,
                 work,
                 self.now,
             );
         }
     }
 
-    pub(super) fn refund_work(&mut self, peer: ValidatorId, account: Account, work: Work) {
+    pub(super) fn refund_work(&mut self, peer: ValidatorId, bucket: Bucket, work: Work) {
         if let Some(record) = self.peers.records.get_mut(&peer) {
-            record.budget.refund_work(&self.protocol, account, work);
+            record.budget.refund_work(&self.protocol, bucket, work);
         }
     }
 
@@ -227,8 +227,8 @@ impl Core {
             self.vetoes.take_settlement(),
         ];
         for Settlement { charges, refunds } in settlements {
-            charges.into_iter().for_each(|(peer, work)| self.charge_work(peer, Account::Shares, work));
-            refunds.into_iter().for_each(|(peer, work)| self.refund_work(peer, Account::Shares, work));
+            charges.into_iter().for_each(|(peer, work)| self.charge_work(peer, Bucket::Shares, work));
+            refunds.into_iter().for_each(|(peer, work)| self.refund_work(peer, Bucket::Shares, work));
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use mesa_types::{BlockId, SetProof, Slot, ValidatorId};
 
 use super::Core;
-use crate::budget::Account;
+use crate::budget::Bucket;
 use crate::message::Message;
 use crate::protocol::Protocol;
 use crate::rules::{SafetyRule, require};
@@ -103,9 +103,9 @@ impl Core {
         }
     }
 
-    /// Applies a peer's proof, although the certificates of its set may have exhausted the peer's other accounts.
+    /// Applies a peer's proof, although the certificates of its set may have exhausted the peer's other buckets.
     pub(super) fn handle_set_proof(&mut self, from: ValidatorId, proof: &Arc<SetProof>) {
-        if let Some((true, _)) = self.run_charged(from, Account::Proofs, |core| core.apply_set_proof(proof)) {
+        if let Some((true, _)) = self.run_charged(from, Bucket::Proofs, |core| core.apply_set_proof(proof)) {
             self.request_next_set(from);
         }
     }
