@@ -81,7 +81,7 @@ impl Execution {
                     confirmed.result.compute_hash()
                 ),
                 GuardEvent::Veto { block_id, .. } => tracing::error!(%block_id, "the executors disagree"),
-                GuardEvent::Settled { block_id, .. } => {
+                GuardEvent::RerunAgreed { block_id, .. } => {
                     tracing::warn!(%block_id, "a serial re-run agrees with the auditor")
                 }
                 GuardEvent::Discarded { block_id } => {

@@ -144,7 +144,7 @@ impl Freshness {
         self.passed_barrier_count.load(Ordering::SeqCst)
     }
 
-    /// Starts two tasks per validator on `runtime`, so that a silent or lying validator delays no other report.
+    /// Starts two tasks per validator on `runtime`, so that a silent or Byzantine validator delays no other report.
     pub fn start_polling(
         self: &Arc<Self>,
         chain_id: ChainId,

@@ -19,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A source that has no new block for this long is replaced.
 const MAX_IDLE_DURATION: Duration = Duration::from_millis(500);
-/// Sources take turns of this length. That spreads the load, and bounds the delay that a slow one causes.
+/// The source changes at this interval. That spreads the load, and bounds the delay that a slow one causes.
 const MAX_TURN_DURATION: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// A quarter of the shortest delay of a validator change.

@@ -66,7 +66,7 @@ struct RetainedBlock {
 
 /// Decides what the executors run, and which of their results are released.
 pub struct Arbiter<E> {
-    /// The executors. The caller starts new blocks on them, and passes each outcome to [`Self::conclude_block`].
+    /// The executors. The caller starts new blocks on them, and passes each outcome to [`Self::resolve_outcome`].
     pub runner: E,
     /// The executed blocks above the finalized one, on every fork. Consensus bounds their number.
     blocks: HashMap<BlockId, RetainedBlock>,
@@ -154,7 +154,8 @@ impl<E: ExecutorPair> Arbiter<E> {
             self.runner.count_recheck();
             self.switch_to(block_id)?;
         }
-        self.runner.emit_event(GuardEvent::Settled { block_id, result_hash: executed.result.compute_hash() });
+        self.runner
+            .emit_event(GuardEvent::RerunAgreed { block_id, result_hash: executed.result.compute_hash() });
         self.switch_to(tip_id).map(drop)
     }
 
@@ -171,14 +172,14 @@ impl<E: ExecutorPair> Arbiter<E> {
         }
         for block in branch.iter().rev() {
             let outcome = self.runner.rerun_block(block);
-            self.conclude_block(outcome)?;
+            self.resolve_outcome(outcome)?;
         }
         Ok(true)
     }
 
     /// Compares the results of a block. If they differ, no later block has run. This is the only path to an
     /// `Executed` event with a new result.
-    pub fn conclude_block(&mut self, mut outcome: E::Outcome) -> Result<(), HaltReason> {
+    pub fn resolve_outcome(&mut self, mut outcome: E::Outcome) -> Result<(), HaltReason> {
         let comparison = E::compare_results(&outcome);
         let (block_id, slot) = (comparison.block.get_id(), comparison.block.get_header().slot);
         let is_vetoed = self.runner.is_vetoed(&comparison);
@@ -200,7 +201,7 @@ impl<E: ExecutorPair> Arbiter<E> {
         }
         retained.is_settled |= is_vetoed || !is_new;
         if is_vetoed {
-            self.runner.emit_event(GuardEvent::Settled { block_id, result_hash });
+            self.runner.emit_event(GuardEvent::RerunAgreed { block_id, result_hash });
         }
         if is_vetoed || is_new {
             self.runner.emit_event(GuardEvent::Executed(executed));

@@ -121,8 +121,8 @@ impl Engine {
         self.arbiter.recheck_block(block_id)
     }
 
-    pub(crate) fn conclude_block(&mut self, outcome: Outcome) -> Result<(), HaltReason> {
-        self.arbiter.conclude_block(outcome)
+    pub(crate) fn resolve_outcome(&mut self, outcome: Outcome) -> Result<(), HaltReason> {
+        self.arbiter.resolve_outcome(outcome)
     }
 
     pub(crate) fn prove_account(&self, account_id: AccountId) -> Option<AccountProof> {

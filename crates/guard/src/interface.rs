@@ -47,7 +47,7 @@ pub enum GuardEvent {
     /// Both executors computed this result, and the auditor's invariants hold.
     Executed(Arc<ExecutedBlock>),
     /// The executors' hashes, receipts or changed records differ, or an invariant failed.
-    /// Either `Settled` and `Executed` follow, or `Halted`.
+    /// Either `RerunAgreed` and `Executed` follow, or `Halted`.
     Veto {
         /// The disputed block.
         block_id: BlockId,
@@ -55,7 +55,7 @@ pub enum GuardEvent {
         auditor_result_hash: Hash,
     },
     /// A serial re-run, after a veto or a recheck, agrees with the auditor.
-    Settled {
+    RerunAgreed {
         /// The block that was re-run.
         block_id: BlockId,
         /// The agreed result.

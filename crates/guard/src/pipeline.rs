@@ -241,7 +241,7 @@ impl Pipeline {
         if self.running.is_empty() {
             self.engine.apply_finalization();
         }
-        self.engine.run_operation(|engine| engine.conclude_block(outcome));
+        self.engine.run_operation(|engine| engine.resolve_outcome(outcome));
         proofs.into_iter().for_each(|(request, proof)| (request.reply)(proof));
     }
 

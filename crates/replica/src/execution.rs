@@ -48,7 +48,7 @@ impl ExecutionResults {
                 Some(Input::Vetoed { block_id, auditor_result_hash })
             }
             // A vetoed block is settled by the `Executed` event that follows, which carries its receipts.
-            GuardEvent::Settled { block_id, result_hash } => (self.vetoed_block != Some(block_id))
+            GuardEvent::RerunAgreed { block_id, result_hash } => (self.vetoed_block != Some(block_id))
                 .then_some(Input::TieBreakResolved { block_id, result_hash }),
             GuardEvent::Discarded { block_id } => {
                 tracing::warn!(%block_id, "the guard discarded a block whose parent it does not hold");
@@ -102,11 +102,11 @@ mod tests {
         let block_id = block.get_id();
         let veto = results.translate_event(GuardEvent::Veto { block_id, auditor_result_hash: Hash::ZERO });
         assert!(matches!(veto, Some(Input::Vetoed { .. })));
-        let settled = GuardEvent::Settled { block_id, result_hash: Hash::ZERO };
-        assert!(results.translate_event(settled.clone()).is_none());
+        let agreed = GuardEvent::RerunAgreed { block_id, result_hash: Hash::ZERO };
+        assert!(results.translate_event(agreed.clone()).is_none());
         assert!(matches!(execute_block(&mut results, &block).0, Some(Input::TieBreakResolved { .. })));
         assert!(matches!(execute_block(&mut results, &block).0, Some(Input::Executed { .. })));
-        assert!(matches!(results.translate_event(settled), Some(Input::TieBreakResolved { .. })));
+        assert!(matches!(results.translate_event(agreed), Some(Input::TieBreakResolved { .. })));
     }
 
     #[test]

@@ -105,15 +105,15 @@ impl AdmissionQueue {
     }
 }
 
-/// Appends transactions of `client` to `batch`, starting with `first_job`, and lowers `room` by their part of a batch.
+/// Appends transactions of `client` to `batch`, starting with `first_job`, and lowers `free_capacity` by their part of a batch.
 fn fill_turn(
     queue: &FairQueue<Job>,
     (client, first_job): (Arc<ClientConnection>, Job),
     batch: &mut Vec<Bytes>,
-    room: &mut usize,
+    free_capacity: &mut usize,
 ) -> Turn {
     let slice_size = client.slice_size.load(Relaxed);
-    let max_weight = (*room * slice_size).div_ceil(BATCH_SIZE);
+    let max_weight = (*free_capacity * slice_size).div_ceil(BATCH_SIZE);
     let (mut slices, mut weight, mut next_job) = (Vec::new(), 0, Some(first_job));
     while let Some(mut job) = next_job {
         let start = batch.len();
@@ -127,7 +127,7 @@ fn fill_turn(
         slices.push((job, start..batch.len()));
         next_job = if weight < max_weight { queue.pop_job(&client) } else { None };
     }
-    *room = room.saturating_sub((weight * BATCH_SIZE).div_ceil(slice_size));
+    *free_capacity = free_capacity.saturating_sub((weight * BATCH_SIZE).div_ceil(slice_size));
     Turn { client, slices, weight }
 }
 
@@ -135,12 +135,12 @@ fn run_batches(node: &dyn Node, queue: &FairQueue<Job>, counters: &AdmissionCoun
     let (mut batch, mut turns) = (Vec::new(), Vec::new());
     while let Some(first_turn) = queue.wait_for_turn() {
         // Only jobs that are already queued are merged, so a lone job waits for nothing.
-        let mut room = BATCH_SIZE;
-        turns.push(fill_turn(queue, first_turn, &mut batch, &mut room));
-        while room > 0
+        let mut free_capacity = BATCH_SIZE;
+        turns.push(fill_turn(queue, first_turn, &mut batch, &mut free_capacity));
+        while free_capacity > 0
             && let Some(turn) = queue.try_start_turn()
         {
-            turns.push(fill_turn(queue, turn, &mut batch, &mut room));
+            turns.push(fill_turn(queue, turn, &mut batch, &mut free_capacity));
         }
         let results = node.submit(&batch);
         assert_eq!(results.len(), batch.len(), "Node::submit returns one result per transaction");

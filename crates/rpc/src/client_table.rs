@@ -91,7 +91,7 @@ impl ClientTable {
         self.clients.lock().len()
     }
 
-    /// Adds a connection from `address`. At the limit, it evicts the idlest one of the address that has the most.
+    /// Adds a connection from `address`. At the limit, it evicts the longest idle one of the address that has the most.
     pub fn register_client(self: &Arc<Self>, address: IpAddr) -> Registration {
         let address = Some(get_source_address(address));
         let mut clients = self.clients.lock();
@@ -181,7 +181,7 @@ mod tests {
     }
 
     #[test]
-    fn address_with_the_most_connections_loses_its_idlest() {
+    fn address_with_the_most_connections_loses_its_longest_idle_one() {
         let table = ClientTable::new(&RpcConfig { max_connections: 4, ..RpcConfig::default() });
         let registrations = [0, 1, 1, 1].map(|index| table.register_client(ADDRESSES[index].into()));
         std::thread::sleep(Duration::from_millis(200));

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RpcConfig {
-    /// A further connection replaces the idlest one of the address that has the most.
+    /// A further connection replaces the longest idle one of the address that has the most.
     pub max_connections: usize,
     /// The capacity for subscriptions.
     pub max_subscriptions: usize,

@@ -25,8 +25,8 @@ pub(crate) const QUEUE_COUNT: usize = 3;
 
 /// How far a client may fall below the mean virtual time by using less than its share, or stay above it by using more.
 /// It is the cost, in microseconds, of a few typical jobs.
-const MAX_CREDIT: u64 = 4_000;
-const MAX_DEBT: u64 = 100_000;
+const MAX_LAG_US: u64 = 4_000;
+const MAX_LEAD_US: u64 = 100_000;
 
 /// The virtual times of an address in one queue. Only that queue's lock holder uses them.
 #[derive(Default)]
@@ -61,7 +61,7 @@ pub(crate) struct FairQueue<T> {
 fn advance_times(time: &AtomicU64, mean: u64, member_count: usize, cost: u64) -> u64 {
     let next_mean = mean + cost / member_count as u64;
     // A busy member would otherwise keep the credit with which it started, and a light one could not pass it.
-    let next_time = time.load(Relaxed).min(mean + MAX_DEBT) + cost;
+    let next_time = time.load(Relaxed).min(mean + MAX_LEAD_US) + cost;
     time.store(next_time.max(next_mean.min(next_time + cost / 32)), Relaxed);
     next_mean
 }
@@ -84,8 +84,8 @@ impl<T> FairQueue<T> {
             Some(flow) => flow.jobs.push_back(job),
             None => {
                 let source = &client.get_source().service_times[self.index];
-                source.own.fetch_max(state.source_mean.saturating_sub(MAX_CREDIT), Relaxed);
-                let earliest_time = source.connection_mean.load(Relaxed).saturating_sub(MAX_CREDIT);
+                source.own.fetch_max(state.source_mean.saturating_sub(MAX_LAG_US), Relaxed);
+                let earliest_time = source.connection_mean.load(Relaxed).saturating_sub(MAX_LAG_US);
                 client.virtual_times[self.index].fetch_max(earliest_time, Relaxed);
                 state.flows.push(Flow {
                     client: client.clone(),

@@ -185,7 +185,7 @@ pub(super) async fn prepare_gap(session: Arc<Session>, is_expiring: bool) -> any
     }))
 }
 
-/// Two wallets take turns: one submits a backlog, and last the transfer that precedes it and takes all of its funds.
+/// Two wallets alternate: one submits a backlog, and last the transfer that precedes it and takes all of its funds.
 pub(super) async fn prepare_unpaid_fees(session: Arc<Session>) -> anyhow::Result<Load> {
     let (mut wallets, _) = session.open_wallets(2).await?;
     Ok(Box::pin(async move {

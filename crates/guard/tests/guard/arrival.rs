@@ -32,7 +32,7 @@ fn a_signature_is_verified_once_and_a_recheck_ignores_the_cache() {
     test.assert_executes(&expected);
     assert_eq!(get_counts(), (200, 100));
     test.guard.recheck_block(expected.block.get_id()).unwrap();
-    assert!(matches!(test.take_events()[..], [GuardEvent::Settled { .. }]));
+    assert!(matches!(test.take_events()[..], [GuardEvent::RerunAgreed { .. }]));
     assert_eq!(get_counts(), (200, 400));
 }
 

@@ -217,7 +217,7 @@ fn a_recheck_is_not_divided() {
     };
     assert_same_result(actual, &expected);
     test.guard.recheck_block(expected.block.get_id()).unwrap();
-    assert!(matches!(test.take_events()[..], [GuardEvent::Settled { .. }]));
+    assert!(matches!(test.take_events()[..], [GuardEvent::RerunAgreed { .. }]));
     let status = test.guard.get_status();
     assert_eq!((status.block_count, status.divided_block_count), (2, 1));
 }
@@ -276,7 +276,7 @@ mod forged_signature {
             }
             assert_halts(&events);
         }
-        // At worst, every liar is one of the validators that would have vetoed. The bound is tight.
+        // At worst, every Byzantine validator is one of the validators that would have vetoed. The bound is tight.
         assert_eq!(wrong_vote_count + LIAR_COUNT, QUORUM_SIZE - 1);
     }
 

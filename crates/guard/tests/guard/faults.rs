@@ -75,11 +75,11 @@ fn assert_veto_settles(test: &TestGuard, expected: &ExecutedBlock) {
     let events = test.execute_block(expected);
     let [
         GuardEvent::Veto { auditor_result_hash, .. },
-        GuardEvent::Settled { result_hash, .. },
+        GuardEvent::RerunAgreed { result_hash, .. },
         GuardEvent::Executed(actual),
     ] = &events[..]
     else {
-        panic!("events are {events:?}, expected Veto, Settled and Executed");
+        panic!("events are {events:?}, expected Veto, RerunAgreed and Executed");
     };
     assert_eq!([*auditor_result_hash, *result_hash], [expected.result.compute_hash(); 2]);
     assert_same_result(actual, expected);
@@ -257,7 +257,7 @@ fn blocks_that_ran_after_a_vetoed_block_run_again_once_it_is_settled() {
         let (test, chains, blocks) = execute_overlapping_blocks(kind);
         let mut events = test.take_events();
         let dispute = Vec::from_iter(events.drain(2..4));
-        assert!(matches!(dispute[..], [GuardEvent::Veto { .. }, GuardEvent::Settled { .. }]), "{kind}");
+        assert!(matches!(dispute[..], [GuardEvent::Veto { .. }, GuardEvent::RerunAgreed { .. }]), "{kind}");
         assert_eq!(events.len(), blocks.len(), "{kind}");
         for (event, expected) in events.iter().zip(&blocks) {
             let GuardEvent::Executed(actual) = event else { panic!("event is {event:?}, expected Executed") };

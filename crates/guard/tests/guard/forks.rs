@@ -69,7 +69,7 @@ fn one_recheck_settles_a_block_and_keeps_the_tip() {
         test.guard.recheck_block(blocks[1].block.get_id()).unwrap();
         let expected = (blocks[1].block.get_id(), blocks[1].result.compute_hash());
         assert!(matches!(test.take_events()[..],
-            [GuardEvent::Settled { block_id, result_hash }] if (block_id, result_hash) == expected));
+            [GuardEvent::RerunAgreed { block_id, result_hash }] if (block_id, result_hash) == expected));
     }
     let status = test.guard.get_status();
     assert_eq!((status.recheck_count, status.is_serial), (1, false));
@@ -87,7 +87,7 @@ fn vetoes_in_any_order_rerun_each_block_once() {
         blocks.iter().for_each(|executed| test.assert_executes(executed));
         for index in order {
             test.guard.recheck_block(blocks[index].block.get_id()).unwrap();
-            assert!(matches!(test.take_events()[..], [GuardEvent::Settled { .. }]));
+            assert!(matches!(test.take_events()[..], [GuardEvent::RerunAgreed { .. }]));
         }
         assert_eq!(test.guard.get_status().block_count, 12);
         test.assert_tip(&chain);

@@ -29,9 +29,9 @@ impl FrameBudget {
 
     /// Counts one frame, and returns whether it is within the budget.
     pub fn try_take_frame(&mut self) -> bool {
-        let has_room = !self.is_exhausted();
-        self.used_count += u64::from(has_room);
-        has_room
+        let has_capacity = !self.is_exhausted();
+        self.used_count += u64::from(has_capacity);
+        has_capacity
     }
 
     /// Returns the frames that `elapsed` allows to the budget.

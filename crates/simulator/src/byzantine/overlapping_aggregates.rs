@@ -48,10 +48,12 @@ impl OverlappingAggregates {
         let mut aggregate =
             authenticator.combine_parts(&Vec::from_iter(&shares)).expect("the signers are distinct");
         if rank < MAX_FORGER_COUNT {
-            let victims = context.iter_validators().filter(|validator| !self.signers.contains(validator));
-            let victims = victims.take(authenticator.validator_count * 2 / 3 + 1 - self.signers.len());
-            for victim in victims.skip(rank).step_by(self.signers.len().min(MAX_FORGER_COUNT)) {
-                aggregate.signers.insert(victim);
+            let forged_signers =
+                context.iter_validators().filter(|validator| !self.signers.contains(validator));
+            let forged_signers =
+                forged_signers.take(authenticator.validator_count * 2 / 3 + 1 - self.signers.len());
+            for forged_signer in forged_signers.skip(rank).step_by(self.signers.len().min(MAX_FORGER_COUNT)) {
+                aggregate.signers.insert(forged_signer);
             }
         }
         Signed { statement, signature: PartialSignature::Aggregate(aggregate) }

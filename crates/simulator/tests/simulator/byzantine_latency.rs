@@ -15,7 +15,7 @@ fn get_limits(kind: BehaviorKind) -> (u64, u64) {
     match kind {
         // These cost their peers CPU or withhold something redundant, which must not show.
         DoubleSigning
-        | LyingReplies
+        | FalseReplies
         | WrongHashes
         | FalseVetoes
         | DelayedVetoes { .. }

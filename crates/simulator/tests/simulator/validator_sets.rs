@@ -48,7 +48,7 @@ fn every_validator_is_replaced_while_others_crash_and_lie() {
     let byzantine = vec![
         (5, BehaviorKind::Equivocation),
         (5, BehaviorKind::DoubleSigning),
-        (12, BehaviorKind::LyingReplies),
+        (12, BehaviorKind::FalseReplies),
         (12, BehaviorKind::WrongHashes),
     ];
     let mut simulation = Simulation::new(Scenario { byzantine, ..build_scenario(7, [3..10, 7..14]) });

@@ -14,7 +14,7 @@ use super::disk::DiskTracker;
 use super::exporter::Scrape;
 use super::routes;
 
-/// A further connection replaces the idlest, so that monitoring cannot exhaust the file descriptors.
+/// A further connection replaces the longest idle one, so that monitoring cannot exhaust the file descriptors.
 const MAX_CONNECTIONS: usize = 64;
 const OBSERVATION_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

@@ -90,7 +90,9 @@ impl StateSync {
         loop {
             match lag_reports.recv_deadline(next_backfill.min(Instant::now() + POLL_INTERVAL)) {
                 // A halted validator must replay the disputed block, not skip it.
-                Ok(()) if self.health.get_status().halt.is_none() => self.consider_snapshot(&mut fetcher)?,
+                Ok(()) if self.health.get_status().halt.is_none() => {
+                    self.install_snapshot_if_faster(&mut fetcher)?
+                }
                 Ok(()) | Err(RecvTimeoutError::Timeout) => fetcher.discard_replies(),
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
@@ -114,8 +116,8 @@ impl StateSync {
         validators.filter(|peer| self.network.is_connected(*peer)).collect()
     }
 
-    /// Installs a snapshot if one is worth it, and then fails with [`RestartRequired`]. Replay continues meanwhile.
-    fn consider_snapshot(&self, fetcher: &mut Fetcher) -> anyhow::Result<()> {
+    /// Installs a snapshot if that is faster than replay, and then fails with [`RestartRequired`]. Replay continues meanwhile.
+    fn install_snapshot_if_faster(&self, fetcher: &mut Fetcher) -> anyhow::Result<()> {
         let get_height = || self.store.get_position(ReadLevel::Confirmed).height;
         let (start_time, start_height) = (Instant::now(), get_height());
         let sample_replay =

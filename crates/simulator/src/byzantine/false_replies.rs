@@ -8,13 +8,13 @@ use rand::seq::IndexedRandom;
 
 use super::{Behavior, Context, Packet, Transmission};
 
-pub(super) struct LyingReplies;
+pub(super) struct FalseReplies;
 
 fn choose_false_value(context: &mut Context, actual: u64) -> u64 {
     *[0, actual, actual / 2, actual.saturating_add(5), u64::MAX].choose(context.random).unwrap_or(&actual)
 }
 
-impl Behavior for LyingReplies {
+impl Behavior for FalseReplies {
     fn rewrite_transmission(
         &mut self,
         context: &mut Context,
