@@ -26,7 +26,7 @@ pub(crate) struct Follower {
 
 impl Follower {
     /// Sends `logged_blocks` to the publisher, and then each new block once it is durable. Returns after a halt.
-    pub fn run(
+    pub fn follow_chain(
         mut self,
         logged_blocks: impl Iterator<Item = anyhow::Result<ConfirmedBlock>>,
     ) -> anyhow::Result<()> {

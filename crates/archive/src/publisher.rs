@@ -23,7 +23,7 @@ pub(crate) struct Publisher {
 
 impl Publisher {
     /// Returns after a block has failed, or after the last block of a follower that has halted.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn publish_blocks(self) -> anyhow::Result<()> {
         let (mut running, freshness) = (VecDeque::new(), &self.node.freshness);
         loop {
             while running.len() < MAX_RUNNING_BLOCKS {

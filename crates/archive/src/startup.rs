@@ -107,9 +107,10 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     let tip = store.get_position(ReadLevel::Confirmed);
     let follower = Follower { log, sources, freshness, runtime: handle.clone(), tip, blocks: block_sender };
     let publisher = Publisher { node, server, served_check, blocks, execution };
-    supervisor
-        .spawn_thread("follower", move || follower.run(read_blocks(chain_id, records, tip.height + 1)))?;
-    supervisor.spawn_thread("publisher", || publisher.run())?;
+    supervisor.spawn_thread("follower", move || {
+        follower.follow_chain(read_blocks(chain_id, records, tip.height + 1))
+    })?;
+    supervisor.spawn_thread("publisher", || publisher.publish_blocks())?;
     supervisor.spawn_thread("repair", move || repair_history(&store, repair_sources, &handle))?;
     tracing::info!(rpc = %config.rpc_listen, "started");
 

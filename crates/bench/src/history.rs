@@ -39,7 +39,7 @@ pub(crate) fn open_history(path: &Path) -> anyhow::Result<(HistoryHeader, JsonLi
     JsonLinesReader::open(path, |header: &HistoryHeader| {
         let version = header.history_version;
         ensure!(version == HISTORY_VERSION, "history_version is {version}, expected {HISTORY_VERSION}");
-        header.layout.validate()
+        header.layout.check_values()
     })
 }
 

@@ -16,7 +16,7 @@ const MAX_TIME_US: u64 = 24 * 3600 * 1_000_000;
 
 /// Reads the trace at `path` and validates every line.
 pub fn read_trace(path: &Path) -> anyhow::Result<(StateLayout, Vec<Operation>)> {
-    let (layout, reader) = JsonLinesReader::open(path, StateLayout::validate)?;
+    let (layout, reader) = JsonLinesReader::open(path, StateLayout::check_values)?;
     let mut operations: Vec<Operation> = Vec::new();
     reader.visit_records(|operation: Operation| {
         let (actual, previous) = (operation.time_us, operations.last().map_or(0, |last| last.time_us));

@@ -40,7 +40,7 @@ impl StateArguments {
     /// Returns the selected state, or the demo state if no argument is given.
     pub fn build_state(&self) -> anyhow::Result<InitialState> {
         Ok(match &self.trace {
-            Some(path) => InitialState::Trace(JsonLinesReader::open(path, StateLayout::validate)?.0),
+            Some(path) => InitialState::Trace(JsonLinesReader::open(path, StateLayout::check_values)?.0),
             None => self.build_layout()?.map_or(InitialState::Demo, InitialState::Workload),
         })
     }

@@ -97,7 +97,7 @@ impl Committee {
     /// Like [`Self::new`] without the proofs of possession and subgroup checks, which dominate its cost.
     /// Use it only for a chain id that has passed [`Self::new`]: an unproven key can forge aggregates.
     pub fn from_verified_genesis(genesis: &Genesis) -> Result<Self, CommitteeError> {
-        genesis.validate()?;
+        genesis.check_values()?;
         Self::from_set(genesis.compute_chain_id(), genesis.scheme, ValidatorSet::from_genesis(genesis))
     }
 

@@ -177,7 +177,7 @@ impl DataDirectory {
             StorageError::Version { .. } => StorageError::from_corruption(&path, error),
             error => error,
         })?;
-        sidecar.validate(&header).map_err(|reason| StorageError::from_corruption(&path, reason))?;
+        sidecar.check_ancestors(&header).map_err(|reason| StorageError::from_corruption(&path, reason))?;
         self.check_chain_id(&path, header.chain_id)?;
         Ok(StoredSnapshot { path, header, sidecar })
     }
@@ -187,7 +187,7 @@ impl DataDirectory {
     pub fn publish_snapshot(&self, source: &Path, sidecar: SnapshotSidecar) -> Result<StoredSnapshot> {
         let header = SnapshotHeader::read(source)?;
         self.check_chain_id(source, header.chain_id)?;
-        sidecar.validate(&header).map_err(|reason| StorageError::from_corruption(source, reason))?;
+        sidecar.check_ancestors(&header).map_err(|reason| StorageError::from_corruption(source, reason))?;
         let path = self.get_snapshot_path(header.height);
         let _guard = self.snapshot_lock.lock();
         sidecar.write_file(&path.with_extension("sidecar"))?;

@@ -109,7 +109,7 @@ impl ChainStore {
             shared.run_maintenance_thread(maintenance_requests)
         })?;
         if config.scrub_bytes_per_second > 0 {
-            store.spawn_thread("storage-scrub", |shared| Scrub::run(shared))?;
+            store.spawn_thread("storage-scrub", |shared| Scrub::run_passes(shared))?;
         }
         store.shared.history.request_maintenance();
         Ok(Arc::new(store))

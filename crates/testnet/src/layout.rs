@@ -38,12 +38,12 @@ impl StateLayout {
             initial_balance: 100_000_000_000,
             market_maker_balance: 1_000_000_000_000_000,
         };
-        layout.validate()?;
+        layout.check_values()?;
         Ok(layout)
     }
 
     /// Checks that the layout describes a valid state. The other methods assume it.
-    pub fn validate(&self) -> anyhow::Result<()> {
+    pub fn check_values(&self) -> anyhow::Result<()> {
         let check_range = |field: &str, actual: u64, minimum: u64, maximum: u64| {
             ensure!(
                 (minimum..=maximum).contains(&actual),
@@ -155,6 +155,6 @@ mod tests {
         let error = StateLayout::new(100, 199).unwrap_err();
         assert_eq!(error.to_string(), "account_count is 199, expected 200 to 1300");
         let layout = StateLayout { initial_balance: u64::MAX, ..StateLayout::new(100, 200).unwrap() };
-        assert!(layout.validate().unwrap_err().to_string().contains("supply"));
+        assert!(layout.check_values().unwrap_err().to_string().contains("supply"));
     }
 }

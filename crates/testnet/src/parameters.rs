@@ -71,7 +71,7 @@ impl ChainParameters {
                 .unwrap_or(MAX_BLOCK_BYTES as u32),
             validators,
         };
-        genesis.validate()?;
+        genesis.check_values()?;
         Ok(genesis)
     }
 }

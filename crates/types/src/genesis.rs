@@ -102,7 +102,7 @@ pub struct GenesisError {
 
 impl Genesis {
     /// Checks the parameters' ranges. Proofs of possession are checked by `mesa-crypto`.
-    pub fn validate(&self) -> Result<(), GenesisError> {
+    pub fn check_values(&self) -> Result<(), GenesisError> {
         let check = |field, actual: u128, minimum: u128, maximum: u128| {
             let expected =
                 if minimum == maximum { minimum.to_string() } else { format!("{minimum} to {maximum}") };

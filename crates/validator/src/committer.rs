@@ -23,7 +23,7 @@ pub(crate) struct Committer {
 }
 
 impl Committer {
-    pub fn run(self, commits: Receiver<Commit>) -> anyhow::Result<()> {
+    pub fn apply_commits(self, commits: Receiver<Commit>) -> anyhow::Result<()> {
         for commit in commits {
             match commit {
                 Commit::Confirmed(executed, confirmation) => {

@@ -65,7 +65,7 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub fn run(mut self) -> anyhow::Result<()> {
+    pub fn run_event_loop(mut self) -> anyhow::Result<()> {
         let mut events = VecDeque::new();
         let mut next_status = Instant::now();
         let mut logged_rules = Default::default();

@@ -32,7 +32,7 @@ fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 /// Reads and validates the `genesis.json` at `path`.
 pub fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
     let genesis: Genesis = read_json(path)?;
-    genesis.validate()?;
+    genesis.check_values()?;
     Ok(genesis)
 }
 

@@ -171,7 +171,7 @@ pub(crate) struct MempoolService {
 }
 
 impl MempoolService {
-    pub fn run(mut self) -> anyhow::Result<()> {
+    pub fn run_event_loop(mut self) -> anyhow::Result<()> {
         let (start, shared) = (Instant::now(), self.handle.shared.clone());
         let (mut deadline, mut confirmed_blocks) = (Duration::ZERO, VecDeque::new());
         loop {

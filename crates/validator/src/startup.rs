@@ -221,7 +221,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     supervisor.spawn_thread("log-writer", || log_writer::run_log_writer(log, log_queue, inbox, metrics))?;
     supervisor
         .spawn_thread("block-server", || block_server::run_block_server(store, peer_sender, request_queue))?;
-    supervisor.spawn_thread("committer", || committer.run(commit_queue))?;
+    supervisor.spawn_thread("committer", || committer.apply_commits(commit_queue))?;
     supervisor
         .spawn_thread("receipts", move || receipt_service.run_exchange(slot_duration, receipt_events))?;
     let (evidence_store, sets) = (EvidenceStore::new(directory.get_path()), identity.sets.clone());
@@ -229,8 +229,8 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         evidence_store.record_conflicts(&sets, conflict_queue);
         Ok(())
     })?;
-    supervisor.spawn_thread("mempool", || mempool_service.run())?;
-    supervisor.spawn_thread("consensus", || driver.run())?;
+    supervisor.spawn_thread("mempool", || mempool_service.run_event_loop())?;
+    supervisor.spawn_thread("consensus", || driver.run_event_loop())?;
     serve_admin_requests(&config.get_admin_socket_path(), move |request| {
         handle_admin_request(&node, &approval, request)
     })?;
@@ -256,7 +256,7 @@ fn start_client_services(config: &Config, server: &RpcServer, monitor: Monitor) 
     };
     runtime.spawn(server.clone().serve_connections(bind("rpc_listen", config.rpc_listen)?));
     let monitoring_listener = config.monitoring_listen.map(|address| bind("monitoring_listen", address));
-    runtime.spawn(monitor.run(monitoring_listener.transpose()?));
+    runtime.spawn(monitor.monitor_validator(monitoring_listener.transpose()?));
     Ok(runtime)
 }
 

@@ -104,7 +104,9 @@ impl State {
     /// Executes any entry.
     pub fn execute_exclusive(&mut self, header: &BlockHeader, entry: &Entry, output: &mut ExecutionOutput) {
         let outcome = self.run_entry(header, entry, output).and_then(|registry_write| match registry_write {
-            Some(transaction) => Ok(registry::run(self, header.slot, &transaction.body, &mut output.events)?),
+            Some(transaction) => {
+                Ok(registry::run_instruction(self, header.slot, &transaction.body, &mut output.events)?)
+            }
             None => Ok(()),
         });
         output.push_receipt(entry, outcome);

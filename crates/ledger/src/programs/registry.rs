@@ -17,7 +17,7 @@ const MAX_MARKETS: usize = 1024;
 const MAX_DECIMALS: u8 = 18;
 
 /// Runs an instruction that writes the registry.
-pub(super) fn run(
+pub(super) fn run_instruction(
     state: &mut State,
     slot: Slot,
     body: &TransactionBody,

@@ -241,7 +241,7 @@ impl Connector {
     }
 
     /// Serves until `dial_requests` closes. The I/O threads have at most one request open per peer.
-    pub fn run(self, dial_requests: UnboundedReceiver<ValidatorId>) {
+    pub fn run_handshakes(self, dial_requests: UnboundedReceiver<ValidatorId>) {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .thread_name("net-resolve")

@@ -108,7 +108,7 @@ impl IoThread {
         self.neighbors = neighbors.into();
     }
 
-    pub fn run(mut self) {
+    pub fn run_event_loop(mut self) {
         self.apply_peer_table();
         let mut events = Events::with_capacity(1_024);
         let (mut read_buffer, mut batch, mut commands) = (vec![0; READ_BUFFER_BYTES], Vec::new(), Vec::new());

@@ -107,7 +107,7 @@ pub enum TransportError {
 }
 
 impl TransportConfig {
-    fn validate(&self) -> Result<(), TransportError> {
+    fn check_values(&self) -> Result<(), TransportError> {
         let validator_count = self.validator_keys.len();
         if self.addresses.len() != validator_count {
             return Err(TransportError::AddressCount {
@@ -158,7 +158,7 @@ impl Transport {
     /// Validates `config` and prepares to accept peers on `listener`.
     pub fn new(mut config: TransportConfig, listener: TcpListener) -> Result<Self, TransportError> {
         config.options.apply_defaults(config.neighbors.is_none());
-        config.validate()?;
+        config.check_values()?;
         let thread_count = config.options.io_thread_count.min(config.validator_keys.len() - 1).max(1);
         let polls = (0..thread_count).map(|_| mio::Poll::new()).collect::<io::Result<Vec<_>>>()?;
         let mailboxes = polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
@@ -194,14 +194,18 @@ impl Transport {
                 handler.clone(),
                 dial_sender.clone(),
             );
-            running
-                .threads
-                .push(thread::Builder::new().name(format!("net-io-{index}")).spawn(|| io_thread.run())?);
+            running.threads.push(
+                thread::Builder::new()
+                    .name(format!("net-io-{index}"))
+                    .spawn(|| io_thread.run_event_loop())?,
+            );
         }
         let connector = self.connector;
-        running
-            .threads
-            .push(thread::Builder::new().name("net-connect".into()).spawn(|| connector.run(dial_receiver))?);
+        running.threads.push(
+            thread::Builder::new()
+                .name("net-connect".into())
+                .spawn(|| connector.run_handshakes(dial_receiver))?,
+        );
         Ok(running)
     }
 }

@@ -33,7 +33,7 @@ pub(crate) struct Scrub<'a> {
 
 impl<'a> Scrub<'a> {
     /// Continues the pass that a restart interrupted, or starts one, and returns when the store stops.
-    pub fn run(shared: &'a Shared) -> Result<()> {
+    pub fn run_passes(shared: &'a Shared) -> Result<()> {
         let (history, now) = (&shared.history, Instant::now());
         let next_height = history.scrub_record.lock().next_height;
         let mut scrub = Self {

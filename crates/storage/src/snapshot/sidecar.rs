@@ -31,7 +31,7 @@ impl Metadata for SnapshotSidecar {
 impl SnapshotSidecar {
     /// Checks that `ancestors` is a hash chain that ends at `header` and that `finality` names its last block.
     /// The caller verifies the signatures of `finality`.
-    pub fn validate(&self, header: &SnapshotHeader) -> Result<(), String> {
+    pub fn check_ancestors(&self, header: &SnapshotHeader) -> Result<(), String> {
         let vote = &self.finality.vote;
         let (mut block_id, mut result_hash) = (vote.root_id, vote.root_result_hash);
         for BlockSummary { header: ancestor, result } in self.ancestors.iter().rev() {

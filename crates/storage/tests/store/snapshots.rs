@@ -61,8 +61,8 @@ fn the_last_two_snapshots_are_kept_with_valid_sidecars() {
 
     let mut forged = stored[0].sidecar.clone();
     forged.ancestors[3].header.timestamp_ms += 1;
-    assert!(forged.validate(&stored[0].header).is_err());
-    assert!(stored[1].sidecar.validate(&stored[0].header).is_err());
+    assert!(forged.check_ancestors(&stored[0].header).is_err());
+    assert!(stored[1].sidecar.check_ancestors(&stored[0].header).is_err());
     std::fs::write(stored[0].path.with_extension("sidecar"), "damaged").unwrap();
     assert_eq!(node.directory.list_snapshots().unwrap(), stored[1..]);
 }

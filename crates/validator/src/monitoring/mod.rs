@@ -75,7 +75,7 @@ impl Monitor {
     }
 
     /// Reports changes of the validator's condition, and serves HTTP if there is a `listener`.
-    pub async fn run(self, listener: Option<TcpListener>) {
+    pub async fn monitor_validator(self, listener: Option<TcpListener>) {
         run_monitoring(Arc::new(self), listener).await;
     }
 

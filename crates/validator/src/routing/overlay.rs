@@ -46,7 +46,7 @@ impl OverlayHandle {
         let overlay = Overlay::new(config, move |peer| connections.is_connected(peer), Duration::ZERO);
         let service =
             OverlayService { overlay, start: Instant::now(), events, quota: quota.clone(), peer_sender };
-        std::thread::Builder::new().name("overlay".into()).spawn(|| service.run())?;
+        std::thread::Builder::new().name("overlay".into()).spawn(|| service.run_event_loop())?;
         Ok(Self { events: event_sender, quota })
     }
 
@@ -69,7 +69,7 @@ struct OverlayService {
 }
 
 impl OverlayService {
-    fn run(mut self) {
+    fn run_event_loop(mut self) {
         let mut log_at = LOG_INTERVAL;
         loop {
             let deadline = self.overlay.get_next_deadline().map_or(log_at, |deadline| deadline.min(log_at));

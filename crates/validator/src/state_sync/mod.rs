@@ -78,7 +78,7 @@ impl StateSync {
         let server = SyncServer::new(self.directory.clone(), self.store.clone());
         let fetcher = Fetcher::new(send_frame.clone(), queues.replies, REQUEST_TIMEOUT);
         supervisor.spawn_thread("sync-server", || {
-            server.run(queues.requests, send_frame);
+            server.serve_requests(queues.requests, send_frame);
             Ok(())
         })?;
         supervisor.spawn_thread("sync-client", || self.run_client(fetcher, queues.lag_reports))

@@ -51,7 +51,7 @@ impl SyncServer {
         Self { directory, store, cache: VecDeque::new(), loaded_bytes: 0 }
     }
 
-    pub fn run(mut self, requests: PeerReceiver<Request>, send_frame: SendFrame) {
+    pub fn serve_requests(mut self, requests: PeerReceiver<Request>, send_frame: SendFrame) {
         loop {
             match requests.receive_message(Instant::now() + CACHE_TIMEOUT) {
                 Ok((peer, request)) => {

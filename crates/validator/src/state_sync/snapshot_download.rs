@@ -154,7 +154,7 @@ fn verify_sidecar(
     let last = sidecar.ancestors.last().context("the sidecar has no ancestors")?;
     let header =
         SnapshotHeader::new(sets.get_latest().get_chain_id(), last.header.slot, height, &last.result);
-    sidecar.validate(&header).map_err(anyhow::Error::msg)?;
+    sidecar.check_ancestors(&header).map_err(anyhow::Error::msg)?;
     let headers: Vec<_> = sidecar.ancestors.iter().rev().map(|ancestor| ancestor.header).collect();
     ensure!(
         !protocol.needs_older_header(&headers),

@@ -247,7 +247,7 @@ async fn submit_approvals(sender: &Sender, paths: &[PathBuf]) -> anyhow::Result<
 }
 
 impl Operation {
-    pub async fn run(self, output: OutputFormat) -> anyhow::Result<()> {
+    pub async fn run_operation(self, output: OutputFormat) -> anyhow::Result<()> {
         let report = match self {
             Self::Validators { network } => {
                 return SetState::read_from(network.connect_client().await?).await?.print_validators(output);
