@@ -11,8 +11,11 @@ from msgspec.structs import replace
 from mesa_client import InvalidResponseError, SignedTransaction, models
 from mesa_client.receipts import FINAL_CODE_NAMES, decode_receipt
 from mesa_client.record_checks import check_record, read_instruction
+from mesa_client.transactions import SPONSORED_VERSION
 
 CHAIN_ID = "07" * 32
+RECEIPT_HEADER_BYTES = 40
+FIRST_COSIGNER_OFFSET = 34
 ALTERED_FIELDS: dict[type, str] = {
     models.Debit: "account",
     models.Credit: "account",
@@ -20,6 +23,54 @@ ALTERED_FIELDS: dict[type, str] = {
     models.HoldPlaced: "hold_id",
     models.HoldClosed: "hold_id",
 }
+
+
+def encode_order(tag: int, order: models.OrderChange) -> bytes:
+    fields = (
+        order.market,
+        order.wallet,
+        order.client_order_id,
+        order.side == "sell",
+        order.price,
+        order.quantity,
+    )
+    return struct.pack("<BIIQ?QQ", tag, *fields)
+
+
+def encode_event(event: models.Event) -> bytes:
+    """Encodes by field name, so that it does not repeat a mistake in the decoder's table."""
+    match event:
+        case models.BalanceChange():
+            tag = (models.Fee, models.Debit, models.Credit).index(type(event))
+            return struct.pack("<BIQQ", tag, event.account, event.amount, event.balance)
+        case models.WalletOpened():
+            return struct.pack("<BI", 3, event.wallet)
+        case models.AccountOpened():
+            return struct.pack("<BIII", 4, event.account, event.wallet, event.asset)
+        case models.AssetCreated():
+            return struct.pack("<BI", 5, event.asset)
+        case models.MarketCreated():
+            return struct.pack("<BI", 6, event.market)
+        case models.SetScheduled():
+            return struct.pack("<BIQ", 12, event.number, event.start_slot)
+        case models.AccountFrozen():
+            return struct.pack("<BI?", 13, event.account, event.is_frozen)
+        case models.SeatFrozen():
+            return struct.pack("<BIII?", 14, event.market, event.wallet, event.asset, event.is_frozen)
+        case models.WalletRecovered():
+            return struct.pack("<BI", 15, event.wallet)
+        case models.OrderReduced():
+            return encode_order(16, event.order) + struct.pack("<Q", event.remaining)
+        case models.OrderExpired():
+            return encode_order(17, event)
+        case models.OrderChange():
+            return encode_order(7 if isinstance(event, models.OrderPlaced) else 8, event)
+        case models.Fill():
+            return encode_order(9, event.maker) + struct.pack("<Q", event.remaining)
+    hold = struct.pack("<IIQQ", event.from_account, event.to_account, event.hold_id, event.amount)
+    if isinstance(event, models.HoldPlaced):
+        return b"\x0a" + hold + struct.pack("<Q", event.expiry_slot)
+    return b"\x0b" + hold + bytes([{"captured": 0, "voided": 1, "expired": 2}[event.reason]])
 
 
 def iter_records(file_name: str) -> Iterator[models.TransactionRecord]:
@@ -30,6 +81,9 @@ def iter_records(file_name: str) -> Iterator[models.TransactionRecord]:
             entry, payload = payload[2:end], payload[end:]
             if struct.unpack_from("<H", receipt, 32)[0] in FINAL_CODE_NAMES:
                 signed, reference = SignedTransaction.decode(CHAIN_ID, entry), read_instruction(entry)[2]
+                decoded = decode_receipt(receipt)
+                assert b"".join(map(encode_event, decoded.events)) == receipt[RECEIPT_HEADER_BYTES:]
+                is_sponsored = entry[0] == SPONSORED_VERSION
                 yield models.TransactionRecord(
                     0,
                     0,
@@ -40,11 +94,16 @@ def iter_records(file_name: str) -> Iterator[models.TransactionRecord]:
                     signed.nonce,
                     reference,
                     entry,
-                    decode_receipt(receipt),
+                    decoded,
+                    sponsor=struct.unpack_from("<I", entry, FIRST_COSIGNER_OFFSET)[0]
+                    if is_sponsored
+                    else None,
                 )
 
 
-@pytest.mark.parametrize("file_name", ["execution-vectors.json", "execution-vectors-2.json"])
+@pytest.mark.parametrize(
+    "file_name", ["execution-vectors.json", "execution-vectors-2.json", "execution-vectors-3.json"]
+)
 def test_receipts_pass_and_altered_ones_fail(file_name: str) -> None:
     alteration_count = 0
     for record in iter_records(file_name):

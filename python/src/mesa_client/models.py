@@ -313,6 +313,11 @@ class HoldClosed(_TypedModel, tag="hold_closed"):
     reason: str
 
 
+class SetScheduled(_TypedModel, tag="set_scheduled"):
+    number: int
+    start_slot: int
+
+
 class AccountFrozen(_TypedModel, tag="account_frozen"):
     account: int
     is_frozen: bool
@@ -344,6 +349,7 @@ Event = (
     | OrderExpired
     | HoldPlaced
     | HoldClosed
+    | SetScheduled
     | AccountFrozen
     | SeatFrozen
     | WalletRecovered

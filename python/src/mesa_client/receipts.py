@@ -68,6 +68,7 @@ _EVENTS: dict[int, tuple[str, Callable[..., models.Event]]] = {
             fields[0], fields[1], fields[2], fields[3], _HOLD_CLOSE_REASONS[fields[4]]
         ),
     ),
+    12: ("<IQ", models.SetScheduled),
     13: ("<I?", models.AccountFrozen),
     14: ("<III?", models.SeatFrozen),
     15: ("<I", models.WalletRecovered),
@@ -89,53 +90,6 @@ def decode_receipt(encoding: bytes) -> models.Receipt:
         raise ValueError("the receipt is malformed") from None
     if code not in FINAL_CODE_NAMES:
         raise ValueError(f"the receipt has code {code}, expected one that consumes the nonce")
-    receipt = models.Receipt(receipt_id.hex(), FINAL_CODE_NAMES[code], index, events)
-    if b"".join(map(_encode_event, events)) != encoding[_HEADER.size :]:
-        raise ValueError("the decoded events differ from the receipt's bytes")
-    return receipt
-
-
-def _encode_order(tag: int, order: models.OrderChange) -> bytes:
-    fields = (
-        order.market,
-        order.wallet,
-        order.client_order_id,
-        order.side == "sell",
-        order.price,
-        order.quantity,
-    )
-    return struct.pack("<BIIQ?QQ", tag, *fields)
-
-
-def _encode_event(event: models.Event) -> bytes:
-    """Encodes by field name, so that it does not repeat a mistake in `_EVENTS`."""
-    match event:
-        case models.BalanceChange():
-            tag = (models.Fee, models.Debit, models.Credit).index(type(event))
-            return struct.pack("<BIQQ", tag, event.account, event.amount, event.balance)
-        case models.WalletOpened():
-            return struct.pack("<BI", 3, event.wallet)
-        case models.AccountOpened():
-            return struct.pack("<BIII", 4, event.account, event.wallet, event.asset)
-        case models.AssetCreated():
-            return struct.pack("<BI", 5, event.asset)
-        case models.MarketCreated():
-            return struct.pack("<BI", 6, event.market)
-        case models.AccountFrozen():
-            return struct.pack("<BI?", 13, event.account, event.is_frozen)
-        case models.SeatFrozen():
-            return struct.pack("<BIII?", 14, event.market, event.wallet, event.asset, event.is_frozen)
-        case models.WalletRecovered():
-            return struct.pack("<BI", 15, event.wallet)
-        case models.OrderReduced():
-            return _encode_order(16, event.order) + struct.pack("<Q", event.remaining)
-        case models.OrderExpired():
-            return _encode_order(17, event)
-        case models.OrderChange():
-            return _encode_order(7 if isinstance(event, models.OrderPlaced) else 8, event)
-        case models.Fill():
-            return _encode_order(9, event.maker) + struct.pack("<Q", event.remaining)
-    hold = struct.pack("<IIQQ", event.from_account, event.to_account, event.hold_id, event.amount)
-    if isinstance(event, models.HoldPlaced):
-        return b"\x0a" + hold + struct.pack("<Q", event.expiry_slot)
-    return b"\x0b" + hold + bytes([{"captured": 0, "voided": 1, "expired": 2}[event.reason]])
+    if offset != len(encoding):
+        raise ValueError(f"the receipt has {len(encoding)} bytes, expected {offset}")
+    return models.Receipt(receipt_id.hex(), FINAL_CODE_NAMES[code], index, events)

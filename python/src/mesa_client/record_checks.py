@@ -163,6 +163,8 @@ def _matches_instruction(signed: SignedTransaction, tag: int, fields: bytes, eve
             return is_own_hold and amount <= held and _matches_legs(payment, [(source, target, amount)])
         case 17, [models.HoldClosed(source, target, hold_id, _, "voided")]:
             return (source, target, hold_id) == _LEG.unpack_from(fields)
+        case 20, [models.SetScheduled(number)]:
+            return (number,) == struct.unpack_from("<I", fields)
         case 23, [models.AccountFrozen(account, is_frozen)]:
             return (account, is_frozen) == struct.unpack_from("<4xI?", fields)
         case 24, [models.SeatFrozen(market, wallet, asset, is_frozen), *cancellations]:
@@ -174,7 +176,9 @@ def _matches_instruction(signed: SignedTransaction, tag: int, fields: bytes, eve
             )
         case 26, [models.WalletRecovered(wallet)]:
             return (wallet,) == struct.unpack_from("<I", fields)
-        case (7 | 22, [models.AssetCreated()]) | (8, [models.MarketCreated()]) | (0 | 14 | 18 | 19 | 25, []):
+        case 0 | 14 | 18 | 19 | 20 | 25, _:
+            return not events
+        case (7 | 22, [models.AssetCreated()]) | (8, [models.MarketCreated()]):
             return True
     return False
 
