@@ -24,7 +24,7 @@ use crate::routing::PeerSender;
 /// Proofs share the guard's queue with blocks, so only this many may wait in it.
 pub const MAX_QUEUED_PROOFS: usize = 256;
 /// A validator is stale after this many window timeouts without a confirmed block.
-const STALL_WINDOW_TIMEOUTS: u32 = 10;
+const STALE_WINDOW_TIMEOUTS: u32 = 10;
 
 /// Returns `[tuning.rpc]` with the values that derive from the genesis and the core count.
 pub fn build_rpc_config(settings: &NodeSettings<'_>) -> RpcConfig {
@@ -32,7 +32,7 @@ pub fn build_rpc_config(settings: &NodeSettings<'_>) -> RpcConfig {
     RpcConfig {
         submission_threads: tuning.get_core_count().div_ceil(4),
         read_timeout: mesa_api::limits::compute_read_timeout(genesis.slot_duration_ms),
-        stall_timeout: Duration::from_millis(genesis.window_timeout_ms) * STALL_WINDOW_TIMEOUTS,
+        stall_timeout: Duration::from_millis(genesis.window_timeout_ms) * STALE_WINDOW_TIMEOUTS,
         ..tuning.rpc.clone()
     }
 }

@@ -26,7 +26,7 @@ const DRAIN_SLOTS: u64 = 128;
 /// It exits once this many slots of the new set are finalized. Its peers disconnect it after twice as many.
 const HANDOVER_SLOTS: u64 = 256;
 /// Peers are asked for set proofs after this many window timeouts without a confirmed block.
-const STALL_WINDOW_TIMEOUTS: u32 = 5;
+const QUERY_WINDOW_TIMEOUTS: u32 = 5;
 
 /// Ends [`crate::run_validator`] because the validator's work is over. It is not a failure.
 #[derive(Debug)]
@@ -135,7 +135,7 @@ impl Membership {
             let slot = store.get_position(ReadLevel::Confirmed).slot;
             if std::mem::replace(&mut last_slot, slot) != slot {
                 progress_time = Instant::now();
-            } else if progress_time.elapsed() >= window_timeout * STALL_WINDOW_TIMEOUTS {
+            } else if progress_time.elapsed() >= window_timeout * QUERY_WINDOW_TIMEOUTS {
                 confirmations = discovery
                     .fetch_sets(&self.identity.sets, |proof| {
                         let is_new = self.adopt_set(proof.clone())?;
