@@ -68,3 +68,12 @@ On 40 machines at 400,000 tx/s, the sampler took 0.10 core and its requests anot
 receipts, and a kind's first check ignored it. It now covers all three, apart from 20 ms of credit per new kind, and is 0.036 core on 8 cores. Large blocks are classified less often.
 Sampled answers are therefore checked less often than when the detection times were measured.
 On one local validator at 100,000 tx/s, the thread and the read threads together used 0.097 core in the 10 s after the load began, and then 0.040 to 0.043 (one run).
+
+## Which checks the clients keep
+
+| Check | Decision |
+| --- | --- |
+| An answer against its request, its signed instruction, a proof or the running balance | Kept. It guards against a faulty validator or proxy, and `wrong_answers.rs` tests each kind |
+| Encoding a decoded answer or receipt again; parsing a formatted amount, time or statement again | Now tests. They compared deterministic local code with itself, and none of the six [planted client bugs](planted-bugs.md) tripped one |
+
+The check against the instruction has a cost: each client needs a case per instruction. Python lacked the one for `approve_change`, and refused valid histories until its test read the vectors of rules version 3.

@@ -36,3 +36,9 @@ gate in place, the same fault gave one veto and no violation.
 
 The replay is the auditor's code, so it cannot find what the auditor and the executor both get wrong. Repeated
 runs on one network replay the whole chain each time, unless they are checked together.
+
+## Why it is not `mesa audit`
+
+Both replay with the auditor, and share its code for that. The rest of this checker compares what an audit never sees or reports: each outcome that a sender received,
+every touched balance, the nonce order of the served receipts and every validator's result. It also lists all violations, where an audit stops at its first divergence.
+Merging them would move those checks into the audit and delete little more than the loop that fetches blocks.

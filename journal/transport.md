@@ -20,6 +20,19 @@ The alternatives here were rejected by reasoning, and not built.
 
 `rustls` reads at most 4 KiB per call, so the transport reads 256 KiB itself and feeds it from memory.
 
+## Why TCP, and no peer-to-peer library
+
+TLS comes from `rustls`, readiness from `mio`, and congestion control and retransmission from the kernel. What is written here is the framing, the priority queues and the dialing.
+Neither alternative was built or measured.
+
+| Alternative | What it would give | Why not |
+| --- | --- | --- |
+| QUIC (`quinn`) | Streams with priorities instead of the fragments, and a lost packet of a block would not delay a vote | It encrypts and acknowledges each datagram in user space, where TCP takes a peer's whole turn in one write. The measured cost on the target VMs is per message and wake-up, and CPU limits the top rate |
+| `libp2p` or gRPC | Dialing, multiplexing and authentication | Each runs a task per connection, which the table above rejects. Pinning keys to the validator set, strict priorities and dropping a full queue's oldest frames would still be written here |
+
+The price is head-of-line blocking: after a lost segment, that peer's votes wait for the retransmission. A quorum needs only 2/3 of the stake, so it matters when many links lose packets at once.
+Measure QUIC before running on such a network.
+
 ## Dissemination, measured
 
 `cargo run --release -p mesa-network --example loopback -- --proposals 100 --proposal-bytes B [--direct | --expansion-percent P]`:
