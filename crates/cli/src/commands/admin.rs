@@ -49,7 +49,7 @@ enum Operation {
     },
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let request = match arguments.operation {
         Operation::Change(operation) => return crate::user::run_future(operation.run_operation(output)),
         Operation::EnableParallel => AdminRequest::EnableParallel,

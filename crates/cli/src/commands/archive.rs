@@ -14,7 +14,7 @@ pub struct Arguments {
     config: PathBuf,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let config = ArchiveConfig::load(&arguments.config)?;
     run_node(output, || run_archive(&config))
 }

@@ -135,7 +135,7 @@ fn parse_symbol(text: &str) -> Result<[u8; 16], &'static str> {
     Ok(symbol)
 }
 
-pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
         match command {
             Command::List => {

@@ -36,7 +36,7 @@ struct Summary<'a> {
     error: Option<String>,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let path = &arguments.genesis;
     let genesis_json = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let mut replay = start_replay(&arguments, &genesis_json)?;

@@ -38,7 +38,7 @@ pub struct Arguments {
     network: NetworkArguments,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(show_balances(arguments, output))
 }
 

@@ -170,7 +170,7 @@ impl Export {
     }
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
         let export = Export::prepare(&arguments).await?;
         let mut result = json!({ "height": export.height });

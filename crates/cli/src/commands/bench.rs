@@ -120,7 +120,7 @@ pub struct Arguments {
     fault_repeat: Option<u64>,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let (description, state, operations) = load_workload(&arguments)?;
     if let (Some(path), InitialState::Workload(layout)) = (&arguments.write_trace, state) {
         let mut count = 0;

@@ -19,7 +19,7 @@ pub struct Arguments {
     genesis_snapshot: Option<PathBuf>,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let (check, violations) = mesa_bench::check_history_files(
         &arguments.rpc,
         &arguments.history,

@@ -14,7 +14,7 @@ pub struct Arguments {
     reports: Vec<PathBuf>,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let read_report = |path: &PathBuf| -> anyhow::Result<Report> {
         let context = || format!("cannot read report {}", path.display());
         serde_json::from_slice(&std::fs::read(path).with_context(context)?).with_context(context)

@@ -82,7 +82,7 @@ struct LocalArguments {
     log_dir: Option<PathBuf>,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let mut fault_result = Ok(());
     if let Some(validator_count) = arguments.local.local {
         fault_result = record_local_cluster(&arguments, validator_count)?;

@@ -30,7 +30,7 @@ pub struct Arguments {
     state: StateArguments,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let directory = NetworkDirectory::new(&arguments.directory);
     if directory.get_genesis_path().exists() {
         eprintln!("Resuming {}", directory.get_path().display());

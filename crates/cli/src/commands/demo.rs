@@ -47,7 +47,7 @@ struct Balance {
     amount: String,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     eprintln!("Starting {} validators ...", arguments.validators);
     mesa_testnet::remove_clusters_on_interrupt()?;
     let cluster =

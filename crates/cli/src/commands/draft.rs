@@ -82,12 +82,12 @@ impl FileSigner {
     }
 }
 
-pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
-    run_future(run_command(command, &network, false, output))
+pub fn run_command(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    run_future(run_subcommand(command, &network, false, output))
 }
 
 /// With `requires_settlement`, a draft of any other instruction is refused.
-pub async fn run_command(
+pub async fn run_subcommand(
     command: Command,
     network: &NetworkArguments,
     requires_settlement: bool,

@@ -27,7 +27,7 @@ fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let genesis: Genesis = serde_json::from_slice(&read_file(&arguments.genesis)?)
         .with_context(|| format!("{} is not a genesis", arguments.genesis.display()))?;
     let sets = SetHistory::new(Committee::new(&genesis)?.into());

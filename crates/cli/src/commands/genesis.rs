@@ -61,7 +61,7 @@ pub struct Arguments {
     state: StateArguments,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let directory = NetworkDirectory::new(&arguments.directory);
     let genesis = match &arguments.description {
         Some(path) => {

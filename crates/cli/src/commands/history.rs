@@ -29,7 +29,7 @@ pub struct Arguments {
     network: NetworkArguments,
 }
 
-pub fn run(
+pub fn run_command(
     Arguments { owner, asset, limit, cursor, network }: Arguments,
     output: OutputFormat,
 ) -> anyhow::Result<()> {

@@ -141,7 +141,7 @@ async fn build_capture(client: &Client, hold: &HoldInfo, amount: u64) -> anyhow:
     Ok(Instruction::CaptureHold { from: hold.from, to: hold.to, hold_id: hold.hold_id, amount })
 }
 
-pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
         match command {
             Command::Place { payment, expires_in, fee, signer } => {

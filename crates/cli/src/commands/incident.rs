@@ -16,7 +16,7 @@ pub struct Arguments {
     file: PathBuf,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let replay_file = || anyhow::Ok(Incident::decode(&std::fs::read(&arguments.file)?)?.replay_incident()?);
     let report = replay_file().with_context(|| format!("cannot replay {}", arguments.file.display()))?;
     output.print_result(&report, || format_report(&report))

@@ -39,7 +39,7 @@ pub struct Arguments {
     tuning: Vec<String>,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let directory = NetworkDirectory::new(&arguments.directory);
     let key_file = arguments.key.as_deref().map(KeyFile::read).transpose()?;
     let validator = JoiningValidator {

@@ -20,7 +20,7 @@ pub struct Arguments {
     show: bool,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     if !arguments.show {
         KeyFile { key: SigningKey::generate(), wallet: None }.write(&arguments.file)?;
         eprintln!("Wrote {}", arguments.file.display());

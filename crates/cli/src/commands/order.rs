@@ -148,7 +148,7 @@ struct ScheduleArguments {
     clear: bool,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
         match &arguments.command {
             Command::Deposit(signed) => {

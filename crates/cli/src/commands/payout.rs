@@ -77,7 +77,7 @@ struct Payout<'a> {
     rows: Vec<(u64, RowKey)>,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
         let text = arguments
             .encoding

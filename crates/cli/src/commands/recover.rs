@@ -70,7 +70,7 @@ fn read_export(path: &PathBuf) -> anyhow::Result<RestartExport> {
     serde_json::from_slice(&std::fs::read(path).with_context(context)?).with_context(context)
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     match arguments.step {
         Step::ClearHalt { config } => {
             let reason = clear_halt(&Config::load(&config)?)?;

@@ -131,7 +131,7 @@ async fn resolve_on_archive(
     Ok(reports)
 }
 
-pub fn run(
+pub fn run_command(
     Arguments { id, cancel, old_archive, signer, network }: Arguments,
     output: OutputFormat,
 ) -> anyhow::Result<()> {

@@ -59,7 +59,7 @@ struct CreateArguments {
     expires_in: Duration,
 }
 
-pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
         match command {
             Command::Create(arguments) => {
@@ -67,7 +67,7 @@ pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> a
                 create_draft_file(&client, &build_draft(&client, &arguments).await?, &arguments.file, output)
                     .await
             }
-            Command::Draft(command) => draft::run_command(command, &network, true, output).await,
+            Command::Draft(command) => draft::run_subcommand(command, &network, true, output).await,
         }
     })
 }

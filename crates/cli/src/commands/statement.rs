@@ -174,7 +174,7 @@ async fn select_read_options(client: &Client, to: Option<u64>) -> anyhow::Result
     Ok(ReadOptions::FINALIZED.with_min_slot(client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value))
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     ensure!(arguments.from.zip(arguments.to).is_none_or(|(from, to)| from < to), "--from is later than --to");
     run_future(async {
         let client = arguments.network.connect_client().await?;

@@ -14,7 +14,7 @@ pub struct Arguments {
     network: NetworkArguments,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let status =
         run_future(async { Ok(arguments.network.connect_client().await?.call(&GetStatus {}).await?.value) })?;
     output.print_result(&status, || format_status(&status))?;

@@ -33,7 +33,7 @@ pub struct Arguments {
     network: NetworkArguments,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
         let network = &arguments.network;
         let client = if arguments.verify {

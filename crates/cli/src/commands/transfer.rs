@@ -44,7 +44,10 @@ impl PaymentArguments {
     }
 }
 
-pub fn run(Arguments { payment, signer, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(
+    Arguments { payment, signer, network }: Arguments,
+    output: OutputFormat,
+) -> anyhow::Result<()> {
     run_future(async {
         let sender = signer.open_sender(&network).await?;
         let leg = payment.resolve_leg(&sender).await?;

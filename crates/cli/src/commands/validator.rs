@@ -21,7 +21,7 @@ pub struct Arguments {
     initialize: bool,
 }
 
-pub fn run(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let config = Config::load(&arguments.config)?;
     if arguments.initialize {
         mesa_validator::initialize_data_directory(&config)?;

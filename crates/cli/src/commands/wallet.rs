@@ -139,7 +139,7 @@ impl NewKeyArguments {
     }
 }
 
-pub fn run(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+pub fn run_command(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
         match command {
             Command::Open { new_key, signer } => {
