@@ -159,7 +159,7 @@ impl FaultPlan {
         let mut reports = Vec::new();
         for fault in faults.clone() {
             let injected_at_ms = get_time_ms();
-            let effect = (self.inject_fault(cluster, cluster_size, fault, slot))
+            let effect = (self.inject_fault(cluster, cluster_size, &replacement, fault, slot))
                 .with_context(|| format!("cannot inject {}", fault.specification))?;
             eprintln!("{:.3} s: {effect}", injected_at_ms / 1e3);
             reports.push(build_report(fault.specification.clone(), effect, injected_at_ms));
@@ -177,8 +177,9 @@ impl FaultPlan {
             }
             let readiness = poll_validators(cluster);
             for (fault, report) in faults.clone().zip(&mut reports) {
-                let is_ready =
-                    fault.list_indexes(cluster_size).all(|index| readiness[index] == Some(Readiness::Ready));
+                let is_ready = fault
+                    .list_indexes(cluster_size)
+                    .all(|index| readiness[replacement.get_current_index(index)] == Some(Readiness::Ready));
                 if is_ready && matches!(fault.kind, FaultKind::Restart | FaultKind::Wipe) {
                     report.ready_ms.get_or_insert(get_time_ms() - report.injected_at_ms);
                 }
@@ -207,10 +208,11 @@ impl FaultPlan {
         &self,
         cluster: &mut LocalCluster,
         cluster_size: usize,
+        replacement: &Replacement,
         fault: &Fault,
         slot: Slot,
     ) -> anyhow::Result<String> {
-        let indexes = fault.list_indexes(cluster_size);
+        let indexes = fault.list_indexes(cluster_size).map(|index| replacement.get_current_index(index));
         let validators = format!("{} of {cluster_size} validators", indexes.len());
         Ok(match &fault.kind {
             FaultKind::Kill => {

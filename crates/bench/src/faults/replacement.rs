@@ -53,6 +53,15 @@ impl Replacement {
         self.next_index - self.indexes.start
     }
 
+    /// Returns the cluster index of the successor of a replaced validator, and otherwise `index`.
+    pub fn get_current_index(&self, index: usize) -> usize {
+        if (self.indexes.start..self.next_index).contains(&index) {
+            index + self.indexes.len()
+        } else {
+            index
+        }
+    }
+
     pub fn is_complete(&self) -> bool {
         self.next_index == self.indexes.end
     }

@@ -145,7 +145,7 @@ impl ConditionTracker {
             _ if !storage.is_complete() => (
                 State::Repairing,
                 format!(
-                    "voting and accepting transactions, with {} missing blocks, {} damaged blocks and {} damaged indexes",
+                    "accepting transactions, with {} missing blocks, {} damaged blocks and {} damaged indexes",
                     storage.missing_block_count, storage.damaged_block_count, storage.damaged_index_count
                 ),
             ),
