@@ -158,6 +158,13 @@ impl Overlay {
         }
     }
 
+    /// Replaces W1's rebroadcast. A member that lacks the `proof` retries its share, and is answered with it. A joining
+    /// validator has no share to retry (C5), so one random neighbor is sent the proof too.
+    pub(super) fn gossip_entry_proof(&mut self, proof: &Item) {
+        let peer = self.links.choose_neighbor(|_| true);
+        self.links.send_item(peer.as_slice(), Channel::Consensus, proof);
+    }
+
     /// Passes a new certificate to the core, and to our row unless `source` is a row peer, which has done so.
     fn publish_certificate(&mut self, source: ValidatorId, item: &Item, message: Message) {
         let row_peers = self.links.row_peers.clone();

@@ -140,6 +140,11 @@ impl Overlay {
         };
         let ranks = round.checked_sub(1).map_or(0, count_columns)..count_columns(round);
         let mut aggregators: Vec<_> = ranks.filter_map(|rank| self.get_aggregator(&topic, rank)).collect();
+        if round == WHOLE_ROW_ROUND {
+            // Only the extra columns may remain of a row whose other ids are vacant.
+            let row_peers = self.links.row_peers.iter();
+            aggregators.extend(row_peers.filter(|peer| self.grid.get_column(**peer) >= column_count));
+        }
         if aggregators.contains(&own_id) || round == WHOLE_ROW_ROUND {
             aggregators.retain(|aggregator| *aggregator != own_id);
             self.add_share(own_id, topic, share);

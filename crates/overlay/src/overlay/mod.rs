@@ -239,9 +239,14 @@ impl Overlay {
                 self.record_certificate(&certificate);
                 (Topic::Timeout(signed.statement), signed.signature)
             }
-            // W1's rebroadcast becomes a pull: a validator that lacks the proof retries, and is answered with it.
-            Message::Certificate(certificate) => return self.record_certificate(&certificate),
-            Message::TimeoutCertificate(proof) => return self.record_timeout_certificate(&proof),
+            Message::Certificate(certificate) => {
+                self.record_certificate(&certificate);
+                return self.gossip_entry_proof(&Item::Certificate(certificate));
+            }
+            Message::TimeoutCertificate(proof) => {
+                self.record_timeout_certificate(&proof);
+                return self.gossip_entry_proof(&Item::TimeoutCertificate(proof));
+            }
             request => return self.broadcast_request(request),
         };
         if let PartialSignature::Share(_, share) = signature {

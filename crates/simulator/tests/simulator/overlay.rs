@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use mesa_consensus::{RecoveryPhase, Status};
 use mesa_overlay::{Grid, Overlay};
-use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, get_percentile};
+use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, from_millis, get_percentile};
 use mesa_types::{Hash, ValidatorId};
 use rayon::prelude::*;
 
@@ -247,4 +247,27 @@ fn confirmations_resume_soon_after_a_power_loss_from_which_a_tenth_does_not_retu
     network.inject_fault(Fault::Start(choose_faulty(100, 90)));
     // The two forfeited windows would take 22 slots with whole timeouts.
     network.run_until(20, |network| count_blocks(network) >= block_count + 3);
+}
+
+/// Only the removed validators obtain the entry proof, and their departure leaves every aggregating column vacant.
+#[test]
+fn a_disjoint_set_obtains_its_entry_proof_and_runs_on_the_extra_columns() {
+    let mut simulation = Simulation::new(Scenario {
+        uses_overlay: true,
+        min_broadcast_bytes: usize::MAX,
+        later_stakes: vec![(0..18).map(|index| u64::from(index >= 12)).collect()],
+        epoch_length_windows: 16,
+        transaction_interval: from_millis(100),
+        read_interval: from_millis(500),
+        ..Scenario::new(1, 12)
+    });
+    let start_window = simulation.run_to_adoption(1).unwrap();
+    simulation.run_to_window(start_window - 3).unwrap();
+    simulation.inject_fault(Fault::Partition(Vec::from_iter(0..12))).unwrap();
+    simulation.run_for(from_millis(1_000)).unwrap();
+    simulation.inject_fault(Fault::HealNetwork).unwrap();
+    simulation.run_to_window(start_window).unwrap();
+    simulation.run_to_window(start_window + 30).unwrap();
+    assert_eq!(simulation.list_honest_processes(), Vec::from_iter(12..18));
+    simulation.check_liveness().unwrap();
 }
