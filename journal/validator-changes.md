@@ -50,3 +50,17 @@ The model covers the second set on three fixed trees only. Forked trees of three
 - R3 counted a reply whose certificate failed verification. With a fixed set only a faulty peer sends one; now an honest one does, and the fence would have been too low.
 - Without C4, an executor stall of 400 s before the change is finalized uses up its windows, and the ledger never resumes.
 - The first test of stale reads passed without the rule, because the isolated validators had a pending vote that blocked the read anyway.
+
+## A second reading
+
+Each fault was first shown by a failing test.
+
+| Fault | Fix |
+| --- | --- |
+| A lagging validator counted the read and R3 replies of reassigned ids with the stake of their former holders. 3% of the current stake gave it a stale finalized read, and a fence of 2 | A set with two adopted successors has no quorum |
+| If the certificate of a scheduling block was withheld, timeout certificates used up its windows without C4. Once it appeared, the change could never be proven | C4 also follows acked blocks. One that is acked and not yet executed is still not covered |
+| A child of an unsupported version kept a certified block from being executed, so C3 and C4 could restrict a network without any change | Also execute the highest certified block |
+| In an overlay, a joining validator has no share to retry, so it never obtained a lost entry proof | Each rebroadcast goes to one random neighbor |
+| Shares went only to the genesis columns, so a row whose ids in those were all vacant formed no sum | Round 3 includes the extra columns |
+
+Rejected on paper: resetting C4's doubling at each confirmation. It would shorten the recovery after a stall, but three long stalls would then use up the windows.

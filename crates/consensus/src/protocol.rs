@@ -111,6 +111,11 @@ impl Protocol {
         self.get_set(Window::MAX)
     }
 
+    /// Whether the set of `window` has two known successors. It has then ended, and other keys may hold its ids.
+    pub(crate) fn is_set_superseded(&self, window: Window) -> bool {
+        self.get_set(window).number + 1 < self.get_latest_set().number
+    }
+
     /// Returns the stakes of [`Protocol::get_set`].
     pub fn get_stakes(&self, window: Window) -> &StakeTable {
         &self.get_membership(window).stakes

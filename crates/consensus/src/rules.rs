@@ -131,7 +131,8 @@ pub(crate) fn compute_fence(
 ) -> Option<Window> {
     let fence = state.get_window() + 1;
     let tables = [fence - 1, fence].map(|window| protocol.get_stakes(window));
-    tables.into_iter().all(|stakes| stakes.is_quorum(sum_replied_stake(stakes))).then_some(fence)
+    let has_quorums = tables.into_iter().all(|stakes| stakes.is_quorum(sum_replied_stake(stakes)));
+    (has_quorums && !protocol.is_set_superseded(fence - 1)).then_some(fence)
 }
 
 /// R3: whether signing may resume. The certificate is then above every vote that the lost disk held.

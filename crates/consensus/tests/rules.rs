@@ -422,3 +422,21 @@ fn w7_skips_at_most_one_third_of_stake_for_1024_windows() {
         assert_eq!(skips, expected_skips, "in window {window}");
     }
 }
+
+#[test]
+fn late_validators_are_listed_only_while_the_others_are_a_quorum() {
+    for (prompt_peers, expected) in [(1..3, vec![ValidatorId(3)]), (1..2, vec![])] {
+        let mut harness = Harness::start(SignatureScheme::Ed25519, 4);
+        for slot in [7, 11, 15] {
+            let certificate =
+                harness.build_certificate(&harness.sign_block(&harness.build_template(slot, None), 0));
+            for peer in prompt_peers.clone() {
+                harness.receive_message(peer, Message::Certificate(certificate.clone()));
+            }
+            for _ in 0..8 {
+                harness.advance_time(10);
+            }
+        }
+        assert_eq!(harness.core.list_late_validators(), expected);
+    }
+}

@@ -118,6 +118,11 @@ fn build_set_proof(harness: &Harness, signers: std::ops::Range<u16>, slot: Slot)
     let mut set =
         ValidatorSet { number: 1, start_slot: NEXT_SET_SLOT, ..harness.protocol.get_latest_set().clone() };
     set.members[1].info.stake = 0;
+    prove_set(harness, set, signers, slot)
+}
+
+/// Builds the proof of `set` from a confirmation by `signers` at `slot`, under the core's latest set.
+fn prove_set(harness: &Harness, set: ValidatorSet, signers: std::ops::Range<u16>, slot: Slot) -> SetProof {
     let mut opening = SetOpening::default();
     opening.commitment.assets.root = wrap_assets_root(&Hash::ZERO, &Hash::ZERO, &set.compute_hash());
     let (block_id, state_hash) = (harness.get_genesis_id(), opening.commitment.compute_hash());
@@ -131,20 +136,29 @@ fn build_set_proof(harness: &Harness, signers: std::ops::Range<u16>, slot: Slot)
         root_id: block_id,
         root_result_hash: root.compute_hash(),
     };
-    let confirmation = Confirmation { vote, signature: harness.aggregate_shares(signers, vote) };
-    SetProof { set, opening, results: vec![first, root], confirmation }
+    let signature = sign_under_set(harness, harness.core.get_protocol().get_latest_set(), signers, vote);
+    SetProof { set, opening, results: vec![first, root], confirmation: Confirmation { vote, signature } }
+}
+
+fn sign_under_set<S: Statement>(
+    harness: &Harness,
+    set: &ValidatorSet,
+    signers: std::ops::Range<u16>,
+    statement: S,
+) -> mesa_types::QuorumSignature {
+    let digest = statement.compute_digest(&harness.protocol.get_chain_id());
+    let select_set = |signer| harness.build_authenticator(signer).select_set(set).unwrap();
+    let sign_share = |signer| {
+        PartialSignature::Share(ValidatorId(signer), select_set(signer).sign_share(S::DOMAIN, &digest))
+    };
+    let shares = Vec::from_iter(signers.map(sign_share));
+    select_set(0).combine_parts(&Vec::from_iter(&shares)).unwrap()
 }
 
 /// Builds a certificate for [`NEXT_SET_SLOT`] that all four validators sign under `set`.
 fn certify_under_set(harness: &Harness, set: &ValidatorSet) -> Arc<BlockCertificate> {
     let ack = Ack { slot: NEXT_SET_SLOT, block_id: mesa_types::BlockId([1; 32]) };
-    let digest = ack.compute_digest(&harness.protocol.get_chain_id());
-    let select_set = |signer| harness.build_authenticator(signer).select_set(set).unwrap();
-    let sign_share = |signer| {
-        PartialSignature::Share(ValidatorId(signer), select_set(signer).sign_share(Ack::DOMAIN, &digest))
-    };
-    let quorum = select_set(0).combine_parts(&[0, 1, 2, 3].map(sign_share).each_ref()).unwrap();
-    Arc::new(BlockCertificate::Acks(ack, quorum))
+    Arc::new(BlockCertificate::Acks(ack, sign_under_set(harness, set, 0..4, ack)))
 }
 
 #[test]
@@ -215,4 +229,58 @@ fn restart_replies_of_an_unknown_set_give_no_fence() {
         harness.reply_to_restart(peer)
     });
     assert_eq!(harness.core.get_status().recovery, RecoveryPhase::AwaitingCertificate { fence: 2 });
+}
+
+/// Removes validators 1 to 3, a quorum of the genesis set, and then gives their ids to new keys with 3% of stake.
+fn reassign_ids(harness: &mut Harness) {
+    let mut set = harness.protocol.get_latest_set().clone();
+    let infos = build_genesis(mesa_types::SignatureScheme::Ed25519, &[100, 0, 0, 0, 1, 1, 1]).validators;
+    for indexes in [[0, 1, 2, 3], [0, 4, 5, 6]] {
+        let slot = Slot(set.start_slot.0 + 100);
+        (set.number, set.start_slot) = (set.number + 1, Slot(set.start_slot.0 + NEXT_SET_SLOT.0));
+        set.members.iter_mut().zip(indexes).for_each(|(member, index)| member.info = infos[index].clone());
+        harness.handle_input(Input::SetProof(prove_set(harness, set.clone(), 0..4, slot).into()));
+    }
+    assert_eq!(harness.core.get_protocol().get_latest_set().number, 2);
+}
+
+#[test]
+fn restart_replies_of_reassigned_ids_have_no_stake_of_their_former_holders() {
+    let mut harness = Harness::start(mesa_types::SignatureScheme::Ed25519, 4);
+    harness.core = harness.restore_state(Restore::from_genesis(&harness.protocol, None)).unwrap();
+    reassign_ids(&mut harness);
+    (1..4).for_each(|peer| harness.reply_to_restart(peer));
+    assert_eq!(harness.core.get_status().recovery, RecoveryPhase::CollectingReplies);
+}
+
+#[test]
+fn read_replies_of_reassigned_ids_have_no_stake_of_their_former_holders() {
+    let mut harness = Harness::start(mesa_types::SignatureScheme::Ed25519, 4);
+    reassign_ids(&mut harness);
+    let outputs = harness.handle_input(Input::ReadBarrier { request: 1 });
+    assert!(matches!(list_broadcasts(&outputs)[..], [Message::RootRequest { nonce: NONCE }]));
+    for peer in 1..4 {
+        let outputs = harness.receive_message(peer, Message::RootReply { nonce: NONCE, root_height: 0 });
+        assert!(!outputs.iter().any(|output| matches!(output, Output::ReadReady { .. })));
+    }
+}
+
+/// The block's certificate can appear at any time, and windows must then remain in which to finalize the block.
+#[test]
+fn an_acked_change_without_a_certificate_lengthens_the_windows_before_its_start() {
+    for schedules_set in [false, true] {
+        let (mut harness, Ack { block_id, .. }) = start_with_block(mesa_types::SignatureScheme::Ed25519, 4);
+        if schedules_set {
+            harness.handle_input(Input::SetScheduled { block_id, start_slot: NEXT_SET_SLOT });
+        }
+        let (window, high_slot) = (window::get_window(NEXT_SET_SLOT) - 50, Slot::GENESIS);
+        let groups = vec![(high_slot, harness.aggregate_shares(1..4, Timeout { window, high_slot }))];
+        let certificate = BlockCertificate::Genesis(harness.get_genesis_id());
+        let proof = Arc::new(TimeoutCertificate { window, groups, certificate });
+        harness.receive_message(1, Message::TimeoutCertificate(proof));
+        harness.advance_time(10_000);
+        assert_eq!(harness.core.get_status().counters.timeout_count, u64::from(!schedules_set));
+        harness.advance_time(20_000);
+        assert_eq!(harness.core.get_status().counters.timeout_count, 1);
+    }
 }

@@ -32,6 +32,29 @@ fn a_block_below_its_parents_version_is_invalid_and_one_above_ours_gets_no_ack()
     }
 }
 
+/// C3 and C4 restrict signing until the highest certified block is executed.
+#[test]
+fn a_child_of_an_unsupported_version_does_not_prevent_the_execution_of_a_certified_block() {
+    let mut harness = start(4);
+    harness.advance_time(200);
+    let sign_unsupported = |slot, parent| {
+        harness.sign_block(&BlockTemplate { rules_version: 3, ..harness.build_template(slot, parent) }, 0)
+    };
+    let parent = harness.sign_block(&harness.build_template(4, None), 0);
+    let child = sign_unsupported(5, Some(&parent));
+    let outputs = [
+        harness.receive_proposal(&child),
+        harness.receive_proposal(&parent),
+        harness.receive_message(1, Message::Certificate(harness.build_certificate(&parent))),
+    ];
+    let get_executed_id =
+        |output| if let Output::Execute(block) = output { Some(block.get_id()) } else { None };
+    assert_eq!(
+        Vec::from_iter(outputs.into_iter().flatten().filter_map(get_executed_id)),
+        [parent.block.get_id()]
+    );
+}
+
 /// Stored blocks are valid only under these orders.
 #[test]
 fn the_shuffled_orders_are_fixed_and_proportional_to_stake() {

@@ -112,14 +112,13 @@ fn keep_latest<S: Statement>(latest: &mut Option<Signed<S>>, peer: ValidatorId, 
 }
 
 impl Core {
-    /// Lists the peers whose windows this validator abandons because they are late (W4).
+    /// Lists the peers that are late (W4), unless the others are no quorum. This validator is then the late one, because
+    /// a quorum has finished those windows.
     pub fn list_late_validators(&self) -> Vec<ValidatorId> {
-        self.get_current_stakes()
-            .list_members()
-            .iter()
-            .copied()
-            .filter(|validator| self.is_late(*validator))
-            .collect()
+        let stakes = self.get_current_stakes();
+        let (late, others): (Vec<_>, Vec<_>) =
+            stakes.list_members().iter().partition(|peer| self.is_late(**peer));
+        if stakes.is_quorum(stakes.sum_stake(others.into_iter())) { late } else { Vec::new() }
     }
 
     /// Lists the leaders that the confirmed chain excludes or demotes (S2, S4), in no particular order.

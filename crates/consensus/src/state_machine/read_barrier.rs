@@ -73,7 +73,8 @@ impl Round {
     fn is_complete(&self, protocol: &Protocol, window: Window, height: u64) -> bool {
         let has_quorum = |window, max_set_number| {
             let stakes = protocol.get_stakes(window);
-            stakes.is_quorum(self.sum_stake(stakes, height, max_set_number))
+            !protocol.is_set_superseded(window)
+                && stakes.is_quorum(self.sum_stake(stakes, height, max_set_number))
         };
         let number = protocol.get_set(window).number;
         has_quorum(window, number)

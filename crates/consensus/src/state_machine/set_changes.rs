@@ -76,8 +76,11 @@ impl Core {
     /// C4: returns the timeout of `window` if it is shortly before the signing limit. No block could finalize a change
     /// once timeout certificates had reached that limit. A validator that only lags applies nothing.
     pub(super) fn compute_slowdown_timeout(&self, window: Window) -> Option<Duration> {
-        self.tree.get(self.state.highest_certificate.get_block_id())?;
-        let distance = self.compute_signing_limit().checked_sub(window + 1)?;
+        let certified = self.tree.get(self.state.highest_certificate.get_block_id())?;
+        // The certificate of a higher block that we acked can appear at any time, and would lower the limit.
+        let acked = self.tree.iter_from(certified.slot).filter(|node| node.is_acked);
+        let starts = acked.filter_map(|node| self.find_unadopted_start(node));
+        let distance = starts.fold(self.compute_signing_limit(), Window::min).checked_sub(window + 1)?;
         let index = SLOWDOWN_WINDOWS.min(self.protocol.min_delay_windows / 2).checked_sub(distance + 1)?;
         Some(self.protocol.window_timeout * (1 << (index / WINDOWS_PER_DOUBLING)))
     }
