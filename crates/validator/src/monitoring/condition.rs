@@ -15,7 +15,7 @@ use super::overload::{AdmissionSample, OverloadDetector};
 use crate::node::ValidatorNode;
 
 /// Longer than the longest window timeout (W3), so that one dead leader is not a stall.
-const STALL_TIMEOUT_WINDOW_TIMEOUTS: u32 = 25;
+const STALL_WINDOW_TIMEOUTS: u32 = 25;
 
 /// [`Readiness`], with the causes that only an operator needs to tell apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,7 +93,7 @@ impl ConditionTracker {
         mempool_capacity: usize,
     ) -> Self {
         Self {
-            stall_timeout: Duration::from_millis(genesis.window_timeout_ms) * STALL_TIMEOUT_WINDOW_TIMEOUTS,
+            stall_timeout: Duration::from_millis(genesis.window_timeout_ms) * STALL_WINDOW_TIMEOUTS,
             progress: Mutex::new((node.get_confirmed_slot(), Instant::now())),
             node,
             server,
