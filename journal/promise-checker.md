@@ -163,3 +163,38 @@ mesa admin --config FILE inject-fault --slot SLOT scheduler-race   # the shared 
 | Longest gap in confirmations | 6.5 s |
 | Ready after a restart (244) | Median 5.2 s; one took over 15 s (26.5) |
 | Ready after a disk loss (8) | Median 13 s, longest 28 s |
+
+## Rules version 3 and validator changes
+
+The list and the model were extended from the documentation and the public types' signatures, again without reading the system's code.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Earlier rules versions | Kept, with a second fixture for version 3. | Deleting them: the checker could no longer follow the activation that every released network still needs. |
+| Guardians | One wallet requires approval and is recovered in a round of its own, whose transactions never expire. | Random policies: the `noop` that fills an expired nonce would be refused forever. |
+| The sponsor | The idle wallet, which is also the guardian and a payer in settlements. Its nonce must stay 0, and its signature must authorize neither. | A busy wallet: its client predicts its own fee balance. |
+| Set proofs | The four conditions of `docs/api.md`, on the raw bytes. | The clients' verifier: an error in it would cancel out. |
+| Retired addresses | An address whose last connection failed is drawn 20 times less often. | Dropping it: a restarted validator gives the most doubtful answers. |
+
+`history_repair` compared `--max-unreachable` with at most 16 audited validators, so with 40 retired addresses a missing history could not have failed it. It now counts over all addresses.
+
+The first run matched all 4,157 receipts, and differed from the documentation in four answers. None was a wrong value, so the checker follows the system:
+
+- A failed order of 0 lots has no `discarded` event. Now documented.
+- `getHold` returns two nulls for a hold that was never placed. Now documented.
+- The topic `accounts` includes freezes. Now documented.
+- `getValidators` gives set 0 the genesis `minFee`, where the specification's set 0 has 0.
+
+Development profile with `fault-injection`, on a shared 32-core machine with a load average of 35 to 440. Each row ran once, except the first, and none found a violation.
+
+| Validators | Load, tx/s | Faults | Signed | Longest confirmation gap |
+| --- | --- | --- | --- | --- |
+| 7, all replaced in four changes; two runs | 1,000 | Kills, a pause, a wipe, a stall, 14 kinds of lie and 3 shared bugs | 40,593 and 40,568 | 1.3 and 1.8 s |
+| 4, seed 201 | 4,000 | All 14 of `--faults` | 24,441 | 33.2 s, while all four replayed from the genesis at a load average of about 400 |
+| 7, seed 202, `min_divided_signatures=1` | 3,000 | All 14 | 17,225 | 14.4 s |
+| 70, seed 203 | 200 | `kill`, `pause`, `wipe`, `scheduler-race`, `program-bug`, `equivocate`, `wrong-hash` | 2,736 | 13.8 s |
+| 3 with BLS | | A change of stake | 502 | 0.3 s |
+| 4, created by 772eec4 | | The activation of version 3 | 4,938 | 0.1 s |
+| 1, with 3M wallets, for 600 s | | None | 183,878 | 0.2 s |
+
+The first of the two replacement runs failed on the order of 0 lots, and its history passed once the checker had that exception.

@@ -311,6 +311,11 @@ define_violation_tests! {
         repair_that_never_ends => |history| {
             history.remove_audit_entries(|entry| matches!(entry, Entry::Call { validator: 2, method, .. } if method == "getTransactionStatuses"));
         },
+        missing_history_beside_a_retired_validator => |history| {
+            history.header.addresses.extend(vec!["retired:8900".to_owned(); 29]);
+            history.header.max_unreachable_count = 29;
+            history.remove_audit_entries(|entry| matches!(entry, Entry::Call { validator: 2, method, .. } if method == "getTransactionStatuses"));
+        },
         damage_that_only_a_reader_finds => |history| {
             history.fail_call("getHistory", |_| true, build_refusal("history_unavailable", 2005));
         },
