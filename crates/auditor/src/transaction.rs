@@ -6,6 +6,7 @@ use crate::validators::{ChangeApproval, read_approval};
 
 /// A public key and a signature.
 pub const SIGNER_BYTES: usize = 96;
+const MAX_TRANSACTION_BYTES: usize = 8192;
 
 const WALLET: u8 = 0;
 const ACCOUNT: u8 = 1;
@@ -160,7 +161,10 @@ impl<'a> TransactionView<'a> {
             signer.key = cursor.read_array()?;
             cursor.read_bytes(64)?;
         }
-        if !cursor.0.is_empty() || (is_sponsored && cosigners.is_empty()) {
+        if !cursor.0.is_empty()
+            || entry.len() > MAX_TRANSACTION_BYTES
+            || (is_sponsored && cosigners.is_empty())
+        {
             return None;
         }
         let is_declared =

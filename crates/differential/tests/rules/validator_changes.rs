@@ -1,6 +1,7 @@
 //! Changes of the validator set and of `min_fee`.
 
 use mesa_differential::{Chain, ExecutorPair, Signing, build_approval, build_member, get_key};
+use mesa_executor::Strategy;
 use mesa_types::Code::{Applied, ChangePending, InvalidParameter, NotAuthorized};
 use mesa_types::validator_set::wrap_assets_root;
 use mesa_types::{Code, Instruction, Member, PublicKey, ShortList, Slot, ValidatorChange, ValidatorId};
@@ -70,4 +71,25 @@ fn a_change_keeps_a_mesh_at_64_members_and_gives_each_a_required_bls_key() {
         let case = build_case(&build_change(1, &[], &[build_member(4, 1)]), 0, expected);
         assert_codes(&mut ExecutorPair::new(chain, Signing::Simulated), [case]);
     }
+}
+
+/// Returns an `approve_change` with 31 cosigners, 510 resources and 16 members, whose other fields are 0.
+fn encode_long_approval(last_address_length: u8) -> Vec<u8> {
+    let encode_list = |count: u8, item_size| [vec![count], vec![0; usize::from(count) * item_size]].concat();
+    let mut fields = vec![vec![1], vec![0; 32], encode_list(31, 4), encode_list(255, 5), encode_list(255, 5)];
+    fields.extend([vec![20], vec![0; 17], vec![16]]);
+    for address_length in [102; 15].into_iter().chain([last_address_length]) {
+        fields.extend([vec![0; 41], encode_list(address_length, 1)]);
+    }
+    fields.push(vec![0; 66 + 32 * 96]);
+    fields.concat()
+}
+
+#[test]
+fn an_approval_of_over_8192_bytes_is_malformed() {
+    let mut pair = start_pair(|_| {});
+    let entries = [123, 124].map(encode_long_approval);
+    assert_eq!(entries.each_ref().map(Vec::len), [8192, 8193]);
+    let executed = pair.execute_block(pair.chain.build_block(&entries), Strategy::Serial);
+    assert_eq!(list_codes(&executed), [Code::Expired, Code::Malformed]);
 }
