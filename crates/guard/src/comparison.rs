@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytemuck::Pod;
 use mesa_auditor::{BlockResult, Settings, Table, TableChanges};
 use mesa_types::state::{Market, TableDelta};
-use mesa_types::{ExecutedBlock, Hash, StateDelta};
+use mesa_types::validator_set::wrap_assets_root;
+use mesa_types::{ExecutedBlock, Hash, ScheduledSet, StateDelta};
 
 /// What the auditor computed for one block.
 pub(crate) struct Audit {
@@ -26,7 +27,21 @@ pub(crate) fn compare_outputs(executed: &ExecutedBlock, audit: &Audit) -> Result
     }
     compare_receipts(executed, &audit.result)?;
     compare_settings(&executed.delta, audit.result.get_settings())?;
+    if let Some(scheduled) = &executed.delta.scheduled_set {
+        check_opening(scheduled, Hash(audit.result.state_hash))?;
+    }
     compare_delta(&executed.delta, audit)
+}
+
+/// With a wrong opening, no validator could build a valid proof of the set after its block is finalized.
+fn check_opening(ScheduledSet { set, opening }: &ScheduledSet, state_hash: Hash) -> Result<(), String> {
+    let assets_root = wrap_assets_root(&opening.assets_root, &opening.approvals_hash, &set.compute_hash());
+    if opening.commitment.assets.root != assets_root || opening.commitment.compute_hash() != state_hash {
+        return Err(format!(
+            "a scheduled set whose opening does not hash to the auditor's state_hash {state_hash}"
+        ));
+    }
+    Ok(())
 }
 
 fn compare_receipts(executed: &ExecutedBlock, audit: &BlockResult) -> Result<(), String> {
@@ -127,5 +142,44 @@ impl<'a> UncomparedTables<'a> {
             }
         }
         actual.next().map_or(Ok(()), |&(extra, _)| Err(describe_record("with the unchanged", table, extra)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_auditor::{Auditor, GenesisValidators};
+    use mesa_differential::{Chain, ExecutorPair, Signing, build_approval, get_key};
+    use mesa_types::{SetOpening, ValidatorChange};
+
+    use super::*;
+
+    #[test]
+    fn a_wrong_opening_of_a_scheduled_set_is_a_difference() {
+        let chain = Chain::new(40, |_| {});
+        let mut auditor = Auditor::load_snapshot(&chain.encode_snapshot()[..]).unwrap();
+        auditor.set_genesis(&GenesisValidators::parse_json(&chain.encode_genesis()).unwrap());
+        let (removed, members) = Default::default();
+        let change = ValidatorChange { number: 1, delay_windows: 128, min_fee: 7, removed, members };
+        let approvals = [2u16, 3].map(|id| (9, build_approval(change.clone(), id, get_key(id.into()))));
+        let executed = ExecutorPair::new(chain, Signing::Real).execute_instructions(approvals);
+        let header = executed.block.get_header().encode();
+        let checked = auditor.get_checker().check_block(&header, executed.block.get_payload()).unwrap();
+        let result = Arc::new(auditor.execute_block(&checked).unwrap());
+        let audit = Audit { result, markets: auditor.get_table_bytes(Table::Markets).to_vec() };
+        assert_eq!(compare_outputs(&executed, &audit), Ok(()));
+
+        let corruptions: [fn(&mut SetOpening); 3] = [
+            |opening| opening.commitment.global.min_fee += 1,
+            |opening| opening.assets_root.0[0] ^= 1,
+            |opening| opening.approvals_hash.0[0] ^= 1,
+        ];
+        for corrupt_opening in corruptions {
+            let mut executed = executed.clone();
+            corrupt_opening(
+                &mut Arc::make_mut(Arc::make_mut(&mut executed.delta).scheduled_set.as_mut().unwrap())
+                    .opening,
+            );
+            assert!(compare_outputs(&executed, &audit).unwrap_err().contains("opening"));
+        }
     }
 }
