@@ -68,7 +68,9 @@ pub use signatures::{
 };
 pub use snapshot::{SnapshotError, verify_snapshot};
 pub use state::{RecordChange, Settings, Table, TableChanges};
-pub use validators::{BlsIdentity, ChangeApproval, Governance, Member, ValidatorChange, ValidatorSet};
+pub use validators::{
+    Approval, BlsIdentity, ChangeApproval, Governance, Member, ValidatorChange, ValidatorSet,
+};
 pub use verdict_cache::VerdictCache;
 
 /// A BLAKE3 digest.

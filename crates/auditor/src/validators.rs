@@ -3,10 +3,11 @@
 
 use std::sync::Arc;
 
+use bytemuck::{Pod, Zeroable};
 use serde::Deserialize;
 
 use crate::cursor::Cursor;
-use crate::{Hash, ZERO, hash_parts};
+use crate::{Hash, hash_parts};
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Eq)]
 pub struct BlsIdentity {
@@ -97,17 +98,25 @@ fn read_set(cursor: &mut Cursor) -> Option<ValidatorSet> {
     })
 }
 
+/// The change that a member last approved, or zeros.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Approval {
+    pub digest: Hash,
+    pub proposal_slot: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Governance {
     /// The last scheduled set, which may not have started.
     pub set: Arc<ValidatorSet>,
     /// One per member.
-    pub approvals: Vec<Hash>,
+    pub approvals: Vec<Approval>,
 }
 
 impl Governance {
     pub(crate) fn from_set(set: ValidatorSet) -> Self {
-        Self { approvals: vec![ZERO; set.members.len()], set: Arc::new(set) }
+        Self { approvals: vec![Approval::zeroed(); set.members.len()], set: Arc::new(set) }
     }
 
     /// Returns `None` unless `bytes` are exactly one record.
@@ -115,24 +124,26 @@ impl Governance {
         let cursor = &mut Cursor(bytes);
         let set = Arc::new(read_set(cursor)?);
         let count = cursor.read_u32()? as usize;
-        let is_exact = count == set.members.len() && cursor.0.len() == count * size_of::<Hash>();
-        is_exact.then(|| Self { set, approvals: cursor.0.as_chunks().0.to_vec() })
+        let is_exact = count == set.members.len() && cursor.0.len() == count * size_of::<Approval>();
+        let approvals = cursor.0.chunks_exact(size_of::<Approval>()).map(bytemuck::pod_read_unaligned);
+        is_exact.then(|| Self { set, approvals: approvals.collect() })
     }
 
     pub fn encode(&self) -> Vec<u8> {
         let count = (self.approvals.len() as u32).to_le_bytes();
-        [&self.set.encode(), &count[..], self.approvals.as_flattened()].concat()
+        [&self.set.encode(), &count[..], bytemuck::cast_slice(&self.approvals)].concat()
     }
 
     /// Returns the hashes of the approvals and of the set.
     pub(crate) fn compute_hashes(&self) -> [Hash; 2] {
-        [hash_parts(&[self.approvals.as_flattened()]), self.set.compute_hash()]
+        [hash_parts(&[bytemuck::cast_slice(&self.approvals)]), self.set.compute_hash()]
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ValidatorChange {
     pub number: u32,
+    pub proposal_slot: u64,
     pub delay_windows: u32,
     pub min_fee: u64,
     pub removed: Vec<u16>,
@@ -155,6 +166,7 @@ pub(crate) fn read_approval(cursor: &mut Cursor) -> Option<Box<ChangeApproval>> 
     Some(Box::new(ChangeApproval {
         change: ValidatorChange {
             number: cursor.read_u32()?,
+            proposal_slot: cursor.read_u64()?,
             delay_windows: cursor.read_u32()?,
             min_fee: cursor.read_u64()?,
             removed: cursor.read_list(255, Cursor::read_u16)?,

@@ -46,14 +46,14 @@ pub fn check_change(
 }
 
 /// Checks `change` with [`check_change`], and signs it with the `key` of a validator of `committee`, the latest set.
-/// Any wallet can send the result in an `approve_change`. An approval cannot be withdrawn.
+/// Any wallet can send the result in an `approve_change`.
 pub fn build_approval(
     genesis: &Genesis,
     committee: &Committee,
     change: &ValidatorChange,
     key: &SigningKey,
 ) -> Result<ChangeApproval, ClientError> {
-    check_change(genesis, committee, change, committee.get_set().start_slot)?;
+    check_change(genesis, committee, change, change.proposal_slot)?;
     let (public_key, number) = (key.get_public_key(), committee.get_set().number);
     let validator =
         committee.find_validator(&public_key).filter(|id| committee.get_stake(*id) > 0).ok_or_else(|| {

@@ -9,7 +9,7 @@ use mesa_differential::{
 use mesa_executor::Strategy;
 use mesa_types::{
     Code, Event, ExecutedBlock, Funding, Instruction, MarketId, Quote, ReceiptView, SelfTrade, ShortList,
-    Side, TimeInForce, Transaction, ValidatorChange, ValidatorId,
+    Side, Slot, TimeInForce, Transaction, ValidatorChange, ValidatorId,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -87,7 +87,14 @@ fn list_scripted_blocks(min_fee: u64) -> [Vec<Instruction>; 5] {
     ];
     let removed = ShortList::try_from_iter([ValidatorId(0)]).expect("1 id");
     let members = ShortList::try_from_iter([build_member(4, 1)]).expect("1 member");
-    let change = ValidatorChange { number: 1, delay_windows: 128, min_fee: min_fee + 1, removed, members };
+    let change = ValidatorChange {
+        number: 1,
+        proposal_slot: Slot(1),
+        delay_windows: 128,
+        min_fee: min_fee + 1,
+        removed,
+        members,
+    };
     let approve = |validator: u16| vec![build_approval(change.clone(), validator, get_key(validator.into()))];
     [entering, leaving, approve(2), approve(3), approve(1)]
 }

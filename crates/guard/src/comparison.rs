@@ -159,7 +159,14 @@ mod tests {
         let mut auditor = Auditor::load_snapshot(&chain.encode_snapshot()[..]).unwrap();
         auditor.set_genesis(&GenesisValidators::parse_json(&chain.encode_genesis()).unwrap());
         let (removed, members) = Default::default();
-        let change = ValidatorChange { number: 1, delay_windows: 128, min_fee: 7, removed, members };
+        let change = ValidatorChange {
+            number: 1,
+            proposal_slot: mesa_types::Slot(1),
+            delay_windows: 128,
+            min_fee: 7,
+            removed,
+            members,
+        };
         let approvals = [2u16, 3].map(|id| (9, build_approval(change.clone(), id, get_key(id.into()))));
         let executed = ExecutorPair::new(chain, Signing::Real).execute_instructions(approvals);
         let header = executed.block.get_header().encode();

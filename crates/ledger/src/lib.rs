@@ -27,6 +27,6 @@ pub use entry::{Entry, VerifiedTransaction, WriteSet};
 #[cfg(feature = "fault-injection")]
 pub use fault::LedgerFault;
 pub use memory::{prefetch_bytes, prefetch_following_bytes, prefetch_for_write};
-pub use programs::ExecutionOutput;
+pub use programs::{ExecutionOutput, check_approval};
 pub use receipt_proof::{compute_proven_result_hash, compute_subtree_roots, select_subtrees};
 pub use state::{InvalidState, State, TableLengths};

@@ -166,7 +166,8 @@ impl StateRead for GetValidators {
         };
         let latest = &governance.set;
         if latest.start_slot <= view.get_position().slot {
-            return Ok(Validators { current: describe_current(latest, &governance.approvals), next: None });
+            let digests = Vec::from_iter(governance.approvals.iter().map(|approval| approval.digest));
+            return Ok(Validators { current: describe_current(latest, &digests), next: None });
         }
         let current = match latest.number - 1 {
             0 => describe_genesis(),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytemuck::{Pod, Zeroable};
 
 use crate::validator_set::{MAX_DELAY_WINDOWS, MIN_DELAY_WINDOWS};
 use crate::{
@@ -24,19 +25,29 @@ pub struct ChangeApproval {
     pub signature: Signature,
 }
 
+/// The change that a member last approved. It is all zero if there is none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable, BorshSerialize, BorshDeserialize)]
+#[repr(C)]
+pub struct RecordedApproval {
+    /// The change's digest.
+    pub digest: Hash,
+    /// The change's `proposal_slot`.
+    pub proposal_slot: Slot,
+}
+
 /// The governance record of the state.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Governance {
     /// The latest scheduled set.
     pub set: ValidatorSet,
-    /// For each member, the digest of the change that it last approved, or `ZERO`.
-    pub approvals: Vec<Hash>,
+    /// Indexed by validator id.
+    pub approvals: Vec<RecordedApproval>,
 }
 
 impl Governance {
     /// Builds the record of `set` without approvals.
     pub fn new(set: ValidatorSet) -> Self {
-        Self { approvals: vec![Hash::ZERO; set.members.len()], set }
+        Self { approvals: vec![RecordedApproval::zeroed(); set.members.len()], set }
     }
 
     /// Computes the hash of the approvals.
@@ -44,10 +55,10 @@ impl Governance {
         Hash::digest(&[bytemuck::cast_slice(&self.approvals)])
     }
 
-    /// Sums the stake of the members whose approval is `digest`.
+    /// Sums the stake of the members whose approval has `digest`.
     pub fn sum_approving_stake(&self, digest: Hash) -> u64 {
         let approvers =
-            self.set.members.iter().zip(&self.approvals).filter(|(_, approval)| **approval == digest);
+            self.set.members.iter().zip(&self.approvals).filter(|(_, approval)| approval.digest == digest);
         approvers.map(|(member, _)| member.info.stake).sum()
     }
 }
@@ -102,7 +113,7 @@ impl GenesisValidators {
         change: &ValidatorChange,
         slot: Slot,
     ) -> Result<ValidatorSet, InvalidChange> {
-        change.check_schedule(set)?;
+        change.check_schedule(set, slot)?;
         let (mut members, prior_count) = (set.members.clone(), set.members.len());
         for id in change.removed.iter() {
             require_condition!(
@@ -159,9 +170,13 @@ impl GenesisValidators {
 }
 
 impl ValidatorChange {
-    /// Checks `number` against the current `set`, and the range of `delay_windows`.
-    pub fn check_schedule(&self, set: &ValidatorSet) -> Result<(), InvalidChange> {
-        let (Self { number, delay_windows, .. }, expected) = (self, u64::from(set.number) + 1);
+    /// Checks `number` against the current `set`, `proposal_slot` against the current `slot`, and `delay_windows`.
+    pub fn check_schedule(&self, set: &ValidatorSet, slot: Slot) -> Result<(), InvalidChange> {
+        let (Self { number, proposal_slot, delay_windows, .. }, expected) = (self, u64::from(set.number) + 1);
+        require_condition!(
+            *proposal_slot <= slot,
+            "proposal_slot is {proposal_slot}, expected at most {slot}"
+        );
         require_condition!(
             u64::from(*number) == expected,
             "the change's number is {number}, expected {expected}"

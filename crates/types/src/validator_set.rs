@@ -79,6 +79,8 @@ impl ValidatorSet {
 pub struct ValidatorChange {
     /// The number of the resulting set.
     pub number: u32,
+    /// The slot at which the change was proposed. A validator's approval supersedes those of earlier proposals.
+    pub proposal_slot: Slot,
     /// The set starts with the first epoch that is at least this many windows after the last approval.
     pub delay_windows: u32,
     /// The `min_fee` from then on.

@@ -1,12 +1,12 @@
 //! Decides whether a transaction could apply to the confirmed state, before the mempool takes it.
 
 use bytes::Bytes;
-use mesa_crypto::{SignatureCheck, verify_signatures};
+use mesa_crypto::{Committee, SignatureCheck, verify_signatures};
 use mesa_mempool::{Outbox, OutboxError, PendingTransaction, SenderState};
 use mesa_rpc::{Admission, Refusal, Unavailable};
 use mesa_storage::{ChainStore, ReadLevel, StateView};
 use mesa_types::{
-    AssetId, ChainId, Envelope, SigningDomain, Slot, Transaction, TransactionBody, TransactionId,
+    AssetId, ChainId, Envelope, Instruction, SigningDomain, Slot, Transaction, TransactionBody, TransactionId,
 };
 use parking_lot::{Mutex, MutexGuard};
 
@@ -17,14 +17,14 @@ const INSERTIONS_PER_LOCK: usize = 128;
 
 /// Validates `transactions` and inserts the valid ones into `outbox`. Returns one result per transaction.
 pub(crate) fn admit_transactions(
-    chain_id: &ChainId,
+    committee: &Committee,
     store: &ChainStore,
     outbox: &Mutex<Outbox>,
     transactions: &[Bytes],
 ) -> Vec<Result<Admission, Refusal>> {
     let rules_version = outbox.lock().get_rules_version();
     let mut verdicts =
-        validate_transactions(chain_id, store, rules_version, transactions.iter().map(AsRef::as_ref))
+        validate_transactions(committee, store, rules_version, transactions.iter().map(AsRef::as_ref))
             .into_iter();
     let mut results = Vec::with_capacity(transactions.len());
     while verdicts.len() > 0 {
@@ -91,6 +91,34 @@ fn is_admissible_exit(body: &TransactionBody, state: &StateView<'_>, rules_versi
     body.is_admissible_unpaid_exit(&market, &seat, has_order, get_own_asset)
 }
 
+/// Refuses an `approve_change` that would fail. Each has the cost of about 60 transfers, so a flood would stall a lane.
+fn check_change_approval(
+    body: &TransactionBody,
+    state: &StateView<'_>,
+    committee: &Committee,
+) -> Result<(), Refusal> {
+    let Instruction::ApproveChange(approval) = &body.instruction else { return Ok(()) };
+    let (governance, slot) = (state.get_governance(), Slot(state.get_position().slot.0 + 1));
+    let (set, approvals) =
+        governance.as_ref().map_or((committee.get_set(), &[][..]), |record| (&record.set, &record.approvals));
+    mesa_ledger::check_approval(
+        &committee.get_chain_id(),
+        set,
+        approvals,
+        state.get_global().min_fee,
+        slot,
+        approval,
+    )
+    .map(drop)
+    .map_err(|code| Refusal::Malformed {
+        reason: format!(
+            "the approval of validator {} would fail with {}",
+            approval.validator,
+            serde_json::json!(code)
+        ),
+    })
+}
+
 /// Appends the signatures of `transaction` to `checks`, and returns its id.
 fn append_checks(
     chain_id: &ChainId,
@@ -109,12 +137,12 @@ fn append_checks(
 
 /// Returns each valid entry with its sender. The outbox checks nonces that are not yet consumed, and fees.
 fn validate_transactions<'a>(
-    chain_id: &ChainId,
+    committee: &Committee,
     store: &ChainStore,
     rules_version: u8,
     entries: impl Iterator<Item = &'a [u8]>,
 ) -> Vec<Result<(PendingTransaction, SenderState), Refusal>> {
-    let mut checks = Vec::new();
+    let (chain_id, mut checks) = (&committee.get_chain_id(), Vec::new());
     let decoded: Vec<_> = entries
         .map(|entry| {
             let transaction = Transaction::decode(entry)
@@ -135,6 +163,7 @@ fn validate_transactions<'a>(
             }
             let nonce = check_against_state(&transaction, &state, rules_version)?;
             let fee_funds = read_fee_funds(&transaction.body, nonce, &state, rules_version)?;
+            check_change_approval(&transaction.body, &state, committee)?;
             // A copy, because a slice would keep the whole request in memory.
             let (envelope, bytes) = (transaction.body.envelope, Bytes::copy_from_slice(entry));
             Ok((PendingTransaction { id, envelope, bytes }, SenderState { nonce, fee_funds }))

@@ -86,7 +86,8 @@ impl Node for ValidatorNode {
         if let Some(cause) = leaving.or_else(|| self.health.check_writable(slot).err()) {
             return vec![Err(Refusal::Unavailable(cause)); transactions.len()];
         }
-        let results = admit_transactions(&self.chain_id, &self.store, &self.mempool.outbox, transactions);
+        let results =
+            admit_transactions(&self.get_committee(), &self.store, &self.mempool.outbox, transactions);
         self.mempool.notify_submitted();
         results
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::{Execution, StateExcerpt, Verdict, ensure_invariant, expect_event, violate_invariant};
 use crate::events::{Event, Events};
 use crate::signatures::{SignedDigest, verify_signatures};
-use crate::validators::{ChangeApproval, Governance, Member, ValidatorChange, ValidatorSet};
+use crate::validators::{Approval, ChangeApproval, Governance, Member, ValidatorChange, ValidatorSet};
 
 /// Follows an applied `approve_change`. `expected` is the record that the earlier entries imply.
 #[cold]
@@ -32,8 +32,15 @@ pub fn follow_approval(
         change.number,
         set.number
     );
-    expected.approvals[id] = digest;
-    let others = set.members.iter().zip(&expected.approvals).filter(|(_, approval)| **approval != digest);
+    let (old_slot, proposal_slot) = (expected.approvals[id].proposal_slot, change.proposal_slot);
+    ensure_invariant!(
+        7,
+        old_slot < proposal_slot && proposal_slot <= slot,
+        "validator {id} approved proposal_slot {proposal_slot}, expected above {old_slot} and at most {slot}"
+    );
+    expected.approvals[id] = Approval { digest, proposal_slot };
+    let others =
+        set.members.iter().zip(&expected.approvals).filter(|(_, approval)| approval.digest != digest);
     if 3 * others.map(|(member, _)| u128::from(member.stake)).sum::<u128>() >= set.compute_total_stake() {
         return Ok(());
     }

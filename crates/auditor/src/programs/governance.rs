@@ -7,7 +7,7 @@ use super::{Interpreter, Outcome, are_distinct, require_condition};
 use crate::genesis::{GenesisValidators, Scheme};
 use crate::receipts::{Code, EventTag};
 use crate::signatures::{SignedDigest, verify_signatures_with_library};
-use crate::validators::{ChangeApproval, Governance, ValidatorChange, ValidatorSet};
+use crate::validators::{Approval, ChangeApproval, Governance, ValidatorChange, ValidatorSet};
 
 const CHANGE_DOMAIN: u8 = 8;
 const SLOTS_PER_WINDOW: u64 = 4;
@@ -28,20 +28,26 @@ impl Interpreter<'_> {
         require_condition(self.slot >= set.start_slot && has_min_fee, Code::ChangePending)?;
         require_condition(
             set.number.checked_add(1) == Some(change.number)
+                && change.proposal_slot <= self.slot
                 && (128..=1 << 24).contains(&change.delay_windows),
             Code::InvalidParameter,
         )?;
         let digest = blake3::keyed_hash(&self.state.chain_id, change_bytes).into();
-        let is_signed = set.members.get(usize::from(*validator)).is_some_and(|member| {
+        let (id, approval) =
+            (usize::from(*validator), Approval { digest, proposal_slot: change.proposal_slot });
+        let is_authorized = set.members.get(id).is_some_and(|member| {
             let item = SignedDigest::new(&member.key, signature, CHANGE_DOMAIN, &digest);
-            member.stake > 0 && verify_signatures_with_library(&[item])[0]
+            member.stake > 0
+                && governance.approvals[id].proposal_slot < change.proposal_slot
+                && verify_signatures_with_library(&[item])[0]
         });
-        require_condition(is_signed, Code::NotAuthorized)?;
+        require_condition(is_authorized, Code::NotAuthorized)?;
         require_condition(!change.members.iter().any(|member| is_weak_key(member.key)), Code::InvalidKey)?;
         let next_set = build_next_set(genesis, set, change, self.slot).ok_or(Code::InvalidParameter)?;
 
-        governance.approvals[usize::from(*validator)] = digest;
-        let approvers = set.members.iter().zip(&governance.approvals).filter(|(_, other)| **other == digest);
+        governance.approvals[id] = approval;
+        let approvers =
+            set.members.iter().zip(&governance.approvals).filter(|(_, other)| **other == approval);
         let approving_stake: u128 = approvers.map(|(member, _)| u128::from(member.stake)).sum();
         if 3 * approving_stake > 2 * set.compute_total_stake() {
             self.receipts.emit_event(EventTag::SetScheduled, &[next_set.number], &[next_set.start_slot]);

@@ -11,6 +11,21 @@ fn list_members(chain: &Chain) -> Vec<(u64, [u8; 32])> {
     members.iter().map(|member| (member.stake, member.key)).collect()
 }
 
+fn set_proposal_slot(mut change: Vec<u8>, proposal_slot: u64) -> Vec<u8> {
+    change[4..12].copy_from_slice(&proposal_slot.to_le_bytes());
+    change
+}
+
+#[test]
+fn proposal_slot_must_exceed_the_last_approval_and_not_the_block_slot() {
+    let mut chain = Chain::with_version_3();
+    // The first block has slot 10.
+    for (proposal_slot, code) in [(11, 114), (0, 109), (12, 0), (12, 109), (11, 109), (13, 0), (12, 109)] {
+        let change = set_proposal_slot(encode_change(1, 128, &[], &[]), proposal_slot);
+        assert_eq!(chain.run_approval(&change, 0, 0).0, code, "proposal_slot {proposal_slot}");
+    }
+}
+
 #[test]
 fn checks_yield_their_codes() {
     let change = encode_change(1, 128, &[], &[]);
@@ -48,10 +63,8 @@ fn checks_yield_their_codes() {
 #[test]
 fn set_is_scheduled_by_over_two_thirds_and_sets_min_fee_from_its_start() {
     let mut chain = Chain::with_version_3();
-    let change = encode_change(1, 128, &[1], &[(2, derive_key(9))]);
-    for (change, validator) in
-        [(&change, 0), (&change, 0), (&encode_change(1, 129, &[], &[]), 1), (&change, 2)]
-    {
+    let change = set_proposal_slot(encode_change(1, 128, &[1], &[(2, derive_key(9))]), 2);
+    for (change, validator) in [(&change, 0), (&encode_change(1, 129, &[], &[]), 1), (&change, 2)] {
         assert_eq!(chain.run_approval(change, validator, validator.into()), (0, Vec::new()));
     }
     assert_eq!(chain.run_approval(&change, 1, 1), (0, encode![12u8, 1u32, 768u64]));

@@ -117,7 +117,7 @@ pub fn encode_change(
     removed: &[u16],
     members: &[(u64, [u8; 32])],
 ) -> Vec<u8> {
-    let mut bytes = encode![number, delay_windows, 2u64, removed.len() as u8];
+    let mut bytes = encode![number, 1u64, delay_windows, 2u64, removed.len() as u8];
     bytes.extend(removed.iter().flat_map(|id| id.to_le_bytes()));
     bytes.push(members.len() as u8);
     bytes.extend(members.iter().flat_map(|&(stake, key)| encode![stake, key, *b"\0\x01a"]));

@@ -76,7 +76,7 @@ pub fn seal_snapshot(snapshot: &mut [u8]) {
         }
         let governance = &remaining[4..];
         if let Some(&member_count) = governance.get(20) {
-            let (set, approvals) = governance.split_at(governance.len() - 4 - 32 * usize::from(member_count));
+            let (set, approvals) = governance.split_at(governance.len() - 4 - 40 * usize::from(member_count));
             let hashes = encode![hash_bytes(&approvals[4..]), hash_bytes(&[b"mesa-set", set].concat())];
             extend_root(&mut commits[76..108], b"mesa-validators", &hashes);
         }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use mesa_client::api::methods::GetSlot;
 use mesa_client::api::{Commitment, ReadOptions, Readiness};
 use mesa_client::{Client, ClientOptions, Wallet, build_approval};
 use mesa_crypto::{KeyFile, SigningKey, ValidatorKeys};
@@ -135,6 +136,11 @@ impl Replacement {
         let committee = client.refresh_sets().await?;
         let change = ValidatorChange {
             number: committee.get_set().number + 1,
+            proposal_slot: client
+                .read(&GetSlot {}, ReadOptions::FINALIZED)
+                .await?
+                .context
+                .slot,
             delay_windows,
             min_fee: client.get_genesis().min_fee,
             removed: ShortList::try_from_iter(

@@ -33,7 +33,8 @@ fn build_change(set: &ValidatorSet, seed: u64) -> ValidatorChange {
     });
     let members = ShortList::try_from_iter(members).expect("at most 3 members");
     let (delay_windows, min_fee) = (MIN_DELAY_WINDOWS - 1 + draw_below(12) as u32, draw_below(5) as u64);
-    ValidatorChange { number: set.number + 1, delay_windows, min_fee, removed, members }
+    let proposal_slot = Slot([0, 1, 2, 2, 2, u64::MAX][draw_below(6)]);
+    ValidatorChange { number: set.number + 1, proposal_slot, delay_windows, min_fee, removed, members }
 }
 
 impl<R: RngCore> Generator<'_, R> {
@@ -89,13 +90,13 @@ impl<R: RngCore> Generator<'_, R> {
         let genesis = self.genesis;
         let set = self.tables.governance.as_ref().map_or(&genesis.set, |governance| &governance.set);
         let is_valid = |change: &ValidatorChange| {
-            genesis.apply_change(set, change, Slot(0)).is_ok()
+            genesis.apply_change(set, change, change.proposal_slot).is_ok()
                 && change.members.iter().all(|member| member.info.key != PublicKey::ZERO)
         };
         let mut change = match self.draw_below(3) {
             0 => build_change(set, self.random.next_u64()),
             _ => (set.start_slot.0..)
-                .map(|seed| build_change(set, seed))
+                .map(|seed| ValidatorChange { proposal_slot: Slot(3), ..build_change(set, seed) })
                 .find(is_valid)
                 .expect("an empty change is valid"),
         };

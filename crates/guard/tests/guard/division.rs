@@ -187,6 +187,7 @@ fn the_division_follows_the_validator_set() {
     member.info.key = get_key(4);
     let change = ValidatorChange {
         number: 1,
+        proposal_slot: chain.slot,
         delay_windows: 128,
         min_fee: chain.tables.global.min_fee + 1,
         removed: ShortList::try_from_iter([ValidatorId(0)]).unwrap(),

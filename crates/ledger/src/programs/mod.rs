@@ -21,6 +21,7 @@ use mesa_types::{
     TransactionId, WalletId,
 };
 
+pub use self::governance::check_approval;
 use crate::entry::{Entry, VerifiedTransaction};
 use crate::fault::LedgerFault;
 use crate::memory::prefetch_for_write;

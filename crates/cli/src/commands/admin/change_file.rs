@@ -8,7 +8,9 @@ use encoding_rs::UTF_8;
 use mesa_api::encoding::Decimal;
 use mesa_types::genesis::BlsIdentity;
 use mesa_types::validator_set::Member;
-use mesa_types::{ChainId, PublicKey, ShortList, Signature, ValidatorChange, ValidatorId, ValidatorInfo};
+use mesa_types::{
+    ChainId, PublicKey, ShortList, Signature, Slot, ValidatorChange, ValidatorId, ValidatorInfo,
+};
 use serde::{Deserialize, Serialize};
 
 pub const FILE_VERSION: u32 = 1;
@@ -58,6 +60,7 @@ pub struct ChangeFile {
     pub version: u32,
     pub chain_id: ChainId,
     pub number: u32,
+    pub proposal_slot: Slot,
     pub delay_windows: u32,
     #[serde(with = "Decimal")]
     pub min_fee: u64,
@@ -90,6 +93,7 @@ impl ChangeFile {
         let members = self.members.iter().map(MemberEntry::to_member).collect::<anyhow::Result<Vec<_>>>()?;
         Ok(ValidatorChange {
             number: self.number,
+            proposal_slot: self.proposal_slot,
             delay_windows: self.delay_windows,
             min_fee: self.min_fee,
             removed: ShortList::try_from_iter(self.removed.clone())

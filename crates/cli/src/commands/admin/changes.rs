@@ -18,7 +18,7 @@ use mesa_types::{Hash, Instruction, SignatureScheme, SigningDomain, Slot, Valida
 use super::change_file::{Approval, ChangeFile, FILE_VERSION, MemberEntry};
 use super::change_report::{ChangeReport, format_validators};
 use crate::output::OutputFormat;
-use crate::user::execution::{Sender, SignerArguments, get_outcome_name, parse_duration};
+use crate::user::execution::{KeyArguments, Sender, get_outcome_name, parse_duration};
 use crate::user::network::NetworkArguments;
 
 #[derive(clap::Subcommand)]
@@ -47,7 +47,7 @@ pub enum Operation {
         #[command(flatten)]
         network: NetworkArguments,
     },
-    /// Sign a proposed change with a validator's key. An approval cannot be withdrawn.
+    /// Sign a proposed change with a validator's key. Only a submitted approval of a later proposal withdraws it.
     ApproveChange {
         /// A file of `propose-change`.
         file: PathBuf,
@@ -65,7 +65,7 @@ pub enum Operation {
         #[arg(required = true)]
         files: Vec<PathBuf>,
         #[command(flatten)]
-        signer: SignerArguments,
+        signer: KeyArguments,
         #[command(flatten)]
         network: NetworkArguments,
     },
@@ -180,6 +180,7 @@ impl SetState {
             version: FILE_VERSION,
             chain_id: self.latest.get_chain_id(),
             number: set.number + 1,
+            proposal_slot: self.slot,
             delay_windows: delay
                 .as_millis()
                 .div_ceil(self.get_window_ms().into())
@@ -227,7 +228,7 @@ async fn submit_approvals(sender: &Sender, paths: &[PathBuf]) -> anyhow::Result<
         if report.approvers.contains(&validator) || report.approving_stake >= report.quorum_stake {
             continue;
         }
-        // Repeating an approval changes nothing, so it needs no journal.
+        // An approval applies only once, so it needs no journal.
         let approval = ChangeApproval { change: change.clone(), validator, signature };
         let outcome = sender
             .wallet
