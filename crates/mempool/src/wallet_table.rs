@@ -83,9 +83,10 @@ impl WalletTable {
         records.iter().for_each(|(index, record)| self.set_wallet(WalletId(*index), record));
         self.key_change_slots.retain(|_, slot| *slot > executed.block.get_header().slot);
         for (index, receipt) in executed.receipts.iter().enumerate() {
-            if self.is_unpaid(receipt)
-                && let Some(envelope) =
-                    executed.block.iter_entries_from(index).next().and_then(Envelope::peek)
+            let get_entry = || executed.block.iter_entries_from(index).next().unwrap_or_default();
+            if (self.is_unpaid(receipt)
+                || receipt.get_code() == Code::UnauthorizedKey && self.has_current_key_and_nonce(get_entry()))
+                && let Some(envelope) = Envelope::peek(get_entry())
             {
                 self.revoke_allowance(envelope.wallet);
             }
@@ -104,6 +105,18 @@ impl WalletTable {
         let has_fee = || matches!(receipt.iter_events().next(), Some(Event::Fee(_)));
         let code = receipt.get_code();
         code == Code::InsufficientFeeFunds || (!code.is_rejection() && self.min_fee > 0 && !has_fee())
+    }
+
+    /// Whether `entry` has its sender's key and next nonce, which a leader cannot forge. If the recovery of a cosigner
+    /// has it rejected, so are the sender's following entries, and none pays a fee.
+    fn has_current_key_and_nonce(&self, entry: &[u8]) -> bool {
+        Transaction::decode(entry).is_ok_and(|Transaction { body, authorizations, .. }| {
+            let fingerprint = self.compute_fingerprint(&authorizations[0].public_key);
+            let row = self.rows.get(body.envelope.wallet.to_index());
+            row.is_some_and(|row| {
+                row.nonce == body.envelope.nonce && row.key_fingerprints.contains(&fingerprint)
+            })
+        })
     }
 
     /// Limits `wallet` to one unconfirmed transaction until it pays a fee.

@@ -87,8 +87,10 @@ impl Ledger {
             return Code::InsufficientFeeFunds;
         };
         self.fee_funds[payer_index] = remainder;
-        if let Instruction::RotateKey { key } = body.instruction {
-            self.wallets[index].key = key;
+        match body.instruction {
+            Instruction::RotateKey { key } => self.wallets[index].key = key,
+            Instruction::RecoverWallet { wallet, key } => self.wallets[wallet.to_index()].key = key,
+            _ => {}
         }
         Code::Applied
     }

@@ -59,3 +59,40 @@ fn recovered_wallet_loses_its_allowance() {
     network.submit_nonces(0, 1, 0..100);
     assert_eq!(network.run_slot().get_entry_count(), 1);
 }
+
+#[test]
+fn repeated_recoveries_of_a_sponsor_do_not_fill_blocks_with_rejected_entries() {
+    let mut network = Network::new(4, LANE_VERSION);
+    let submit_recovery = |network: &mut Network, key| {
+        let recovery = Instruction::RecoverWallet { wallet: WalletId(SPONSOR), key };
+        network
+            .submit_transaction(0, build_edited(2, network.get_nonce(2), |body| body.instruction = recovery))
+            .unwrap();
+    };
+    // A wallet's opening pays for its first allowance. Afterwards it has one entry at a time.
+    for expected_count in [160, 10, 10] {
+        network.ledger.codes.clear();
+        submit_recovery(&mut network, PublicKey([1; 32]));
+        for (wallet, nonce) in (10..20).flat_map(|wallet| (0..16).map(move |nonce| (wallet, nonce))) {
+            network.submit_transaction(0, build_sponsored(wallet, nonce)).unwrap();
+        }
+        network.run_slots(80);
+        submit_recovery(&mut network, PublicKey::ZERO);
+        network.run_slots(8);
+        assert_eq!(network.ledger.count_entries(Code::UnauthorizedKey), expected_count);
+    }
+}
+
+#[test]
+fn leader_cannot_revoke_an_allowance_with_its_own_key() {
+    let mut network = Network::new(4, LANE_VERSION);
+    let authorization =
+        transaction::Authorization { public_key: PublicKey([1; 32]), signature: Signature::ZERO };
+    let bytes = build_body(1, 0).encode_signed(&ChainId::ZERO, |_, _| authorization).1.into();
+    let forged = mesa_mempool::PendingTransaction { bytes, ..build_transaction(1, 0) };
+    network.faulty_payload = Some(frame_transactions([forged]));
+    network.run_slots(4);
+    network.submit_nonces(0, 1, 0..100);
+    assert_eq!(network.ledger.codes, [Code::UnauthorizedKey]);
+    assert_eq!(network.run_slot().get_entry_count(), 16);
+}
