@@ -9,21 +9,25 @@ import pytest
 from conftest import REPOSITORY, Cluster, run_cluster
 from test_cluster import require_applied
 
-from mesa_client import Client, ClientOptions, InvalidProofError, Wallet, instructions
+from mesa_client import Client, ClientOptions, InvalidProofError, SigningKey, Wallet, instructions
 from mesa_client.models import Response, SlotsTopic
 from mesa_client.proofs import Committee
 
 PROGRAM = os.path.abspath(os.environ.get("MESA_BINARY", REPOSITORY / "target/debug/mesa"))
 
 
-async def apply_change(cluster: Cluster, client: Client, name: str, proposal: str) -> str:
+async def schedule_change(cluster: Cluster, name: str, proposal: str) -> None:
     for arguments in [
-        f"propose-change {name} --delay 1ms {proposal}",
+        f"propose-change {name} {proposal}",
         f"approve-change {name} {name}-0 --validator-key validator-0/key.json",
         f"submit-approvals {name}-0 --key wallets/carol.json --state-dir state",
     ]:
         command = [PROGRAM, "admin", *arguments.split(), "--rpc", cluster.addresses[0]]
         await asyncio.to_thread(subprocess.run, command, cwd=cluster.directory, check=True)
+
+
+async def apply_change(cluster: Cluster, client: Client, name: str, proposal: str) -> str:
+    await schedule_change(cluster, name, f"--delay 1ms {proposal}")
     latest = await client.refresh_sets()
     async with await client.subscribe(SlotsTopic()) as subscription:
         async for notification in subscription:
@@ -51,6 +55,17 @@ async def test_proofs_and_fees_follow_validator_changes(tmp_path: Path, scheme: 
             await client.get_verified_balance(3)
             with pytest.raises(InvalidProofError, match="set 1 is neither the trusted set"):
                 await client.get_verified_receipt(record.receipt.id)
+
+        await schedule_change(cluster, "third", "--delay 1h --min-fee 9")
+        async with await Client.connect(
+            cluster.addresses, ClientOptions(transaction_lifetime=7200)
+        ) as client:
+            await client.refresh_sets()
+            alice = await Wallet.open(client, cluster.read_key("alice"))
+            trade_key = SigningKey(bytes(range(32)), alice.id)
+            require_applied(await alice.execute_instruction(instructions.set_trade_key(trade_key.public_key)))
+            trader = await Wallet.open(client, trade_key)
+            require_applied(await trader.execute_instruction(instructions.noop()))
 
     proof = proofs[0]
     altered = [

@@ -110,6 +110,12 @@ impl Client {
 
     /// Returns the highest minimum fee during the lifetime of a transaction that expires at `expiry_slot`.
     pub fn get_min_fee(&self, expiry_slot: Slot) -> u64 {
+        let [first_fee, last_fee] = self.list_min_fees(expiry_slot);
+        first_fee.max(last_fee)
+    }
+
+    /// Returns the minimum fees in the first and the last slot of a transaction that expires at `expiry_slot`.
+    pub(crate) fn list_min_fees(&self, expiry_slot: Slot) -> [u64; 2] {
         let genesis = self.get_genesis();
         let lifetime_slots =
             self.get_options().transaction_lifetime.as_millis() as u64 / genesis.genesis.slot_duration_ms;
@@ -117,6 +123,6 @@ impl Client {
             set if set.number > 0 => set.min_fee,
             _ => genesis.min_fee,
         };
-        get_fee(expiry_slot).max(get_fee(Slot(expiry_slot.0.saturating_sub(lifetime_slots))))
+        [Slot(expiry_slot.0.saturating_sub(lifetime_slots)), expiry_slot].map(get_fee)
     }
 }

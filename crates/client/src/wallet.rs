@@ -60,6 +60,7 @@ pub struct Wallet {
     client: Client,
     id: WalletId,
     key: SigningKey,
+    is_trade_key: bool,
     fee_account: AccountId,
     hold_fee: u64,
     /// With its fee account.
@@ -104,6 +105,7 @@ impl Wallet {
             client,
             id,
             key,
+            is_trade_key: public_key != info.key,
             fee_account,
             hold_fee: 0,
             sponsor: None,

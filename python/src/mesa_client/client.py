@@ -136,10 +136,14 @@ class Client:
 
     def get_min_fee(self, expiry_slot: int) -> int:
         """Returns the highest minimum fee during the lifetime of a transaction with `expiry_slot`."""
+        return max(self.list_min_fees(expiry_slot))
+
+    def list_min_fees(self, expiry_slot: int) -> list[int]:
+        """Returns the minimum fees in the first and the last slot of a transaction with `expiry_slot`."""
         lifetime_ms = self.endpoints.options.transaction_lifetime * 1000
         first_slot = max(0, expiry_slot - int(lifetime_ms / self.genesis.genesis.slot_duration_ms))
         sets = map(self._committee.get_set, (first_slot, expiry_slot))
-        return max(known.min_fee if known.number else self.genesis.min_fee for known in sets)
+        return [known.min_fee if known.number else self.genesis.min_fee for known in sets]
 
     async def call_method(self, method: str, params: Mapping[str, Any], result_type: type[T]) -> T:
         """Calls any method of `docs/api.md`."""

@@ -50,6 +50,7 @@ class Wallet:
         self.hold_fee = 0
         """Each `place_hold` pays at least this. Many long holds need more than the required fee."""
         self._keys = {info.id: key}
+        self._is_trade_key = key.public_key != info.key
         self._sponsor: tuple[int, int] | None = None
         """The sponsor and its fee account."""
         self._cosigners: list[int] = []
@@ -255,7 +256,10 @@ class Wallet:
     def _build_body(
         self, nonce: int, expiry_slot: int, instruction: Instruction, *, omits_remote_signers: bool
     ) -> TransactionBody:
-        min_fee, sponsor, fee_account = self.client.get_min_fee(expiry_slot), None, self._fee_account
+        # A trade key must pay exactly the current minimum fee.
+        min_fees = self.client.list_min_fees(expiry_slot)
+        min_fee = min_fees[0] if self._is_trade_key else max(min_fees)
+        sponsor, fee_account = None, self._fee_account
         if self._sponsor and (self._sponsor[0] in self._keys or not omits_remote_signers):
             sponsor, fee_account = self._sponsor
         cosigners = [wallet for wallet in self._cosigners if wallet in self._keys or not omits_remote_signers]

@@ -136,11 +136,7 @@ impl Replacement {
         let committee = client.refresh_sets().await?;
         let change = ValidatorChange {
             number: committee.get_set().number + 1,
-            proposal_slot: client
-                .read(&GetSlot {}, ReadOptions::FINALIZED)
-                .await?
-                .context
-                .slot,
+            proposal_slot: client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.context.slot,
             delay_windows,
             min_fee: client.get_genesis().min_fee,
             removed: ShortList::try_from_iter(

@@ -1,9 +1,13 @@
 //! Replaces validators through the operators' commands.
 
 use std::process::Command;
+use std::time::Duration;
 
-use mesa_crypto::KeyFile;
+use mesa_client::api::Commitment;
+use mesa_client::{Client, ClientOptions, Wallet};
+use mesa_crypto::{KeyFile, SigningKey};
 use mesa_testnet::{ChainParameters, LocalCluster, TestNetwork};
+use mesa_types::{ChangeApproval, Instruction, Signature, Slot, ValidatorChange, ValidatorId};
 
 use crate::support::*;
 
@@ -66,8 +70,45 @@ fn a_network_outlives_its_only_genesis_validator() {
     network.assert_has_payments(index);
 }
 
+#[test]
+fn a_pending_change_admits_a_trade_key_at_the_current_fee_and_no_approval() {
+    let parameters = ChainParameters { epoch_length_windows: Some(20_000), ..Default::default() };
+    let network = TestNetwork { parameters, tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    let network = PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
+    schedule_change(&network.cluster, "increase", "--min-fee 9", &[0]);
+    network.runtime.block_on(async {
+        let options =
+            ClientOptions { transaction_lifetime: Duration::from_secs(3_600), ..Default::default() };
+        let client = Client::connect(&network.cluster.list_rpc_addresses(), options).await.unwrap();
+        client.refresh_sets().await.unwrap();
+        let key_file = KeyFile::read(&network.cluster.get_directory().get_wallet_path("alice")).unwrap();
+        let (id, trade_key) = (key_file.wallet.unwrap(), SigningKey::from_seed([1; 32]));
+        let execute_instruction = async |wallet: &Wallet, instruction| {
+            wallet.execute_instruction(instruction, Commitment::Finalized).await.unwrap()
+        };
+        let owner = Wallet::open(client.clone(), id, key_file.key).await.unwrap();
+        let (removed, members) = Default::default();
+        let change = ValidatorChange {
+            number: 2,
+            proposal_slot: Slot(1),
+            delay_windows: 128,
+            min_fee: 1,
+            removed,
+            members,
+        };
+        let approval = ChangeApproval { change, validator: ValidatorId(0), signature: Signature::ZERO };
+        let outcome = execute_instruction(&owner, Instruction::ApproveChange(approval.into())).await;
+        assert!(outcome.to_string().contains(r#"would fail with "change_pending""#), "{outcome}");
+
+        execute_instruction(&owner, Instruction::SetTradeKey { key: trade_key.get_public_key() }).await;
+        let trader = Wallet::open(client, id, trade_key).await.unwrap();
+        let outcome = execute_instruction(&trader, Instruction::Noop).await;
+        assert!(outcome.get_applied().is_some(), "{outcome}");
+    });
+}
+
 /// Waits until validator 0 has stored the proof of set `number`, and returns that set's first slot.
-fn wait_for_set(cluster: &mut LocalCluster, number: usize) -> mesa_types::Slot {
+fn wait_for_set(cluster: &mut LocalCluster, number: usize) -> Slot {
     let path = cluster.get_config(0).data_directory.clone();
     let read_proofs = || mesa_storage::read_set_proofs(&path).unwrap();
     cluster.wait_until_status(0, |_| read_proofs().len() >= number).unwrap();

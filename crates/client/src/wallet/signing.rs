@@ -116,7 +116,9 @@ impl Wallet {
         marker: Option<Resource>,
         is_included: impl Fn(&Cosigner) -> bool,
     ) -> TransactionBody {
-        let min_fee = self.client.get_min_fee(expiry_slot);
+        // A trade key must pay exactly the current minimum fee.
+        let [first_fee, last_fee] = self.client.list_min_fees(expiry_slot);
+        let min_fee = if self.is_trade_key { first_fee } else { first_fee.max(last_fee) };
         let sponsor = self.sponsor.as_ref().filter(|(sponsor, _)| is_included(sponsor));
         let fee_account = sponsor.map_or(self.fee_account, |(_, account)| *account);
         let envelope = Envelope { wallet: self.id, nonce, expiry_slot, fee: min_fee, fee_account };
