@@ -263,3 +263,33 @@ Figures are the medians of the paired ratios, in three runs. The old call took 6
 The wrong guess was that shorter tasks on more threads would shorten the call. The caller's CPU time fell by 10 to 15%, but it still waited for the slowest thread.
 
 Not built: overlapping the markets' check, a third of what remains on the serial thread. It needs a second copy of every book and its indexes.
+
+### Attempts to cut the total CPU time
+
+**None was kept.** By `perf`, the pool spends 30% in the library's node hashing, 18% in loading nodes, 15% in the payments' check and 9% in copying changed records. The kernel and rayon's idle loop
+together take 9%, which bounds what a pool without spinning could save.
+
+The variants alternated block by block in one process of `benchmark_auditor execute 8000`, on the shared VM at a load average of 26 to 74. Figures are the medians of 61 paired ratios
+of the process's CPU time, which was 1.3 to 1.7 us per transaction. Identical variants gave 0.97 to 1.02.
+
+| Option | CPU | Remark |
+| --- | --- | --- |
+| Copy a batch's children into one buffer before hashing them | 0.98, 0.99, 1.02 | |
+| An own AVX-512 kernel for 16 nodes | 1.01, 1.02, 1.01 | |
+| The same with two interleaved states, for 32 nodes | 1.07, 1.08, 1.08 | The states alone fill all 32 registers |
+| The account tree's thread also copies the changed accounts, if it is first | 0.99, 0.99, 0.99 | |
+| No pass over the entries for the excerpt | 0.96 to 1.00 in six runs | An upper bound: the pass was omitted, not replaced |
+| Prefetch entries and receipts in the payments' check | 1.01, 0.99, 0.98 | |
+| Prefetch its records 10 entries ahead, instead of 4 | 1.00, 1.00, 1.01 | |
+| Twice as many buckets in its tables | 0.96 to 1.01 in 15 runs | About 0.01 cores at 500,000 tx/s |
+| A pool of two threads | 0.95, 1.01, 1.00 | The result takes 1.2 times as long |
+| A pool of one thread | 0.97, 1.01, 1.01 | 1.7 times |
+| No pool | 0.96, 0.98, 0.91 | 1.8 to 2.0 times |
+
+The wrong guesses were that the pool's wake-ups are a large cost, and that one hash state leaves the vector units idle.
+
+## A rule that the generators missed
+
+The auditor lacked the limit of 8,192 bytes per transaction, and the primary had it, so one longer `approve_change` in a block would have halted every validator. Only a transaction with many
+cosigners, resources and members at once is that long. A comparison of the decoder with each sentence of the specification found it, and `an_approval_of_over_8192_bytes_is_malformed` now runs
+both executors on each side of the limit.
