@@ -19,6 +19,8 @@ const LOADED_BYTES_PER_MS: usize = 42_000;
 const LOADED_BLOCK_INTERVAL: Duration = Duration::from_millis(16);
 const LOAD_BLOCK_COUNT: usize = 4 * Slot::PER_WINDOW as usize;
 const RETAINED_WINDOW_ENDS: usize = 32;
+/// A window is overdue after this many later ones, even if a high load keeps the running clock stopped.
+const MAX_LAG_WINDOWS: usize = 4;
 /// A peer is late once its score reaches this value, so a single slow fsync does not count.
 const LATE_SCORE: usize = 2;
 const MAX_LATE_SCORE: usize = 4;
@@ -48,6 +50,8 @@ pub(crate) struct Pacing {
     min_margin: Duration,
     clock: Duration,
     entered_at: Duration,
+    /// For how long the clock has stopped in the current window.
+    stopped_duration: Duration,
     /// When the current window was due. That is after `entered_at` if the previous leader sent its blocks early.
     due_at: Duration,
     window_ends: VecDeque<(Window, Duration)>,
@@ -68,6 +72,7 @@ impl Pacing {
             min_margin: protocol.window_timeout * MIN_MARGIN_PERCENT / 100,
             clock: Duration::ZERO,
             entered_at: Duration::ZERO,
+            stopped_duration: Duration::ZERO,
             due_at: Duration::ZERO,
             window_ends: VecDeque::new(),
             peak_delay: None,
@@ -101,8 +106,10 @@ impl Pacing {
     }
 
     /// Adds the time between two inputs. A gap well above the heartbeat interval was a stall.
-    pub fn advance_clock(&mut self, elapsed: Duration) {
-        self.clock += elapsed.min(self.slot_duration * 3 / 4);
+    pub fn advance_clock(&mut self, elapsed: Duration, is_stopped: bool) {
+        let step = if is_stopped { Duration::ZERO } else { elapsed.min(self.slot_duration * 3 / 4) };
+        self.clock += step;
+        self.stopped_duration += elapsed - step;
     }
 
     /// Starts the current window again after a period in which we did not follow the network.
@@ -114,6 +121,7 @@ impl Pacing {
     /// Records that a quorum has finished `window`.
     pub fn end_window(&mut self, window: Window) {
         (self.entered_at, self.due_at) = (self.clock, self.due_at.max(self.clock));
+        self.stopped_duration = Duration::ZERO;
         // The round of TIMEOUTs measures the network while no window completes.
         if let Some(abandoned_at) = self.abandoned_at.take().filter(|_| self.peak_delay.is_some()) {
             self.record_delay(self.clock - abandoned_at);
@@ -134,7 +142,9 @@ impl Pacing {
         let overrun = self.record_overrun(stakes, leader, Slot::PER_WINDOW);
         self.record_delay(certificate_delay + overrun);
         self.abandoned_at = None;
-        self.due_at = self.entered_at + self.block_interval * Slot::PER_WINDOW as u32;
+        // Leaders follow real time.
+        self.due_at = self.entered_at
+            + (self.block_interval * Slot::PER_WINDOW as u32).saturating_sub(self.stopped_duration);
     }
 
     /// Records our TIMEOUT for the current window, of which `block_count` blocks have arrived.
@@ -218,7 +228,10 @@ impl Pacing {
         let pace = self.peers[peer.to_index()];
         let tolerance = self.compute_margin() * 3 / 4;
         let first_index = self.window_ends.partition_point(|(window, _)| *window <= pace.finished_window);
-        let ends = self.window_ends.range(first_index..);
-        ends.take_while(move |(_, ended_at)| *ended_at + tolerance < self.clock).map(|(window, _)| *window)
+        let ends = self.window_ends.iter().enumerate().skip(first_index);
+        ends.take_while(move |(index, (_, ended_at))| {
+            *ended_at + tolerance < self.clock || index + MAX_LAG_WINDOWS < self.window_ends.len()
+        })
+        .map(|(_, (window, _))| *window)
     }
 }

@@ -147,9 +147,7 @@ impl Core {
     pub fn handle_input(&mut self, now: Duration, input: Input) {
         let elapsed = now.saturating_sub(self.now);
         self.now += elapsed;
-        if !self.has_overdue_work() {
-            self.pacing.advance_clock(elapsed);
-        }
+        self.pacing.advance_clock(elapsed, self.has_overdue_work());
         let (always_runs_rules, progress) = (self.always_runs_rules(&input), self.summarize_progress());
         match input {
             Input::Message { from, message } if self.is_peer(from) => self.handle_peer_message(from, message),
