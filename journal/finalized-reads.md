@@ -112,6 +112,11 @@ The keys `shared_read_interval_us` and `finalizes_early` existed for these compa
 So the finalized height does not delay a read. The time beyond the hops is the two waits for a broadcast, of up to 12 each, one for the request and one for the replies.
 
 Each validator writes a batch of its lane to every peer about every 8 ms. While read messages wait, the mempool now passes that frame through the consensus thread, which queues them with it.
-One frame of their own follows 4 ms later. With idle lanes nothing changes. The simulated p99 of 20 validators is 19.7 with busy lanes, against 26.8 with idle ones.
+With idle lanes nothing changes. The simulated p99 of 20 validators is 21.8 with busy lanes, against 26.8 with idle ones.
 
 Queuing the read messages as deferred broadcasts would avoid the extra thread, but they would be built on a timer, and so be older when the batch leaves. That was not built.
+
+## An extra broadcast between two batches
+
+On 40 machines with 20,000 reads/s each, two alternated pairs of 6 s compared read messages that leave only with lane batches against one more broadcast 4 ms after each batch. In the first pair one validator was still catching up.
+In the second, the extra broadcast lowered the read p50 from 22 to 18 ms, but raised the read p99 from 40 to 43 and the write p50 / p99 from 34 / 55 to 38 / 73. It was removed; commit `b420a6a` has it.

@@ -124,8 +124,13 @@ The counters had shown what to try: the kernel took 1.5 cores at 50,000 tx/s and
 
 Both bold changes were kept (rule P5). A slot length that follows the chain's block lengths needs no clock or message, and every validator derives the same one. At 350,000 tx/s it saves 0.35 cores at equal latency.
 
+On slower machines, one validator then fell behind for good, and each of its windows stopped the chain for 130 ms. **The deadline clock never ran at this load,** because it stops while an execution is over a slot old.
+No peer became late, and no window was due. Lateness now also counts windows, and the due time follows real time. At 350,000 tx/s with one validator killed, p99 went from 209 before this part's changes to 96.
+
 Rejected:
 
+- On a third set of machines, none of these moved p50 beyond the controls' 95 to 119: admission in rounds of 4 ms, collecting frames every 6 ms, no conflict analysis, storage threads in `SCHED_IDLE`, workers in `SCHED_BATCH`,
+  and batches every 12 ms. The first three with serial hashing saved about 0.15 cores.
 - **No signature checks for a block that a quorum has already confirmed.** Except for one control of the first table and the last row of the second, all had this switch on, to keep one variant's lag out of the next. It bounds a slow machine's lag and
   leaves the proof of coverage intact. But that validator would then take signatures on the quorum's word, and it needs a rollback for blocks with a forgery. Early outcomes already hide most of the lag.
 - Assigning each signature to about 17 validators per verifier instead of 27, with signed statements that they accepted it. By reasoning only: it saves 0.5 cores, but a vote then waits for 14 of each 17, and for another hop.

@@ -235,3 +235,39 @@ impl Pacing {
         .map(|(_, (window, _))| *window)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use mesa_crypto::ValidatorKeys;
+    use mesa_types::genesis::{GENESIS_VERSION, SignatureScheme};
+    use mesa_types::{Genesis, Hash};
+
+    use super::*;
+
+    #[test]
+    fn silent_peer_is_late_and_windows_are_due_while_the_clock_is_stopped() {
+        let scheme = SignatureScheme::Ed25519;
+        let protocol = Protocol::new(&Genesis {
+            version: GENESIS_VERSION,
+            name: "pacing".into(),
+            state_hash: Hash::ZERO,
+            scheme,
+            slot_duration_ms: 10,
+            window_timeout_ms: 200,
+            epoch_length_windows: 1_000,
+            max_block_bytes: 1 << 20,
+            validators: (1..=4)
+                .map(|seed| ValidatorKeys::from_seed([seed; 32]).to_validator_info(1, scheme))
+                .collect(),
+        });
+        let (mut pacing, [prompt_peer, silent_peer]) = (Pacing::new(&protocol), [1, 2].map(ValidatorId));
+        for window in 1..=8 {
+            pacing.advance_clock(Duration::from_millis(40), true);
+            pacing.record_completion(protocol.get_stakes(window), prompt_peer, Duration::from_millis(5));
+            pacing.end_window(window);
+            pacing.record_finish(prompt_peer, window);
+            assert!(pacing.is_window_due(), "window {} is not due", window + 1);
+            assert_eq!([prompt_peer, silent_peer].map(|peer| pacing.is_late(peer)), [false, window >= 6]);
+        }
+    }
+}

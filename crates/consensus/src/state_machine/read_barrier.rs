@@ -31,8 +31,6 @@ const MAX_OPEN_ROUNDS: usize = 16;
 /// This many requests per round interval are answered at once, so a few reading validators see no added delay. With
 /// more, every reply is deferred for the next two shared intervals.
 const IMMEDIATE_REPLY_COUNT: u32 = 3;
-/// After a batch of our lane, one frame of read messages leaves this much sooner, which is about halfway to the next batch.
-const BATCH_INTERVAL_DIVISOR: u32 = 3;
 /// Roots this far above our finalized height cannot be reached before the round times out.
 const MAX_ROOT_LEAD: u64 = 1024;
 
@@ -91,8 +89,6 @@ pub(super) struct ReadBarrier {
     rounds: VecDeque<Round>,
     next_nonce: u64,
     last_sent_at: Option<Duration>,
-    /// Whether the last read messages left with a batch of our lane.
-    follows_batch: bool,
     /// The nonce of each peer's latest unanswered request, and our voted root when it arrived.
     deferred_replies: BTreeMap<ValidatorId, (u64, u64)>,
     /// The number of peers' requests in the current interval, and when that ends.
@@ -107,7 +103,6 @@ impl ReadBarrier {
             rounds: VecDeque::new(),
             next_nonce: config.nonce_seed,
             last_sent_at: None,
-            follows_batch: false,
             deferred_replies: BTreeMap::new(),
             recent_requests: (0, Duration::ZERO),
             defers_replies_until: Duration::ZERO,
@@ -248,7 +243,6 @@ impl Core {
         let Config { read_round_interval, shared_read_interval, .. } = *self.config;
         let interval = match (self.defers_replies(), self.outputs.count_held()) {
             (false, _) => read_round_interval,
-            (true, _) if self.reads.follows_batch => shared_read_interval / BATCH_INTERVAL_DIVISOR,
             (true, 0) => shared_read_interval,
             // A held ACK or vote leaves when its fsync ends.
             (true, _) => shared_read_interval + read_round_interval / 2,
@@ -275,7 +269,6 @@ impl Core {
     pub fn send_reads_with_batch(&mut self, now: Duration) {
         self.handle_input(now, Input::Tick);
         self.piggyback_read_messages();
-        self.reads.follows_batch = true;
         let expiry = self.advance_reads();
         self.timers.set_expiry(Timer::ReadRound, expiry);
     }
@@ -284,7 +277,7 @@ impl Core {
         if !self.has_read_messages() {
             return;
         }
-        (self.reads.last_sent_at, self.reads.follows_batch) = (Some(self.now), false);
+        self.reads.last_sent_at = Some(self.now);
         let starts_round = self.can_start_read_round();
         if let Some((last_request, since)) = self.reads.waiting.take_if(|_| starts_round) {
             self.start_read_round(last_request, since);

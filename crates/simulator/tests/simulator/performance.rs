@@ -101,7 +101,7 @@ fn reads_leave_with_the_batches_of_busy_lanes() {
         latencies.sort_unstable();
         get_percentile(&latencies, 99)
     });
-    assert!(busy_p99 < idle_p99 * 4 / 5, "{busy_p99:?} with busy lanes, {idle_p99:?} with idle ones");
+    assert!(busy_p99 < idle_p99 * 7 / 8, "{busy_p99:?} with busy lanes, {idle_p99:?} with idle ones");
 }
 
 #[test]
