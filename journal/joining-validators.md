@@ -40,3 +40,9 @@ The latency follows the machine's load average, so only dedicated hosts can show
 | 10 | 5,000 | `kill:2` | 61 | 22 / 154 |
 | 66, of which 8 replaced, on tmpfs | 200 | | 450 | 535 / 1,731 |
 | 4 | 50,000 | `kill:1` | 452 | timeouts |
+| 4 | 2,000 | `wipe:1` and `power-loss` at a boundary | 116 | 27 / 7,004 |
+| 4 | 50,000 | `kill:1` | 33 | 21 / 2,279, from the first 9 s |
+| 4 | 50,000 | `kill:1` | 22 | 17 / 34 |
+| 10 | 10,000 | `kill:2` | 176 | 7516 / 10,002 |
+
+In alternating 16 s runs of 4 validators at 50,000 tx/s, without the history check, p99 was 70 and 24 ms without a change, and 31 and 25 ms while one validator joined.
