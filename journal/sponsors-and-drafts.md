@@ -14,6 +14,10 @@ Validators reserve separately, and a sponsor can empty its account after admissi
 which keeps the bound of 16 per paid fee: 10 new wallets with 1,000 transactions and an empty sponsor got 160 entries into blocks.
 A transaction that lacks its guardians also pays nothing, so admission refuses it.
 
+The recovery of a sponsor or cosigner has its senders' packed entries rejected without a fee. Only their origin revoked their allowance, so they could repeat this at every validator.
+Now each validator revokes it at an `unauthorized_key` entry that has the sender's key and next nonce: a second origin gets 10 entries of 10 wallets packed instead of 160.
+The first guess, that one honest origin allowed any number of repetitions, was wrong, and its test passed without the fix.
+
 ## One file for every signer
 
 Settlements already had a file of a body and signatures. Sponsors and guardians need the same, so it became `Draft` in both clients, and `mesa settle` lost its own copy.

@@ -64,3 +64,9 @@ Each fault was first shown by a failing test.
 | Shares went only to the genesis columns, so a row whose ids in those were all vacant formed no sum | Round 3 includes the extra columns |
 
 Rejected on paper: resetting C4's doubling at each confirmation. It would shorten the recovery after a stall, but three long stalls would then use up the windows.
+
+## Replayed approvals
+
+The state kept one digest per validator, so any wallet could resubmit the approvals of an abandoned change, displace the newer ones and block every change.
+An expiry slot would still allow that for days, and a list of digests per validator has no bound. So a change has a `proposal_slot`, which must exceed that of the validator's last approval.
+Admission also refuses an approval that would fail: by calculation, each has the cost of 60 transfers in the bytes of under two, and lanes are limited in bytes.

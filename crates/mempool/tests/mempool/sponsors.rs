@@ -69,12 +69,13 @@ fn repeated_recoveries_of_a_sponsor_do_not_fill_blocks_with_rejected_entries() {
             .submit_transaction(0, build_edited(2, network.get_nonce(2), |body| body.instruction = recovery))
             .unwrap();
     };
-    // A wallet's opening pays for its first allowance. Afterwards it has one entry at a time.
-    for expected_count in [160, 10, 10] {
+    // A wallet's opening pays for its first allowance. Afterwards every origin gives it one entry at a time.
+    for (origin, expected_count) in [(0, 160), (1, 10), (2, 10)] {
         network.ledger.codes.clear();
         submit_recovery(&mut network, PublicKey([1; 32]));
+        network.run_slot();
         for (wallet, nonce) in (10..20).flat_map(|wallet| (0..16).map(move |nonce| (wallet, nonce))) {
-            network.submit_transaction(0, build_sponsored(wallet, nonce)).unwrap();
+            network.submit_transaction(origin, build_sponsored(wallet, nonce)).unwrap();
         }
         network.run_slots(80);
         submit_recovery(&mut network, PublicKey::ZERO);
