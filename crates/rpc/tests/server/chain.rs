@@ -137,6 +137,16 @@ impl TestChain {
         first_nonce: u64,
         load_fault: fn(&mut StateTables),
     ) -> Arc<Self> {
+        Self::with_store_config(name, wallet_count, first_nonce, load_fault, StoreConfig::default())
+    }
+
+    pub fn with_store_config(
+        name: &str,
+        wallet_count: u32,
+        first_nonce: u64,
+        load_fault: fn(&mut StateTables),
+        store_config: StoreConfig,
+    ) -> Arc<Self> {
         let mut tables = build_tables(wallet_count);
         tables.wallets.iter_mut().for_each(|wallet| wallet.nonce = first_nonce);
         let genesis = Genesis {
@@ -165,15 +175,8 @@ impl TestChain {
         let reference = Reference::new(&auditor, Box::new(move |mismatch| reported.lock().push(mismatch)));
         let hooks = StoreHooks { verify_snapshot: Box::new(|_| Ok(())), handle_event: Box::new(drop) };
         Arc::new(Self {
-            store: ChainStore::open(
-                &directory,
-                log.get_reader(),
-                snapshot,
-                None,
-                StoreConfig::default(),
-                hooks,
-            )
-            .unwrap(),
+            store: ChainStore::open(&directory, log.get_reader(), snapshot, None, store_config, hooks)
+                .unwrap(),
             committee: Committee::new(&genesis).unwrap(),
             genesis,
             chain_id,

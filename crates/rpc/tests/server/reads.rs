@@ -178,6 +178,30 @@ async fn past_balances_of_many_wallets_equal_those_read_at_each_height() {
 }
 
 #[tokio::test]
+async fn past_balances_are_right_above_the_pruned_history_and_unavailable_in_it() {
+    let store_config = mesa_storage::StoreConfig { history_retention_blocks: Some(16), ..Default::default() };
+    let chain = TestChain::with_store_config("test", 4, 0, |_| {}, store_config);
+    let fixture = Fixture::start_on(chain, build_config()).await;
+    fixture.chain.confirm_block(&[fixture.sign_transfer(1, 0, 5)]);
+    fixture.confirm_empty_blocks(150);
+    let height = fixture.chain.store_block(&[fixture.sign_transfer(1, 1, 7)]).block.get_header().height;
+    fixture.confirm_empty_blocks(ROOT_DEPTH);
+    fixture.chain.store.flush().unwrap();
+    wait_until(|| fixture.chain.store.read_block(2).is_err()).await;
+    let expectations = [
+        (0, Err(Some(ErrorCode::HistoryUnavailable))),
+        (height - 1, Ok(INITIAL_BALANCE - 5)),
+        (height, Ok(INITIAL_BALANCE - 12)),
+    ];
+    for (height, expected) in expectations {
+        let method = GetBalancesAtHeight { wallets: vec![WalletId(1)], asset: None, height };
+        let response = fixture.connection.read(&method, ReadOptions::CONFIRMED).await;
+        let balance = response.map(|response| response.value[0].as_ref().unwrap()[1].balance);
+        assert_eq!(balance.map_err(|error| error.get_code()), expected, "height {height}");
+    }
+}
+
+#[tokio::test]
 async fn holds_are_paginated() {
     let fixture = Fixture::start().await;
     let leg = Leg { from: AccountId(3), to: PAYEE.account, amount: 1 };
