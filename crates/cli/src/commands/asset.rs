@@ -60,7 +60,7 @@ enum Command {
         #[command(flatten)]
         signer: SignerArguments,
     },
-    /// Stop all payments from and to a wallet's account. The sender must be the issuer of a freezable asset.
+    /// Stop all payments from and to a wallet's account, and freeze its deposits in markets. The sender must be the issuer of a freezable asset.
     Freeze(FreezeArguments),
     /// End a freeze.
     Unfreeze(FreezeArguments),
@@ -74,7 +74,7 @@ struct FreezeArguments {
     /// A symbol or an id.
     #[arg(long)]
     asset: String,
-    /// Act on the wallet's deposit in this market instead of its account. A freeze cancels its orders there.
+    /// Act only on the wallet's deposit in this market. A freeze cancels its orders there.
     #[arg(long)]
     market: Option<String>,
     #[command(flatten)]
@@ -94,11 +94,11 @@ impl FreezeArguments {
             (self.wallet.resolve_wallet(client).await?, catalog.find_asset(Some(&self.asset))?);
         ensure!(info.is_freezable, "asset {} was created without --freezable", info.symbol);
         let asset = info.id;
+        let freeze_seat = |market| {
+            sender.execute_instruction(Instruction::FreezeSeat { asset, market, wallet, is_frozen }, output)
+        };
         if let Some(name) = &self.market {
-            let market = catalog.find_market(name)?.id;
-            return sender
-                .execute_instruction(Instruction::FreezeSeat { asset, market, wallet, is_frozen }, output)
-                .await;
+            return freeze_seat(catalog.find_market(name)?.id).await;
         }
         let account = find_account(client, wallet, info).await?.id;
         sender.execute_instruction(Instruction::FreezeAccount { asset, account, is_frozen }, output).await?;
@@ -114,9 +114,14 @@ impl FreezeArguments {
                         if asset == market.base_asset { seat.is_base_frozen } else { seat.is_quote_frozen }
                     },
                 );
-            if is_seat_frozen == Some(!is_frozen) {
+            if is_seat_frozen != Some(!is_frozen) {
+                continue;
+            }
+            if sender.draft.is_none() {
+                freeze_seat(market.id).await?;
+            } else {
                 let name = catalog.format_market_name(market);
-                eprintln!("warning: the wallet's deposit is unchanged; repeat this with --market {name}");
+                eprintln!("warning: the draft omits a deposit; write another with --market {name}");
             }
         }
         Ok(())

@@ -79,12 +79,13 @@ fn guardians_approve_freezes_and_replace_a_key() {
     let [deposit, withdraw] = ["deposit", "withdraw"]
         .map(|verb| format!("order {verb} --key bob --amount 4 --asset CHF --market CHF/USD"));
     shell.run_text(&deposit);
-    let output = shell.build_command(&format!("asset freeze bob --asset CHF {operator}")).output().unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("repeat this with --market CHF/USD"));
+    shell.run_text(&format!("asset freeze bob --asset CHF {operator}"));
+    assert!(shell.run_text("order list bob --market CHF/USD").contains("has frozen this deposit"));
     assert_eq!(shell.run_json("balance bob --asset CHF --verify")["accounts"][0]["frozen"], true);
     shell.assert_failure(&deposit, "failed with frozen");
-    shell.run_text(&format!("asset freeze bob --asset CHF --market CHF/USD {operator}"));
     shell.run_text(&format!("asset unfreeze bob --asset CHF {operator}"));
+    shell.run_text(&deposit);
+    shell.run_text(&format!("asset freeze bob --asset CHF --market CHF/USD {operator}"));
     shell.assert_failure(&withdraw, "failed with frozen");
     assert!(shell.run_text("order list bob --market CHF/USD").contains("has frozen this deposit"));
     shell.run_text(&format!("asset unfreeze bob --asset CHF --market CHF/USD {operator}"));
