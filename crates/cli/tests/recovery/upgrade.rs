@@ -85,15 +85,24 @@ fn blocks_of_version_1_replay_and_pass_the_audit_after_the_activation() {
     assert!(report["confirmed_height"].as_u64().unwrap() >= blocks.len() as u64, "{report}");
 }
 
-/// The fixture is the directory of a one-validator `mesa cluster` of commit 772eec4, which was killed after two payments,
-/// the second of them above its newest snapshot. Only its ports are changed, to free ones.
+#[test]
+fn a_network_directory_of_cac4a66_resumes_with_its_configuration() {
+    assert_network_resumes("network-cac4a66");
+}
+
 #[test]
 fn a_network_directory_of_772eec4_resumes_with_its_configuration() {
+    assert_network_resumes("network-772eec4");
+}
+
+/// The fixture is the directory of a released build's one-validator network, which was killed after two payments,
+/// the second of them above its newest snapshot. Only its ports are changed, to free ones.
+fn assert_network_resumes(fixture_name: &str) {
     let mut cluster = LocalCluster::create(PROGRAM, TestNetwork::new_local(1)).unwrap();
     cluster.wipe_validator(0).unwrap();
     let (path, config) = (cluster.get_directory().get_path(), cluster.get_config(0));
     copy_directory(
-        &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/recovery/fixtures/network-772eec4"),
+        &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/recovery/fixtures").join(fixture_name),
         path,
     );
     for name in ["validator-0/key.json", "wallets/alice.json"] {
