@@ -139,6 +139,21 @@ async def test_wrong_outcomes_are_errors(cluster: Cluster, bob: Wallet) -> None:
                 await wallet.execute_instruction(instruction, "confirmed")
 
 
+async def test_malformed_is_an_outcome_only_of_a_first_submission(cluster: Cluster) -> None:
+    def refuse_once(results: list[dict[str, Any]]) -> None:
+        error = {"code": 1000, "message": "transaction version is 2", "data": {"name": "malformed"}}
+        results[0] = {"id": None, "status": "refused", "error": error}
+        proxy.alterations.clear()
+
+    async with open_wallet(cluster, 1) as (wallet, (proxy,)):
+        outcome = await wallet.execute_instruction(instructions.Instruction(bytes([255])), "confirmed")
+        assert isinstance(outcome, models.Refused) and outcome.error.data.name == "malformed"
+        transactions = await wallet.sign_instructions([PAYMENT])
+        proxy.alterations["submitAndWait"] = refuse_once
+        [outcome] = await wallet.resubmit_transactions(transactions, "confirmed")
+        assert is_applied(outcome) and not proxy.alterations
+
+
 async def test_wrong_reads_are_errors(cluster: Cluster) -> None:
     async with open_wallet(cluster, 1) as (wallet, (proxy,)):
         quotes = instructions.replace_quotes(0, [Quote(1, "buy", 10, 1), Quote(2, "buy", 11, 1)])

@@ -209,7 +209,10 @@ impl<'a> Submission<'a> {
         let mut checks = Vec::new();
         for (index, result) in batch.iter().zip(&response.value) {
             let transaction = &self.transactions[*index];
-            require_equal("the result's id", result.id, Some(transaction.id))?;
+            // An older validator refuses a transaction that it cannot decode, and computes no id.
+            if result.id.is_some() || !matches!(result.status, TransactionStatus::Refused { .. }) {
+                require_equal("the result's id", result.id, Some(transaction.id))?;
+            }
             match &result.status {
                 TransactionStatus::Executed(record) => {
                     require_equal("the receipt's id", record.receipt.id, transaction.id)?;
@@ -244,9 +247,10 @@ impl<'a> Submission<'a> {
             TransactionStatus::Superseded => Some(Outcome::Superseded),
             TransactionStatus::Expired => Some(Outcome::Expired),
             TransactionStatus::Refused { error } => {
-                use ErrorCode::{InvalidSignature, Malformed, NonceConflict, NonceTooFarAhead};
+                use ErrorCode::{InvalidSignature, NonceConflict, NonceTooFarAhead};
                 self.last_status = error.to_string();
-                let is_permanent = matches!(error.get_name(), Malformed | InvalidSignature);
+                // `malformed` is not permanent, because it depends on the validator's build and rules version.
+                let is_permanent = error.get_name() == InvalidSignature;
                 // An archive refuses with `method_not_found`, and a later address may be a validator.
                 let has_untried_endpoint = self.attempt_count < self.client.get_endpoints().get_count();
                 let is_temporary = error.get_name().is_retryable()

@@ -178,10 +178,11 @@ class Submission:
             send_count += 1
             result = await connection.call_method("submitAndWait", params, msgspec.Raw)
             response = decode_json(result, Response[list[TransactionStatus]])
-            for item, transaction in zip(
-                decode_json(result, Response[list[_ResultId]]).value, transactions, strict=False
-            ):
-                require_equal("the result's id", item.id, transaction.id)
+            items = decode_json(result, Response[list[_ResultId]]).value
+            for item, status, transaction in zip(items, response.value, transactions, strict=False):
+                # An older validator refuses a transaction that it cannot decode, and computes no id.
+                if item.id is not None or not isinstance(status, Refused):
+                    require_equal("the result's id", item.id, transaction.id)
             check_context(response.context, self._commitment)
             await check_statuses(connection, self._genesis.chain_id, transactions, response)
             return response.value
@@ -206,7 +207,8 @@ class Submission:
                 self._outcomes[index] = status
             case Refused(error):
                 self._last_status = error.message
-                is_permanent = error.data.name in ("malformed", "invalid_signature")
+                # `malformed` is not permanent: it depends on the validator's build and rules version.
+                is_permanent = error.data.name == "invalid_signature"
                 is_temporary = error.is_retryable or error.data.name in (
                     "nonce_conflict",
                     "nonce_too_far_ahead",

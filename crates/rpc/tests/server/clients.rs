@@ -73,6 +73,28 @@ async fn superseded_payment_is_not_signed_again_and_the_nonce_resynchronizes() {
 }
 
 #[tokio::test]
+async fn malformed_is_an_outcome_only_of_a_first_submission() {
+    let fixture = Fixture::start().await;
+    let wallet = open_wallet(&fixture.connect_client().await).await;
+    let mut transactions = wallet.sign_instructions([build_transfer(1, 5)]).await.unwrap();
+    transactions[0].bytes = [&[u8::MAX], &transactions[0].bytes[1..]].concat().into();
+    let outcomes = wallet.submit_transactions(&transactions, Commitment::Confirmed).await.unwrap();
+    assert!(matches!(&outcomes[0], Outcome::Refused(error) if error.get_name() == ErrorCode::Malformed));
+
+    let transactions = wallet.sign_instructions([build_transfer(1, 5)]).await.unwrap();
+    let (sender, mut refusals) = tokio::sync::mpsc::unbounded_channel();
+    fixture.chain.controls.lock().refusal = Some(Refusal::Malformed { reason: "needs version 3".into() });
+    fixture.chain.controls.lock().submit_hook = Some(Arc::new(move |_, _| _ = sender.send(())));
+    let activate_version = async {
+        refusals.recv().await;
+        fixture.chain.controls.lock().refusal = None;
+    };
+    let retry = fixture.run_with_blocks(wallet.resubmit_transactions(&transactions, Commitment::Confirmed));
+    let (outcomes, ()) = tokio::join!(retry, activate_version);
+    assert!(outcomes.unwrap()[0].get_applied().is_some());
+}
+
+#[tokio::test]
 async fn refusal_after_a_lost_connection_is_not_an_outcome() {
     let fixture = Fixture::start().await;
     let first_server = fixture.chain.start_server(build_config());
