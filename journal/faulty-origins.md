@@ -28,7 +28,7 @@ Consensus deadlines and the batch interval also changed between "before" and "af
 
 - Each leader learns separately that a lane withholds, so the whole first rotation pays for requests, which wait up to two slots. In the next 2.8 s, 13 withholders gave 51 ms and 13 equivocators 103. Letting receivers suspect a lane would end that after one block, but a faulty leader could then frame every origin with invented replies.
 - The crash figure is not caused by lanes. Killing the same 13 validators at 40 ms gave 350 ms, and at 300 ms it gave 70.
-- The fall from 379 to 70 is not attributed. The first guess was finding 1 below, but undoing either half of its fix alone gave only 81 and 70.
+- The fall from 379 to 70 is not attributed. The first guess was row 1 below, but undoing either half of its fix alone gave only 81 and 70.
 - The simulator does not charge the mempool's work on batches, and its links have no bandwidth limit. It understates floods and duplicates.
 
 ## Findings
