@@ -82,10 +82,8 @@ impl Export {
             (Catalog::read(&client).await?, ReadOptions::FINALIZED.with_min_slot(latest.slot));
         let asset = arguments.asset.as_deref().map(|name| catalog.find_asset(Some(name))).transpose()?;
         let read_wallets = |path: &PathBuf| {
-            let wallets = arguments
-                .encoding
-                .read_text(path)
-                .and_then(|text| parse_wallet_list(&text, &catalog.chain_id));
+            let wallets =
+                arguments.encoding.read_text(path).and_then(|text| parse_wallet_list(&text, &catalog));
             let (mut wallets, mut seen) =
                 (wallets.with_context(|| format!("cannot read {}", path.display()))?, HashSet::new());
             // A repeated wallet must not count twice in the totals.

@@ -3,7 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use csv::StringRecord;
 use mesa_api::{AddressError, AssetInfo, WalletName};
-use mesa_types::{AssetId, ChainId, WalletId};
+use mesa_types::{AssetId, WalletId};
 use serde::{Deserialize, Serialize};
 
 use super::cell::{DecimalSeparator, parse_cell_amount};
@@ -271,7 +271,7 @@ pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec
 }
 
 /// Parses the wallet column of `text`. Without a header, each line is one wallet.
-pub fn parse_wallet_list(text: &str, chain_id: &ChainId) -> anyhow::Result<Vec<WalletId>> {
+pub fn parse_wallet_list(text: &str, catalog: &Catalog) -> anyhow::Result<Vec<WalletId>> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let mut headers = DELIMITERS.into_iter().flat_map(|delimiter| {
         iter_records(&text, delimiter).take(MAX_TITLE_ROWS).filter_map(move |(line, header)| {
@@ -301,7 +301,7 @@ pub fn parse_wallet_list(text: &str, chain_id: &ChainId) -> anyhow::Result<Vec<W
             "line {line}: a quoted cell is not closed, so it would hide the following rows"
         );
         wallets.push(
-            wallet.and_then(|name| name.resolve_wallet(chain_id)).with_context(|| format!("line {line}"))?,
+            wallet.and_then(|name| catalog.resolve_wallet(name)).with_context(|| format!("line {line}"))?,
         );
     }
     ensure!(!wallets.is_empty(), "the file lists no wallet");
@@ -431,7 +431,17 @@ mod tests {
 
     #[test]
     fn wallet_lists_are_read_whole_or_refused() {
-        let parse = |text| parse_wallet_list(text, &ChainId::ZERO).map_err(|error| format!("{error:#}"));
+        use mesa_api::{InheritedAddresses, WalletAddress};
+
+        let [chain_id, previous_chain_id] = [0, 1].map(|byte| mesa_types::ChainId([byte; 32]));
+        let inherited_addresses =
+            InheritedAddresses::from_name(&InheritedAddresses::default().format_with(&previous_chain_id, 3));
+        let catalog = Catalog { chain_id, inherited_addresses, assets: Vec::new(), markets: Vec::new() };
+        let parse = |text: &str| parse_wallet_list(text, &catalog).map_err(|error| format!("{error:#}"));
+        assert_eq!(
+            parse(&WalletAddress::new(&previous_chain_id, WalletId(2)).to_string()),
+            Ok(vec![WalletId(2)])
+        );
         for text in ["2\r\n\r\n3.0\r\n", "Customers\nName;Wallet ID\n;\nBob; 2\n\"C;\nD\";3"] {
             assert_eq!(parse(text), Ok(vec![WalletId(2), WalletId(3)]));
         }
